@@ -1,0 +1,12 @@
+package io.viewq.dispatch;
+
+import io.viewq.protocol.wire.Reply;
+
+/** Whoever waits for one request's reply. Both methods may be called from any thread. */
+public interface Caller {
+  /** Takes the reply, at most once. Its {@code id} and {@code sequencer} are not set. */
+  void reply(Reply reply);
+
+  /** Whether the caller has left, so that its waiting claim must take no task. */
+  boolean isGone();
+}

@@ -1,0 +1,32 @@
+package io.viewq.dispatch.store;
+
+import io.viewq.group.Checkpoint;
+import io.viewq.group.Restore;
+import io.viewq.group.Snapshot;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One group's ordered key-value store, called from one thread at a time.
+ *
+ * <p>Writes are atomic but not durable at once: after a crash the store is as some earlier write
+ * left it, and the group delivers the rest again. Damage is thrown, never returned.
+ */
+public interface Store {
+  /** Returns the checkpoint of the last write or restore, or {@link Checkpoint#ORIGIN}. */
+  Checkpoint checkpoint();
+
+  byte @Nullable [] get(Table table, byte[] key);
+
+  /** Opens a cursor over the keys in {@code [from, to)}. */
+  Cursor scan(Table table, byte[] from, byte[] to);
+
+  /** Applies what the writer adds, which brings the state to that checkpoint, in one step. */
+  void write(Checkpoint checkpoint, Consumer<Changes> writer);
+
+  /** Freezes all tables as the last write left them. */
+  Snapshot snapshot();
+
+  /** Begins to receive a snapshot. The store is not called while that is being committed. */
+  Restore restore(Checkpoint checkpoint);
+}

@@ -1,0 +1,13 @@
+package io.viewq.dispatch.store;
+
+/** The store's key spaces, which differ in how they are used and so in how they are best kept. */
+public enum Table {
+  /** Rows that change, read by key: tasks, queues, locks, sessions. Many look-ups miss. */
+  ROWS,
+  /** Small rows that are scanned in order and deleted from the front: queue order, timers. */
+  INDEXES,
+  /** Written once, looked up by key and mostly missed, dropped by range: finished tasks. */
+  FINISHED,
+  /** Large blocks written once in key order, rarely read, dropped by range: results. */
+  RESULTS
+}

@@ -1,0 +1,30 @@
+package io.viewq.group;
+
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The replicated state machine on top of a group. Every member's application gets the same calls of
+ * {@link #deliver} and {@link #viewChanged} in the same order.
+ *
+ * <p>A host may carry the calls to another thread, provided that it keeps their order. Futures may
+ * be completed on any thread.
+ */
+public interface Application {
+  /** Delivers messages that a majority holds on disk. Follow up with {@link Group#applied}. */
+  void deliver(Delivery delivery);
+
+  /** Delivers a view. Follow up with {@link Group#applied}. */
+  void viewChanged(View view, Checkpoint after);
+
+  /** Answers every {@link Group#barrier} up to this number. */
+  void barrierPassed(long barrier);
+
+  /** Reports a change in the replica's part in the group. */
+  void statusChanged(Status status);
+
+  /** Freezes the state as it is after the deliveries so far, for another replica to copy. */
+  CompletableFuture<Snapshot> snapshot();
+
+  /** Prepares to receive another replica's snapshot, taken at that checkpoint. */
+  CompletableFuture<Restore> restore(Checkpoint checkpoint);
+}

@@ -1,0 +1,49 @@
+package io.viewq.group;
+
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A point in a group's order. An application stores it atomically with the state that it has
+ * reached there, and hands it back when it restarts.
+ *
+ * @param index the last log entry delivered
+ * @param position counts the messages and views delivered
+ * @param timeMillis the group time of the last entry
+ * @param digest a running hash of all that was delivered
+ * @param views the last {@value #VIEWS_KEPT} views, oldest first
+ */
+public record Checkpoint(
+    long index, long position, long timeMillis, long digest, List<DeliveredView> views) {
+  public static final int VIEWS_KEPT = 100;
+
+  /** Where every group starts. */
+  public static final Checkpoint ORIGIN = new Checkpoint(0, 0, 0, 0, List.of());
+
+  /** A view, with the position and digest that the group had once it was delivered. */
+  public record DeliveredView(View view, long position, long digest) {}
+
+  public Checkpoint {
+    views = List.copyOf(views);
+  }
+
+  /** Returns the last view delivered. */
+  public Optional<View> view() {
+    return views.isEmpty() ? Optional.empty() : Optional.of(views.getLast().view());
+  }
+
+  /** Returns group time plus {@link View#downtimeMillis}: the clock for forgetting things. */
+  public long elapsedMillis() {
+    return timeMillis + (views.isEmpty() ? 0 : views.getLast().view().downtimeMillis());
+  }
+
+  /** Returns this checkpoint in a versioned format. */
+  public byte[] encode() {
+    throw new UnsupportedOperationException();
+  }
+
+  /** Reverses {@link #encode}. */
+  public static Checkpoint decode(byte[] bytes) {
+    throw new UnsupportedOperationException();
+  }
+}

@@ -1,0 +1,25 @@
+package io.viewq.group;
+
+/**
+ * One sequencer's term, begun by a flush.
+ *
+ * @param nonce drawn at random, so that a candidate that lost its disk cannot reuse an epoch
+ */
+public record Epoch(long counter, long nonce) implements Comparable<Epoch> {
+  public static final Epoch NONE = new Epoch(0, 0);
+
+  @Override
+  public int compareTo(Epoch other) {
+    int byCounter = Long.compare(counter, other.counter);
+    return byCounter != 0 ? byCounter : Long.compare(nonce, other.nonce);
+  }
+
+  public boolean isAfter(Epoch other) {
+    return compareTo(other) > 0;
+  }
+
+  @Override
+  public String toString() {
+    return "%d.%04x".formatted(counter, nonce >>> 48);
+  }
+}

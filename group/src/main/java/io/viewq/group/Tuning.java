@@ -1,0 +1,14 @@
+package io.viewq.group;
+
+/**
+ * A replica's bounds on memory. Safety depends on none of them.
+ *
+ * @param batchBytes messages are packed into bundles, and entries into appends, up to this size
+ * @param windowBytes caps each of: a sender's bundles on their way to the sequencer, the entries
+ *     that are ordered but not stable, those on their way to one follower, and those delivered but
+ *     not applied
+ * @param cacheBytes stable entries kept in memory for replicas that lag
+ */
+public record Tuning(int batchBytes, int windowBytes, int cacheBytes) {
+  public static final Tuning DEFAULT = new Tuning(128 << 10, 1 << 20, 1 << 20);
+}

@@ -1,0 +1,5 @@
+/** Virtually synchronous process groups. */
+@NullMarked
+package io.viewq.group;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,17 @@
+package io.viewq.protocol;
+
+/** What one request may contain. */
+public final class Limits {
+  public static final int NAME_BYTES = 200;
+  public static final int PAYLOAD_BYTES = 256 << 10;
+  public static final int REQUEST_BYTES = 4 << 20;
+  public static final int TASKS_PER_REQUEST = 1_000;
+  public static final int QUEUES_PER_CLAIM = 32;
+  public static final int WAIT_MILLIS = 60_000;
+  public static final int JSON_DEPTH = 64;
+
+  /** The largest integer that every JSON parser reads exactly; bounds priorities and durations. */
+  public static final long EXACT_INTEGER = (1L << 53) - 1;
+
+  private Limits() {}
+}

@@ -1,0 +1,31 @@
+package io.viewq.protocol;
+
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Failure;
+import io.viewq.protocol.wire.Reply;
+
+/** Builds and classifies failed replies. */
+public final class Replies {
+  private Replies() {}
+
+  /** Returns a failure whose message names the cause and what to do. */
+  public static Reply failure(ErrorCode code, String message) {
+    return Reply.newBuilder()
+        .setFailure(Failure.newBuilder().setCode(code).setMessage(message))
+        .build();
+  }
+
+  /** Whether the code leaves the operation undecided, so that its ID should be sent again. */
+  public static boolean asksForRetry(ErrorCode code) {
+    switch (code) {
+      case OVERLOADED:
+      case NO_QUORUM:
+      case DISK_FULL:
+      case OUTCOME_UNKNOWN:
+      case OUT_OF_ORDER:
+        return true;
+      default:
+        return false;
+    }
+  }
+}

@@ -1,0 +1,5 @@
+/** Client-facing commands, results and their encoding. */
+@NullMarked
+package io.viewq.protocol;
+
+import org.jspecify.annotations.NullMarked;

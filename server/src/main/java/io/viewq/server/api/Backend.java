@@ -1,0 +1,37 @@
+package io.viewq.server.api;
+
+import io.viewq.dispatch.Caller;
+import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.group.Checkpoint;
+import io.viewq.group.Status;
+import io.viewq.protocol.wire.ClusterMap;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The node as its client ports see it. Any thread may call it, and no call blocks. */
+public interface Backend {
+  /** One of this node's replicas. */
+  record ReplicaState(int group, Status status, Checkpoint delivered) {}
+
+  /**
+   * Serves a request for any zone, here or through a node that can. Unless the caller leaves, it
+   * gets one reply within its {@code wait_ms} and 5 seconds. One thread's requests keep their
+   * order.
+   */
+  void submit(ValidRequest request, Caller caller);
+
+  /** Returns the nodes and the placement of groups, with the sequencers known here. */
+  ClusterMap clusterMap();
+
+  /** Returns the number of the node that sequences the zone's group, or 0 if that is unknown. */
+  int sequencerOf(String zone);
+
+  /** Returns this node's replicas, by ascending group. */
+  CompletableFuture<List<ReplicaState>> replicas();
+
+  /** Whether every replica here is ready, and the node is not shutting down. */
+  boolean isReady();
+
+  /** Vouches for the disks of the groups that are waiting here, and returns those groups. */
+  CompletableFuture<List<Integer>> recover();
+}

@@ -1,0 +1,5 @@
+/** One node: threads, sockets, HTTP, admission and metrics. */
+@NullMarked
+package io.viewq.server;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,26 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0"
+    xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+    xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>io.viewq</groupId>
+    <artifactId>viewq</artifactId>
+    <version>0.1.0</version>
+  </parent>
+
+  <artifactId>viewq-simulator</artifactId>
+  <description>Seeded simulation of the group layer, the log and dispatch.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.viewq</groupId>
+      <artifactId>viewq-storage</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
+  </dependencies>
+</project>

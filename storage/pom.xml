@@ -1,0 +1,40 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0"
+    xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+    xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>io.viewq</groupId>
+    <artifactId>viewq</artifactId>
+    <version>0.1.0</version>
+  </parent>
+
+  <artifactId>viewq-storage</artifactId>
+  <description>A node's shared log and its key-value store.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.viewq</groupId>
+      <artifactId>viewq-group</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.viewq</groupId>
+      <artifactId>viewq-dispatch</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.rocksdb</groupId>
+      <artifactId>rocksdbjni</artifactId>
+      <classifier>linux64</classifier>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>net.jqwik</groupId>
+      <artifactId>jqwik</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>
