@@ -1,0 +1,202 @@
+package io.viewq.dispatch.store;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.viewq.group.Checkpoint;
+import io.viewq.group.Invariant;
+import io.viewq.group.Restore;
+import io.viewq.group.Snapshot;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A store on the heap, for simulations and tests. Its futures are complete when returned. */
+public final class MemoryStore implements Store {
+  /** Few, so that even a small state takes many chunks to transfer. */
+  private static final int ROWS_PER_CHUNK = 8;
+
+  /** Each key starts with its table's ordinal. */
+  private NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
+
+  private Checkpoint checkpoint = Checkpoint.ORIGIN;
+
+  /** Returns an independent store with the same contents, as a crash could leave this one. */
+  public MemoryStore copy() {
+    MemoryStore copy = new MemoryStore();
+    copy.rows = new TreeMap<>(rows);
+    copy.checkpoint = checkpoint;
+    return copy;
+  }
+
+  /** Returns how many rows a table has. */
+  public int size(Table table) {
+    return rows.subMap(
+            new byte[] {(byte) table.ordinal()}, new byte[] {(byte) (table.ordinal() + 1)})
+        .size();
+  }
+
+  @Override
+  public Checkpoint checkpoint() {
+    return checkpoint;
+  }
+
+  @Override
+  public byte @Nullable [] get(Table table, byte[] key) {
+    return rows.get(qualified(table, key));
+  }
+
+  @Override
+  public Cursor scan(Table table, byte[] from, byte[] to) {
+    return new RangeCursor(range(table, from, to).entrySet().iterator());
+  }
+
+  @Override
+  public void write(Checkpoint checkpoint, Consumer<Changes> writer) {
+    Batch batch = new Batch();
+    writer.accept(batch);
+    batch.steps.forEach(Runnable::run);
+    this.checkpoint = checkpoint;
+  }
+
+  @Override
+  public Snapshot snapshot() {
+    return new Frozen(checkpoint, new TreeMap<>(rows).entrySet().iterator());
+  }
+
+  @Override
+  public Restore restore(Checkpoint checkpoint) {
+    return new Incoming(checkpoint);
+  }
+
+  private Map<byte[], byte[]> range(Table table, byte[] from, byte[] to) {
+    return Arrays.compareUnsigned(from, to) < 0
+        ? rows.subMap(qualified(table, from), qualified(table, to))
+        : new TreeMap<>(rows.comparator());
+  }
+
+  private static byte[] qualified(Table table, byte[] key) {
+    return ByteBuffer.allocate(1 + key.length).put((byte) table.ordinal()).put(key).array();
+  }
+
+  /** Holds changes back until the writer is done, so that its reads see none of them. */
+  private final class Batch implements Changes {
+    final List<Runnable> steps = new ArrayList<>();
+
+    @Override
+    public void put(Table table, byte[] key, byte[] value) {
+      steps.add(() -> rows.put(qualified(table, key), value));
+    }
+
+    @Override
+    public void delete(Table table, byte[] key) {
+      steps.add(() -> rows.remove(qualified(table, key)));
+    }
+
+    @Override
+    public void deleteRange(Table table, byte[] from, byte[] to) {
+      steps.add(() -> range(table, from, to).clear());
+    }
+  }
+
+  private static final class RangeCursor implements Cursor {
+    private final Iterator<Map.Entry<byte[], byte[]>> rest;
+    private Map.@Nullable Entry<byte[], byte[]> row;
+
+    RangeCursor(Iterator<Map.Entry<byte[], byte[]>> rest) {
+      this.rest = rest;
+    }
+
+    @Override
+    public boolean next() {
+      row = rest.hasNext() ? rest.next() : null;
+      return row != null;
+    }
+
+    @Override
+    public byte[] key() {
+      byte[] key = Objects.requireNonNull(row).getKey();
+      return Arrays.copyOfRange(key, 1, key.length);
+    }
+
+    @Override
+    public byte[] value() {
+      return Objects.requireNonNull(row).getValue();
+    }
+
+    @Override
+    public void close() {
+      row = null;
+    }
+  }
+
+  /** A chunk is a run of keys and values, each after its four-byte length. */
+  private record Frozen(Checkpoint checkpoint, Iterator<Map.Entry<byte[], byte[]>> rest)
+      implements Snapshot {
+    @Override
+    public CompletableFuture<Optional<byte[]>> next() {
+      List<byte[]> parts = new ArrayList<>();
+      for (int i = 0; i < ROWS_PER_CHUNK && rest.hasNext(); i++) {
+        Map.Entry<byte[], byte[]> row = rest.next();
+        parts.add(row.getKey());
+        parts.add(row.getValue());
+      }
+      ByteBuffer chunk =
+          ByteBuffer.allocate(parts.stream().mapToInt(part -> Integer.BYTES + part.length).sum());
+      parts.forEach(part -> chunk.putInt(part.length).put(part));
+      return completedFuture(parts.isEmpty() ? Optional.empty() : Optional.of(chunk.array()));
+    }
+
+    @Override
+    public void close() {}
+  }
+
+  private final class Incoming implements Restore {
+    private final NavigableMap<byte[], byte[]> received = new TreeMap<>(Arrays::compareUnsigned);
+    private final Checkpoint target;
+    private boolean ended;
+
+    Incoming(Checkpoint target) {
+      this.target = target;
+    }
+
+    @Override
+    public CompletableFuture<Void> write(byte[] chunk) {
+      Invariant.check(!ended, "a chunk arrived after its restore had ended");
+      ByteBuffer bytes = ByteBuffer.wrap(chunk);
+      while (bytes.hasRemaining()) {
+        received.put(nextPart(bytes), nextPart(bytes));
+      }
+      return completedFuture(null);
+    }
+
+    @Override
+    public CompletableFuture<Void> commit() {
+      Invariant.check(!ended, "a restore was committed after it had ended");
+      ended = true;
+      rows = received;
+      checkpoint = target;
+      return completedFuture(null);
+    }
+
+    @Override
+    public void abandon() {
+      ended = true;
+    }
+
+    private static byte[] nextPart(ByteBuffer bytes) {
+      byte[] part = new byte[bytes.getInt()];
+      bytes.get(part);
+      return part;
+    }
+  }
+}
