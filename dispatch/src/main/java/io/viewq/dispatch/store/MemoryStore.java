@@ -25,7 +25,7 @@ public final class MemoryStore implements Store {
   /** Few, so that even a small state takes many chunks to transfer. */
   private static final int ROWS_PER_CHUNK = 8;
 
-  /** Each key starts with its table's ordinal. */
+  /** Each key starts with its table's prefix. */
   private NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
 
   private Checkpoint checkpoint = Checkpoint.ORIGIN;
@@ -40,9 +40,7 @@ public final class MemoryStore implements Store {
 
   /** Returns how many rows a table has. */
   public int size(Table table) {
-    return rows.subMap(
-            new byte[] {(byte) table.ordinal()}, new byte[] {(byte) (table.ordinal() + 1)})
-        .size();
+    return (int) rows.keySet().stream().filter(key -> key[0] == prefix(table)).count();
   }
 
   @Override
@@ -85,7 +83,16 @@ public final class MemoryStore implements Store {
   }
 
   private static byte[] qualified(Table table, byte[] key) {
-    return ByteBuffer.allocate(1 + key.length).put((byte) table.ordinal()).put(key).array();
+    return ByteBuffer.allocate(1 + key.length).put(prefix(table)).put(key).array();
+  }
+
+  private static byte prefix(Table table) {
+    return switch (table) {
+      case ROWS -> 0;
+      case INDEXES -> 1;
+      case FINISHED -> 2;
+      case RESULTS -> 3;
+    };
   }
 
   /** Holds changes back until the writer is done, so that its reads see none of them. */
