@@ -1,0 +1,40 @@
+package io.viewq.storage;
+
+import io.viewq.group.Incarnation;
+import io.viewq.storage.disk.Disk;
+import io.viewq.storage.identity.Owner;
+import io.viewq.storage.identity.RefusedException;
+import io.viewq.storage.identity.Standing;
+import io.viewq.storage.identity.Witness;
+import io.viewq.storage.log.LogHost;
+import io.viewq.storage.log.LogLimits;
+import io.viewq.storage.log.SharedLog;
+import java.io.IOException;
+import java.util.random.RandomGenerator;
+
+/**
+ * A node's disk once start-up has judged it.
+ *
+ * @param reason why the node has this standing, for people
+ */
+public record DataDirectory(
+    Incarnation incarnation, Standing standing, String reason, SharedLog log) {
+  /** All that start-up uses of the world outside. */
+  public record Setup(
+      Owner owner,
+      Disk disk,
+      Witness witness,
+      SavedState state,
+      RandomGenerator random,
+      LogLimits limits,
+      LogHost host) {}
+
+  /**
+   * Recovers the log and opens the state, blocking.
+   *
+   * @throws RefusedException if the directory is another node's, or in an unknown format
+   */
+  public static DataDirectory open(Setup setup) throws IOException {
+    throw new UnsupportedOperationException();
+  }
+}

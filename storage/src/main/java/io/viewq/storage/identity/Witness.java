@@ -1,0 +1,26 @@
+package io.viewq.storage.identity;
+
+import io.viewq.group.Incarnation;
+import java.util.Optional;
+
+/**
+ * A few bytes outside the data directory that outlive the process but not the machine. Nothing on a
+ * disk can show that it has not been restored from an image; the witness can.
+ */
+public interface Witness {
+  /**
+   * What the witness last saw.
+   *
+   * @param syncs counts the log's synced batches
+   */
+  record Testimony(Incarnation incarnation, long syncs) {}
+
+  /** Returns nothing if the machine has been rebooted since the last {@link #swear}. */
+  Optional<Testimony> testimony();
+
+  /** Replaces the testimony. If the process dies meanwhile, the old or the new one remains. */
+  void swear(Testimony testimony);
+
+  /** Raises the count of syncs. */
+  void advance(long syncs);
+}
