@@ -15,6 +15,21 @@ public final class InvalidRequestException extends Exception {
     this.code = code;
   }
 
+  /** For a request that is malformed, or past a limit that is not counted in bytes. */
+  public static InvalidRequestException invalid(String message) {
+    return new InvalidRequestException(ErrorCode.INVALID_REQUEST, message);
+  }
+
+  /** For a request that is past a limit in bytes. */
+  public static InvalidRequestException tooLarge(String message) {
+    return new InvalidRequestException(ErrorCode.TOO_LARGE, message);
+  }
+
+  /** Returns the same refusal, saying which part of the request it concerns. */
+  public InvalidRequestException within(String part) {
+    return new InvalidRequestException(code, "In `" + part + "`: " + getMessage());
+  }
+
   public Reply reply() {
     return Replies.failure(code, String.valueOf(getMessage()));
   }

@@ -1,6 +1,12 @@
 package io.viewq.dispatch.validation;
 
+import static io.viewq.dispatch.validation.InvalidRequestException.invalid;
+
+import io.viewq.protocol.Limits;
+import io.viewq.protocol.wire.ListTasks;
+import io.viewq.protocol.wire.OpenSession;
 import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Write;
 
 /**
  * A request that is within every limit of the API, so that delivering it cannot fail.
@@ -10,6 +16,86 @@ import io.viewq.protocol.wire.Request;
 public record ValidRequest(Request request, long fingerprint) {
   /** Checks a request. Any thread may call this. */
   public static ValidRequest of(Request request) throws InvalidRequestException {
-    throw new UnsupportedOperationException();
+    Fields.allKnown(request);
+    long fingerprint = 0;
+    switch (request.getKindCase()) {
+      case WRITE -> {
+        checkEnvelope(request.getWrite());
+        fingerprint = CommandCheck.fingerprintOf(request.getWrite());
+      }
+      case OPEN_SESSION -> checkOpening(request.getOpenSession());
+      case RESOLVE -> {
+        Fields.allKnown(request.getResolve());
+        checkOperationId(request.getResolve().getSession(), request.getResolve().getSeq());
+      }
+      case GET_TASK -> {
+        Fields.allKnown(request.getGetTask());
+        Fields.taskReference("task", request.getGetTask().getTask());
+      }
+      case GET_QUEUE -> {
+        Fields.allKnown(request.getGetQueue());
+        Fields.name("queue", request.getGetQueue().getQueue());
+      }
+      case GET_WORKER -> {
+        Fields.allKnown(request.getGetWorker());
+        Fields.name("worker", request.getGetWorker().getWorker());
+      }
+      case LIST_QUEUES -> Fields.allKnown(request.getListQueues());
+      case LIST_TASKS -> checkListing(request.getListTasks());
+      case DESCRIBE_CLUSTER -> Fields.allKnown(request.getDescribeCluster());
+      case ABANDON -> Fields.allKnown(request.getAbandon());
+      case KIND_NOT_SET -> throw invalid("The request asks for nothing. Set one of its kinds.");
+    }
+    if (!request.hasDescribeCluster() && !request.hasAbandon()) {
+      Fields.name("zone", request.getZone());
+    }
+    return new ValidRequest(request, fingerprint);
+  }
+
+  private static void checkEnvelope(Write write) throws InvalidRequestException {
+    Fields.allKnown(write);
+    checkOperationId(write.getSession(), write.getSeq());
+    if (Long.compareUnsigned(write.getAfter(), write.getSeq()) >= 0) {
+      throw invalid("`after` must be 0 or an earlier `seq` than this operation's own.");
+    }
+    Fields.range("wait_ms", Integer.toUnsignedLong(write.getWaitMs()), 0, Limits.WAIT_MILLIS);
+    if (write.getWaitMs() != 0 && !write.hasClaim()) {
+      throw invalid("Only a claim on `queues` can wait. Leave out `wait_ms`.");
+    }
+  }
+
+  /** The session's form is not checked: one that the group never issued counts as expired. */
+  private static void checkOperationId(String session, long seq) throws InvalidRequestException {
+    if (session.isEmpty() || session.length() > Limits.NAME_BYTES) {
+      throw invalid("The operation ID has no valid session. Use the one that opening returned.");
+    }
+    Fields.text("session", session);
+    if (seq < 1) {
+      throw invalid("The operation ID's `seq` must be from 1 to 2^63 - 1. Count it up from 1.");
+    }
+  }
+
+  private static void checkOpening(OpenSession opening) throws InvalidRequestException {
+    Fields.allKnown(opening);
+    if (!opening.getWorker().isEmpty()) {
+      Fields.name("worker", opening.getWorker());
+    }
+    Fields.text("key", opening.getKey());
+  }
+
+  private static void checkListing(ListTasks listing) throws InvalidRequestException {
+    Fields.allKnown(listing);
+    Fields.name("queue", listing.getQueue());
+    switch (listing.getState()) {
+      case READY, DELAYED, CLAIMED, OVERDUE, DEAD -> {}
+      case COMPLETED, CANCELLED, TASK_STATE_UNSPECIFIED, UNRECOGNIZED ->
+          throw invalid(
+              "`state` must be ready, delayed, claimed, overdue or dead."
+                  + " Finished tasks can only be looked up by id.");
+    }
+    if (listing.hasLimit()) {
+      Fields.range("limit", listing.getLimit(), 1, Limits.TASKS_PER_REQUEST);
+    }
+    Fields.text("after", listing.getAfter());
   }
 }

@@ -1,0 +1,204 @@
+package io.viewq.dispatch.validation;
+
+import static io.viewq.dispatch.validation.InvalidRequestException.invalid;
+import static io.viewq.dispatch.validation.InvalidRequestException.tooLarge;
+
+import io.viewq.protocol.Limits;
+import io.viewq.protocol.wire.Cancel;
+import io.viewq.protocol.wire.Claim;
+import io.viewq.protocol.wire.ClaimTask;
+import io.viewq.protocol.wire.Complete;
+import io.viewq.protocol.wire.Configure;
+import io.viewq.protocol.wire.Enqueue;
+import io.viewq.protocol.wire.Extend;
+import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.OnOverdue;
+import io.viewq.protocol.wire.Release;
+import io.viewq.protocol.wire.Requeue;
+import io.viewq.protocol.wire.Update;
+import io.viewq.protocol.wire.Write;
+
+/**
+ * Walks a write's command once, checking each field and adding it to the fingerprint.
+ *
+ * <p>Fingerprints are compared across versions, so the order of the fields here is a disk format. A
+ * field that is introduced later must add nothing while it is absent.
+ */
+final class CommandCheck {
+  private final Fingerprint fingerprint = new Fingerprint();
+
+  private CommandCheck() {}
+
+  static long fingerprintOf(Write write) throws InvalidRequestException {
+    CommandCheck check = new CommandCheck();
+    check.fingerprint.add(write.getCommandCase().getNumber());
+    switch (write.getCommandCase()) {
+      case ENQUEUE -> check.enqueue(write.getEnqueue());
+      case CLAIM -> check.claim(write.getClaim());
+      case CLAIM_TASK -> check.claimTask(write.getClaimTask());
+      case COMPLETE -> check.complete(write.getComplete());
+      case REQUEUE -> check.requeue(write.getRequeue());
+      case EXTEND -> check.extend(write.getExtend());
+      case CANCEL -> check.cancel(write.getCancel());
+      case RELEASE -> check.release(write.getRelease());
+      case UPDATE -> check.update(write.getUpdate());
+      case CONFIGURE -> check.configure(write.getConfigure());
+      case COMMAND_NOT_SET -> throw invalid("The write has no command. Set one.");
+    }
+    return check.fingerprint.value();
+  }
+
+  private void enqueue(Enqueue enqueue) throws InvalidRequestException {
+    Fields.allKnown(enqueue);
+    name("queue", enqueue.getQueue());
+    fingerprint.add(Fields.count("tasks", enqueue.getTasksCount(), Limits.TASKS_PER_REQUEST));
+    if (enqueue.getSerializedSize() > Limits.REQUEST_BYTES) {
+      throw tooLarge(
+          "`tasks` take over " + Limits.REQUEST_BYTES + " bytes. Split them over more requests.");
+    }
+    for (int i = 0; i < enqueue.getTasksCount(); i++) {
+      try {
+        newTask(enqueue.getTasks(i));
+      } catch (InvalidRequestException e) {
+        throw e.within("tasks[" + i + "]");
+      }
+    }
+  }
+
+  private void newTask(NewTask task) throws InvalidRequestException {
+    Fields.allKnown(task);
+    optionalName("id", task.hasId(), task.getId());
+    fingerprint.add(JsonText.hashOf("payload", task.getPayload()));
+    priority(task.getPriority());
+    delay(task.getDelayMs());
+    optionalName("lock", task.hasLock(), task.getLock());
+    optionalName("reply_to", task.hasReplyTo(), task.getReplyTo());
+  }
+
+  private void claim(Claim claim) throws InvalidRequestException {
+    Fields.allKnown(claim);
+    fingerprint.add(Fields.count("queues", claim.getQueuesCount(), Limits.QUEUES_PER_CLAIM));
+    for (String queue : claim.getQueuesList()) {
+      name("queues", queue);
+    }
+    int max = claim.hasMax() ? claim.getMax() : 1;
+    fingerprint.add(Fields.range("max", max, 1, Limits.TASKS_PER_REQUEST));
+    optionalLease(claim.hasLeaseMs(), claim.getLeaseMs());
+  }
+
+  private void claimTask(ClaimTask claim) throws InvalidRequestException {
+    Fields.allKnown(claim);
+    task(claim.getTask());
+    optionalLease(claim.hasLeaseMs(), claim.getLeaseMs());
+  }
+
+  private void complete(Complete complete) throws InvalidRequestException {
+    Fields.allKnown(complete);
+    task(complete.getTask());
+    fingerprint.add(complete.getToken());
+    if (fingerprint.flag(complete.hasResult())) {
+      fingerprint.add(JsonText.hashOf("result", complete.getResult()));
+    }
+    if (fingerprint.flag(complete.hasNext())) {
+      try {
+        claim(complete.getNext());
+      } catch (InvalidRequestException e) {
+        throw e.within("next");
+      }
+    }
+  }
+
+  private void requeue(Requeue requeue) throws InvalidRequestException {
+    Fields.allKnown(requeue);
+    task(requeue.getTask());
+    fingerprint.add(requeue.getToken());
+    delay(requeue.getDelayMs());
+    if (fingerprint.flag(requeue.hasPriority())) {
+      priority(requeue.getPriority());
+    }
+    optionalReason(requeue.hasReason(), requeue.getReason());
+  }
+
+  private void extend(Extend extend) throws InvalidRequestException {
+    Fields.allKnown(extend);
+    task(extend.getTask());
+    fingerprint.add(extend.getToken());
+    optionalLease(extend.hasLeaseMs(), extend.getLeaseMs());
+  }
+
+  private void cancel(Cancel cancel) throws InvalidRequestException {
+    Fields.allKnown(cancel);
+    task(cancel.getTask());
+  }
+
+  private void release(Release release) throws InvalidRequestException {
+    Fields.allKnown(release);
+    task(release.getTask());
+    optionalReason(release.hasReason(), release.getReason());
+  }
+
+  private void update(Update update) throws InvalidRequestException {
+    Fields.allKnown(update);
+    task(update.getTask());
+    if (fingerprint.flag(update.hasPriority())) {
+      priority(update.getPriority());
+    }
+    optionalName("queue", update.hasQueue(), update.getQueue());
+  }
+
+  private void configure(Configure configure) throws InvalidRequestException {
+    Fields.allKnown(configure);
+    name("queue", configure.getQueue());
+    if (fingerprint.flag(configure.hasPaused())) {
+      fingerprint.flag(configure.getPaused());
+    }
+    optionalLease(configure.hasLeaseMs(), configure.getLeaseMs());
+    if (fingerprint.flag(configure.hasMaxAttempts())) {
+      fingerprint.add(
+          Fields.range("max_attempts", configure.getMaxAttempts(), 1, Integer.MAX_VALUE));
+    }
+    if (fingerprint.flag(configure.hasOnOverdue())) {
+      if (configure.getOnOverdue() == OnOverdue.UNRECOGNIZED) {
+        throw invalid("`on_overdue` must be \"hold\" or \"requeue\".");
+      }
+      fingerprint.add(configure.getOnOverdueValue());
+    }
+  }
+
+  private void name(String field, String name) throws InvalidRequestException {
+    fingerprint.add(Fields.name(field, name));
+  }
+
+  private void task(String id) throws InvalidRequestException {
+    fingerprint.add(Fields.taskReference("task", id));
+  }
+
+  private void priority(long priority) throws InvalidRequestException {
+    fingerprint.add(
+        Fields.range("priority", priority, -Limits.EXACT_INTEGER, Limits.EXACT_INTEGER));
+  }
+
+  private void delay(long millis) throws InvalidRequestException {
+    fingerprint.add(Fields.range("delay_ms", millis, 0, Limits.EXACT_INTEGER));
+  }
+
+  private void optionalName(String field, boolean present, String name)
+      throws InvalidRequestException {
+    if (fingerprint.flag(present)) {
+      name(field, name);
+    }
+  }
+
+  /** An absent lease means the queue's setting, which no number spells out. */
+  private void optionalLease(boolean present, long millis) throws InvalidRequestException {
+    if (fingerprint.flag(present)) {
+      fingerprint.add(Fields.range("lease_ms", millis, 1, Limits.EXACT_INTEGER));
+    }
+  }
+
+  private void optionalReason(boolean present, String reason) throws InvalidRequestException {
+    if (fingerprint.flag(present)) {
+      fingerprint.add(Fields.text("reason", reason));
+    }
+  }
+}
