@@ -10,6 +10,7 @@ import picocli.CommandLine.Command;
     mixinStandardHelpOptions = true,
     scope = CommandLine.ScopeType.INHERIT,
     subcommands = {
+      InitCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Viewq {

@@ -1,0 +1,108 @@
+package io.viewq.cli;
+
+import io.viewq.server.config.Address;
+import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.config.ClusterDirectory;
+import io.viewq.server.config.ConfigException;
+import io.viewq.server.config.Durations;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code viewq init}. */
+@Command(name = "init", description = "Writes the configuration of a new cluster.")
+@SuppressWarnings("NullAway.Init") // Picocli sets the fields.
+final class InitCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+
+  @Parameters(
+      paramLabel = "DIR",
+      description = "Gets n1, n2, ..., each all that one node needs, and client.toml.")
+  private Path directory;
+
+  @Option(
+      names = "--nodes",
+      required = true,
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description = "A node serves HTTP on PORT, the native protocol on PORT+1, peers on PORT+2.")
+  private List<String> nodes;
+
+  @Option(
+      names = "--groups",
+      defaultValue = "64",
+      paramLabel = "N",
+      description = "How many groups the zones are spread over (default: ${DEFAULT-VALUE}).")
+  private int groups;
+
+  @Option(
+      names = "--replicas",
+      paramLabel = "N",
+      description = "Copies of each group: 1, 3 or 5 (default: the most that the nodes can hold).")
+  private Optional<Integer> replicas;
+
+  @Option(
+      names = "--retry-window",
+      defaultValue = "10m",
+      paramLabel = "DURATION",
+      description = "How long a retry gets the original result (default: ${DEFAULT-VALUE}).")
+  private String retryWindow;
+
+  @Option(
+      names = "--keep-finished",
+      defaultValue = "24h",
+      paramLabel = "DURATION",
+      description = "How long a finished task is remembered (default: ${DEFAULT-VALUE}).")
+  private String keepFinished;
+
+  @Option(
+      names = "--insecure",
+      description = "Allow hosts other than loopback, with no TLS and no tokens.")
+  private boolean insecure;
+
+  @Override
+  public Integer call() {
+    PrintWriter err = spec.commandLine().getErr();
+    try {
+      ClusterConfig cluster = cluster();
+      report(cluster, ClusterDirectory.create(directory, cluster));
+      return ExitCode.OK;
+    } catch (ConfigException e) {
+      err.println("viewq: " + e.getMessage());
+      return ExitCode.USAGE;
+    } catch (IOException e) {
+      err.println("viewq: cannot write " + directory + ": " + e);
+      return ExitCode.SOFTWARE;
+    }
+  }
+
+  private ClusterConfig cluster() {
+    return new ClusterConfig(
+        new SecureRandom().nextLong(),
+        nodes.stream().map(Address::parse).toList(),
+        groups,
+        replicas.orElse(ClusterConfig.defaultReplicas(nodes.size())),
+        Durations.parse(retryWindow),
+        Durations.parse(keepFinished),
+        insecure);
+  }
+
+  private void report(ClusterConfig cluster, List<Path> homes) {
+    PrintWriter out = spec.commandLine().getOut();
+    out.printf("Created cluster %s: %s.%n", cluster.name(), cluster.replicatedSettings());
+    out.println("It serves once every node has been started, each on its own host:");
+    for (int i = 0; i < homes.size(); i++) {
+      out.printf("  viewq node %s    # %s%n", homes.get(i), cluster.nodes().get(i));
+    }
+  }
+}

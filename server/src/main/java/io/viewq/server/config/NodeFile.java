@@ -1,0 +1,146 @@
+package io.viewq.server.config;
+
+import static java.util.stream.Collectors.joining;
+
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import io.viewq.group.NodeId;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.exc.UnrecognizedPropertyException;
+import tools.jackson.dataformat.toml.TomlMapper;
+
+/** Reads and writes the {@code node.toml} in a node's directory. */
+public final class NodeFile {
+  public static final String NAME = "node.toml";
+
+  private static final int VERSION = 1;
+  private static final TomlMapper TOML =
+      TomlMapper.builder()
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+          .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+          .build();
+
+  /** Read first, since a file of another version may have any other fields. */
+  @JsonIgnoreProperties(ignoreUnknown = true)
+  record Header(int version) {}
+
+  record Fields(
+      int version,
+      int node,
+      String clusterId,
+      int groups,
+      int replicas,
+      String retryWindow,
+      String keepFinished,
+      boolean insecure,
+      List<String> nodes) {}
+
+  private NodeFile() {}
+
+  /**
+   * Reads the directory's file.
+   *
+   * @throws ConfigException if it is missing or has a mistake
+   */
+  public static NodeConfig read(Path directory) {
+    Path file = directory.resolve(NAME);
+    try {
+      return parse(Files.readString(file));
+    } catch (NoSuchFileException e) {
+      throw new ConfigException(
+          "%s has no %s; give one of the directories that 'viewq init' wrote, such as DIR/n1"
+              .formatted(directory, NAME),
+          e);
+    } catch (IOException e) {
+      throw new ConfigException("cannot read %s: %s".formatted(file, e), e);
+    } catch (JacksonException e) {
+      throw new ConfigException(file + describe(e), e);
+    } catch (ConfigException e) {
+      throw new ConfigException(file + ": " + e.getMessage(), e);
+    }
+  }
+
+  static void write(Path directory, NodeConfig config) throws IOException {
+    ClusterConfig cluster = config.cluster();
+    String text =
+        """
+        version = %d
+        node = %d
+
+        # Fixed when the cluster is created. Nodes that differ in these refuse each other.
+        cluster_id = "%s"
+        groups = %d
+        replicas = %d
+        retry_window = "%s"
+        keep_finished = "%s"
+
+        # Allows hosts other than loopback to run without TLS or tokens.
+        insecure = %b
+
+        # n1, n2 and so on. Each serves HTTP on its port, the native protocol on the next,
+        # and its peers on the one after that.
+        %s"""
+            .formatted(
+                VERSION,
+                config.self().number(),
+                cluster.name(),
+                cluster.groups(),
+                cluster.replicas(),
+                Durations.format(cluster.retryWindow()),
+                Durations.format(cluster.keepFinished()),
+                cluster.insecure(),
+                nodesSetting(cluster));
+    Files.writeString(directory.resolve(NAME), text);
+  }
+
+  /** Returns the TOML that lists the nodes. An address has no character that needs an escape. */
+  static String nodesSetting(ClusterConfig cluster) {
+    return cluster.nodes().stream()
+        .map("  \"%s\",\n"::formatted)
+        .collect(joining("", "nodes = [\n", "]\n"));
+  }
+
+  private static NodeConfig parse(String text) {
+    int version = TOML.readValue(text, Header.class).version();
+    if (version != VERSION) {
+      throw new ConfigException(
+          "its version is %d, but this viewq reads version %d".formatted(version, VERSION));
+    }
+    Fields fields = TOML.readValue(text, Fields.class);
+    if (!fields.clusterId().matches("[0-9a-f]{16}")) {
+      throw new ConfigException("cluster_id must be 16 hexadecimal digits");
+    }
+    return new NodeConfig(
+        new NodeId(fields.node()),
+        new ClusterConfig(
+            HexFormat.fromHexDigitsToLong(fields.clusterId()),
+            fields.nodes().stream().map(Address::parse).toList(),
+            fields.groups(),
+            fields.replicas(),
+            Durations.parse(fields.retryWindow()),
+            Durations.parse(fields.keepFinished()),
+            fields.insecure()));
+  }
+
+  /** The library knows the line of a syntax error, and the key of any other. */
+  private static String describe(JacksonException e) {
+    if (e instanceof UnrecognizedPropertyException unknown) {
+      return ": '%s' is not a setting".formatted(unknown.getPropertyName());
+    } else if (!e.getPath().isEmpty()) {
+      return ": '%s' is missing or has the wrong type"
+          .formatted(e.getPath().getFirst().getPropertyName());
+    } else if (e.getLocation() != null && e.getLocation().getLineNr() > 0) {
+      return ", line %d: %s".formatted(e.getLocation().getLineNr(), e.getOriginalMessage());
+    }
+    return ": " + e.getOriginalMessage();
+  }
+}
