@@ -1,0 +1,26 @@
+package io.viewq.cli;
+
+/** How a command ended. Scripts rely on the numbers, which {@code docs/cli.md} lists. */
+public enum ExitCode {
+  OK(0),
+  /** Anything that has no code of its own. */
+  FAILED(1),
+  /** The command line or the request is wrong. Nothing changed. */
+  USAGE(2),
+  /** The cluster gave a final refusal, such as a stale token. Nothing changed. */
+  REFUSED(3),
+  /** The cluster, or a group of it, is not serving. No task changed. */
+  UNAVAILABLE(4),
+  /** The operation may or may not have happened. */
+  OUTCOME_UNKNOWN(5);
+
+  private final int number;
+
+  ExitCode(int number) {
+    this.number = number;
+  }
+
+  public int number() {
+    return number;
+  }
+}

@@ -1,0 +1,202 @@
+package io.viewq.client;
+
+import com.google.protobuf.ByteString;
+import io.viewq.client.engine.Engine;
+import io.viewq.protocol.wire.Cancel;
+import io.viewq.protocol.wire.Changed;
+import io.viewq.protocol.wire.Claim;
+import io.viewq.protocol.wire.ClaimTask;
+import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.Complete;
+import io.viewq.protocol.wire.Configure;
+import io.viewq.protocol.wire.Enqueue;
+import io.viewq.protocol.wire.EnqueuedTask;
+import io.viewq.protocol.wire.Extend;
+import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.QueueSettings;
+import io.viewq.protocol.wire.Release;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Requeue;
+import io.viewq.protocol.wire.SessionOpened;
+import io.viewq.protocol.wire.Update;
+import io.viewq.protocol.wire.Write;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+
+/**
+ * One worker's operations in one zone. Each is applied exactly once, and all but waiting claims are
+ * applied in the order in which they were started. Any thread may use a session, and it needs no
+ * closing.
+ *
+ * <p>Each verb has a short form for the usual case, and one that takes its whole message. Payloads
+ * and results are JSON text. Lists of claimed tasks leave out any that were taken from the worker
+ * while the answer was on its way through a failover.
+ */
+public final class Session {
+  private final Engine engine;
+  private final Zone zone;
+  private final SessionOpened opened;
+  private final AtomicLong lastSeq = new AtomicLong();
+
+  Session(Engine engine, Zone zone, SessionOpened opened) {
+    this.engine = engine;
+    this.zone = zone;
+    this.opened = opened;
+  }
+
+  public String id() {
+    return opened.getSession();
+  }
+
+  public Zone zone() {
+    return zone;
+  }
+
+  public String worker() {
+    return opened.getWorker();
+  }
+
+  /** Returns what the worker held when the session was opened, so that it can pick that up. */
+  public List<ClaimedTask> held() {
+    return opened.getHeldList();
+  }
+
+  /** Adds one task, whose ID the cluster chooses. */
+  public Operation<EnqueuedTask> enqueue(String queue, String payload) {
+    NewTask.Builder task = NewTask.newBuilder().setPayload(ByteString.copyFromUtf8(payload));
+    return operation(
+        Write.newBuilder().setEnqueue(Enqueue.newBuilder().setQueue(queue).addTasks(task)),
+        reply -> reply.getEnqueued().getTasks(0));
+  }
+
+  /** Adds tasks in one step. */
+  public Operation<List<EnqueuedTask>> enqueue(String queue, List<NewTask> tasks) {
+    return operation(
+        Write.newBuilder().setEnqueue(Enqueue.newBuilder().setQueue(queue).addAllTasks(tasks)),
+        reply -> reply.getEnqueued().getTasksList());
+  }
+
+  /** Claims one task from the first of the queues that has any, without waiting. */
+  public Operation<List<ClaimedTask>> claim(String... queues) {
+    return claim(Duration.ZERO, queues);
+  }
+
+  /** Claims one task, waiting for it up to {@code wait}, which is a minute at most. */
+  public Operation<List<ClaimedTask>> claim(Duration wait, String... queues) {
+    return claim(wait, oneFrom(queues));
+  }
+
+  /** Claims tasks, waiting for the first up to {@code wait}. */
+  public Operation<List<ClaimedTask>> claim(Duration wait, Claim claim) {
+    return operation(
+        Write.newBuilder().setClaim(claim).setWaitMs(Math.toIntExact(wait.toMillis())),
+        Session::stillHeld);
+  }
+
+  /** Claims one scanned task. */
+  public Operation<List<ClaimedTask>> claimTask(String task) {
+    return claimTask(ClaimTask.newBuilder().setTask(task).build());
+  }
+
+  public Operation<List<ClaimedTask>> claimTask(ClaimTask claim) {
+    return operation(Write.newBuilder().setClaimTask(claim), Session::stillHeld);
+  }
+
+  /** Completes a task and, if queues are named, claims the next from them in the same step. */
+  public Operation<List<ClaimedTask>> complete(ClaimedTask task, String... nextFrom) {
+    Complete.Builder complete =
+        Complete.newBuilder().setTask(task.getId()).setToken(task.getToken());
+    if (nextFrom.length > 0) {
+      complete.setNext(oneFrom(nextFrom));
+    }
+    return complete(complete.build());
+  }
+
+  /** Completes a task; the result is what its {@code next} claimed. */
+  public Operation<List<ClaimedTask>> complete(Complete complete) {
+    return operation(Write.newBuilder().setComplete(complete), Session::stillHeld);
+  }
+
+  /** Gives a task back, to be ready again after the delay. */
+  public Operation<Changed> requeue(ClaimedTask task, Duration delay) {
+    return requeue(
+        Requeue.newBuilder()
+            .setTask(task.getId())
+            .setToken(task.getToken())
+            .setDelayMs(delay.toMillis())
+            .build());
+  }
+
+  public Operation<Changed> requeue(Requeue requeue) {
+    return operation(Write.newBuilder().setRequeue(requeue), Reply::getChanged);
+  }
+
+  /** Renews a lease for the queue's usual time. The result says if a cancel was requested. */
+  public Operation<Changed> extend(ClaimedTask task) {
+    return extend(Extend.newBuilder().setTask(task.getId()).setToken(task.getToken()).build());
+  }
+
+  public Operation<Changed> extend(Extend extend) {
+    return operation(Write.newBuilder().setExtend(extend), Reply::getChanged);
+  }
+
+  /** Cancels a task that nobody holds, or asks its holder to stop. */
+  public Operation<Changed> cancel(String task) {
+    return operation(
+        Write.newBuilder().setCancel(Cancel.newBuilder().setTask(task)), Reply::getChanged);
+  }
+
+  /** Takes a task from its holder, or revives a dead one. */
+  public Operation<Changed> release(String task) {
+    return release(Release.newBuilder().setTask(task).build());
+  }
+
+  public Operation<Changed> release(Release release) {
+    return operation(Write.newBuilder().setRelease(release), Reply::getChanged);
+  }
+
+  /** Changes the priority or the queue of a ready or delayed task. */
+  public Operation<Changed> update(Update update) {
+    return operation(Write.newBuilder().setUpdate(update), Reply::getChanged);
+  }
+
+  /** Changes the named settings of a queue; the result is all of them. */
+  public Operation<QueueSettings> configure(Configure configure) {
+    return operation(
+        Write.newBuilder().setConfigure(configure), reply -> reply.getConfigured().getSettings());
+  }
+
+  /** Prepares any command, with the whole reply as its result. The session supplies the ID. */
+  public Operation<Reply> write(Write write) {
+    return operation(write.toBuilder(), reply -> reply);
+  }
+
+  private <T> Operation<T> operation(Write.Builder write, Function<Reply, T> result) {
+    return new Operation<>(engine, new NumberedOnce(this, write), result);
+  }
+
+  long nextSeq() {
+    return lastSeq.incrementAndGet();
+  }
+
+  private static Claim oneFrom(String[] queues) {
+    return Claim.newBuilder().addAllQueues(Arrays.asList(queues)).build();
+  }
+
+  // A device that acted on a revoked task would go for a pallet that is now somebody else's.
+  private static List<ClaimedTask> stillHeld(Reply reply) {
+    List<ClaimedTask> claimed =
+        (reply.hasCompleted() ? reply.getCompleted().getNext() : reply.getClaims()).getTasksList();
+    if (reply.getRevokedCount() == 0) {
+      return claimed;
+    }
+    List<ClaimedTask> held = new ArrayList<>(claimed);
+    held.removeIf(task -> reply.getRevokedList().contains(task.getId()));
+    return Collections.unmodifiableList(held);
+  }
+}

@@ -1,0 +1,107 @@
+package io.viewq.client;
+
+import io.viewq.client.engine.Engine;
+import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.GetQueue;
+import io.viewq.protocol.wire.GetTask;
+import io.viewq.protocol.wire.GetWorker;
+import io.viewq.protocol.wire.ListQueues;
+import io.viewq.protocol.wire.ListTasks;
+import io.viewq.protocol.wire.OpenSession;
+import io.viewq.protocol.wire.QueueInfo;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Resolve;
+import io.viewq.protocol.wire.TaskInfo;
+import io.viewq.protocol.wire.TaskPage;
+import io.viewq.protocol.wire.TaskState;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Function;
+
+/** One zone: its linearizable reads, and the sessions through which it is changed. */
+public final class Zone {
+  private final Engine engine;
+  private final String name;
+
+  Zone(Engine engine, String name) {
+    this.engine = engine;
+    this.name = name;
+  }
+
+  public String name() {
+    return name;
+  }
+
+  /** Opens a session under a made-up worker name, which suits producers and supervisors. */
+  public Call<Session> openSession() {
+    return openSession("");
+  }
+
+  /** Opens a session for a device, superseding the one that it had in this zone. */
+  public Call<Session> openSession(String worker) {
+    // Without the key, a late copy of this request would supersede the session that it opened.
+    OpenSession.Builder open =
+        OpenSession.newBuilder().setWorker(worker).setKey(UUID.randomUUID().toString());
+    return call(
+        request().setOpenSession(open),
+        reply -> new Session(engine, this, reply.getSessionOpened()));
+  }
+
+  /**
+   * Tells whether an operation happened, without making it happen. The result is the operation's
+   * original reply, which may be a failure; or is empty, and then no copy can ever be applied.
+   */
+  public Call<Optional<Reply>> resolve(OperationId id) {
+    return call(
+        request().setResolve(Resolve.newBuilder().setSession(id.session()).setSeq(id.seq())),
+        reply ->
+            reply.getResolved().hasOriginal()
+                ? Optional.of(reply.getResolved().getOriginal())
+                : Optional.empty());
+  }
+
+  /** Reads a task; fails as {@code TASK_NOT_FOUND} if there is none. */
+  public Call<TaskInfo> task(String id) {
+    return call(request().setGetTask(GetTask.newBuilder().setTask(id)), Reply::getTask);
+  }
+
+  /** Reads the first page of a queue's tasks in one unfinished state. */
+  public Call<TaskPage> tasks(String queue, TaskState state) {
+    return tasks(ListTasks.newBuilder().setQueue(queue).setState(state).build());
+  }
+
+  /** Reads any page of a queue's tasks. */
+  public Call<TaskPage> tasks(ListTasks page) {
+    return call(request().setListTasks(page), Reply::getTasks);
+  }
+
+  /** Reads a queue's counts and settings. */
+  public Call<QueueInfo> queue(String queue) {
+    return call(request().setGetQueue(GetQueue.newBuilder().setQueue(queue)), Reply::getQueue);
+  }
+
+  /** Reads every queue's counts and settings. */
+  public Call<List<QueueInfo>> queues() {
+    return call(
+        request().setListQueues(ListQueues.getDefaultInstance()),
+        reply -> reply.getQueues().getQueuesList());
+  }
+
+  /** Reads the tasks that a worker holds. */
+  public Call<List<ClaimedTask>> heldBy(String worker) {
+    return call(
+        request().setGetWorker(GetWorker.newBuilder().setWorker(worker)),
+        reply -> reply.getWorker().getHeldList());
+  }
+
+  Request.Builder request() {
+    return Request.newBuilder().setZone(name);
+  }
+
+  private <T> Call<T> call(Request.Builder request, Function<Reply, T> result) {
+    Request built = request.build();
+    return new Call<>(engine, () -> built, result);
+  }
+}
