@@ -1,0 +1,144 @@
+package io.viewq.dispatch.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A store key: a tag byte that says what kind of row it names, then numbers and texts. Keys with
+ * the same tag sort as their fields do, and no field's encoding is a prefix of another's.
+ */
+public final class Key implements Comparable<Key> {
+  /** A number's first byte is this plus its length, or less than this if it is negative. */
+  private static final int ZERO = 0x80;
+
+  private final byte[] bytes;
+  private final int hash;
+
+  private Key(byte[] bytes) {
+    this.bytes = bytes;
+    this.hash = hash(bytes);
+  }
+
+  /** Begins a key with a tag from 0 to 255. */
+  public static Builder tagged(int tag) {
+    return new Builder(tag);
+  }
+
+  /** Wraps what {@link #bytes} returned. The array must not be changed. */
+  public static Key wrap(byte[] bytes) {
+    return new Key(bytes);
+  }
+
+  /** Returns the key's own array, which must not be changed. */
+  public byte[] bytes() {
+    return bytes;
+  }
+
+  /** Returns a reader of the fields after the tag. */
+  public Reader fields() {
+    return new Reader(bytes);
+  }
+
+  @Override
+  public int compareTo(Key other) {
+    return Arrays.compareUnsigned(bytes, other.bytes);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Key key && hash == key.hash && Arrays.equals(bytes, key.bytes);
+  }
+
+  @Override
+  public int hashCode() {
+    return hash;
+  }
+
+  @Override
+  public String toString() {
+    return HexFormat.of().formatHex(bytes);
+  }
+
+  /** FNV-1a. With {@link Arrays#hashCode}'s small multiplier, consecutive numbers would collide. */
+  private static int hash(byte[] bytes) {
+    int hash = 0x811C9DC5;
+    for (byte b : bytes) {
+      hash = (hash ^ (b & 0xFF)) * 0x01000193;
+    }
+    return hash;
+  }
+
+  /** Appends a key's fields. */
+  public static final class Builder {
+    private byte[] bytes = new byte[48];
+    private int size;
+
+    private Builder(int tag) {
+      bytes[size++] = (byte) tag;
+    }
+
+    /** Appends any long, in one to nine bytes. */
+    public Builder number(long value) {
+      int length = (Long.SIZE + 7 - Long.numberOfLeadingZeros(value < 0 ? ~value : value)) / 8;
+      reserve(1 + length);
+      bytes[size++] = (byte) (value < 0 ? ZERO - 1 - length : ZERO + length);
+      for (int i = length - 1; i >= 0; i--) {
+        bytes[size++] = (byte) (value >> (8 * i));
+      }
+      return this;
+    }
+
+    /** Appends any text. UTF-8 has no byte 0xFF, so adding one to each frees 0 to end it. */
+    public Builder text(String value) {
+      byte[] utf8 = value.getBytes(UTF_8);
+      reserve(utf8.length + 1);
+      for (byte b : utf8) {
+        bytes[size++] = (byte) (b + 1);
+      }
+      bytes[size++] = 0;
+      return this;
+    }
+
+    public Key build() {
+      return new Key(Arrays.copyOf(bytes, size));
+    }
+
+    private void reserve(int more) {
+      if (size + more > bytes.length) {
+        bytes = Arrays.copyOf(bytes, 2 * size + more);
+      }
+    }
+  }
+
+  /** Reads a key's fields in the order in which they were appended. */
+  public static final class Reader {
+    private final byte[] bytes;
+    private int offset = 1;
+
+    private Reader(byte[] bytes) {
+      this.bytes = bytes;
+    }
+
+    public long number() {
+      int first = bytes[offset++] & 0xFF;
+      boolean negative = first < ZERO;
+      long value = negative ? -1 : 0;
+      for (int left = negative ? ZERO - 1 - first : first - ZERO; left > 0; left--) {
+        value = (value << 8) | (bytes[offset++] & 0xFF);
+      }
+      return value;
+    }
+
+    public String text() {
+      byte[] utf8 = new byte[bytes.length - offset];
+      int length = 0;
+      for (byte b = bytes[offset++]; b != 0; b = bytes[offset++]) {
+        utf8[length++] = (byte) (b - 1);
+      }
+      return new String(utf8, 0, length, UTF_8);
+    }
+  }
+}

@@ -1,0 +1,11 @@
+package io.viewq.dispatch.store;
+
+/** How one kind of row is stored, and what it weighs in a {@link RowCache}. */
+public interface RowCodec<V> {
+  void write(V row, RowWriter out);
+
+  V read(Key key, RowReader in);
+
+  /** Estimates the heap that the row takes, without its key. Called on each put, so be quick. */
+  int heapBytes(V row);
+}

@@ -1,0 +1,87 @@
+package io.viewq.dispatch.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes a row's fields compactly and without names, for {@link RowReader} to read in order. */
+public final class RowWriter {
+  private static final int MAX_VARINT_BYTES = 10;
+
+  private byte[] bytes = new byte[128];
+  private int size;
+
+  /** Appends any long; those from 0 to 127 take one byte, and negative ones ten. */
+  public RowWriter unsigned(long value) {
+    reserve(MAX_VARINT_BYTES);
+    long rest = value;
+    while ((rest & ~0x7FL) != 0) {
+      bytes[size++] = (byte) (rest | 0x80);
+      rest >>>= 7;
+    }
+    bytes[size++] = (byte) rest;
+    return this;
+  }
+
+  /** Appends any long; those from -64 to 63 take one byte. */
+  public RowWriter signed(long value) {
+    return unsigned((value << 1) ^ (value >> 63));
+  }
+
+  public RowWriter flag(boolean value) {
+    return unsigned(value ? 1 : 0);
+  }
+
+  public RowWriter text(String value) {
+    return optionalText(value);
+  }
+
+  public RowWriter optionalText(@Nullable String value) {
+    if (value == null) {
+      return unsigned(0);
+    }
+    byte[] utf8 = value.getBytes(UTF_8);
+    return unsigned(utf8.length + 1L).raw(utf8, 0, utf8.length);
+  }
+
+  public RowWriter bytes(ByteString value) {
+    return optionalBytes(value);
+  }
+
+  public RowWriter optionalBytes(@Nullable ByteString value) {
+    if (value == null) {
+      return unsigned(0);
+    }
+    unsigned(value.size() + 1L).reserve(value.size());
+    value.copyTo(bytes, size);
+    size += value.size();
+    return this;
+  }
+
+  /** Appends bytes without their length. */
+  public RowWriter raw(byte[] source, int offset, int length) {
+    reserve(length);
+    System.arraycopy(source, offset, bytes, size, length);
+    size += length;
+    return this;
+  }
+
+  public int size() {
+    return size;
+  }
+
+  /** Returns the row and leaves the writer empty, ready for the next. */
+  public byte[] finish() {
+    byte[] row = Arrays.copyOf(bytes, size);
+    size = 0;
+    return row;
+  }
+
+  private void reserve(int more) {
+    if (size + more > bytes.length) {
+      bytes = Arrays.copyOf(bytes, 2 * size + more);
+    }
+  }
+}
