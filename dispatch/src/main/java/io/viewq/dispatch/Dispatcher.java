@@ -7,71 +7,187 @@ import io.viewq.group.Checkpoint;
 import io.viewq.group.Clock;
 import io.viewq.group.Delivery;
 import io.viewq.group.Group;
+import io.viewq.group.Invariant;
 import io.viewq.group.Restore;
 import io.viewq.group.Snapshot;
 import io.viewq.group.Status;
 import io.viewq.group.View;
+import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /**
  * One replica of one group's task service. It owns no thread, socket, file or clock: a host feeds
  * it events, all on one thread, and calls {@link #drain} after each run of them.
+ *
+ * <p>It joins two halves. The {@link StateMachine} is the same on every replica. The {@link
+ * Service} looks after the requests that came to this one.
  */
 public final class Dispatcher implements Application {
   /** How often the host calls {@link #tick}. */
   public static final int TICK_MILLIS = 50;
+
+  private final Store store;
+  private final Group group;
+  private final Executor thread;
+  private final Standing standing;
+  private final StateMachine state;
+  private final Service service;
+
+  private long reportedPosition;
+
+  /** Completes on the dispatcher's thread, once the latest restore has been committed. */
+  private CompletableFuture<Void> restored = CompletableFuture.completedFuture(null);
 
   /**
    * Resumes from the store's checkpoint.
    *
    * @param thread runs a task on the dispatcher's thread, later, and then {@link #drain}
    */
-  public Dispatcher(
-      DispatchConfig config, Store store, Group group, Clock clock, Executor thread) {}
+  public Dispatcher(DispatchConfig config, Store store, Group group, Clock clock, Executor thread) {
+    Waiters waiters = new Waiters();
+    this.store = store;
+    this.group = group;
+    this.thread = thread;
+    this.standing = new Standing(clock);
+    this.state = new StateMachine(config, store, waiters);
+    this.service = new Service(state, waiters, standing, group, clock);
+    this.reportedPosition = state.checkpoint().position();
+  }
 
   /**
    * Takes any request for one of this group's zones. Unless the caller leaves, it gets one reply
    * within its {@code wait_ms} and 4 seconds.
    */
-  public void submit(ValidRequest request, Caller caller) {}
+  public void submit(ValidRequest request, Caller caller) {
+    service.submit(request, caller);
+  }
 
   /** Runs the timers. */
-  public void tick() {}
+  public void tick() {
+    service.tick();
+  }
 
   /** Acts on the events since the last call, in batches. */
-  public void drain() {}
+  public void drain() {
+    Checkpoint checkpoint = state.checkpoint();
+    if (checkpoint.position() != reportedPosition) {
+      reportedPosition = checkpoint.position();
+      group.applied(checkpoint);
+    }
+    service.drain();
+  }
 
   /** Sets whether enqueues are refused for lack of disk space. */
-  public void setDiskLow(boolean diskLow) {}
+  public void setDiskLow(boolean diskLow) {
+    service.setDiskLow(diskLow);
+  }
 
   /**
    * Writes all cached changes to the store. Once the host has made the store durable, it passes the
-   * checkpoint to {@link Group#saved}.
+   * checkpoint to {@link Group#saved}. While a restore is being committed, this writes nothing and
+   * returns the checkpoint that the store had before.
    */
   public Checkpoint writeBack() {
-    throw new UnsupportedOperationException();
+    if (!standing.isRestoring()) {
+      state.writeBack();
+    }
+    return state.writtenBack();
+  }
+
+  /** Returns a hash of the results computed so far, for comparing with other replicas. */
+  public ResultDigest resultDigest() {
+    return state.resultDigest();
   }
 
   @Override
-  public void deliver(Delivery delivery) {}
+  public void deliver(Delivery delivery) {
+    advanceTo(delivery.after());
+    List<ByteBuffer> messages = delivery.messages();
+    for (int i = 0; i < messages.size(); i++) {
+      LogMessage message = LogMessage.decode(messages.get(i));
+      Outcome outcome = state.apply(message, delivery.positionOf(i));
+      if (delivery.local()) {
+        service.delivered(message.tag(), outcome);
+      }
+    }
+    if (state.needsWriteBack()) {
+      state.writeBack();
+    }
+  }
 
   @Override
-  public void viewChanged(View view, Checkpoint after) {}
+  public void viewChanged(View view, Checkpoint after) {
+    advanceTo(after);
+    state.apply(view);
+  }
 
   @Override
-  public void barrierPassed(long barrier) {}
+  public void barrierPassed(long barrier) {
+    service.barrierPassed(barrier);
+  }
 
   @Override
-  public void statusChanged(Status status) {}
+  public void statusChanged(Status status) {
+    standing.setStatus(status);
+  }
 
   @Override
   public CompletableFuture<Snapshot> snapshot() {
-    throw new UnsupportedOperationException();
+    return restored.thenApply(
+        _ -> {
+          state.writeBack();
+          return store.snapshot();
+        });
   }
 
   @Override
   public CompletableFuture<Restore> restore(Checkpoint checkpoint) {
-    throw new UnsupportedOperationException();
+    return restored.thenApply(_ -> new Reloading(store.restore(checkpoint)));
+  }
+
+  private void advanceTo(Checkpoint next) {
+    Invariant.check(!standing.isRestoring(), "a delivery arrived while a restore was committed");
+    state.advanceTo(next);
+  }
+
+  /**
+   * Keeps the dispatcher off the store for as long as the commit runs, and then reloads the state.
+   * If the commit fails, nobody knows what the store holds, so the dispatcher stays off it.
+   */
+  private final class Reloading implements Restore {
+    private final Restore incoming;
+
+    Reloading(Restore incoming) {
+      this.incoming = incoming;
+    }
+
+    @Override
+    public CompletableFuture<Void> write(byte[] chunk) {
+      return incoming.write(chunk);
+    }
+
+    @Override
+    public CompletableFuture<Void> commit() {
+      return CompletableFuture.completedFuture(incoming).thenComposeAsync(this::begin, thread);
+    }
+
+    @Override
+    public void abandon() {
+      incoming.abandon();
+    }
+
+    private CompletableFuture<Void> begin(Restore restore) {
+      standing.setRestoring(true);
+      restored = restore.commit().thenRunAsync(this::end, thread);
+      return restored;
+    }
+
+    private void end() {
+      state.reload();
+      service.snapshotInstalled();
+      standing.setRestoring(false);
+    }
   }
 }

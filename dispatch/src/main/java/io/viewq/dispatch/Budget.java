@@ -1,0 +1,49 @@
+package io.viewq.dispatch;
+
+import org.jspecify.annotations.Nullable;
+
+/** A bound on the number and size of requests under way. Past it, new ones are refused. */
+final class Budget {
+  private final int maxCount;
+  private final long maxBytes;
+  private final @Nullable Budget whole;
+
+  private int count;
+  private long bytes;
+
+  Budget(int maxCount, long maxBytes) {
+    this(maxCount, maxBytes, null);
+  }
+
+  private Budget(int maxCount, long maxBytes, @Nullable Budget whole) {
+    this.maxCount = maxCount;
+    this.maxBytes = maxBytes;
+    this.whole = whole;
+  }
+
+  /** Returns a budget that can use at most the given fraction of this one. */
+  Budget share(double fraction) {
+    return new Budget((int) (maxCount * fraction), (long) (maxBytes * fraction), this);
+  }
+
+  /** The last request may overshoot, or else small ones could keep a large one out for ever. */
+  boolean hasRoom() {
+    return count < maxCount && bytes < maxBytes && (whole == null || whole.hasRoom());
+  }
+
+  void take(int requestBytes) {
+    add(1, requestBytes);
+  }
+
+  void giveBack(int requestBytes) {
+    add(-1, -requestBytes);
+  }
+
+  private void add(int requests, int requestBytes) {
+    count += requests;
+    bytes += requestBytes;
+    if (whole != null) {
+      whole.add(requests, requestBytes);
+    }
+  }
+}

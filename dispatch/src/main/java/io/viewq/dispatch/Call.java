@@ -1,0 +1,121 @@
+package io.viewq.dispatch;
+
+import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.group.Invariant;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Write;
+import java.util.Queue;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/**
+ * One admitted request. Being answered and being over are apart: a request that has timed out may
+ * still be held by the group, and counts against its budget until it is not.
+ */
+final class Call {
+  /** How long after its wait a call is given up: four seconds, less time for a tick to notice. */
+  private static final long PATIENCE_MILLIS = 4_000 - 2 * Dispatcher.TICK_MILLIS;
+
+  private final ValidRequest valid;
+  private final Caller caller;
+  private final Budget budget;
+  private final long waitEndMillis;
+
+  private boolean multicast;
+  private boolean answered;
+  private boolean over;
+
+  Call(ValidRequest valid, Caller caller, Budget budget, long nowMillis) {
+    this.valid = valid;
+    this.caller = caller;
+    this.budget = budget;
+    this.waitEndMillis = nowMillis + (isWaitingClaim(request()) ? write().getWaitMs() : 0);
+    budget.take(request().getSerializedSize());
+  }
+
+  static boolean isWaitingClaim(Request request) {
+    return request.getWrite().hasClaim() && request.getWrite().getWaitMs() > 0;
+  }
+
+  static boolean isRead(Request request) {
+    return !(request.hasWrite() || request.hasResolve() || request.hasOpenSession());
+  }
+
+  /** Gives up the hopeless calls in a queue, and keeps the rest in their order. */
+  static <T> void giveUpIn(Queue<T> queue, Function<T, Call> callOf, Predicate<Call> hopeless) {
+    for (int left = queue.size(); left > 0; left--) {
+      T item = queue.remove();
+      Call call = callOf.apply(item);
+      if (hopeless.test(call)) {
+        call.giveUp();
+      } else {
+        queue.add(item);
+      }
+    }
+  }
+
+  Request request() {
+    return valid.request();
+  }
+
+  String zone() {
+    return request().getZone();
+  }
+
+  Write write() {
+    return request().getWrite();
+  }
+
+  long fingerprint() {
+    return valid.fingerprint();
+  }
+
+  long waitEndMillis() {
+    return waitEndMillis;
+  }
+
+  /** Whether nobody is listening any more. */
+  boolean isAbandoned() {
+    return answered || caller.isGone();
+  }
+
+  boolean isOverdue(long nowMillis) {
+    return nowMillis >= waitEndMillis + PATIENCE_MILLIS;
+  }
+
+  void markMulticast() {
+    multicast = true;
+  }
+
+  /** Answers without a result. Only a request that never left may be told "not applied". */
+  void answerUndecided() {
+    answer(multicast ? Refusals.OUTCOME_UNKNOWN : Refusals.NO_QUORUM);
+  }
+
+  /** Ends the call with this reply, unless it has had one. */
+  void finish(Reply reply) {
+    end();
+    answer(reply);
+  }
+
+  /** Ends the call without a result. */
+  void giveUp() {
+    end();
+    answerUndecided();
+  }
+
+  /** Ends the call without an answer. */
+  void end() {
+    Invariant.check(!over, "a call ended twice");
+    over = true;
+    budget.giveBack(request().getSerializedSize());
+  }
+
+  private void answer(Reply reply) {
+    if (!answered) {
+      answered = true;
+      caller.reply(reply);
+    }
+  }
+}

@@ -1,0 +1,106 @@
+package io.viewq.dispatch;
+
+import io.viewq.group.Group;
+import io.viewq.protocol.wire.Write;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** This replica's messages that are multicast and not yet delivered, and who waits for each. */
+final class Flights {
+  /** Writes that agree in all of this would be answered alike, so they can share one message. */
+  private record Copy(
+      LogMessage.Kind kind, String zone, String session, long seq, long after, long fingerprint) {}
+
+  private record Flight(long tag, @Nullable Copy copy, List<Call> calls) {}
+
+  private final Group group;
+  private final Consumer<Call> onLost;
+  private final ArrayDeque<Flight> inOrder = new ArrayDeque<>();
+  private final Map<Copy, Flight> byCopy = new HashMap<>();
+
+  private long sentTag;
+  private long endedTag;
+  private long timerTag;
+
+  /** Takes what to do with a call whose message this replica will never see delivered. */
+  Flights(Group group, Consumer<Call> onLost) {
+    this.group = group;
+    this.onLost = onLost;
+  }
+
+  void send(LogMessage.Kind kind, Call call) {
+    call.markMulticast();
+    Copy copy = call.request().hasWrite() ? copyOf(kind, call) : null;
+    Flight flight = new Flight(sentTag + 1, copy, new ArrayList<>(1));
+    Flight earlier = copy == null ? null : byCopy.putIfAbsent(copy, flight);
+    if (earlier != null) {
+      earlier.calls().add(call);
+      return;
+    }
+    flight.calls().add(call);
+    inOrder.add(flight);
+    group.multicast(new LogMessage(kind, ++sentTag, call.fingerprint(), call.request()).encode());
+  }
+
+  /** Multicasts a timer message, unless one is in flight. */
+  void sendTimer() {
+    if (timerTag <= endedTag) {
+      timerTag = ++sentTag;
+      group.multicast(LogMessage.timer(timerTag).encode());
+    }
+  }
+
+  /**
+   * Ends the flight of a delivered message, and returns its calls, the sender first. There are none
+   * for a timer, or for a message that crossed a snapshot's installation and was taken for lost.
+   */
+  List<Call> land(long tag) {
+    loseUpTo(tag - 1);
+    endedTag = Math.max(endedTag, tag);
+    return hasFlightUpTo(tag) ? removeFirst() : List.of();
+  }
+
+  /** Gives up every flight, as the group does when it installs a snapshot. */
+  void loseAll() {
+    loseUpTo(sentTag);
+    endedTag = sentTag;
+  }
+
+  void forEachCall(Consumer<Call> action) {
+    inOrder.forEach(flight -> flight.calls().forEach(action));
+  }
+
+  private void loseUpTo(long tag) {
+    while (hasFlightUpTo(tag)) {
+      removeFirst().forEach(onLost);
+    }
+  }
+
+  private boolean hasFlightUpTo(long tag) {
+    return !inOrder.isEmpty() && inOrder.getFirst().tag() <= tag;
+  }
+
+  private List<Call> removeFirst() {
+    Flight flight = inOrder.removeFirst();
+    if (flight.copy() != null) {
+      byCopy.remove(flight.copy());
+    }
+    return flight.calls();
+  }
+
+  private static Copy copyOf(LogMessage.Kind kind, Call call) {
+    Write write = call.write();
+    return new Copy(
+        kind,
+        call.zone(),
+        write.getSession(),
+        write.getSeq(),
+        write.getAfter(),
+        call.fingerprint());
+  }
+}

@@ -1,0 +1,74 @@
+package io.viewq.dispatch;
+
+import io.viewq.dispatch.sessions.Verdict;
+import io.viewq.protocol.Replies;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Failure;
+import io.viewq.protocol.wire.Reply;
+
+/** The errors that are not an operation's result. They are constants, so refusing is cheap. */
+final class Refusals {
+  static final Reply MISMATCH =
+      Replies.failure(
+          ErrorCode.OPERATION_MISMATCH,
+          "This operation ID belongs to a different operation. Use a new SEQ for a new one.");
+  static final Reply OUT_OF_ORDER =
+      Replies.failure(
+          ErrorCode.OUT_OF_ORDER,
+          "The operation that this one must follow is undecided. Send both again, in order.");
+  static final Reply OVERLOADED =
+      retryAfter(
+          100,
+          ErrorCode.OVERLOADED,
+          "This node has too many requests under way in the zone's group. Retry the same ID soon.");
+  static final Reply NO_QUORUM =
+      retryAfter(
+          200,
+          ErrorCode.NO_QUORUM,
+          "This node cannot reach a majority of the zone's group. Retry the same ID on any node.");
+  static final Reply DISK_FULL =
+      retryAfter(
+          1_000,
+          ErrorCode.DISK_FULL,
+          "This node is too low on disk space for new tasks. Free some, and retry the same ID.");
+  static final Reply OUTCOME_UNKNOWN =
+      Replies.failure(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "This node cannot tell whether the request is applied. Retry the same ID on any node.");
+
+  private static final Reply SESSION_EXPIRED =
+      Replies.failure(
+          ErrorCode.SESSION_EXPIRED,
+          "The session has expired or is not this zone's. Open a new one, and look the task or"
+              + " worker up instead of resending the operation.");
+  private static final Reply ABORTED =
+      Replies.failure(
+          ErrorCode.OPERATION_ABORTED,
+          "The operation was resolved as aborted and will never be applied. Use a new SEQ.");
+  private static final Reply OPERATION_EXPIRED =
+      Replies.failure(
+          ErrorCode.OPERATION_EXPIRED,
+          "The retry window of this SEQ, or of a higher one, has passed. Look the task or worker up"
+              + " instead of resending the operation.");
+  private static final Reply SUPERSEDED =
+      Replies.failure(
+          ErrorCode.SESSION_SUPERSEDED,
+          "The worker has opened a newer session, so the operation will never be applied. Use the"
+              + " newer session, and give each device a worker name of its own.");
+
+  private Refusals() {}
+
+  static Reply of(Verdict.Barred barred) {
+    return switch (barred) {
+      case SESSION_EXPIRED -> SESSION_EXPIRED;
+      case ABORTED -> ABORTED;
+      case OPERATION_EXPIRED -> OPERATION_EXPIRED;
+      case SUPERSEDED -> SUPERSEDED;
+    };
+  }
+
+  private static Reply retryAfter(int millis, ErrorCode code, String message) {
+    Failure failure = Replies.failure(code, message).getFailure();
+    return Reply.newBuilder().setFailure(failure.toBuilder().setRetryAfterMs(millis)).build();
+  }
+}

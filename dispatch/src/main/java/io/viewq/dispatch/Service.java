@@ -1,0 +1,205 @@
+package io.viewq.dispatch;
+
+import io.viewq.dispatch.LogMessage.Kind;
+import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.group.Clock;
+import io.viewq.group.Group;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Predicate;
+
+/**
+ * Takes this replica's own requests from admission to their answers. A call is in one place at a
+ * time: pending, in flight, parked, or behind a barrier. What this class sees of the state only
+ * steers calls; an operation is decided nowhere but at its delivery.
+ */
+final class Service {
+  /** While there is no room to wait, how often to look for claims whose callers have left. */
+  private static final long PURGE_INTERVAL_MILLIS = 1_000;
+
+  private final Clock clock;
+  private final Standing standing;
+  private final StateMachine state;
+  private final Waiters waiters;
+  private final Admission admission = new Admission();
+  private final Flights flights;
+  private final Reads reads;
+
+  /** Calls on their way in, in order of arrival. They stay here while the replica cannot serve. */
+  private final Queue<Call> pending = new ArrayDeque<>();
+
+  private boolean diskLow;
+  private long nextPurgeMillis = Long.MIN_VALUE;
+
+  Service(StateMachine state, Waiters waiters, Standing standing, Group group, Clock clock) {
+    this.clock = clock;
+    this.standing = standing;
+    this.waiters = waiters;
+    this.state = state;
+    this.flights = new Flights(group, this::lose);
+    this.reads = new Reads(group);
+  }
+
+  void setDiskLow(boolean diskLow) {
+    this.diskLow = diskLow;
+  }
+
+  void submit(ValidRequest request, Caller caller) {
+    Budget budget = admission.budgetFor(request.request());
+    if (standing.isOut()) {
+      caller.reply(Refusals.NO_QUORUM);
+    } else if (!budget.hasRoom()) {
+      caller.reply(Refusals.OVERLOADED);
+    } else if (diskLow && addsTasks(request.request())) {
+      caller.reply(Refusals.DISK_FULL);
+    } else {
+      pending.add(new Call(request, caller, budget, clock.monotonicMillis()));
+    }
+  }
+
+  /** Answers those who wait for one of this process's messages, which has just been applied. */
+  void delivered(long tag, Outcome outcome) {
+    List<Call> calls = flights.land(tag);
+    if (calls.isEmpty()) {
+      return;
+    }
+    Reply reply = outcome.reply();
+    if (reply == null) {
+      calls.forEach(this::waitOn);
+      return;
+    }
+    calls.forEach(waiters::leave);
+    calls.getFirst().finish(reply);
+    for (int i = 1; i < calls.size(); i++) {
+      answerDuplicate(calls.get(i), reply);
+    }
+  }
+
+  void barrierPassed(long barrier) {
+    reads.barrierPassed(barrier);
+  }
+
+  /** The new state may hold anything, so each parked claim has to look at it afresh. */
+  void snapshotInstalled() {
+    flights.loseAll();
+    waiters.endWaitsIf(_ -> true);
+  }
+
+  void tick() {
+    long nowMillis = clock.monotonicMillis();
+    waiters.expire(nowMillis);
+    boolean out = standing.isOut();
+    if (out) {
+      waiters.endWaitsIf(_ -> true);
+    }
+    waiters.moveUnparkedTo(pending);
+    giveUp(call -> out || call.isOverdue(nowMillis));
+    if (!admission.hasRoomToWait() && nowMillis >= nextPurgeMillis) {
+      nextPurgeMillis = nowMillis + PURGE_INTERVAL_MILLIS;
+      waiters.endWaitsIf(Call::isAbandoned);
+    }
+    sendTimerIfDueBy(standing.groupMillis());
+  }
+
+  void drain() {
+    if (!standing.isRestoring()) {
+      reads.answerPassed();
+    }
+    if (standing.isServing()) {
+      // Parked claims go first, as they have waited longer than any that is pending.
+      waiters.wake(state::claimable, call -> flights.send(Kind.PROBE, call));
+      waiters.moveUnparkedTo(pending);
+      while (!pending.isEmpty()) {
+        route(pending.remove());
+      }
+      reads.requestBarrier();
+      // One timer message does bounded work, so a backlog takes many, which must not wait for
+      // ticks.
+      sendTimerIfDueBy(state.checkpoint().timeMillis());
+    }
+  }
+
+  private void route(Call call) {
+    Request request = call.request();
+    if (Call.isRead(request)) {
+      reads.add(call, () -> state.read(request, groupMillis()));
+    } else if (Call.isWaitingClaim(request)) {
+      routeWaitingClaim(call);
+    } else {
+      flights.send(Kind.REQUEST, call);
+    }
+  }
+
+  /**
+   * A replica that lags may park a claim that it should not, but then the deliveries that it lacks
+   * end the wait. A claim that looks finished or invalid gets its answer from the order.
+   */
+  private void routeWaitingClaim(Call call) {
+    if (call.isAbandoned()) {
+      call.end();
+    } else if (clock.monotonicMillis() >= call.waitEndMillis()) {
+      flights.send(Kind.REQUEST, call);
+    } else if (state.wouldFindNothing(call.zone(), call.write(), groupMillis())) {
+      waiters.park(call);
+    } else {
+      flights.send(Kind.PROBE, call);
+    }
+  }
+
+  private void waitOn(Call call) {
+    if (call.isAbandoned()) {
+      waiters.leave(call);
+      call.end();
+    } else {
+      waiters.park(call);
+    }
+  }
+
+  /**
+   * A duplicate may have arrived long after the message that it shared was ordered. Without a
+   * barrier, a lagging replica would leave out of {@code revoked} tasks that had gone by then.
+   */
+  private void answerDuplicate(Call call, Reply reply) {
+    boolean isResult = reply.getPosition() != 0;
+    if (StateMachine.claimedIn(reply).isEmpty()) {
+      call.finish(isResult ? state.replay(call.zone(), reply) : reply);
+    } else {
+      reads.add(call, () -> state.replay(call.zone(), reply));
+    }
+  }
+
+  private void lose(Call call) {
+    waiters.leave(call);
+    call.giveUp();
+  }
+
+  private void giveUp(Predicate<Call> hopeless) {
+    Call.giveUpIn(pending, call -> call, hopeless);
+    reads.giveUp(hopeless);
+    flights.forEachCall(
+        call -> {
+          if (hopeless.test(call)) {
+            call.answerUndecided();
+          }
+        });
+  }
+
+  private void sendTimerIfDueBy(long groupMillis) {
+    if (standing.isServing() && standing.isSequencer() && state.nextTimerMillis() <= groupMillis) {
+      flights.sendTimer();
+    }
+  }
+
+  /** A full disk must not keep the result of a finished enqueue from its retry. */
+  private boolean addsTasks(Request request) {
+    return request.getWrite().hasEnqueue()
+        && (standing.isRestoring() || !state.isDone(request.getZone(), request.getWrite()));
+  }
+
+  private long groupMillis() {
+    return Math.max(state.checkpoint().timeMillis(), standing.groupMillis());
+  }
+}

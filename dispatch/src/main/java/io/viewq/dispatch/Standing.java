@@ -1,0 +1,64 @@
+package io.viewq.dispatch;
+
+import io.viewq.group.Clock;
+import io.viewq.group.Status;
+
+/** Whether this replica can serve, since when it could not, and its guess at group time. */
+final class Standing {
+  /** Requests wait out a shorter break in service, such as a view change. */
+  private static final long OUTAGE_MILLIS = 2_000;
+
+  private final Clock clock;
+
+  private Status status = Status.STARTING;
+  private boolean restoring;
+  private long servedUntilMillis;
+  private long clockOffsetMillis;
+
+  Standing(Clock clock) {
+    this.clock = clock;
+    this.servedUntilMillis = clock.monotonicMillis();
+  }
+
+  void setStatus(Status status) {
+    noteService();
+    this.status = status;
+    if (status.serving()) {
+      clockOffsetMillis = status.clockOffsetMillis();
+    }
+  }
+
+  void setRestoring(boolean restoring) {
+    noteService();
+    this.restoring = restoring;
+  }
+
+  /** Whether a snapshot is being committed, so that the state and its store are out of bounds. */
+  boolean isRestoring() {
+    return restoring;
+  }
+
+  boolean isServing() {
+    return status.serving() && !restoring;
+  }
+
+  boolean isSequencer() {
+    return status.role() == Status.Role.SEQUENCER;
+  }
+
+  /** Whether it has not served for so long that callers had better try elsewhere. */
+  boolean isOut() {
+    return !isServing() && clock.monotonicMillis() - servedUntilMillis >= OUTAGE_MILLIS;
+  }
+
+  /** Estimates group time, which an idle group's last delivery can trail by any amount. */
+  long groupMillis() {
+    return clock.monotonicMillis() + clockOffsetMillis;
+  }
+
+  private void noteService() {
+    if (isServing()) {
+      servedUntilMillis = clock.monotonicMillis();
+    }
+  }
+}

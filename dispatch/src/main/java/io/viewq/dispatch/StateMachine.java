@@ -1,0 +1,254 @@
+package io.viewq.dispatch;
+
+import io.viewq.dispatch.sessions.Opened;
+import io.viewq.dispatch.sessions.Session;
+import io.viewq.dispatch.sessions.SessionTable;
+import io.viewq.dispatch.sessions.Verdict;
+import io.viewq.dispatch.store.Store;
+import io.viewq.dispatch.tasks.TaskBoard;
+import io.viewq.group.Checkpoint;
+import io.viewq.group.Invariant;
+import io.viewq.group.View;
+import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Resolve;
+import io.viewq.protocol.wire.Resolved;
+import io.viewq.protocol.wire.SessionOpened;
+import io.viewq.protocol.wire.Write;
+import java.util.List;
+
+/**
+ * The replicated state: tasks behind the deduplication table. It is a function of the delivered
+ * sequence alone, so it has no clock, and knows nothing of who is waiting on this replica.
+ */
+final class StateMachine {
+  /** Hears, during a change, of all that could end a claim's wait. */
+  interface Listener extends TaskBoard.Listener {
+    void decided(String session, long seq);
+
+    void superseded(String session);
+  }
+
+  /** After a longer outage, holders get {@link #LEASE_GRACE_MILLIS} to extend their leases. */
+  private static final long SHORT_OUTAGE_MILLIS = 5_000;
+
+  private static final long LEASE_GRACE_MILLIS = 30_000;
+
+  private final DispatchConfig config;
+  private final Store store;
+  private final Listener listener;
+
+  private SessionTable sessions;
+  private TaskBoard board;
+  private Checkpoint checkpoint;
+  private Checkpoint writtenBack;
+
+  StateMachine(DispatchConfig config, Store store, Listener listener) {
+    this.config = config;
+    this.store = store;
+    this.listener = listener;
+    load();
+  }
+
+  /** Forgets all that is cached, and resumes from the store. */
+  void reload() {
+    load();
+  }
+
+  Checkpoint checkpoint() {
+    return checkpoint;
+  }
+
+  ResultDigest resultDigest() {
+    return new ResultDigest(checkpoint.position(), sessions.digest());
+  }
+
+  /** Moves on to a checkpoint. The messages up to it must be applied before the next write-back. */
+  void advanceTo(Checkpoint next) {
+    Invariant.check(next.position() > checkpoint.position(), "a position was delivered twice");
+    Invariant.check(next.elapsedMillis() >= checkpoint.elapsedMillis(), "group time went back");
+    checkpoint = next;
+  }
+
+  Outcome apply(LogMessage message, long position) {
+    if (message.kind() == LogMessage.Kind.TIMER) {
+      board.runTimers(position, checkpoint.timeMillis());
+      return Outcome.NONE;
+    }
+    Request request = message.request();
+    return switch (request.getKindCase()) {
+      case WRITE -> write(message, position);
+      case RESOLVE -> resolve(request.getZone(), request.getResolve(), position);
+      case OPEN_SESSION -> open(request, position);
+      default -> throw new Invariant.Violation("a " + request.getKindCase() + " was multicast");
+    };
+  }
+
+  void apply(View view) {
+    if (view.outageMillis() > SHORT_OUTAGE_MILLIS) {
+      board.holdLeasesUntil(checkpoint.timeMillis() + LEASE_GRACE_MILLIS);
+    }
+  }
+
+  /** Answers a read, with leases counted from that group time. */
+  Reply read(Request request, long nowMillis) {
+    Reply.Builder reply = board.read(request, nowMillis);
+    boolean malformed = reply.getFailure().getCode() == ErrorCode.INVALID_REQUEST;
+    return reply.setPosition(malformed ? 0 : checkpoint.position()).build();
+  }
+
+  /** Returns a result as a retry gets it, with the tasks that it no longer holds by now. */
+  Reply replay(String zone, Reply result) {
+    Reply.Builder reply = result.toBuilder().setReplayed(true).clearRevoked();
+    for (ClaimedTask task : claimedIn(result)) {
+      if (!board.isHeldWith(zone, task.getId(), task.getToken())) {
+        reply.addRevoked(task.getId());
+      }
+    }
+    return reply.build();
+  }
+
+  static List<ClaimedTask> claimedIn(Reply result) {
+    return (result.hasCompleted() ? result.getCompleted().getNext() : result.getClaims())
+        .getTasksList();
+  }
+
+  /** Whether a claim would be applied, and find no task, if it were ordered at that group time. */
+  boolean wouldFindNothing(String zone, Write claim, long nowMillis) {
+    long elapsedMillis = checkpoint.elapsedMillis() + (nowMillis - checkpoint.timeMillis());
+    return claim.getClaim().getQueuesList().stream().allMatch(queue -> claimable(zone, queue) == 0)
+        && sessions.check(zone, claim.getSession(), claim.getSeq(), elapsedMillis)
+            instanceof Verdict.Undecided(Session session)
+        && isInOrder(session, claim);
+  }
+
+  /** Whether a write's ID has a result to replay. */
+  boolean isDone(String zone, Write write) {
+    return check(zone, write.getSession(), write.getSeq()) instanceof Verdict.Done;
+  }
+
+  long claimable(String zone, String queue) {
+    return board.claimable(zone, queue);
+  }
+
+  long nextTimerMillis() {
+    return board.nextTimerMillis();
+  }
+
+  boolean needsWriteBack() {
+    return sessions.needsWriteBack() || board.needsWriteBack();
+  }
+
+  /** Brings the store up to the checkpoint. Tasks and results must get there in one step. */
+  void writeBack() {
+    if (checkpoint.equals(writtenBack)) {
+      return;
+    }
+    sessions.sweep(checkpoint.elapsedMillis());
+    store.write(
+        checkpoint,
+        changes -> {
+          board.writeBack(changes);
+          sessions.writeBack(changes, checkpoint.elapsedMillis());
+        });
+    writtenBack = checkpoint;
+  }
+
+  Checkpoint writtenBack() {
+    return writtenBack;
+  }
+
+  private void load() {
+    String namePrefix = Long.toUnsignedString(config.clusterId(), 36) + "-" + config.group() + "-";
+    long sessionBytes = config.cacheBytes() / 3;
+    long taskBytes = config.cacheBytes() - sessionBytes;
+    sessions = new SessionTable(store, namePrefix, config.retryWindowMillis(), sessionBytes);
+    board = new TaskBoard(store, config.keepFinishedMillis(), taskBytes, listener);
+    checkpoint = store.checkpoint();
+    writtenBack = checkpoint;
+  }
+
+  private Outcome write(LogMessage message, long position) {
+    String zone = message.request().getZone();
+    Write write = message.request().getWrite();
+    return switch (check(zone, write.getSession(), write.getSeq())) {
+      case Verdict.Undecided(Session session) ->
+          isInOrder(session, write)
+              ? execute(session, message, position)
+              : () -> Refusals.OUT_OF_ORDER;
+      case Verdict.Done done ->
+          done.fingerprint() == message.fingerprint()
+              ? () -> replay(zone, done.reply())
+              : () -> Refusals.MISMATCH;
+      case Verdict.Barred barred -> () -> Refusals.of(barred);
+    };
+  }
+
+  private Outcome execute(Session session, LogMessage message, long position) {
+    String zone = message.request().getZone();
+    Write write = message.request().getWrite();
+    Reply result =
+        board
+            .apply(zone, session.worker(), write, position, checkpoint.timeMillis())
+            .setPosition(position)
+            .build();
+    if (message.kind() == LogMessage.Kind.PROBE
+        && result.hasClaims()
+        && claimedIn(result).isEmpty()) {
+      return Outcome.NONE;
+    }
+    sessions.remember(
+        session, write.getSeq(), message.fingerprint(), result, checkpoint.elapsedMillis());
+    listener.decided(write.getSession(), write.getSeq());
+    return () -> result;
+  }
+
+  private Outcome resolve(String zone, Resolve resolve, long position) {
+    return switch (check(zone, resolve.getSession(), resolve.getSeq())) {
+      case Verdict.Undecided(Session session) -> {
+        sessions.abort(session, resolve.getSeq(), checkpoint.elapsedMillis());
+        listener.decided(resolve.getSession(), resolve.getSeq());
+        yield () -> resolved(Resolved.newBuilder(), position);
+      }
+      case Verdict.Done done ->
+          () -> resolved(Resolved.newBuilder().setOriginal(done.reply()), position);
+      case Verdict.Barred.ABORTED -> () -> resolved(Resolved.newBuilder(), position);
+      case Verdict.Barred barred -> () -> Refusals.of(barred);
+    };
+  }
+
+  /** A repeated opening tells what the worker holds now, so it has a position of its own. */
+  private Outcome open(Request request, long position) {
+    String zone = request.getZone();
+    Opened opened =
+        sessions.open(zone, request.getOpenSession(), position, checkpoint.elapsedMillis());
+    if (opened.superseded() != null) {
+      listener.superseded(opened.superseded());
+    }
+    return () ->
+        Reply.newBuilder()
+            .setPosition(position)
+            .setReplayed(opened.replayed())
+            .setSessionOpened(
+                SessionOpened.newBuilder()
+                    .setSession(opened.session())
+                    .setWorker(opened.worker())
+                    .addAllHeld(board.held(zone, opened.worker(), checkpoint.timeMillis())))
+            .build();
+  }
+
+  private Verdict check(String zone, String session, long seq) {
+    return sessions.check(zone, session, seq, checkpoint.elapsedMillis());
+  }
+
+  private boolean isInOrder(Session session, Write write) {
+    return write.getAfter() == 0
+        || sessions.isDecided(session, write.getAfter(), checkpoint.elapsedMillis());
+  }
+
+  private static Reply resolved(Resolved.Builder resolved, long position) {
+    return Reply.newBuilder().setPosition(position).setResolved(resolved).build();
+  }
+}

@@ -1,0 +1,23 @@
+package io.viewq.dispatch.sessions;
+
+import io.viewq.dispatch.store.RowReader;
+import io.viewq.dispatch.store.RowWriter;
+
+/**
+ * Points at a result in a session's {@link Chain}. It repeats the result's SEQ and time, so that a
+ * search never reads a result that is too low or has been dropped.
+ *
+ * @param rank the result's jump leads 2^rank - 1 results back
+ */
+record Link(long seq, long millis, long address, int rank) {
+  /** Stands before a chain's first result. Its SEQ is below every operation's. */
+  static final Link NONE = new Link(0, 0, 0, 0);
+
+  void write(RowWriter out) {
+    out.unsigned(seq).unsigned(millis).unsigned(address).unsigned(rank);
+  }
+
+  static Link read(RowReader in) {
+    return new Link(in.unsigned(), in.unsigned(), in.unsigned(), in.unsignedInt());
+  }
+}

@@ -1,0 +1,150 @@
+package io.viewq.dispatch.sessions;
+
+import static java.util.Objects.requireNonNull;
+
+import io.viewq.dispatch.store.Changes;
+import io.viewq.dispatch.store.Key;
+import io.viewq.dispatch.store.Store;
+import io.viewq.dispatch.store.Table;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.zip.CRC32C;
+
+/**
+ * All of a group's results in the order of their making, packed into blocks so that many share one
+ * store write. A block's key starts with a slice of time, and old slices are dropped whole.
+ *
+ * <p>Where a block ends depends only on what was appended, never on write-backs, so a result has
+ * the same address on every replica. The unfinished block is kept in a row of its own.
+ */
+final class ResultLog {
+  /** A block ends with the record that takes it to this size, or with its slice. */
+  private static final int BLOCK_BYTES = 16 << 10;
+
+  /** Long enough for range deletions to be rare, and short beside the usual retry window. */
+  private static final long SLICE_MILLIS = 30_000;
+
+  private static final long DIGEST_MULTIPLIER = 0x9E3779B97F4A7C15L;
+  private static final Key TAIL = Key.tagged(Tags.RESULT_TAIL).build();
+
+  private final Store store;
+  private final RetryWindow window;
+  private final CRC32C checksum = new CRC32C();
+  private final Map<Key, byte[]> unwritten = new LinkedHashMap<>();
+  private long unwrittenBytes;
+
+  private long digest;
+  private long tailNumber;
+  private long tailSlice;
+
+  /** The unfinished block: records, each after its length. */
+  private ByteBuffer tail = ByteBuffer.allocate(BLOCK_BYTES);
+
+  ResultLog(Store store, RetryWindow window) {
+    this.store = store;
+    this.window = window;
+    byte[] row = store.get(Table.ROWS, TAIL.bytes());
+    if (row != null) {
+      ByteBuffer in = ByteBuffer.wrap(row);
+      digest = in.getLong();
+      tailNumber = in.getLong();
+      tailSlice = in.getLong();
+      tail.put(in);
+    }
+  }
+
+  /** Appends a record and returns its address. */
+  long append(byte[] record, long nowMillis) {
+    advanceTo(nowMillis);
+    long address = tailNumber * BLOCK_BYTES + tail.position();
+    int needed = Integer.BYTES + record.length;
+    if (needed > tail.remaining()) {
+      tail = ByteBuffer.allocate(tail.position() + needed).put(tail.flip());
+    }
+    tail.putInt(record.length).put(record);
+    if (!tail.hasRemaining()) {
+      endBlock(tail.array());
+    }
+    checksum.reset();
+    checksum.update(record);
+    digest = Long.rotateLeft((digest ^ checksum.getValue()) * DIGEST_MULTIPLIER, Integer.SIZE);
+    return address;
+  }
+
+  /** Returns the record that was appended at that time, which must be within the window. */
+  byte[] read(long address, long millis) {
+    byte[] block = block(address / BLOCK_BYTES, sliceOf(millis));
+    int offset = (int) (address % BLOCK_BYTES);
+    int start = offset + Integer.BYTES;
+    return Arrays.copyOfRange(block, start, start + ByteBuffer.wrap(block).getInt(offset));
+  }
+
+  /** Returns a running hash of every record ever appended. */
+  long digest() {
+    return digest;
+  }
+
+  long unwrittenBytes() {
+    return unwrittenBytes;
+  }
+
+  /** Hands over new blocks, and drops those that have left the window since the last call. */
+  void writeBack(Changes changes, long lastMillis, long nowMillis) {
+    // Otherwise a quiet group's last block would be written after its slice had been dropped.
+    advanceTo(nowMillis);
+    unwritten.forEach((key, block) -> changes.put(Table.RESULTS, key.bytes(), block));
+    unwritten.clear();
+    unwrittenBytes = 0;
+    changes.put(Table.ROWS, TAIL.bytes(), tailRow());
+
+    long from = sliceOf(window.startMillis(lastMillis));
+    long to = sliceOf(window.startMillis(nowMillis));
+    if (from < to) {
+      changes.deleteRange(Table.RESULTS, key(from, 0).bytes(), key(to, 0).bytes());
+    }
+  }
+
+  private void advanceTo(long nowMillis) {
+    long slice = sliceOf(nowMillis);
+    if (slice != tailSlice && tail.position() > 0) {
+      endBlock(Arrays.copyOf(tail.array(), tail.position()));
+    }
+    tailSlice = slice;
+  }
+
+  private void endBlock(byte[] block) {
+    unwritten.put(key(tailSlice, tailNumber++), block);
+    unwrittenBytes += block.length;
+    tail = ByteBuffer.allocate(BLOCK_BYTES);
+  }
+
+  private byte[] block(long number, long slice) {
+    if (number == tailNumber) {
+      return tail.array();
+    }
+    Key key = key(slice, number);
+    byte[] block = unwritten.get(key);
+    return block != null
+        ? block
+        : requireNonNull(store.get(Table.RESULTS, key.bytes()), "a block of results is missing");
+  }
+
+  private byte[] tailRow() {
+    return ByteBuffer.allocate(3 * Long.BYTES + tail.position())
+        .putLong(digest)
+        .putLong(tailNumber)
+        .putLong(tailSlice)
+        .put(tail.array(), 0, tail.position())
+        .array();
+  }
+
+  private static long sliceOf(long millis) {
+    return Math.floorDiv(millis, SLICE_MILLIS);
+  }
+
+  private static Key key(long slice, long number) {
+    return Key.tagged(Tags.RESULT_BLOCK).number(slice).number(number).build();
+  }
+}

@@ -1,0 +1,110 @@
+package io.viewq.dispatch.sessions;
+
+import io.viewq.dispatch.store.Changes;
+import io.viewq.dispatch.store.RowCache;
+import io.viewq.dispatch.store.RowReader;
+import io.viewq.dispatch.store.RowWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Remembers decisions by session and SEQ, for the retry window.
+ *
+ * <p>A decision that raises its session's highest SEQ joins the session's {@link Chain}, and costs
+ * no row. A <em>straggler</em>, decided after a higher SEQ, would spoil the chain's order, and gets
+ * a row in an index instead.
+ *
+ * <p>The floor is not stored, so nothing has to happen when a result expires. A straggler expires
+ * no sooner than the higher SEQ that overtook it, so the floor is always the SEQ of the chain's
+ * newest expired result, and a search runs into it if and only if it seeks a SEQ at or below it.
+ */
+final class Results {
+  private final RetryWindow window;
+  private final ResultLog log;
+  private final RecentIndex stragglers;
+
+  Results(RetryWindow window, ResultLog log, RowCache cache) {
+    this.window = window;
+    this.log = log;
+    this.stragglers = new RecentIndex(Tags.STRAGGLER, window, cache);
+  }
+
+  /** Returns the remembered decision, or that the SEQ has expired, or null if it is still free. */
+  @Nullable Verdict find(Session session, long seq, long nowMillis) {
+    if (seq > session.highestSeq()) {
+      return null;
+    }
+    // Stragglers come first, as one that is still in its window may lie below the floor.
+    RecentIndex.Entry straggler =
+        seq <= session.highestStraggler ? stragglers.get(name(session, seq), nowMillis) : null;
+    return straggler != null
+        ? read(straggler.value(), straggler.millis()).verdict()
+        : search(session.chain, seq, nowMillis);
+  }
+
+  /** Remembers a free SEQ's result, or that it was aborted if there is none. */
+  void add(Session session, long seq, Verdict.@Nullable Done result, long nowMillis) {
+    Chain chain = session.chain;
+    if (seq > session.highestSeq()) {
+      Decision decision = new Decision(chain.newest(), chain.nextJump(), result);
+      chain.add(seq, nowMillis, log.append(decision.encode(), nowMillis));
+    } else {
+      long address = log.append(new Decision(Link.NONE, Link.NONE, result).encode(), nowMillis);
+      stragglers.put(name(session, seq), new RecentIndex.Entry(nowMillis, address));
+      session.highestStraggler = Math.max(session.highestStraggler, seq);
+    }
+  }
+
+  void writeBack(Changes changes, long lastMillis, long nowMillis) {
+    log.writeBack(changes, lastMillis, nowMillis);
+    stragglers.dropExpired(changes, lastMillis, nowMillis);
+  }
+
+  private @Nullable Verdict search(Chain chain, long seq, long nowMillis) {
+    Link link = chain.oldestAtOrAbove(seq);
+    while (link.seq() >= seq) {
+      if (!window.covers(link.millis(), nowMillis)) {
+        return Verdict.Barred.OPERATION_EXPIRED;
+      }
+      Decision decision = read(link.address(), link.millis());
+      if (link.seq() == seq) {
+        return decision.verdict();
+      }
+      link = decision.jump().seq() >= seq ? decision.jump() : decision.previous();
+    }
+    return null;
+  }
+
+  private Decision read(long address, long millis) {
+    return Decision.decode(log.read(address, millis));
+  }
+
+  private static RecentIndex.Name name(Session session, long seq) {
+    String sessionName = session.name();
+    return key -> key.text(sessionName).number(seq);
+  }
+
+  /** One record of the log. */
+  private record Decision(Link previous, Link jump, Verdict.@Nullable Done result) {
+    Verdict verdict() {
+      return result != null ? result : Verdict.Barred.ABORTED;
+    }
+
+    byte[] encode() {
+      RowWriter out = new RowWriter();
+      previous.write(out);
+      jump.write(out);
+      if (result != null) {
+        out.unsigned(result.fingerprint()).bytes(result.encodedReply());
+      }
+      return out.finish();
+    }
+
+    static Decision decode(byte[] record) {
+      RowReader in = new RowReader(record);
+      Link previous = Link.read(in);
+      Link jump = Link.read(in);
+      return new Decision(
+          previous, jump, in.hasMore() ? new Verdict.Done(in.unsigned(), in.bytes()) : null);
+    }
+  }
+}

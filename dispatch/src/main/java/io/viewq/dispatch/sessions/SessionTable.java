@@ -1,0 +1,141 @@
+package io.viewq.dispatch.sessions;
+
+import io.viewq.dispatch.store.Changes;
+import io.viewq.dispatch.store.Key;
+import io.viewq.dispatch.store.RowCache;
+import io.viewq.dispatch.store.RowReader;
+import io.viewq.dispatch.store.RowWriter;
+import io.viewq.dispatch.store.Store;
+import io.viewq.dispatch.store.Table;
+import io.viewq.protocol.wire.OpenSession;
+import io.viewq.protocol.wire.Reply;
+
+/**
+ * One group's sessions and deduplication table. What it answers depends only on the calls of {@link
+ * #open}, {@link #remember} and {@link #abort}, never on what is cached or when it was written
+ * back. All times are the group's elapsed time, and those of changes never go back.
+ */
+public final class SessionTable {
+  private static final int FORMAT_VERSION = 1;
+  private static final Key FORMAT = Key.tagged(Tags.FORMAT).build();
+
+  private final Store store;
+  private final RetryWindow window;
+  private final long maxUnwrittenResultBytes;
+  private final RowCache cache;
+  private final ResultLog log;
+  private final Results results;
+  private final Sessions sessions;
+
+  private long writtenBackMillis;
+
+  /**
+   * Resumes from the store, with the heap for its caches roughly bounded by {@code cacheBytes}.
+   *
+   * @param namePrefix starts the name of each session, and of no other group's or cluster's
+   * @throws IllegalStateException if the store has another format or retry window
+   */
+  public SessionTable(Store store, String namePrefix, long retryWindowMillis, long cacheBytes) {
+    this.store = store;
+    this.window = RetryWindow.promising(retryWindowMillis);
+    checkFormat(store, window);
+    this.maxUnwrittenResultBytes = cacheBytes / 2;
+    this.cache = new RowCache(store, cacheBytes / 2);
+    this.log = new ResultLog(store, window);
+    this.results = new Results(window, log, cache);
+    this.sessions = new Sessions(namePrefix, window, cache);
+    this.writtenBackMillis = store.checkpoint().elapsedMillis();
+  }
+
+  /** Opens a session that supersedes the worker's last, unless the request's key is remembered. */
+  public Opened open(String zone, OpenSession request, long position, long nowMillis) {
+    cache.trim();
+    return sessions.open(zone, request, position, nowMillis);
+  }
+
+  /**
+   * Judges an operation ID, and changes nothing. The order matters: a result is replayed even from
+   * below the floor or in a superseded session, and {@code SUPERSEDED} promises that the operation
+   * was never applied, which cannot be known below the floor.
+   */
+  public Verdict check(String zone, String sessionName, long seq, long nowMillis) {
+    cache.trim();
+    Session session = sessions.find(zone, sessionName, nowMillis);
+    if (session == null) {
+      return Verdict.Barred.SESSION_EXPIRED;
+    }
+    Verdict decided = results.find(session, seq, nowMillis);
+    if (decided != null) {
+      return decided;
+    }
+    return session.superseded ? Verdict.Barred.SUPERSEDED : new Verdict.Undecided(session);
+  }
+
+  /** Whether the SEQ has been applied or aborted, or has expired. */
+  public boolean isDecided(Session session, long seq, long nowMillis) {
+    return seq == session.highestSeq() || results.find(session, seq, nowMillis) != null;
+  }
+
+  /** Stores the result of an operation that {@link #check} has just found undecided. */
+  public void remember(Session session, long seq, long fingerprint, Reply reply, long nowMillis) {
+    results.add(session, seq, new Verdict.Done(fingerprint, reply.toByteString()), nowMillis);
+    sessions.markActive(session, nowMillis);
+  }
+
+  /** Rules out an operation that {@link #check} has just found undecided. */
+  public void abort(Session session, long seq, long nowMillis) {
+    results.add(session, seq, null, nowMillis);
+    sessions.markActive(session, nowMillis);
+  }
+
+  /** Returns a running hash of every result that was ever stored. */
+  public long digest() {
+    return log.digest();
+  }
+
+  /** Whether unwritten changes have outgrown the cache, so that it is time to write back. */
+  public boolean needsWriteBack() {
+    return cache.needsWriteBack() || log.unwrittenBytes() > maxUnwrittenResultBytes;
+  }
+
+  /** Looks for a few expired sessions, for the next write-back to delete. */
+  public void sweep(long nowMillis) {
+    sessions.sweep(store, nowMillis);
+  }
+
+  /**
+   * Hands over all unwritten changes, and the deletion of expired results. The store has them
+   * before the next call, at a checkpoint with this time.
+   */
+  public void writeBack(Changes changes, long nowMillis) {
+    byte[] format =
+        new RowWriter().unsigned(FORMAT_VERSION).unsigned(window.lengthMillis()).finish();
+    changes.put(Table.ROWS, FORMAT.bytes(), format);
+    // Rows go first, so that the range deletions catch those that expired before being written.
+    cache.writeBack(changes);
+    results.writeBack(changes, writtenBackMillis, nowMillis);
+    sessions.dropExpiredKeys(changes, writtenBackMillis, nowMillis);
+    writtenBackMillis = nowMillis;
+  }
+
+  /**
+   * Keys depend on the window, so under another one a retry could miss its result and run again.
+   */
+  private static void checkFormat(Store store, RetryWindow window) {
+    byte[] row = store.get(Table.ROWS, FORMAT.bytes());
+    if (row == null) {
+      return;
+    }
+    RowReader in = new RowReader(row);
+    long version = in.unsigned();
+    if (version != FORMAT_VERSION) {
+      throw new IllegalStateException(
+          "the stored sessions have format version %d, and this program reads only version %d"
+              .formatted(version, FORMAT_VERSION));
+    }
+    if (in.unsigned() != window.lengthMillis()) {
+      throw new IllegalStateException(
+          "the retry window is not the one that the cluster was created with; set it back");
+    }
+  }
+}

@@ -1,0 +1,160 @@
+package io.viewq.dispatch.sessions;
+
+import io.viewq.dispatch.store.Changes;
+import io.viewq.dispatch.store.Cursor;
+import io.viewq.dispatch.store.Key;
+import io.viewq.dispatch.store.RowCache;
+import io.viewq.dispatch.store.RowCodec;
+import io.viewq.dispatch.store.RowReader;
+import io.viewq.dispatch.store.RowWriter;
+import io.viewq.dispatch.store.Store;
+import io.viewq.dispatch.store.Table;
+import io.viewq.protocol.wire.OpenSession;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** The life of sessions: opening, supersession and expiry. */
+final class Sessions {
+  private static final long IDLE_MILLIS = Duration.ofHours(24).toMillis();
+
+  /** A sweep looks at this many rows, plus enough for each new session to stay ahead of them. */
+  private static final int SWEPT_AT_LEAST = 16;
+
+  private static final int SWEPT_PER_OPEN = 2;
+  private static final Key FIRST = Key.tagged(Tags.SESSION).build();
+  private static final Key END = Key.tagged(Tags.SESSION + 1).build();
+
+  private final String namePrefix;
+  private final long lifetimeMillis;
+  private final RowCache.Rows<Session> byName;
+  private final RowCache.Rows<String> newestOfWorker;
+  private final RecentIndex openKeys;
+
+  private Key sweepFrom = FIRST;
+  private int openedSinceSweep;
+
+  Sessions(String namePrefix, RetryWindow window, RowCache cache) {
+    this.namePrefix = namePrefix;
+    this.lifetimeMillis = Math.max(IDLE_MILLIS, window.lengthMillis());
+    this.byName = cache.rows(Table.ROWS, Session.CODEC);
+    this.newestOfWorker = cache.rows(Table.ROWS, new NameCodec());
+    this.openKeys = new RecentIndex(Tags.OPEN_KEY, window, cache);
+  }
+
+  /** A new session's number is the position of its opening, which nothing else ever has. */
+  Opened open(String zone, OpenSession request, long position, long nowMillis) {
+    if (request.hasKey()) {
+      // The client's key may be of any length, so only a hash of it is stored.
+      UUID hash = UUID.nameUUIDFromBytes(request.getKeyBytes().toByteArray());
+      RecentIndex.Name key = to -> to.text(zone).text(request.getWorker()).text(hash.toString());
+      RecentIndex.Entry earlier = openKeys.get(key, nowMillis);
+      if (earlier != null) {
+        String name = namePrefix + earlier.value();
+        return new Opened(name, workerOf(request, name), true, null);
+      }
+      openKeys.put(key, new RecentIndex.Entry(nowMillis, position));
+    }
+    String name = namePrefix + position;
+    Session session = new Session(key(name), zone, workerOf(request, name), new Chain());
+    markActive(session, nowMillis);
+    openedSinceSweep++;
+    return new Opened(name, session.worker(), false, supersedeEarlier(session));
+  }
+
+  /** Returns the zone's session of that name, unless it has expired. */
+  @Nullable Session find(String zone, String name, long nowMillis) {
+    Session session = byName.get(key(name));
+    return session != null && session.zone.equals(zone) && !hasExpired(session, nowMillis)
+        ? session
+        : null;
+  }
+
+  /** Saves a session's changes, and starts its lifetime anew. */
+  void markActive(Session session, long nowMillis) {
+    session.activeMillis = nowMillis;
+    byName.put(session.key, session);
+  }
+
+  /**
+   * Deletes the expired among the next few stored sessions, going round and round. That spares
+   * every operation the upkeep of an index by time.
+   */
+  void sweep(Store store, long nowMillis) {
+    for (Key key : nextToSweep(store)) {
+      Session session = byName.peek(key);
+      if (session != null && hasExpired(session, nowMillis)) {
+        byName.discard(key);
+        if (session.name().equals(newestOfWorker.peek(workerKey(session)))) {
+          newestOfWorker.discard(workerKey(session));
+        }
+      }
+    }
+  }
+
+  void dropExpiredKeys(Changes changes, long lastMillis, long nowMillis) {
+    openKeys.dropExpired(changes, lastMillis, nowMillis);
+  }
+
+  private @Nullable String supersedeEarlier(Session session) {
+    Key worker = workerKey(session);
+    String earlierName = newestOfWorker.peek(worker);
+    newestOfWorker.put(worker, session.name());
+    Session earlier = earlierName == null ? null : byName.get(key(earlierName));
+    if (earlier != null) {
+      earlier.superseded = true;
+      byName.put(earlier.key, earlier);
+    }
+    return earlierName;
+  }
+
+  private List<Key> nextToSweep(Store store) {
+    int limit = SWEPT_AT_LEAST + SWEPT_PER_OPEN * openedSinceSweep;
+    openedSinceSweep = 0;
+    List<Key> keys = new ArrayList<>();
+    try (Cursor cursor = store.scan(Table.ROWS, sweepFrom.bytes(), END.bytes())) {
+      while (keys.size() < limit && cursor.next()) {
+        keys.add(Key.wrap(cursor.key()));
+      }
+    }
+    sweepFrom = keys.size() < limit ? FIRST : keys.getLast();
+    return keys;
+  }
+
+  private boolean hasExpired(Session session, long nowMillis) {
+    return nowMillis - session.activeMillis > lifetimeMillis;
+  }
+
+  private static String workerOf(OpenSession request, String session) {
+    return request.getWorker().isEmpty() ? "worker-" + session : request.getWorker();
+  }
+
+  private static Key key(String name) {
+    return Key.tagged(Tags.SESSION).text(name).build();
+  }
+
+  private static Key workerKey(Session session) {
+    return Key.tagged(Tags.WORKER).text(session.zone).text(session.worker()).build();
+  }
+
+  private static final class NameCodec implements RowCodec<String> {
+    private static final int STRING_HEAP_BYTES = 40;
+
+    @Override
+    public void write(String name, RowWriter out) {
+      out.text(name);
+    }
+
+    @Override
+    public String read(Key key, RowReader in) {
+      return in.text();
+    }
+
+    @Override
+    public int heapBytes(String name) {
+      return STRING_HEAP_BYTES + name.length();
+    }
+  }
+}
