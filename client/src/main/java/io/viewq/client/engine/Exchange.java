@@ -1,14 +1,134 @@
 package io.viewq.client.engine;
 
+import io.viewq.client.io.EventLoop;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Resolve;
+import io.viewq.protocol.wire.Write;
+import org.jspecify.annotations.Nullable;
 
+/**
+ * One request, from its start to its answer, through all the copies of it that are sent. An answer
+ * to any copy ends it, but a refusal counts only if it is of the latest.
+ */
 public final class Exchange {
+  /** Hears how an exchange ended. */
   public interface Listener {
+    /** The reply is final, though it may be a failure. */
     void onReply(Reply reply);
 
     void onNoAnswer(String cause);
   }
 
-  public Exchange(Request request, Listener listener) {}
+  /** What the exchange is waiting for. */
+  enum State {
+    /** For its predecessor in the session to be sent or decided. */
+    HELD,
+    /** For {@link #restUntil}. */
+    RESTING,
+    /** For an answer to its {@link #copy}. */
+    SENT
+  }
+
+  // A copy's ID on the wire is its exchange's number followed by this many bits that count copies.
+  private static final int COPY_BITS = 12;
+
+  private Request request;
+  private @Nullable Listener listener;
+  private long number;
+  private long startedAt;
+  private int copies;
+
+  State state = State.HELD;
+  long deadline = EventLoop.NEVER;
+  long restUntil;
+  @Nullable Copy copy;
+  int hedges;
+  int refusals;
+  @Nullable String lastRefusal;
+
+  // Neighbours in the session's order, among its undecided operations.
+  @Nullable Exchange predecessor;
+  @Nullable Exchange successor;
+  SessionOrder.@Nullable Line line;
+
+  public Exchange(Request request, Listener listener) {
+    this.request = request;
+    this.listener = listener;
+  }
+
+  static long numberOf(Reply reply) {
+    return reply.getId() >>> COPY_BITS;
+  }
+
+  void begin(long number) {
+    this.number = number;
+    this.startedAt = EventLoop.now();
+  }
+
+  long number() {
+    return number;
+  }
+
+  long startedAt() {
+    return startedAt;
+  }
+
+  Request request() {
+    return request;
+  }
+
+  long seq() {
+    return request.hasResolve() ? request.getResolve().getSeq() : request.getWrite().getSeq();
+  }
+
+  boolean isWaitingClaim() {
+    return request.getWrite().getWaitMs() != 0;
+  }
+
+  /** Returns the next copy's request, with what is left of the wait and the present predecessor. */
+  Request nextCopy() {
+    long copyNumber = copies++ & ((1 << COPY_BITS) - 1);
+    Request.Builder next = request.toBuilder().setId(number << COPY_BITS | copyNumber);
+    Write write = request.getWrite();
+    long after = predecessor == null ? 0 : predecessor.seq();
+    // The first copy keeps the caller's wait, even an invalid one, for the node to judge.
+    if (copies > 1 && isWaitingClaim()) {
+      long leftMillis = write.getWaitMs() - (EventLoop.now() - startedAt);
+      next.setWrite(write.toBuilder().setWaitMs((int) Math.max(0, leftMillis)).setAfter(after));
+    } else if (request.hasWrite() && after != write.getAfter()) {
+      next.setWrite(write.toBuilder().setAfter(after));
+    }
+    return next.build();
+  }
+
+  /** From now on, asks for the operation to be ruled out if it has not happened. */
+  void turnIntoResolve() {
+    Write write = request.getWrite();
+    request =
+        request.toBuilder()
+            .setResolve(Resolve.newBuilder().setSession(write.getSession()).setSeq(write.getSeq()))
+            .build();
+    deadline = EventLoop.NEVER;
+  }
+
+  boolean isReported() {
+    return listener == null;
+  }
+
+  void report(Reply reply) {
+    Listener once = listener;
+    listener = null;
+    if (once != null) {
+      once.onReply(reply);
+    }
+  }
+
+  void reportNoAnswer(String cause) {
+    Listener once = listener;
+    listener = null;
+    if (once != null) {
+      once.onNoAnswer(cause);
+    }
+  }
 }

@@ -1,0 +1,176 @@
+package io.viewq.client.engine;
+
+import io.viewq.client.engine.Exchange.State;
+import io.viewq.client.io.EventLoop;
+import io.viewq.protocol.Limits;
+import io.viewq.protocol.Replies;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Reply;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Sees each of a client's exchanges through to its end. No exchange has a timer: one alarm rings
+ * when the first of them may need something, and then all are reviewed, oldest first.
+ */
+final class Courier implements Link.Listener {
+  static final String CLOSED = "the client was closed";
+
+  private static final long TIDY_INTERVAL_MILLIS = 4_000;
+
+  private final EventLoop loop;
+  private final Runnable onFinished;
+  private final Runnable stopHook = this::close;
+  private final Map<Long, Exchange> pending = new LinkedHashMap<>();
+  private final SessionOrder order = new SessionOrder();
+  private final HedgeDelay hedgeDelay;
+  private final Alarm alarm;
+  private final Router router;
+  private final Sender sender;
+  private long lastNumber;
+  private boolean closed;
+
+  Courier(EventLoop loop, Settings settings, Runnable onFinished) {
+    this.loop = loop;
+    this.onFinished = onFinished;
+    HedgeDelay delay = new HedgeDelay(settings.minHedgeDelayMillis);
+    this.hedgeDelay = delay;
+    this.alarm = new Alarm(loop, this::reviewAll);
+    this.router = new Router(loop, settings, address -> new Link(loop, address, delay, this));
+    this.sender = new Sender(loop, settings, router, order, delay, alarm, pending::size);
+  }
+
+  void open() {
+    loop.addStopHook(stopHook);
+    tidy();
+  }
+
+  void start(Exchange exchange) {
+    if (closed) {
+      onFinished.run();
+      exchange.reportNoAnswer(CLOSED);
+    } else if (exchange.request().getSerializedSize() > Limits.REQUEST_BYTES) {
+      // A node may answer such a frame by closing the connection, and it would be resent for ever.
+      onFinished.run();
+      exchange.report(
+          Replies.failure(
+              ErrorCode.TOO_LARGE,
+              "A request may have " + Limits.REQUEST_BYTES + " bytes at most. Split it up."));
+    } else {
+      exchange.begin(++lastNumber);
+      pending.put(exchange.number(), exchange);
+      order.add(exchange);
+      alarm.ringBy(exchange.deadline);
+      sender.send(exchange);
+    }
+  }
+
+  /**
+   * Tells the caller that there is no answer. An operation that may be on its way is then resolved,
+   * in its place in the session's order: merely dropped, it could be applied after its successors,
+   * or claim a task long after the caller has gone.
+   */
+  void giveUp(Exchange exchange, String cause) {
+    if (exchange.isReported()) {
+      return;
+    }
+    if (exchange.request().hasWrite() && exchange.copy != null) {
+      exchange.copy.abandon();
+      exchange.turnIntoResolve();
+      sender.send(exchange);
+    } else {
+      finish(exchange);
+    }
+    exchange.reportNoAnswer(cause);
+  }
+
+  void close() {
+    closed = true;
+    loop.removeStopHook(stopHook);
+    router.close();
+    for (Exchange exchange : pending.values()) {
+      onFinished.run();
+      exchange.reportNoAnswer(CLOSED);
+    }
+    pending.clear();
+  }
+
+  @Override
+  public void onReply(Link from, Reply reply) {
+    if (reply.hasCluster()) {
+      router.onMap(reply.getCluster());
+    }
+    Exchange exchange = pending.get(Exchange.numberOf(reply));
+    Copy latest = exchange == null ? null : exchange.copy;
+    if (exchange == null || latest == null) {
+      return;
+    }
+    router.onSequencerHint(latest.route, reply.getSequencer());
+    boolean ofLatest = latest.request.getId() == reply.getId();
+    if (!Replies.asksForRetry(reply.getFailure().getCode())) {
+      latest.route.onServedBy(from);
+      if (!ofLatest) {
+        latest.abandon();
+      }
+      onAnswer(exchange, reply);
+    } else if (ofLatest && exchange.state == State.SENT) {
+      sender.onRefusal(exchange, latest, reply.getFailure());
+    }
+  }
+
+  @Override
+  public void onLinkLost() {
+    if (!pending.isEmpty()) {
+      alarm.ringNow();
+    }
+  }
+
+  private void onAnswer(Exchange exchange, Reply reply) {
+    if (!exchange.isWaitingClaim() && exchange.refusals == 0) {
+      hedgeDelay.onAnswerAfter(loop.polledAt() - exchange.startedAt());
+    }
+    finish(exchange);
+    exchange.report(reply);
+  }
+
+  private void finish(Exchange exchange) {
+    pending.remove(exchange.number());
+    onFinished.run();
+    Exchange successor = order.remove(exchange);
+    if (successor != null && successor.state == State.HELD) {
+      sender.send(successor);
+    }
+  }
+
+  private void reviewAll() {
+    List<Exchange> expired = new ArrayList<>();
+    for (Exchange exchange : pending.values()) {
+      if (loop.polledAt() >= exchange.deadline) {
+        expired.add(exchange);
+      } else {
+        alarm.ringBy(exchange.deadline);
+        sender.review(exchange);
+      }
+    }
+    for (Exchange exchange : expired) {
+      giveUp(exchange, explainDelay(exchange));
+    }
+  }
+
+  private String explainDelay(Exchange exchange) {
+    List<String> reasons = new ArrayList<>(router.problems());
+    if (exchange.lastRefusal != null) {
+      reasons.add(0, exchange.lastRefusal);
+    }
+    return "no answer in time" + (reasons.isEmpty() ? "" : " (" + String.join("; ", reasons) + ")");
+  }
+
+  private void tidy() {
+    if (!closed) {
+      router.tidy();
+      loop.schedule(EventLoop.now() + TIDY_INTERVAL_MILLIS, this::tidy);
+    }
+  }
+}

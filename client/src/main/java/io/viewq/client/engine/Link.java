@@ -1,0 +1,193 @@
+package io.viewq.client.engine;
+
+import io.viewq.client.io.Connection;
+import io.viewq.client.io.EventLoop;
+import io.viewq.protocol.wire.DescribeCluster;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** The way to one node: a connection when one is wanted, and what is known of the node's health. */
+final class Link implements Connection.Listener {
+  /** Hears what happens on links. */
+  interface Listener {
+    void onReply(Link from, Reply reply);
+
+    void onLinkLost();
+  }
+
+  // Its ID, 0, belongs to no exchange.
+  private static final Request PING =
+      Request.newBuilder().setDescribeCluster(DescribeCluster.getDefaultInstance()).build();
+
+  // A new connection needs a look-up and a handshake before the round trip that is being timed.
+  private static final int HANDSHAKE_ALLOWANCE = 4;
+  private static final long MIN_RECONNECT_MILLIS = 50;
+  private static final long DEAD_AFTER_MILLIS = 10_000;
+  private static final long UNWANTED_AFTER_MILLIS = 12_000;
+  private static final long KEEP_ALIVE_MILLIS = 20_000;
+  // Reached only if copies that were answered elsewhere pile up behind a crawling connection.
+  private static final int MAX_BACKLOG = 1 << 20;
+
+  private final EventLoop loop;
+  private final Address address;
+  private final HedgeDelay hedgeDelay;
+  private final Listener listener;
+
+  private @Nullable Connection connection;
+  private boolean greeted;
+  private boolean pinging;
+  private long heardAt;
+  // When the node was first asked for something that it can answer at once, since it was heard.
+  private long owedSince = EventLoop.NEVER;
+  private long wantedAt;
+  private int failures;
+  private long reconnectAt;
+  private @Nullable String lastFailure;
+
+  Link(EventLoop loop, Address address, HedgeDelay hedgeDelay, Listener listener) {
+    this.loop = loop;
+    this.address = address;
+    this.hedgeDelay = hedgeDelay;
+    this.listener = listener;
+  }
+
+  boolean isOpen() {
+    return connection != null;
+  }
+
+  /** Whether the node has answered on the present connection. */
+  boolean isEstablished() {
+    return greeted;
+  }
+
+  /** Whether it is open, or may be opened now. */
+  boolean isAvailable() {
+    return isOpen() || loop.polledAt() >= reconnectAt;
+  }
+
+  /** Whether the node owes an answer, and has sent nothing at all for too long. */
+  boolean isSilent() {
+    return loop.polledAt() >= silentAt();
+  }
+
+  boolean uses(Connection other) {
+    return other.equals(connection);
+  }
+
+  /** Opens the link if it is closed, and keeps it open for a while. */
+  Connection want() {
+    wantedAt = loop.polledAt();
+    if (connection != null) {
+      return connection;
+    }
+    Connection opened = Connection.open(loop, address.host, address.nativePort(), this);
+    connection = opened;
+    ping();
+    return opened;
+  }
+
+  /** Sends a request, and returns the connection that carries it. */
+  Connection send(Request request) {
+    Connection open = want();
+    open.send(request);
+    if (request.getWrite().getWaitMs() == 0) {
+      expectAnswer();
+    }
+    if (open.backlog() > MAX_BACKLOG) {
+      onLost("too slow to take requests");
+    }
+    return open;
+  }
+
+  /** Asks the node for a sign of life, and the cluster's map. */
+  void ping() {
+    if (connection != null) {
+      expectAnswer();
+      if (!pinging) {
+        pinging = true;
+        connection.send(PING);
+      }
+    }
+  }
+
+  /** Pings the node if it has been quiet for that long, and returns when to look at it again. */
+  long watch(long quietMillis) {
+    wantedAt = loop.polledAt();
+    pingIfQuiet(quietMillis);
+    return owedSince == EventLoop.NEVER ? heardAt + quietMillis : silentAt();
+  }
+
+  /** Closes a connection that is dead or no longer wanted, and keeps any other alive. */
+  void tidy() {
+    if (connection == null) {
+      return;
+    }
+    if (loop.polledAt() - owedSince >= DEAD_AFTER_MILLIS) {
+      onLost("silent");
+    } else if (loop.polledAt() - wantedAt >= UNWANTED_AFTER_MILLIS) {
+      close();
+    } else {
+      pingIfQuiet(KEEP_ALIVE_MILLIS);
+    }
+  }
+
+  void close() {
+    if (connection != null) {
+      connection.close();
+      connection = null;
+      greeted = false;
+      pinging = false;
+      owedSince = EventLoop.NEVER;
+      listener.onLinkLost();
+    }
+  }
+
+  /** Says what is wrong with the node, if anything is known to be. */
+  @Nullable String problem() {
+    String problem = isSilent() ? "silent" : lastFailure;
+    return problem == null ? null : address + ": " + problem;
+  }
+
+  @Override
+  public void onSignOfLife() {
+    heardAt = loop.polledAt();
+    owedSince = EventLoop.NEVER;
+  }
+
+  @Override
+  public void onFrame(byte[] bytes, int offset, int length) throws IOException {
+    Reply reply = Reply.parser().parseFrom(bytes, offset, length);
+    greeted = true;
+    failures = 0;
+    lastFailure = null;
+    pinging &= reply.getId() != PING.getId();
+    listener.onReply(this, reply);
+  }
+
+  @Override
+  public void onLost(String cause) {
+    lastFailure = cause;
+    reconnectAt = EventLoop.now() + Backoff.millis(++failures, MIN_RECONNECT_MILLIS);
+    close();
+  }
+
+  private void pingIfQuiet(long quietMillis) {
+    if (loop.polledAt() - heardAt >= quietMillis) {
+      ping();
+    }
+  }
+
+  private void expectAnswer() {
+    if (owedSince == EventLoop.NEVER) {
+      owedSince = EventLoop.now();
+    }
+  }
+
+  private long silentAt() {
+    return owedSince == EventLoop.NEVER
+        ? EventLoop.NEVER
+        : owedSince + hedgeDelay.millis() * (greeted ? 1 : HANDSHAKE_ALLOWANCE);
+  }
+}

@@ -1,0 +1,132 @@
+package io.viewq.client.engine;
+
+import io.viewq.client.io.EventLoop;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses among the nodes that can serve one group. */
+final class Route {
+  private static final long AVOID_MILLIS = 2_000;
+
+  private final List<Link> seeds;
+  private final boolean keepsStandby;
+  // A node can fail one group, by being out of its view, and serve the others well.
+  private final Map<Link, Long> avoidedUntil = new HashMap<>();
+  private List<Link> replicas = Collections.emptyList();
+  private @Nullable Link sequencer;
+  private int sequencerNumber;
+
+  long usedAt;
+  int mapVersion;
+
+  Route(List<Link> seeds, boolean keepsStandby) {
+    this.seeds = seeds;
+    this.keepsStandby = keepsStandby;
+  }
+
+  void setReplicas(List<Link> replicas) {
+    this.replicas = replicas;
+  }
+
+  int sequencerNumber() {
+    return sequencerNumber;
+  }
+
+  void setSequencer(int number, @Nullable Link link) {
+    sequencerNumber = number;
+    sequencer = link;
+  }
+
+  /** Returns the best node, however poor, or null if all have just refused a connection. */
+  @Nullable Link choose() {
+    if (sequencer != null && isReady(sequencer)) {
+      return sequencer;
+    }
+    // Another node is one hop slower, which is better than waiting for a handshake that may hang.
+    warmUp();
+    Link ready = first(this::isReady);
+    if (ready != null) {
+      return ready;
+    }
+    Link opening = first(link -> link.isOpen() && isPromising(link));
+    Link promising = opening != null ? opening : first(this::isPromising);
+    return promising != null ? promising : leastBad();
+  }
+
+  /** Whether there is a node against which nothing is known. */
+  boolean hasPromisingNode() {
+    return first(this::isPromising) != null;
+  }
+
+  void avoid(Link link) {
+    avoidedUntil.put(link, EventLoop.now() + AVOID_MILLIS);
+  }
+
+  void onServedBy(Link link) {
+    avoidedUntil.remove(link);
+  }
+
+  /** Opens, or keeps open, the links to the sequencer and to a standby. */
+  void warmUp() {
+    if (sequencer != null && sequencer.isAvailable()) {
+      sequencer.want();
+    }
+    if (keepsStandby) {
+      Predicate<Link> fits = link -> !link.equals(sequencer) && isPromising(link);
+      Link open = first(replicas, fits.and(Link::isOpen));
+      Link standby = open != null ? open : first(replicas, fits);
+      if (standby != null) {
+        standby.want();
+      }
+    }
+  }
+
+  private boolean isReady(Link link) {
+    return link.isEstablished() && isPromising(link);
+  }
+
+  private boolean isPromising(Link link) {
+    return link.isAvailable()
+        && !link.isSilent()
+        && (avoidedUntil.isEmpty() || avoidedUntil(link) <= EventLoop.now());
+  }
+
+  private long avoidedUntil(Link link) {
+    return avoidedUntil.getOrDefault(link, 0L);
+  }
+
+  // Takes the avoided nodes in turn, and a silent one only if there is no other.
+  private @Nullable Link leastBad() {
+    Link best = null;
+    for (Link link : replicas.isEmpty() ? seeds : replicas) {
+      if (link.isAvailable()
+          && !link.isSilent()
+          && (best == null || avoidedUntil(link) < avoidedUntil(best))) {
+        best = link;
+      }
+    }
+    if (best == null) {
+      best = first(link -> link.isAvailable() && !link.isSilent());
+    }
+    return best != null ? best : first(Link::isAvailable);
+  }
+
+  // Any node passes a request on, so the seeds serve when the map's addresses cannot be reached.
+  private @Nullable Link first(Predicate<Link> test) {
+    Link replica = first(replicas, test);
+    return replica != null ? replica : first(seeds, test);
+  }
+
+  private static @Nullable Link first(List<Link> links, Predicate<Link> test) {
+    for (Link link : links) {
+      if (test.test(link)) {
+        return link;
+      }
+    }
+    return null;
+  }
+}

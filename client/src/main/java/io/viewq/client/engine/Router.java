@@ -1,0 +1,128 @@
+package io.viewq.client.engine;
+
+import io.viewq.client.io.EventLoop;
+import io.viewq.protocol.Zones;
+import io.viewq.protocol.wire.ClusterMap;
+import io.viewq.protocol.wire.GroupPlacement;
+import io.viewq.protocol.wire.NodeAddress;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the cluster's map, and routes and links for the groups in use. A device that works in one
+ * zone so has two connections, however large the cluster.
+ */
+final class Router {
+  // Long enough for a device to keep its connections while it carries out a task.
+  private static final long ROUTE_LIFETIME_MILLIS = 600_000;
+  private static final int PROBLEMS_LISTED = 5;
+
+  private final EventLoop loop;
+  private final Function<Address, Link> newLink;
+  private final boolean keepsStandby;
+  private final Map<Address, Link> links = new HashMap<>();
+  private final List<Link> seeds = new ArrayList<>();
+  private final Map<Integer, Route> routes = new HashMap<>();
+  private final Route bootstrap;
+  // Spreads the clients' standbys, and so their failovers, evenly over the replicas.
+  private final int rotation = ThreadLocalRandom.current().nextInt(1 << 16);
+  private ClusterMap map = ClusterMap.getDefaultInstance();
+  private int mapVersion;
+
+  Router(EventLoop loop, Settings settings, Function<Address, Link> newLink) {
+    this.loop = loop;
+    this.newLink = newLink;
+    this.keepsStandby = settings.standby;
+    for (Address seed : settings.seeds) {
+      seeds.add(links.computeIfAbsent(seed, newLink));
+    }
+    Collections.shuffle(seeds, ThreadLocalRandom.current());
+    this.bootstrap = new Route(seeds, /* keepsStandby= */ false);
+  }
+
+  Route routeTo(String zone) {
+    if (map.getGroupsCount() == 0 || zone.isEmpty()) {
+      return bootstrap;
+    }
+    int group = Zones.groupOf(zone, map.getGroupsCount());
+    Route route = routes.get(group);
+    if (route == null) {
+      route = new Route(seeds, keepsStandby);
+      routes.put(group, route);
+    }
+    if (route.mapVersion != mapVersion) {
+      place(route, map.getGroups(group));
+    }
+    route.usedAt = loop.polledAt();
+    return route;
+  }
+
+  void onMap(ClusterMap received) {
+    map = received;
+    mapVersion++;
+  }
+
+  void onSequencerHint(Route route, int node) {
+    if (node != 0 && node != route.sequencerNumber() && !route.equals(bootstrap)) {
+      Link link = linkTo(node);
+      // A node that the map lacks is looked up again at the next hint.
+      route.setSequencer(link == null ? 0 : node, link);
+    }
+  }
+
+  /** Keeps open the links that routes in use need, and closes the others. */
+  void tidy() {
+    routes.values().removeIf(route -> loop.polledAt() - route.usedAt > ROUTE_LIFETIME_MILLIS);
+    routes.values().forEach(Route::warmUp);
+    links.values().forEach(Link::tidy);
+  }
+
+  void close() {
+    links.values().forEach(Link::close);
+  }
+
+  /** Says what is wrong with some of the nodes. */
+  List<String> problems() {
+    return links.values().stream()
+        .map(Link::problem)
+        .filter(Objects::nonNull)
+        .sorted()
+        .limit(PROBLEMS_LISTED)
+        .collect(Collectors.toList());
+  }
+
+  private void place(Route route, GroupPlacement placement) {
+    List<Link> replicas = new ArrayList<>();
+    for (int node : placement.getReplicasList()) {
+      Link link = linkTo(node);
+      if (link != null) {
+        replicas.add(link);
+      }
+    }
+    Collections.rotate(replicas, rotation);
+    route.setReplicas(replicas);
+    route.mapVersion = mapVersion;
+    // A hint came from a node that had just served the group, which the map's author may not have.
+    if (route.sequencerNumber() == 0) {
+      onSequencerHint(route, placement.getSequencer());
+    }
+    route.warmUp();
+  }
+
+  private @Nullable Link linkTo(int node) {
+    for (NodeAddress address : map.getNodesList()) {
+      if (address.getNumber() == node) {
+        return links.computeIfAbsent(new Address(address.getHost(), address.getPort()), newLink);
+      }
+    }
+    return null;
+  }
+}

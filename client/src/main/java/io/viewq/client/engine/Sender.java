@@ -1,0 +1,154 @@
+package io.viewq.client.engine;
+
+import io.viewq.client.engine.Exchange.State;
+import io.viewq.client.io.EventLoop;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Failure;
+import java.util.function.IntSupplier;
+
+/**
+ * Decides when and where an exchange's next copy goes. Copies are harmless, since the cluster
+ * applies an operation once, so every doubt is settled by sending another.
+ */
+final class Sender {
+  // A node that is late but not silent is probably waiting out a view change, as any other would.
+  private static final int LIVE_NODE_PATIENCE = 4;
+  private static final int MAX_DOUBLINGS = 4;
+  // The slowest upload that is not mistaken for silence.
+  private static final int UPLOAD_BYTES_PER_MILLI = 1_024;
+
+  private final EventLoop loop;
+  private final Router router;
+  private final SessionOrder order;
+  private final HedgeDelay hedgeDelay;
+  private final Alarm alarm;
+  private final IntSupplier pending;
+  private final long pingIntervalMillis;
+  private final RetryBudget budget = new RetryBudget();
+
+  Sender(
+      EventLoop loop,
+      Settings settings,
+      Router router,
+      SessionOrder order,
+      HedgeDelay hedgeDelay,
+      Alarm alarm,
+      IntSupplier pending) {
+    this.loop = loop;
+    this.pingIntervalMillis = settings.pingIntervalMillis;
+    this.router = router;
+    this.order = order;
+    this.hedgeDelay = hedgeDelay;
+    this.alarm = alarm;
+    this.pending = pending;
+  }
+
+  /** Sends a copy if it can, and then those that were held behind it. */
+  void send(Exchange exchange) {
+    Exchange next = exchange;
+    while (sendOne(next) && next.successor != null && next.successor.state == State.HELD) {
+      next = next.successor;
+    }
+  }
+
+  /** Does what is due for the exchange, and sets the alarm for when more may be. */
+  void review(Exchange exchange) {
+    Copy copy = exchange.copy;
+    if (exchange.state == State.RESTING) {
+      if (loop.polledAt() >= exchange.restUntil && (exchange.refusals == 0 || withinBudget())) {
+        send(exchange);
+      } else {
+        alarm.ringBy(exchange.restUntil);
+      }
+    } else if (exchange.state == State.SENT && copy != null) {
+      if (copy.isLost()) {
+        send(exchange);
+      } else {
+        hedgeIfLate(exchange, copy);
+      }
+    }
+  }
+
+  /** The latest copy got an answer that leaves the request undecided. */
+  void onRefusal(Exchange exchange, Copy copy, Failure failure) {
+    ErrorCode code = failure.getCode();
+    if (code == ErrorCode.OUT_OF_ORDER && copy.request.getWrite().getAfter() != 0) {
+      // Its predecessor is sure to be either sent again or answered, and either lets this one go.
+      exchange.state = State.HELD;
+      if (exchange.predecessor == null) {
+        send(exchange);
+      }
+      return;
+    }
+    exchange.refusals++;
+    exchange.lastRefusal = failure.getMessage();
+    boolean othersMayServe = code == ErrorCode.NO_QUORUM || code == ErrorCode.OUTCOME_UNKNOWN;
+    if (othersMayServe) {
+      copy.route.avoid(copy.link);
+    }
+    rest(
+        exchange,
+        othersMayServe && copy.route.hasPromisingNode()
+            ? 0
+            : Backoff.millis(exchange.refusals, Integer.toUnsignedLong(failure.getRetryAfterMs())));
+  }
+
+  private boolean sendOne(Exchange exchange) {
+    if (order.isBehindUnsent(exchange)) {
+      exchange.state = State.HELD;
+      return false;
+    }
+    Route route = router.routeTo(exchange.request().getZone());
+    Link link = order.isEarlyResolve(exchange) ? null : route.choose();
+    if (link == null) {
+      rest(exchange, 0);
+      return false;
+    }
+    if (exchange.copy != null) {
+      exchange.copy.abandon();
+      // The cluster may be changing views. The answer to this tells that from another dead node.
+      link.ping();
+    }
+    Copy copy = Copy.send(exchange.nextCopy(), route, link);
+    exchange.copy = copy;
+    exchange.state = State.SENT;
+    alarm.ringBy(copy.sentAt + hedgeDelay.millis());
+    return true;
+  }
+
+  private void hedgeIfLate(Exchange exchange, Copy copy) {
+    long patience =
+        (hedgeDelay.millis() << Math.min(exchange.hedges, MAX_DOUBLINGS))
+            + copy.request.getSerializedSize() / UPLOAD_BYTES_PER_MILLI;
+    long suspectAt = copy.sentAt + patience;
+    if (loop.polledAt() < suspectAt) {
+      alarm.ringBy(suspectAt);
+      return;
+    }
+    long overdueAt = copy.sentAt + copy.waitMillis() + LIVE_NODE_PATIENCE * patience;
+    boolean silent = copy.link.isSilent();
+    if (silent || loop.polledAt() >= overdueAt) {
+      copy.route.avoid(copy.link);
+      Link other = router.routeTo(exchange.request().getZone()).choose();
+      // Leaving a silent node adds no load to the cluster, so it needs no budget.
+      if (other != null && !other.isSilent() && (silent || withinBudget())) {
+        exchange.hedges++;
+        send(exchange);
+        return;
+      }
+    }
+    boolean waiting = loop.polledAt() < copy.sentAt + copy.waitMillis();
+    long quietMillis = waiting ? pingIntervalMillis : 2 * hedgeDelay.millis();
+    alarm.ringBy(Math.min(overdueAt, copy.link.watch(quietMillis)));
+  }
+
+  private void rest(Exchange exchange, long millis) {
+    exchange.state = State.RESTING;
+    exchange.restUntil = EventLoop.now() + millis;
+    alarm.ringBy(exchange.restUntil);
+  }
+
+  private boolean withinBudget() {
+    return budget.trySpend(loop.polledAt(), pending.getAsInt());
+  }
+}
