@@ -14,6 +14,7 @@ final class Sender {
   // A node that is late but not silent is probably waiting out a view change, as any other would.
   private static final int LIVE_NODE_PATIENCE = 4;
   private static final int MAX_DOUBLINGS = 4;
+  private static final long BLOCKED_PAUSE_MILLIS = 25;
   // The slowest upload that is not mistaken for silence.
   private static final int UPLOAD_BYTES_PER_MILLI = 1_024;
 
@@ -101,7 +102,7 @@ final class Sender {
     Route route = router.routeTo(exchange.request().getZone());
     Link link = order.isEarlyResolve(exchange) ? null : route.choose();
     if (link == null) {
-      rest(exchange, 0);
+      rest(exchange, Backoff.millis(1, BLOCKED_PAUSE_MILLIS));
       return false;
     }
     if (exchange.copy != null) {
@@ -126,20 +127,25 @@ final class Sender {
       return;
     }
     long overdueAt = copy.sentAt + copy.waitMillis() + LIVE_NODE_PATIENCE * patience;
-    boolean silent = copy.link.isSilent();
-    if (silent || loop.polledAt() >= overdueAt) {
-      copy.route.avoid(copy.link);
-      Link other = router.routeTo(exchange.request().getZone()).choose();
-      // Leaving a silent node adds no load to the cluster, so it needs no budget.
-      if (other != null && !other.isSilent() && (silent || withinBudget())) {
-        exchange.hedges++;
-        send(exchange);
-        return;
-      }
-    }
     boolean waiting = loop.polledAt() < copy.sentAt + copy.waitMillis();
     long quietMillis = waiting ? pingIntervalMillis : 2 * hedgeDelay.millis();
-    alarm.ringBy(Math.min(overdueAt, copy.link.watch(quietMillis)));
+    if (copy.link.isSilent() || loop.polledAt() >= overdueAt) {
+      hedge(exchange, copy);
+    } else {
+      alarm.ringBy(Math.min(overdueAt, copy.link.watch(quietMillis)));
+    }
+  }
+
+  private void hedge(Exchange exchange, Copy late) {
+    late.route.avoid(late.link);
+    Link other = router.routeTo(exchange.request().getZone()).choose();
+    // Leaving a silent node adds no load to the cluster, so it needs no budget.
+    if (other != null && !other.isSilent() && (late.link.isSilent() || withinBudget())) {
+      exchange.hedges++;
+      send(exchange);
+    } else {
+      alarm.ringBy(loop.polledAt() + BLOCKED_PAUSE_MILLIS);
+    }
   }
 
   private void rest(Exchange exchange, long millis) {
