@@ -16,6 +16,10 @@
   <dependencies>
     <dependency>
       <groupId>io.viewq</groupId>
+      <artifactId>viewq-server</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.viewq</groupId>
       <artifactId>viewq-client</artifactId>
     </dependency>
     <dependency>
@@ -25,11 +29,6 @@
     <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-codec-http</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-transport-native-epoll</artifactId>
-      <classifier>linux-x86_64</classifier>
     </dependency>
     <dependency>
       <groupId>tools.jackson.core</groupId>

@@ -1,5 +1,7 @@
 package io.viewq.cli;
 
+import io.viewq.cli.bench.BenchCommand;
+import io.viewq.cli.demo.DemoCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -11,6 +13,9 @@ import picocli.CommandLine.Command;
     scope = CommandLine.ScopeType.INHERIT,
     subcommands = {
       InitCommand.class,
+      UpCommand.class,
+      DemoCommand.class,
+      BenchCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Viewq {

@@ -1,0 +1,80 @@
+package io.viewq.cli;
+
+import io.viewq.fleet.cluster.LocalCluster;
+import io.viewq.fleet.cluster.LocalNode;
+import io.viewq.server.config.Address;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code viewq up}. */
+@Command(name = "up", description = "Runs a five-process cluster on this machine until Ctrl-C.")
+@SuppressWarnings("NullAway.Init") // Picocli sets the fields.
+final class UpCommand implements Callable<Integer> {
+  private static final int FIRST_PORT = 7400;
+  private static final Duration POLL = Duration.ofMillis(250);
+
+  @Spec private CommandSpec spec;
+
+  @Parameters(
+      paramLabel = "DIR",
+      defaultValue = "viewq-cluster",
+      description = "The cluster's files, created if needed (default: ./${DEFAULT-VALUE}).")
+  private Path directory;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    PrintWriter out = spec.commandLine().getOut();
+    try (LocalCluster cluster =
+        LocalCluster.lasting(directory, LocalCluster.Shape.DEFAULT, FIRST_PORT)) {
+      out.printf("Starting %d nodes in %s%n", cluster.nodes().size(), directory);
+      cluster.start();
+      for (LocalNode node : cluster.nodes()) {
+        out.printf(
+            "  %s  http://%s  process %d  log %s%n",
+            node.name(), node.address(), node.pid(), node.log());
+      }
+      suggest(cluster.nodes().getFirst().address(), out);
+      watch(cluster, out);
+    }
+    return ExitCode.OK.number();
+  }
+
+  private void suggest(Address first, PrintWriter out) {
+    String where = first.port() == FIRST_PORT ? "" : " --cluster " + directory;
+    out.printf(
+        """
+
+        The cluster is ready. In another terminal, try:
+          ./viewq status%1$s
+          ./viewq bench --cluster %2$s
+          curl http://%3$s/v1/node
+        Kill a node's process to see a failover. Ctrl-C stops the cluster and keeps its data.
+        """,
+        where, directory, first);
+  }
+
+  /** Returns when no node is left. A node that ends stays down, as whoever killed it intends. */
+  private void watch(LocalCluster cluster, PrintWriter out) throws InterruptedException {
+    List<LocalNode> running = new ArrayList<>(cluster.nodes());
+    while (!running.isEmpty()) {
+      Thread.sleep(POLL);
+      for (LocalNode node : List.copyOf(running)) {
+        if (!node.isRunning() && !cluster.isClosed()) {
+          running.remove(node);
+          out.printf(
+              "%s has stopped. To bring it back: ./viewq node %s%n",
+              node.name(), directory.resolve(node.name()));
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,19 @@
+package io.viewq.cli.bench;
+
+import io.viewq.fleet.cluster.Usage;
+import io.viewq.fleet.measure.Figures;
+
+/**
+ * What some processes used while they were measured.
+ *
+ * @param peakResidentBytes of the largest process, over its whole life
+ */
+record Cost(double cpuSecondsPerMillion, double cores, long peakResidentBytes) {
+  static Cost between(Usage before, Usage after, Figures figures) {
+    double cpuSeconds = after.cpu().minus(before.cpu()).toMillis() / 1e3;
+    return new Cost(
+        cpuSeconds * 1e6 / figures.operations(),
+        cpuSeconds / figures.seconds(),
+        after.peakResidentBytes());
+  }
+}

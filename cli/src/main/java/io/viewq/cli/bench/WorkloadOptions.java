@@ -1,0 +1,75 @@
+package io.viewq.cli.bench;
+
+import io.viewq.fleet.load.Workload;
+import java.util.Optional;
+import picocli.CommandLine.Option;
+
+/** The options that describe the fleet. */
+final class WorkloadOptions {
+  private static final int DEFAULT_ZONES = 256;
+
+  @Option(
+      names = "--devices",
+      paramLabel = "N",
+      description = "Each has a session and one operation at a time (default: ${DEFAULT-VALUE}).")
+  private int devices = 4_096;
+
+  @Option(
+      names = "--zones",
+      paramLabel = "N",
+      description = "Default: " + DEFAULT_ZONES + ", or one for each device if that is fewer.")
+  private Optional<Integer> zones = Optional.empty();
+
+  @Option(
+      names = "--queues",
+      paramLabel = "N",
+      description = "Queues in each zone (default: ${DEFAULT-VALUE}).")
+  private int queues = 1;
+
+  @Option(
+      names = "--skew",
+      paramLabel = "S",
+      description = "Zipf exponent of the zones' load; 0 is even (default: ${DEFAULT-VALUE}).")
+  private double skew = 1;
+
+  @Option(
+      names = "--payload",
+      paramLabel = "BYTES",
+      description = "The size of each payload (default: ${DEFAULT-VALUE}).")
+  private int payloadBytes = 200;
+
+  @Option(
+      names = "--backlog",
+      paramLabel = "TASKS",
+      description = "Tasks to enqueue first (default: ${DEFAULT-VALUE}).")
+  private long backlog = 10_000;
+
+  @Option(
+      names = "--locked",
+      paramLabel = "SHARE",
+      description = "Share of tasks with a lock (default: ${DEFAULT-VALUE}).")
+  private double locked = 0.1;
+
+  @Option(
+      names = "--requeued",
+      paramLabel = "SHARE",
+      description = "Share of claimed tasks that are requeued (default: ${DEFAULT-VALUE}).")
+  private double requeued = 0.05;
+
+  @Option(
+      names = "--next",
+      paramLabel = "SHARE",
+      description = "Share of completions that claim the next task (default: ${DEFAULT-VALUE}).")
+  private double withNext = 0;
+
+  Workload workload() {
+    return new Workload(
+        devices,
+        zones.orElse(Math.clamp(devices, 1, DEFAULT_ZONES)),
+        queues,
+        skew,
+        payloadBytes,
+        backlog,
+        new Workload.Mix(locked, requeued, withNext));
+  }
+}

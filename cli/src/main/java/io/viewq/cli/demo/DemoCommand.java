@@ -1,0 +1,95 @@
+package io.viewq.cli.demo;
+
+import io.viewq.cli.ExitCode;
+import io.viewq.fleet.cluster.Inspector;
+import io.viewq.fleet.cluster.LocalCluster;
+import io.viewq.fleet.cluster.LocalNode;
+import io.viewq.fleet.link.Connector;
+import io.viewq.fleet.link.NativeConnector;
+import io.viewq.fleet.load.Exchange;
+import io.viewq.fleet.load.Fleet;
+import io.viewq.fleet.load.Verdict;
+import io.viewq.fleet.load.Workload;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+/** {@code viewq demo}. */
+@Command(
+    name = "demo",
+    description = "Kills a server of a temporary cluster under load, and checks every answer.")
+@SuppressWarnings("NullAway.Init") // Picocli sets the fields.
+public final class DemoCommand implements Callable<Integer> {
+  private static final LocalCluster.Shape SHAPE = new LocalCluster.Shape(5, 16);
+  // Each device always has an operation in flight, so the kill is sure to interrupt some.
+  private static final Workload WORKLOAD =
+      new Workload(
+          /* devices= */ 200,
+          /* zones= */ 32,
+          /* queues= */ 1,
+          /* skew= */ 1,
+          /* payloadBytes= */ 200,
+          /* backlog= */ 1_000,
+          new Workload.Mix(/* locked= */ 0.1, /* requeued= */ 0.1, /* withNext= */ 0.25));
+  private static final Duration BEFORE_KILL = Duration.ofSeconds(5);
+  private static final Duration AFTER_EACH_CHANGE = Duration.ofSeconds(2);
+  private static final Duration PATIENCE = Duration.ofSeconds(20);
+
+  @Spec private CommandSpec spec;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Narrator narrator = new Narrator(spec.commandLine().getOut());
+    narrator.step(
+        "Starting %d server processes, with %d groups replicated on all of them."
+            .formatted(SHAPE.nodes(), SHAPE.groups()));
+    Verdict verdict;
+    try (LocalCluster cluster = LocalCluster.temporary(LocalCluster.SCRATCH, SHAPE)) {
+      cluster.start();
+      try (Connector connector = new NativeConnector(cluster.config().nodes(), 1, 1)) {
+        verdict = play(cluster, new Fleet(WORKLOAD, connector, PATIENCE), narrator);
+      }
+      cluster.requireRunning();
+    }
+    narrator.step("Stopped the servers and deleted their data.");
+    return (verdict.passed() ? ExitCode.OK : ExitCode.FAILED).number();
+  }
+
+  private static Verdict play(LocalCluster cluster, Fleet fleet, Narrator narrator)
+      throws IOException, InterruptedException {
+    Onlooker onlooker = new Onlooker(WORKLOAD.devices());
+    Fleet.Load load = fleet.saturate(onlooker);
+    narrator.step(
+        "%d devices in %d zones enqueue, claim, complete and requeue tasks."
+            .formatted(WORKLOAD.devices(), WORKLOAD.zones()));
+    Thread.sleep(BEFORE_KILL);
+    killAndRestart(cluster, cluster.busiestSequencer(fleet.devicesByZone()), onlooker, narrator);
+    load.stop();
+    fleet.drain();
+    Verdict verdict = fleet.audit();
+    narrator.verdict(verdict, onlooker.operations(), onlooker.longestWaitNanos());
+    return verdict;
+  }
+
+  private static void killAndRestart(
+      LocalCluster cluster, LocalNode victim, Onlooker onlooker, Narrator narrator)
+      throws IOException, InterruptedException {
+    Map<Integer, Inspector.View> views = cluster.inspector().views();
+    onlooker.kill(victim);
+    narrator.step(
+        "kill -9 %d: that was %s, the busiest sequencer.".formatted(victim.pid(), victim.name()));
+    List<Exchange> inFlight = onlooker.awaitInFlight(PATIENCE);
+    narrator.failover(victim.name(), Failover.of(cluster, victim.name(), views, inFlight));
+    Thread.sleep(AFTER_EACH_CHANGE);
+
+    narrator.step("Restarting %s, still under load.".formatted(victim.name()));
+    cluster.start();
+    narrator.step("%s has caught up, and votes again in every group.".formatted(victim.name()));
+    Thread.sleep(AFTER_EACH_CHANGE);
+  }
+}

@@ -1,0 +1,58 @@
+package io.viewq.cli.demo;
+
+import io.viewq.fleet.cluster.Inspector;
+import io.viewq.fleet.cluster.Inspector.View;
+import io.viewq.fleet.cluster.Inspector.ViewChange;
+import io.viewq.fleet.cluster.LocalCluster;
+import io.viewq.fleet.load.Exchange;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What became of the operations that a dead sequencer left unanswered. An operation's position,
+ * against that of the view which replaced the sequencer, shows on which side it was ordered.
+ *
+ * @param groups how many groups have a new sequencer
+ * @param replayed ordered by the dead sequencer, and answered from the stored result
+ * @param retried ordered only by its successor
+ */
+record Failover(int groups, List<Case> replayed, List<Case> retried) {
+  /** An interrupted operation, and the view that gave its group a new sequencer. */
+  record Case(Exchange exchange, ViewChange view) {}
+
+  static Failover of(
+      LocalCluster cluster, String victim, Map<Integer, View> before, List<Exchange> inFlight)
+      throws InterruptedException {
+    Map<Integer, ViewChange> successions = successions(cluster.inspector(), victim, before);
+    List<Case> replayed = new ArrayList<>();
+    List<Case> retried = new ArrayList<>();
+    for (Exchange exchange : inFlight) {
+      ViewChange view = successions.get(cluster.groupOf(exchange.zone()));
+      if (view == null) {
+        continue;
+      }
+      if (exchange.answer().position() > view.position()) {
+        retried.add(new Case(exchange, view));
+      } else if (exchange.answer().replayed()) {
+        replayed.add(new Case(exchange, view));
+      }
+    }
+    return new Failover(successions.size(), replayed, retried);
+  }
+
+  private static Map<Integer, ViewChange> successions(
+      Inspector inspector, String victim, Map<Integer, View> before) throws InterruptedException {
+    Map<Integer, ViewChange> successions = new HashMap<>();
+    for (Map.Entry<Integer, View> group : before.entrySet()) {
+      if (group.getValue().sequencer().equals(victim)) {
+        inspector.changesSince(group.getKey(), group.getValue()).stream()
+            .filter(view -> !view.sequencer().equals(victim))
+            .findFirst()
+            .ifPresent(view -> successions.put(group.getKey(), view));
+      }
+    }
+    return successions;
+  }
+}

@@ -1,0 +1,33 @@
+package io.viewq.fleet.check;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+
+/** A set of numbers that fills from zero, roughly in order. A full page shrinks to one bit. */
+final class NumberSet {
+  private static final int PAGE_SIZE = 4_096;
+
+  private final BitSet fullPages = new BitSet();
+  private final Map<Integer, BitSet> partialPages = new HashMap<>();
+
+  void add(long number) {
+    int index = pageOf(number);
+    BitSet page = partialPages.computeIfAbsent(index, _ -> new BitSet());
+    page.set((int) (number % PAGE_SIZE));
+    if (page.nextClearBit(0) == PAGE_SIZE) {
+      partialPages.remove(index);
+      fullPages.set(index);
+    }
+  }
+
+  boolean contains(long number) {
+    int index = pageOf(number);
+    BitSet page = partialPages.get(index);
+    return fullPages.get(index) || (page != null && page.get((int) (number % PAGE_SIZE)));
+  }
+
+  private static int pageOf(long number) {
+    return Math.toIntExact(number / PAGE_SIZE);
+  }
+}

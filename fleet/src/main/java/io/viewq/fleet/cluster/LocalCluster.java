@@ -1,0 +1,209 @@
+package io.viewq.fleet.cluster;
+
+import io.viewq.protocol.Zones;
+import io.viewq.server.config.Address;
+import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.config.ClusterDirectory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * A cluster of real {@code viewq node} processes on loopback. It is closed when this JVM exits, if
+ * not before, and its processes end even if this one is killed.
+ */
+public final class LocalCluster implements AutoCloseable {
+  /** A place for temporary clusters. Not /tmp, which is often memory, where syncs cost nothing. */
+  public static final Path SCRATCH = Path.of("/var/tmp");
+
+  private static final Duration POLL = Duration.ofMillis(100);
+  private static final Duration START_LIMIT = Duration.ofSeconds(90);
+  private static final Duration STOP_LIMIT = Duration.ofSeconds(10);
+
+  /** The size of a new cluster. */
+  public record Shape(int nodes, int groups) {
+    public static final Shape DEFAULT = new Shape(5, 64);
+    private static final int MAX_NODES = 1_000;
+
+    public Shape {
+      if (nodes < 1 || nodes > MAX_NODES) {
+        throw new IllegalArgumentException("a local cluster has 1 to " + MAX_NODES + " nodes");
+      }
+    }
+  }
+
+  private final Path directory;
+  private final boolean temporary;
+  private final List<LocalNode> nodes = new ArrayList<>();
+  private boolean closed;
+
+  private LocalCluster(Path directory, boolean temporary) {
+    this.directory = directory;
+    this.temporary = temporary;
+    Launcher launcher = Launcher.current();
+    nodes.add(new LocalNode(launcher, directory.resolve("n1")));
+    for (int number = 2; number <= config().nodes().size(); number++) {
+      nodes.add(new LocalNode(launcher, directory.resolve("n" + number)));
+    }
+    Runtime.getRuntime().addShutdownHook(new Thread(this::close, "cluster-cleanup"));
+  }
+
+  /** Creates a cluster on free ports, in a new directory under {@code parent} that it deletes. */
+  public static LocalCluster temporary(Path parent, Shape shape) throws IOException {
+    ClusterConfig config = newConfig(Ports.free(shape.nodes()), shape);
+    Path directory = Files.createTempDirectory(parent, "viewq-");
+    ClusterDirectory.create(directory, config);
+    return new LocalCluster(directory, true);
+  }
+
+  /** Opens the cluster in a directory, or creates one there with ports from the given one up. */
+  public static LocalCluster lasting(Path directory, Shape shape, int firstPort)
+      throws IOException {
+    if (!Files.exists(directory.resolve(ClusterDirectory.CLIENT_FILE))) {
+      ClusterDirectory.create(directory, newConfig(Ports.from(firstPort, shape.nodes()), shape));
+    }
+    return new LocalCluster(directory, false);
+  }
+
+  private static ClusterConfig newConfig(List<Address> addresses, Shape shape) {
+    return new ClusterConfig(
+        new SecureRandom().nextLong(),
+        addresses,
+        shape.groups(),
+        ClusterConfig.defaultReplicas(shape.nodes()),
+        Duration.ofMinutes(10),
+        Duration.ofHours(24),
+        /* insecure= */ false);
+  }
+
+  public ClusterConfig config() {
+    return nodes.getFirst().config().cluster();
+  }
+
+  public List<LocalNode> nodes() {
+    return Collections.unmodifiableList(nodes);
+  }
+
+  public Inspector inspector() {
+    return new Inspector(config().nodes());
+  }
+
+  /** Starts the nodes that are not running, and waits until all are ready. */
+  public void start() throws IOException, InterruptedException {
+    for (LocalNode node : nodes) {
+      if (!node.isRunning()) {
+        node.start();
+      }
+    }
+    Instant deadline = Instant.now().plus(START_LIMIT);
+    for (LocalNode node : nodes) {
+      while (!Inspector.isReady(node.address())) {
+        // It may be waiting for another node, so the failure of any ends the wait.
+        requireRunning();
+        if (Instant.now().isAfter(deadline)) {
+          throw node.failure("was not ready after " + START_LIMIT.toSeconds() + " s");
+        }
+        Thread.sleep(POLL);
+      }
+    }
+  }
+
+  /** Fails, quoting its log, if a node's process has ended. */
+  public void requireRunning() throws IOException {
+    for (LocalNode node : nodes) {
+      if (!node.isRunning()) {
+        throw node.failure("has stopped");
+      }
+    }
+  }
+
+  public int groupOf(String zone) {
+    return Zones.groupOf(zone, config().groups());
+  }
+
+  public LocalNode sequencerOf(String zone) throws IOException, InterruptedException {
+    return busiestSequencer(Map.of(zone, 1));
+  }
+
+  /** Returns the node that sequences the most load, given each zone's. */
+  public LocalNode busiestSequencer(Map<String, Integer> loadByZone)
+      throws IOException, InterruptedException {
+    Map<Integer, Inspector.View> views = inspector().views();
+    Map<String, Integer> loadByNode = new TreeMap<>();
+    for (Map.Entry<String, Integer> zone : loadByZone.entrySet()) {
+      Inspector.View view = views.get(groupOf(zone.getKey()));
+      if (view == null) {
+        throw new IOException("no node knows a sequencer for the zone " + zone.getKey());
+      }
+      loadByNode.merge(view.sequencer(), zone.getValue(), Integer::sum);
+    }
+    String busiest = Collections.max(loadByNode.entrySet(), Map.Entry.comparingByValue()).getKey();
+    return nodes.stream().filter(node -> node.name().equals(busiest)).findFirst().orElseThrow();
+  }
+
+  /** Returns what the running processes have used. */
+  public Usage usage() throws IOException {
+    Usage total = Usage.NONE;
+    for (LocalNode node : running()) {
+      total = total.plus(node.usage());
+    }
+    return total;
+  }
+
+  public synchronized boolean isClosed() {
+    return closed;
+  }
+
+  /** Stops the nodes. A temporary cluster's data and witnesses are deleted too. */
+  @Override
+  public synchronized void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    nodes.forEach(LocalNode::retire);
+    if (!temporary) {
+      askToStop();
+    }
+    running().forEach(LocalNode::kill);
+    if (temporary) {
+      delete();
+    }
+  }
+
+  private void askToStop() {
+    running().forEach(LocalNode::terminate);
+    Instant deadline = Instant.now().plus(STOP_LIMIT);
+    try {
+      for (LocalNode node : running()) {
+        node.awaitExit(Duration.between(Instant.now(), deadline));
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void delete() {
+    try {
+      for (LocalNode node : nodes) {
+        node.forgetWitness();
+      }
+      Directories.delete(directory);
+    } catch (IOException e) {
+      throw new UncheckedIOException("could not delete the cluster in " + directory, e);
+    }
+  }
+
+  private List<LocalNode> running() {
+    return nodes.stream().filter(LocalNode::isRunning).toList();
+  }
+}

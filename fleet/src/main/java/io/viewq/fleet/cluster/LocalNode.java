@@ -1,0 +1,155 @@
+package io.viewq.fleet.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.viewq.server.config.Address;
+import io.viewq.server.config.NodeConfig;
+import io.viewq.server.config.NodeFile;
+import io.viewq.storage.identity.MappedWitness;
+import io.viewq.storage.identity.Owner;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.net.BindException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One node of a {@link LocalCluster}, through all its processes, and what can befall it. */
+public final class LocalNode {
+  private static final int LOG_LINES_SHOWN = 15;
+
+  private final Launcher launcher;
+  private final Path home;
+  private final NodeConfig config;
+  private @Nullable Child child;
+  private boolean retired;
+
+  LocalNode(Launcher launcher, Path home) {
+    this.launcher = launcher;
+    this.home = home;
+    config = NodeFile.read(home);
+  }
+
+  public String name() {
+    return config.self().toString();
+  }
+
+  public Address address() {
+    return config.address();
+  }
+
+  /** Returns the file that gets all the node's output. */
+  public Path log() {
+    return home.resolve("node.log");
+  }
+
+  public synchronized boolean isRunning() {
+    return child != null && child.isAlive();
+  }
+
+  public long pid() {
+    return started().pid();
+  }
+
+  /** Starts a process, without waiting for it to be ready. */
+  public synchronized void start() throws IOException {
+    requireStopped();
+    if (retired) {
+      throw new IOException("the cluster is shutting down");
+    }
+    if (!Ports.isFree(address())) {
+      throw new BindException(
+          "%s needs ports %d to %d, and one is in use; is the cluster running already?"
+              .formatted(name(), address().port(), address().peerPort()));
+    }
+    Redirect output = Redirect.appendTo(log().toFile());
+    child = new Child(launcher.viewq("node", home.toString()).redirectOutput(output));
+  }
+
+  /** Sends SIGKILL and waits for the process to end. */
+  public void kill() {
+    started().kill();
+  }
+
+  /** Sends SIGTERM, so that the node hands its work over, and returns at once. */
+  public void terminate() {
+    started().terminate();
+  }
+
+  /** Returns false if the process is still running after the limit. */
+  public boolean awaitExit(Duration limit) throws InterruptedException {
+    return started().awaitExit(limit);
+  }
+
+  /** Freezes the process with its connections open, as if its machine had gone silent. */
+  public void pause() throws IOException, InterruptedException {
+    started().signal("STOP");
+  }
+
+  public void resume() throws IOException, InterruptedException {
+    started().signal("CONT");
+  }
+
+  /** Empties a stopped node's disk. */
+  public void wipe() throws IOException {
+    requireStopped();
+    Directories.delete(data());
+  }
+
+  /** Copies a stopped node's disk to a new directory. */
+  public void copyDisk(Path image) throws IOException {
+    requireStopped();
+    Directories.copy(data(), image);
+  }
+
+  /** Replaces a stopped node's disk with an earlier copy. */
+  public void restoreDisk(Path image) throws IOException {
+    wipe();
+    Directories.copy(image, data());
+  }
+
+  /** Deletes a stopped node's witness, as a reboot of its machine would. */
+  public void forgetWitness() throws IOException {
+    requireStopped();
+    MappedWitness.delete(new Owner(config.cluster().name(), config.self()));
+  }
+
+  NodeConfig config() {
+    return config;
+  }
+
+  /** Returns what the current process has used. */
+  Usage usage() throws IOException {
+    return started().usage();
+  }
+
+  /** Refuses further starts, which could otherwise race with the cleaning up after Ctrl-C. */
+  synchronized void retire() {
+    retired = true;
+  }
+
+  private Path data() {
+    return home.resolve("data");
+  }
+
+  private synchronized Child started() {
+    if (child == null) {
+      throw new IllegalStateException(name() + " has not been started");
+    }
+    return child;
+  }
+
+  private void requireStopped() {
+    if (isRunning()) {
+      throw new IllegalStateException(name() + " is running");
+    }
+  }
+
+  IOException failure(String what) throws IOException {
+    List<String> lines = new String(Files.readAllBytes(log()), UTF_8).lines().toList();
+    List<String> last = lines.subList(Math.max(0, lines.size() - LOG_LINES_SHOWN), lines.size());
+    return new IOException(name() + " " + what + ". Its log ends:\n" + String.join("\n", last));
+  }
+}

@@ -1,0 +1,205 @@
+package io.viewq.fleet.link;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.util.NetUtil;
+import io.viewq.protocol.Limits;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A keep-alive connection as a plain HTTP device has one: a request at a time, sent again to the
+ * next node whenever the answer is missing, late or asks for a retry.
+ */
+final class HttpConnection {
+  private static final long PATIENCE_MILLIS = 2_000;
+  private static final long PAUSE_AFTER_ALL_NODES_MILLIS = 100;
+
+  /** A request; {@code key} is its Idempotency-Key. */
+  record Request(HttpMethod method, String path, @Nullable String key, byte[] body) {}
+
+  private record Call(Request request, CompletableFuture<byte[]> result) {}
+
+  private final EventLoop loop;
+  private final List<InetSocketAddress> nodes;
+  // Only the head is in flight. Bounded by the devices that share the connection.
+  private final Queue<Call> calls = new ArrayDeque<>();
+  private int node;
+  private int failures;
+  private @Nullable Channel channel;
+  private @Nullable Future<?> deadline;
+
+  HttpConnection(EventLoop loop, List<InetSocketAddress> nodes, int firstNode) {
+    this.loop = loop;
+    this.nodes = nodes;
+    this.node = firstNode;
+  }
+
+  /** Returns the body of a 200, or fails with that of a final refusal. */
+  CompletableFuture<byte[]> call(Request request) {
+    Call call = new Call(request, new CompletableFuture<>());
+    loop.execute(
+        () -> {
+          calls.add(call);
+          if (calls.size() == 1) {
+            attempt();
+          }
+        });
+    return call.result();
+  }
+
+  private void attempt() {
+    deadline = loop.schedule(this::failOver, PATIENCE_MILLIS, MILLISECONDS);
+    if (channel != null) {
+      write(channel);
+      return;
+    }
+    ChannelFuture connecting = connect();
+    Channel opened = connecting.channel();
+    channel = opened;
+    connecting.addListener(
+        outcome -> {
+          if (outcome.isSuccess()) {
+            write(opened);
+          } else {
+            lost(opened);
+          }
+        });
+  }
+
+  private ChannelFuture connect() {
+    return new Bootstrap()
+        .group(loop)
+        .channel(NioSocketChannel.class)
+        .handler(
+            new ChannelInitializer<>() {
+              @Override
+              protected void initChannel(Channel opened) {
+                opened
+                    .pipeline()
+                    .addLast(
+                        new HttpClientCodec(),
+                        new HttpObjectAggregator(Limits.REQUEST_BYTES),
+                        new Responses());
+              }
+            })
+        .connect(nodes.get(node));
+  }
+
+  private void write(Channel to) {
+    Request request = calls.element().request();
+    FullHttpRequest message =
+        new DefaultFullHttpRequest(
+            HttpVersion.HTTP_1_1,
+            request.method(),
+            request.path(),
+            Unpooled.wrappedBuffer(request.body()));
+    message
+        .headers()
+        .set(HttpHeaderNames.HOST, NetUtil.toSocketAddressString(nodes.get(node)))
+        .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
+        .setInt(HttpHeaderNames.CONTENT_LENGTH, request.body().length);
+    if (request.key() != null) {
+      message.headers().set("Idempotency-Key", request.key());
+    }
+    var _ = to.writeAndFlush(message, to.voidPromise());
+  }
+
+  private void received(FullHttpResponse response) {
+    int status = response.status().code();
+    if (response.decoderResult().isFailure() || asksForRetry(status)) {
+      failOver();
+      return;
+    }
+    endAttempt();
+    failures = 0;
+    Call call = calls.remove();
+    if (!calls.isEmpty()) {
+      attempt();
+    }
+    byte[] body = ByteBufUtil.getBytes(response.content());
+    if (status == 200) {
+      call.result().complete(body);
+    } else {
+      call.result().completeExceptionally(new IOException(status + " " + new String(body, UTF_8)));
+    }
+  }
+
+  private static boolean asksForRetry(int status) {
+    return status == 429 || status == 503 || status == 504 || status == 507;
+  }
+
+  private void lost(Channel which) {
+    if (which.equals(channel)) {
+      failOver();
+    }
+  }
+
+  private void failOver() {
+    Channel abandoned = channel;
+    channel = null;
+    if (abandoned != null && abandoned.isOpen()) {
+      var _ = abandoned.close();
+    }
+    node = (node + 1) % nodes.size();
+    if (endAttempt() && !loop.isShuttingDown()) {
+      long pauseMillis = ++failures % nodes.size() == 0 ? PAUSE_AFTER_ALL_NODES_MILLIS : 0;
+      var _ = loop.schedule(this::attempt, pauseMillis, MILLISECONDS);
+    }
+  }
+
+  /** Returns whether a request was in flight. */
+  private boolean endAttempt() {
+    if (deadline == null) {
+      return false;
+    }
+    deadline.cancel(false);
+    deadline = null;
+    return true;
+  }
+
+  private final class Responses extends SimpleChannelInboundHandler<FullHttpResponse> {
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response) {
+      if (context.channel().equals(channel)) {
+        received(response);
+      }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      lost(context.channel());
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      lost(context.channel());
+    }
+  }
+}

@@ -1,0 +1,22 @@
+package io.viewq.fleet.load;
+
+import io.viewq.fleet.link.Answer;
+import io.viewq.fleet.link.Operation;
+
+/**
+ * An operation and its answer. Times are from {@link System#nanoTime}.
+ *
+ * @param dueNanos when it should have been sent, which is when the device's wait began
+ */
+public record Exchange(
+    String zone,
+    int device,
+    Operation operation,
+    Answer answer,
+    long dueNanos,
+    long sentNanos,
+    long answeredNanos) {
+  public long waitNanos() {
+    return answeredNanos - dueNanos;
+  }
+}

@@ -1,0 +1,56 @@
+package io.viewq.fleet.load;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the many requests that set up or audit a fleet, a bounded number at a time. */
+final class Window {
+  private final String purpose;
+  private final int size;
+  private final Duration patience;
+  private final Semaphore free;
+  private volatile @Nullable Throwable failure;
+
+  Window(String purpose, int size, Duration patience) {
+    this.purpose = purpose;
+    this.size = size;
+    this.patience = patience;
+    free = new Semaphore(size);
+  }
+
+  void submit(Supplier<CompletableFuture<?>> request) throws IOException, InterruptedException {
+    acquire(1);
+    var _ =
+        request
+            .get()
+            .whenComplete(
+                (_, thrown) -> {
+                  if (thrown != null) {
+                    failure = thrown;
+                  }
+                  free.release();
+                });
+  }
+
+  void awaitAll() throws IOException, InterruptedException {
+    acquire(size);
+  }
+
+  private void acquire(int permits) throws IOException, InterruptedException {
+    if (!free.tryAcquire(permits, patience.toNanos(), NANOSECONDS)) {
+      throw new IOException(
+          "could not %s: the cluster gave no answer in %d s"
+              .formatted(purpose, patience.toSeconds()));
+    }
+    Throwable thrown = failure;
+    if (thrown != null) {
+      throw new IOException("could not " + purpose + ": " + thrown.getMessage(), thrown);
+    }
+  }
+}

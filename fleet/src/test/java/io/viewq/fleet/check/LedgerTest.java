@@ -1,0 +1,157 @@
+package io.viewq.fleet.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.fleet.check.Violation.Kind;
+import io.viewq.fleet.link.Answer;
+import io.viewq.fleet.link.Counts;
+import io.viewq.fleet.link.Grant;
+import io.viewq.fleet.link.Operation;
+import io.viewq.fleet.link.Operation.NewTask;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Each check is shown the one wrong answer that it exists for. Both tasks have the same lock. */
+class LedgerTest {
+  private static final Operation.Claim CLAIM = new Operation.Claim("q");
+
+  private final Violations violations = new Violations();
+  private final Ledger ledger = new Ledger("z", new Catalog("lock-", 20, 1, 1), violations);
+  private final List<NewTask> tasks = ledger.issue("q", 2).tasks();
+  private final NewTask a = tasks.get(0);
+  private final NewTask b = tasks.get(1);
+
+  @Test
+  void acceptsAHandOverWhoseAnswersOvertakeEachOther() {
+    Grant first = claim(10, grant(a, 1, 100));
+    Ledger.Sent requeue = ledger.sending(new Operation.Requeue(first));
+    Grant second = claim(12, grant(a, 2, 101));
+    ledger.answered(requeue, answer(11));
+    ledger.answered(
+        ledger.sending(new Operation.Complete(second, CLAIM)), answer(13, grant(b, 1, 102)));
+    ledger.counted("q", new Counts(0, 1, 1, 0));
+    assertFound();
+  }
+
+  @Test
+  void findsATaskThatNobodyEnqueued() {
+    claim(10, new Grant("q-2", "q", a.payload(), 1, 100, a.lock()));
+    claim(11, new Grant("q-x", "q", a.payload(), 1, 101, a.lock()));
+    assertFound(Kind.UNKNOWN_TASK, Kind.UNKNOWN_TASK);
+  }
+
+  @Test
+  void findsMoreTasksThanWereAskedFor() {
+    ledger.answered(ledger.sending(CLAIM), answer(10, grant(a, 1, 100), grant(b, 1, 101)));
+    assertFound(Kind.UNKNOWN_TASK);
+  }
+
+  @Test
+  void findsASwappedPayloadAndADroppedLock() {
+    claim(10, new Grant(a.id(), "q", b.payload(), 1, 100, a.lock()));
+    claim(11, new Grant(a.id(), "q", a.payload(), 1, 101, null));
+    assertFound(Kind.DAMAGED_TASK, Kind.DAMAGED_TASK);
+  }
+
+  @Test
+  void findsATaskHeldTwice() {
+    claim(10, grant(a, 1, 100));
+    claim(11, grant(a, 2, 101));
+    assertFound(Kind.TASK_HELD_TWICE);
+  }
+
+  @Test
+  void findsALockHeldTwice() {
+    claim(10, grant(a, 1, 100));
+    claim(11, grant(b, 1, 101));
+    assertFound(Kind.LOCK_HELD_TWICE);
+  }
+
+  @Test
+  void findsAnOverlapWhenTheReleaseIsAnsweredLast() {
+    Ledger.Sent requeue = ledger.sending(new Operation.Requeue(claim(10, grant(a, 1, 100))));
+    claim(11, grant(a, 2, 101));
+    ledger.answered(requeue, answer(12));
+    assertFound(Kind.TASK_HELD_TWICE, Kind.LOCK_HELD_TWICE);
+  }
+
+  @Test
+  void findsAnOverlapWhenTheClaimIsAnsweredLast() {
+    Grant held = claim(10, grant(a, 1, 100));
+    Ledger.Sent claim = ledger.sending(CLAIM);
+    ledger.answered(ledger.sending(new Operation.Complete(held, null)), answer(12));
+    ledger.answered(claim, answer(11, grant(b, 1, 101)));
+    assertFound(Kind.LOCK_HELD_TWICE);
+  }
+
+  @Test
+  void findsATaskGivenOutAfterItsCompletion() {
+    complete(11, claim(10, grant(a, 1, 100)));
+    claim(12, grant(a, 2, 101));
+    assertFound(Kind.CLAIMED_AFTER_COMPLETION);
+  }
+
+  @Test
+  void findsAClaimThatNoDeviceHeardOf() {
+    claim(10, grant(a, 2, 100));
+    assertFound(Kind.WRONG_ATTEMPT);
+  }
+
+  @Test
+  void findsATokenThatDoesNotRise() {
+    complete(11, claim(10, grant(a, 1, 100)));
+    claim(12, grant(b, 1, 100));
+    assertFound(Kind.TOKEN_OUT_OF_ORDER);
+  }
+
+  @Test
+  void findsAPositionThatDoesNotRise() {
+    complete(10, claim(10, grant(a, 1, 100)));
+    assertFound(Kind.POSITION_OUT_OF_ORDER);
+  }
+
+  @Test
+  void findsAnOperationWithoutEffect() {
+    ledger.answered(ledger.sending(ledger.issue("q", 1)), new Answer(10, false, false, List.of()));
+    assertFound(Kind.NO_EFFECT);
+  }
+
+  @Test
+  void findsCountsThatDiffer() {
+    ledger.counted("q", new Counts(1, 0, 1, 0));
+    assertFound(Kind.MISCOUNTED);
+  }
+
+  @Test
+  void remembersNumbersInFullAndPartialPages() {
+    NumberSet numbers = new NumberSet();
+    for (int number = 0; number < 10_000; number++) {
+      if (number != 5_000) {
+        numbers.add(number);
+      }
+    }
+    for (int number = 0; number < 20_000; number++) {
+      assertThat(numbers.contains(number)).isEqualTo(number < 10_000 && number != 5_000);
+    }
+  }
+
+  private Grant claim(long position, Grant grant) {
+    return ledger.answered(ledger.sending(CLAIM), answer(position, grant));
+  }
+
+  private void complete(long position, Grant grant) {
+    ledger.answered(ledger.sending(new Operation.Complete(grant, null)), answer(position));
+  }
+
+  private static Grant grant(NewTask task, int attempt, long token) {
+    return new Grant(task.id(), "q", task.payload(), attempt, token, task.lock());
+  }
+
+  private static Answer answer(long position, Grant... grants) {
+    return new Answer(position, false, true, List.of(grants));
+  }
+
+  private void assertFound(Kind... kinds) {
+    assertThat(violations.first()).extracting(Violation::kind).containsExactly(kinds);
+  }
+}
