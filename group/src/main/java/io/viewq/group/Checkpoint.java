@@ -17,6 +17,8 @@ public record Checkpoint(
     long index, long position, long timeMillis, long digest, List<DeliveredView> views) {
   public static final int VIEWS_KEPT = 100;
 
+  private static final int VERSION = 1;
+
   /** Where every group starts. */
   public static final Checkpoint ORIGIN = new Checkpoint(0, 0, 0, 0, List.of());
 
@@ -39,11 +41,21 @@ public record Checkpoint(
 
   /** Returns this checkpoint in a versioned format. */
   public byte[] encode() {
-    throw new UnsupportedOperationException();
+    Encoder out = new Encoder(256).number(VERSION);
+    out.number(index).number(position).number(timeMillis).number(digest);
+    return out.list(views, (list, v) -> list.view(v.view).number(v.position).number(v.digest))
+        .toArray();
   }
 
   /** Reverses {@link #encode}. */
   public static Checkpoint decode(byte[] bytes) {
-    throw new UnsupportedOperationException();
+    Decoder in = new Decoder(bytes).version(VERSION, "a checkpoint");
+    return in.end(
+        new Checkpoint(
+            in.number(),
+            in.number(),
+            in.number(),
+            in.number(),
+            in.list(list -> new DeliveredView(list.view(), list.number(), list.number()))));
   }
 }

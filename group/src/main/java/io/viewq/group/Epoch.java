@@ -8,6 +8,8 @@ package io.viewq.group;
 public record Epoch(long counter, long nonce) implements Comparable<Epoch> {
   public static final Epoch NONE = new Epoch(0, 0);
 
+  private static final int ERA_SHIFT = 40;
+
   @Override
   public int compareTo(Epoch other) {
     int byCounter = Long.compare(counter, other.counter);
@@ -16,6 +18,20 @@ public record Epoch(long counter, long nonce) implements Comparable<Epoch> {
 
   public boolean isAfter(Epoch other) {
     return compareTo(other) > 0;
+  }
+
+  Epoch next(long newNonce) {
+    return new Epoch(counter + 1, newNonce);
+  }
+
+  /** Counts an operator's recoveries. Replicas of different eras may hold different histories. */
+  long era() {
+    return counter >>> ERA_SHIFT;
+  }
+
+  /** Leaps past any epoch that the replicas missing from a recovery can have promised. */
+  Epoch nextEra(long newNonce) {
+    return new Epoch((era() + 1) << ERA_SHIFT, newNonce);
   }
 
   @Override

@@ -13,6 +13,18 @@ public record GroupConfig(NodeId self, List<NodeId> replicas, Tuning tuning) {
     Invariant.check(replicas.contains(self), "%s is not one of %s", self, replicas);
   }
 
+  boolean isPeer(NodeId node) {
+    return !node.equals(self) && replicas.contains(node);
+  }
+
+  List<NodeId> peers() {
+    return replicas.stream().filter(this::isPeer).toList();
+  }
+
+  List<NodeId> roster() {
+    return replicas.stream().sorted().toList();
+  }
+
   /** Returns the size of a majority of the roster, however small the view is. */
   public int majority() {
     return replicas.size() / 2 + 1;

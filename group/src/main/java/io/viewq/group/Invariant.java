@@ -1,5 +1,7 @@
 package io.viewq.group;
 
+import org.jspecify.annotations.Nullable;
+
 /** Checks that stay on in production. A node that breaks one must stop, not go on wrongly. */
 public final class Invariant {
   private Invariant() {}
@@ -17,6 +19,14 @@ public final class Invariant {
     if (!holds) {
       throw new Violation(message);
     }
+  }
+
+  /** Returns a value that cannot be absent at this point. */
+  public static <T> T present(@Nullable T value) {
+    if (value == null) {
+      throw new Violation("a value that must be present is missing");
+    }
+    return value;
   }
 
   /** Like {@link #check(boolean, String)}, with a {@code %s} in the message for each detail. */

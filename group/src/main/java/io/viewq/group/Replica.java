@@ -1,12 +1,36 @@
 package io.viewq.group;
 
+import io.viewq.group.Message.Append;
+import io.viewq.group.Message.Probe;
+import io.viewq.group.Message.Wedge;
+import io.viewq.group.Phase.Unattached;
+import io.viewq.group.View.Cause;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One node's part in one group. It owns no thread, socket, file or clock: a host feeds it events,
  * all on one thread, and calls {@link #drain} after each run of them.
+ *
+ * <p>This class routes the events and moves between {@link Phase}s. The rules are in the parts, and
+ * {@code docs/group-protocol.md} explains them.
  */
 public final class Replica implements Group {
   /** How often the host calls {@link #tick}. */
   public static final int TICK_MILLIS = 10;
+
+  private final Local local;
+  private final Outbox outbox;
+  private final Barriers barriers;
+  private final Deliverer deliverer;
+  private final Search search;
+  private final SnapshotDonor donor;
+  private final SnapshotReceiver receiver;
+  private final StatusReporter reporter;
+
+  private Phase phase = new Unattached("the replicas restarted");
+  private boolean retiring;
 
   /**
    * Recovers from the journal. The application hears nothing before the first {@link #drain}. Every
@@ -16,43 +40,313 @@ public final class Replica implements Group {
    * @throws IllegalArgumentException if the journal has been trimmed past {@code saved}
    */
   public Replica(
-      GroupConfig config, Environment environment, Application application, Checkpoint saved) {}
+      GroupConfig config, Environment environment, Application application, Checkpoint saved) {
+    local = Local.recover(config, environment, saved);
+    outbox = new Outbox(local);
+    barriers = new Barriers(local, application);
+    deliverer = new Deliverer(local, application, outbox, saved);
+    search = new Search(local);
+    donor = new SnapshotDonor(local, application);
+    receiver = new SnapshotReceiver(local, application, deliverer, this::snapshotInstalled);
+    reporter = new StatusReporter(local, application, deliverer, search, receiver);
+    local.log().onStable(this::onStable);
+    noteStableView();
+  }
 
   @Override
-  public void multicast(byte[] message) {}
+  public void multicast(byte[] message) {
+    outbox.add(message);
+  }
 
   @Override
-  public void barrier(long barrier) {}
+  public void barrier(long barrier) {
+    barriers.request(barrier);
+  }
 
   @Override
-  public void applied(Checkpoint checkpoint) {}
+  public void applied(Checkpoint checkpoint) {
+    deliverer.applied(checkpoint);
+  }
 
   @Override
-  public void saved(Checkpoint checkpoint) {}
+  public void saved(Checkpoint checkpoint) {
+    deliverer.saved(checkpoint);
+  }
 
   /** Handles a message from another replica. */
-  public void receive(NodeId from, Message message) {}
+  public void receive(NodeId from, Message message) {
+    if (!local.config().isPeer(from)) {
+      return;
+    }
+    switch (message) {
+      case Append append -> onAppend(from, append);
+      case Wedge wedge -> onWedge(from, wedge);
+      case Probe probe -> onProbe(from, probe);
+      case Message.Handover handover -> onHandover(handover);
+      case Message.Superseded(Epoch newer) -> onSuperseded(newer);
+      case Message.NeedsSnapshot needs -> onNeedsSnapshot(needs);
+      case Message.BarrierReply reply -> barriers.onReply(reply);
+      case Message.Chunk chunk -> receiver.onChunk(chunk);
+      case Message.ChunkRequest request when !receiver.isCommitting() ->
+          donor.onRequest(from, request);
+      case Message.Promise promise when phase instanceof Flush flush ->
+          flush.onPromise(from, promise);
+      case Message.Fetched fetched when phase instanceof Flush flush -> flush.onFetched(fetched);
+      case Message.Fetch fetch when phase instanceof Wedged wedged -> wedged.onFetch(fetch);
+      default -> {
+        if (phase instanceof Sequencing sequencing) {
+          sequencing.receive(from, message);
+        }
+      }
+    }
+  }
+
+  private void onAppend(NodeId from, Append append) {
+    if (refuses(from, append.epoch())) {
+      return;
+    }
+    if (!(phase instanceof Following same && same.leader().epoch().equals(append.epoch()))) {
+      phase = new Following(local, from, append.epoch());
+    }
+    ((Following) phase).onAppend(append, receiver.isCommitting());
+  }
+
+  private void onWedge(NodeId from, Wedge wedge) {
+    if (refuses(from, wedge.epoch())) {
+      return;
+    }
+    if (wedge.epoch().isAfter(local.state().promised()) || phase instanceof Unattached) {
+      phase = new Wedged(local, from, wedge.epoch());
+    }
+    if (phase instanceof Wedged wedged) {
+      wedged.onWedge(wedge);
+    }
+  }
+
+  private boolean refuses(NodeId from, Epoch epoch) {
+    Epoch promised = local.state().promised();
+    if (promised.isAfter(epoch)) {
+      local.send(from, new Message.Superseded(promised));
+      return true;
+    }
+    return false;
+  }
+
+  private void onProbe(NodeId from, Probe probe) {
+    search.onProbe(from, probe);
+    Leader leader = leader();
+    if (leader != null) {
+      leader.onProbe(from, probe);
+    }
+    if (probe.asks()) {
+      local.send(from, new Probe(local.report(isWilling()), phase.loss() != null, false));
+      reconnected(from);
+    }
+  }
+
+  private void onHandover(Message.Handover handover) {
+    if (phase instanceof Following following
+        && following.leader().epoch().equals(handover.epoch())
+        && isWilling()) {
+      flush(new Flush.Intent(Cause.HANDOVER, handover.reason(), Set.of()));
+    }
+  }
+
+  /** A replica that has promised a newer epoch can never follow this one, so this one must end. */
+  private void onSuperseded(Epoch newer) {
+    search.noteEpoch(newer);
+    if ((phase instanceof Flush || phase instanceof Sequencing)
+        && newer.isAfter(local.state().promised())) {
+      enter(new Unattached(local.self() + " learned of a newer epoch"));
+    }
+  }
+
+  private void onNeedsSnapshot(Message.NeedsSnapshot needs) {
+    if (needs.epoch().equals(local.state().promised()) && !(phase instanceof Sequencing)) {
+      if (phase instanceof Flush) {
+        enter(new Unattached(local.self() + " was too far behind to take over"));
+      }
+      receiver.start(needs.donors());
+    }
+  }
 
   /** Runs the timers. */
-  public void tick() {}
+  public void tick() {
+    local.awake().tick();
+    donor.tick();
+    receiver.tick();
+    if (phase instanceof Sequencing sequencing) {
+      enter(sequencing.tick(retiring));
+    }
+    if (reporter.status().serving()) {
+      local.groupClock().anchorWallClock();
+      search.succeeded();
+    }
+    local.environment().journal().release(deliverer.savedIndex(), wantedIndex());
+  }
 
   /**
    * Acts on the events since the last call: orders, sends, acknowledges and delivers, in batches.
    * The journal's callbacks count as events.
    */
-  public void drain() {}
+  public void drain() {
+    seekSequencer();
+    if (phase instanceof Flush flush) {
+      enter(flush.step());
+    }
+    do {
+      sendToSequencer();
+      switch (phase) {
+        case Sequencing sequencing -> sequencing.step(barriers::onReply);
+        case Following following ->
+            following.step(isWilling() && reporter.status().ready(), receiver.snapshotIndex());
+        case Wedged wedged -> wedged.step();
+        case Flush _, Unattached _ -> {}
+      }
+      local.log().sync();
+      deliverer.deliver();
+    } while (barriers.pass(deliverer.delivered().index()) || outbox.canSendMore());
+    receiver.step();
+    local.log().evict(Math.min(wantedIndex(), deliverer.delivered().index()));
+    reporter.update(phase);
+  }
+
+  private void seekSequencer() {
+    String loss = phase.loss();
+    if (loss == null) {
+      search.end();
+      return;
+    }
+    Search.Candidacy candidacy = search.step(isWilling());
+    if (candidacy == null) {
+      return;
+    }
+    FlushRules.Cut cut = candidacy.cut();
+    if (local.log().last() < cut.log().floor()) {
+      // Others take their turns meanwhile, but this may be the only replica that reaches them all.
+      receiver.start(List.of(cut.holder()));
+    } else {
+      flush(new Flush.Intent(cut.cause(), loss, candidacy.expected()));
+    }
+  }
+
+  private void flush(Flush.Intent intent) {
+    receiver.abandon();
+    phase = new Flush(local, search.nextEpoch(intent.cause()), intent);
+    search.end();
+  }
+
+  private void enter(Phase next) {
+    if (next instanceof Unattached) {
+      search.backOff();
+    }
+    phase = next;
+  }
+
+  private void sendToSequencer() {
+    Route route = route();
+    if (route == null) {
+      outbox.interrupt();
+      barriers.interrupt();
+    } else {
+      outbox.send(route);
+      barriers.send(route);
+    }
+  }
+
+  /** A member may send once its own log holds a view of the present epoch that includes it. */
+  private @Nullable Route route() {
+    View view = local.log().lastView();
+    if (view == null
+        || !view.epoch().equals(local.state().promised())
+        || !view.members().contains(local.self())) {
+      return null;
+    }
+    return switch (phase) {
+      case Sequencing sequencing -> new Route(view, m -> sequencing.receive(local.self(), m));
+      case Following _ -> new Route(view, m -> local.send(view.sequencer(), m));
+      case Wedged _, Flush _, Unattached _ -> null;
+    };
+  }
+
+  private void onStable(Entry entry) {
+    switch (entry) {
+      case Entry.Messages messages -> outbox.stable(messages.bundle());
+      case Entry.ViewChange change -> local.state().noteStable(change.view(), local.self());
+    }
+  }
+
+  private void noteStableView() {
+    View view = local.log().stableView();
+    if (view != null) {
+      local.state().noteStable(view, local.self());
+    }
+  }
+
+  private void snapshotInstalled(Checkpoint checkpoint) {
+    local.log().restartAt(checkpoint);
+    deliverer.restartAt(checkpoint);
+    outbox.giveUp();
+    noteStableView();
+    Epoch epoch = Mark.of(checkpoint).epoch();
+    if (epoch.isAfter(local.state().promised())) {
+      local.state().promise(epoch);
+      phase = new Unattached("a snapshot came from a newer epoch");
+    } else if (phase instanceof Following following) {
+      following.logReplaced();
+    }
+  }
+
+  private long wantedIndex() {
+    return switch (phase) {
+      case Sequencing sequencing -> sequencing.wantedIndex();
+      case Following following -> following.wantedIndex();
+      case Wedged _, Flush _, Unattached _ -> 0;
+    };
+  }
+
+  private @Nullable Leader leader() {
+    return switch (phase) {
+      case Following following -> following.leader();
+      case Wedged wedged -> wedged.leader();
+      case Sequencing _, Flush _, Unattached _ -> null;
+    };
+  }
+
+  private boolean isWilling() {
+    return !retiring && local.suspicions().trusts(local.self()) && !receiver.isCommitting();
+  }
 
   /** Passes on the failure detector's suspicion of a peer, or of this node's own disk. */
-  public void suspect(NodeId node, String why) {}
+  public void suspect(NodeId node, String why) {
+    if (local.config().replicas().contains(node)) {
+      local.suspicions().suspect(node, why);
+    }
+    Leader leader = leader();
+    if (leader != null) {
+      leader.checkSuspicion();
+    }
+  }
 
   /** Ends a suspicion. */
-  public void trust(NodeId node) {}
+  public void trust(NodeId node) {
+    local.suspicions().trust(node);
+  }
 
   /** Says that the link to a peer is new, so that what was sent before may be lost. */
-  public void reconnected(NodeId peer) {}
+  public void reconnected(NodeId peer) {
+    if (phase instanceof Sequencing sequencing && local.config().isPeer(peer)) {
+      sequencing.poke(peer);
+    } else if (phase instanceof Following following && following.leader().node().equals(peer)) {
+      outbox.interrupt();
+      barriers.interrupt();
+    }
+  }
 
   /** Prepares for shutdown: hands over if this is the sequencer, and never becomes it again. */
-  public void retire() {}
+  public void retire() {
+    retiring = true;
+  }
 
   /**
    * Vouches for the disks of the replicas that can be reached, so that a majority of them may form
@@ -61,15 +355,15 @@ public final class Replica implements Group {
    * @return false, with nothing changed, unless the group is waiting and a majority can be reached
    */
   public boolean recover() {
-    return false;
+    return search.vouch();
   }
 
   public Status status() {
-    return Status.STARTING;
+    return reporter.status();
   }
 
   /** Returns how far this replica has delivered. */
   public Checkpoint delivered() {
-    return Checkpoint.ORIGIN;
+    return deliverer.delivered();
   }
 }

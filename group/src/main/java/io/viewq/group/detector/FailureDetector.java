@@ -1,19 +1,27 @@
 package io.viewq.group.detector;
 
+import io.viewq.group.AwakeClock;
 import io.viewq.group.Clock;
 import io.viewq.group.NodeId;
 import java.util.Collection;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
-/** Tells all of a node's groups which peers it can work with. One thread makes all calls. */
+/**
+ * Tells all of a node's groups which peers it can work with: those that it hears, that hear it, and
+ * that are not stuck. A wrong verdict costs time but never safety. One thread makes all calls.
+ */
 public final class FailureDetector {
   /** How often the host calls {@link #tick}. */
   public static final int TICK_MILLIS = 10;
+
+  private static final long HEARTBEAT_MILLIS = 30;
 
   /** Where the detector's heartbeats and verdicts go. Every peer starts out suspected. */
   public interface Output {
     void send(NodeId to, Heartbeat heartbeat);
 
-    /** Names a peer, or this node while it is stuck. */
+    /** Names a peer, or this node while it is stuck. {@code why} goes after the node's name. */
     void suspect(NodeId node, String why);
 
     void trust(NodeId node);
@@ -21,15 +29,129 @@ public final class FailureDetector {
     void healthChanged(NodeId peer, Health health);
   }
 
+  private static final String STUCK = "has a stuck disk or thread";
+
+  private final NodeId self;
+  private final long process;
+  private final Clock clock;
+  private final AwakeClock awake;
+  private final Output output;
+  private final NavigableMap<NodeId, Peer> peers = new TreeMap<>();
+
+  private Health health = Health.GOOD;
+  private long beatAt;
+
   /** Watches the peers; {@code process} is drawn at random at each start. */
   public FailureDetector(
-      NodeId self, long process, Collection<NodeId> peers, Clock clock, Output output) {}
+      NodeId self, long process, Collection<NodeId> peers, Clock clock, Output output) {
+    this.self = self;
+    this.process = process;
+    this.clock = clock;
+    this.output = output;
+    awake = new AwakeClock(clock);
+    peers.forEach(node -> this.peers.put(node, new Peer(node)));
+  }
 
   /** Sends the heartbeats that are due, and judges silence. */
-  public void tick(Health own) {}
+  public void tick(Health own) {
+    boolean wasPaused = awake.tick();
+    if (own.stuck() && !health.stuck()) {
+      output.suspect(self, STUCK);
+    } else if (health.stuck() && !own.stuck()) {
+      output.trust(self);
+    }
+    health = own;
+    if (wasPaused || awake.now() >= beatAt) {
+      beatAt = awake.now() + HEARTBEAT_MILLIS;
+      peers.values().forEach(Peer::beat);
+    }
+    peers.values().forEach(Peer::judgeSilence);
+  }
 
-  public void receive(NodeId from, Heartbeat heartbeat) {}
+  public void receive(NodeId from, Heartbeat heartbeat) {
+    Peer peer = peers.get(from);
+    if (peer != null) {
+      peer.receive(heartbeat);
+    }
+  }
 
   /** Says that the connection to a peer closed and a new one was refused. */
-  public void refused(NodeId peer) {}
+  public void refused(NodeId node) {
+    Peer peer = peers.get(node);
+    if (peer != null) {
+      peer.suspect("closed its connections");
+    }
+  }
+
+  private final class Peer {
+    private final NodeId node;
+    private final Timeout timeout = new Timeout();
+
+    private Heartbeat last = new Heartbeat(0, 0, 0, false, Health.GOOD);
+    private long lastArrivedMillis;
+    private long heardAt = Integer.MIN_VALUE;
+    private long confirmedAt;
+    private boolean trusted;
+
+    Peer(NodeId node) {
+      this.node = node;
+    }
+
+    void beat() {
+      long now = clock.monotonicMillis();
+      long echoMillis = last.sentMillis() + now - lastArrivedMillis;
+      output.send(node, new Heartbeat(process, now, echoMillis, isHeard(), health));
+    }
+
+    void receive(Heartbeat heartbeat) {
+      if (heartbeat.process() != last.process()) {
+        suspect("restarted");
+      } else if (heartbeat.sentMillis() < last.sentMillis()) {
+        return;
+      }
+      if (!heartbeat.health().equals(last.health())) {
+        output.healthChanged(node, heartbeat.health());
+      }
+      boolean wasHeard = isHeard();
+      last = heartbeat;
+      lastArrivedMillis = clock.monotonicMillis();
+      heardAt = awake.now();
+      if (heartbeat.health().stuck()) {
+        suspect(STUCK);
+      } else if (heartbeat.hearsYou()) {
+        // That it does not hear this node counts only as time passes: this node may have been
+        // paused.
+        confirmedAt = heardAt;
+        timeout.sample(lastArrivedMillis - heartbeat.echoMillis());
+        trust();
+      }
+      if (!wasHeard) {
+        beat();
+      }
+    }
+
+    void judgeSilence() {
+      if (trusted && awake.since(confirmedAt) > timeout.millis()) {
+        suspect(isHeard() ? "stopped hearing " + self : "went silent");
+      }
+    }
+
+    private boolean isHeard() {
+      return awake.since(heardAt) <= timeout.millis();
+    }
+
+    void suspect(String why) {
+      if (trusted) {
+        trusted = false;
+        output.suspect(node, why);
+      }
+    }
+
+    private void trust() {
+      if (!trusted) {
+        trusted = true;
+        output.trust(node);
+      }
+    }
+  }
 }

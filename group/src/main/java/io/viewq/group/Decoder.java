@@ -1,0 +1,134 @@
+package io.viewq.group;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * Reads what {@link Encoder} wrote. Bad input gives an {@link IllegalArgumentException}, and never
+ * makes it allocate out of proportion to the input's size.
+ */
+final class Decoder {
+  private static final View.Cause[] CAUSES = View.Cause.values();
+
+  private final ByteBuffer in;
+
+  Decoder(ByteBuffer in) {
+    this.in = in.slice();
+  }
+
+  Decoder(byte[] in) {
+    this.in = ByteBuffer.wrap(in);
+  }
+
+  static void require(boolean holds, String problem) {
+    if (!holds) {
+      throw new IllegalArgumentException(problem);
+    }
+  }
+
+  Decoder version(int known, String what) {
+    long version = number();
+    if (version != known) {
+      throw new IllegalArgumentException(
+          "%s has format version %d; this program reads %d".formatted(what, version, known));
+    }
+    return this;
+  }
+
+  long number() {
+    long value = 0;
+    for (int shift = 0; ; shift += 7) {
+      require(shift < Long.SIZE && in.hasRemaining(), "a number does not end");
+      byte next = in.get();
+      value |= (next & 0x7FL) << shift;
+      if (next >= 0) {
+        return value;
+      }
+    }
+  }
+
+  /** Reads a number from 0 to {@code max}. */
+  int upTo(int max) {
+    long value = number();
+    require(value >= 0 && value <= max, "a number is out of range");
+    return (int) value;
+  }
+
+  boolean flag() {
+    return upTo(1) == 1;
+  }
+
+  <T> T choice(T[] values) {
+    return values[upTo(values.length - 1)];
+  }
+
+  /** Returns a window on the input, not a copy. */
+  ByteBuffer slice() {
+    int length = length();
+    ByteBuffer slice = in.slice(in.position(), length);
+    in.position(in.position() + length);
+    return slice;
+  }
+
+  byte[] bytes() {
+    byte[] bytes = new byte[length()];
+    in.get(bytes);
+    return bytes;
+  }
+
+  String text() {
+    return new String(bytes(), UTF_8);
+  }
+
+  NodeId node() {
+    return new NodeId(upTo(Integer.MAX_VALUE));
+  }
+
+  Epoch epoch() {
+    return new Epoch(number(), number());
+  }
+
+  Incarnation incarnation() {
+    return new Incarnation(number(), number());
+  }
+
+  View view() {
+    return new View(
+        number(),
+        number(),
+        epoch(),
+        node(),
+        list(Decoder::node),
+        new Roster(list(seat -> new Roster.Seat(seat.node(), seat.incarnation()))),
+        choice(CAUSES),
+        text(),
+        flag(),
+        number(),
+        number());
+  }
+
+  <T> List<T> list(Function<Decoder, T> element) {
+    int count = length();
+    List<T> values = new ArrayList<>(count);
+    while (values.size() < count) {
+      values.add(element.apply(this));
+    }
+    return values;
+  }
+
+  /** Returns the value once it is sure that no input is left over. */
+  <T> T end(T value) {
+    require(!in.hasRemaining(), "bytes are left over");
+    return value;
+  }
+
+  private int length() {
+    int length = upTo(Integer.MAX_VALUE);
+    require(length <= in.remaining(), "a length runs past the end");
+    return length;
+  }
+}

@@ -1,0 +1,83 @@
+package io.viewq.group;
+
+/**
+ * What a replica must remember besides its log. It is written to the journal in order with the
+ * entries, so whatever is acknowledged after a later sync can rely on it.
+ */
+final class DurableState {
+  private static final int VERSION = 1;
+
+  /** Says that the wall clock read this much more than that epoch's group time. */
+  record WallAnchor(Epoch epoch, long offsetMillis) {}
+
+  private final Journal journal;
+  private final Incarnation incarnation;
+
+  private Epoch promised = Epoch.NONE;
+  private Incarnation admitted = Incarnation.NONE;
+  private Mark stableView = Mark.ORIGIN;
+  private WallAnchor wallAnchor = new WallAnchor(Epoch.NONE, 0);
+
+  DurableState(Journal journal, Incarnation incarnation) {
+    this.journal = journal;
+    this.incarnation = incarnation;
+    journal.recoveredState().ifPresent(this::load);
+  }
+
+  /** Returns the newest epoch heard of. No older one is acknowledged. */
+  Epoch promised() {
+    return promised;
+  }
+
+  /** Only admission raises this, so a restart during a rebuild cannot make a voter. */
+  Standing standing() {
+    if (admitted.equals(incarnation)) {
+      return Standing.VOTER;
+    }
+    return admitted.disk() == incarnation.disk() ? Standing.UNPROVEN : Standing.BLANK;
+  }
+
+  Mark stableView() {
+    return stableView;
+  }
+
+  WallAnchor wallAnchor() {
+    return wallAnchor;
+  }
+
+  /** Raises the promise, if the epoch is newer. */
+  void promise(Epoch epoch) {
+    if (epoch.isAfter(promised)) {
+      promised = epoch;
+      save();
+    }
+  }
+
+  /** Notes a view of this replica's log that is stable. One that seats it makes it a voter. */
+  void noteStable(View view, NodeId self) {
+    if (view.roster().incarnationOf(self).equals(incarnation)) {
+      admitted = incarnation;
+    }
+    stableView = Mark.of(view);
+    save();
+  }
+
+  void anchor(WallAnchor anchor) {
+    wallAnchor = anchor;
+    save();
+  }
+
+  private void save() {
+    Encoder out = new Encoder(128).number(VERSION).epoch(promised).incarnation(admitted);
+    out.epoch(stableView.epoch()).number(stableView.index());
+    journal.saveState(out.epoch(wallAnchor.epoch).number(wallAnchor.offsetMillis).toArray());
+  }
+
+  private void load(byte[] bytes) {
+    Decoder in = new Decoder(bytes).version(VERSION, "a replica's state");
+    promised = in.epoch();
+    admitted = in.incarnation();
+    stableView = new Mark(in.epoch(), in.number());
+    wallAnchor = in.end(new WallAnchor(in.epoch(), in.number()));
+  }
+}

@@ -1,0 +1,106 @@
+package io.viewq.group;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/** Writes the values that the group's formats are made of. {@link Decoder} reads them. */
+final class Encoder {
+  private static final int MAX_NUMBER_BYTES = 10;
+
+  private byte[] bytes;
+  private int size;
+
+  Encoder(int expectedBytes) {
+    bytes = new byte[expectedBytes];
+  }
+
+  /** Writes seven bits to a byte, so small numbers are short. */
+  Encoder number(long value) {
+    reserve(MAX_NUMBER_BYTES);
+    for (; (value & ~0x7FL) != 0; value >>>= 7) {
+      bytes[size++] = (byte) (value | 0x80);
+    }
+    bytes[size++] = (byte) value;
+    return this;
+  }
+
+  Encoder flag(boolean value) {
+    return number(value ? 1 : 0);
+  }
+
+  @SuppressWarnings("EnumOrdinal") // Each such enum says that its order is part of the format.
+  Encoder choice(Enum<?> value) {
+    return number(value.ordinal());
+  }
+
+  Encoder bytes(ByteBuffer value) {
+    int length = value.remaining();
+    number(length).reserve(length);
+    value.get(value.position(), bytes, size, length);
+    size += length;
+    return this;
+  }
+
+  Encoder bytes(byte[] value) {
+    return bytes(ByteBuffer.wrap(value));
+  }
+
+  Encoder text(String value) {
+    return bytes(value.getBytes(UTF_8));
+  }
+
+  Encoder node(NodeId node) {
+    return number(node.number());
+  }
+
+  Encoder epoch(Epoch epoch) {
+    return number(epoch.counter()).number(epoch.nonce());
+  }
+
+  Encoder incarnation(Incarnation incarnation) {
+    return number(incarnation.disk()).number(incarnation.start());
+  }
+
+  Encoder view(View view) {
+    return number(view.id())
+        .number(view.index())
+        .epoch(view.epoch())
+        .node(view.sequencer())
+        .list(view.members(), Encoder::node)
+        .list(
+            view.roster().seats(),
+            (out, seat) -> out.node(seat.node()).incarnation(seat.incarnation()))
+        .choice(view.cause())
+        .text(view.reason())
+        .flag(view.founded())
+        .number(view.outageMillis())
+        .number(view.downtimeMillis());
+  }
+
+  <T> Encoder list(List<T> values, BiConsumer<Encoder, T> element) {
+    number(values.size());
+    for (T value : values) {
+      element.accept(this, value);
+    }
+    return this;
+  }
+
+  byte[] toArray() {
+    return Arrays.copyOf(bytes, size);
+  }
+
+  /** Returns what was written, without copying it. */
+  ByteBuffer toBuffer() {
+    return ByteBuffer.wrap(bytes, 0, size);
+  }
+
+  private void reserve(int more) {
+    if (size + more > bytes.length) {
+      bytes = Arrays.copyOf(bytes, Math.max(2 * bytes.length, size + more));
+    }
+  }
+}

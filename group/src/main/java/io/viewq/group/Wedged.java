@@ -1,0 +1,69 @@
+package io.viewq.group;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A replica's part in another's {@link Flush}: it promises, then keeps its log still. */
+final class Wedged implements Phase {
+  private final Local local;
+  private final Leader candidate;
+
+  private boolean promiseIsDurable;
+  private int unanswered;
+  private boolean reading;
+
+  Wedged(Local local, NodeId candidate, Epoch epoch) {
+    this.local = local;
+    this.candidate = new Leader(local, candidate, epoch);
+    local.state().promise(epoch);
+    local.environment().journal().sync(() -> promiseIsDurable = true);
+  }
+
+  Leader leader() {
+    return candidate;
+  }
+
+  @Override
+  public @Nullable String loss() {
+    return candidate.loss();
+  }
+
+  void onWedge(Message.Wedge wedge) {
+    candidate.heard();
+    unanswered = Math.max(unanswered, wedge.asking());
+  }
+
+  void step() {
+    if (promiseIsDurable && unanswered != 0) {
+      local.send(candidate.node(), new Message.Promise(unanswered, local.report(false)));
+      unanswered = 0;
+    }
+  }
+
+  void onFetch(Message.Fetch fetch) {
+    GroupLog log = local.log();
+    LogOutline outline = log.outline();
+    if (!fetch.epoch().equals(candidate.epoch()) || !fetch.end().equals(outline.end()) || reading) {
+      return;
+    }
+    long common = outline.resumePoint(fetch.log());
+    if (common == LogOutline.UNKNOWN) {
+      local.send(candidate.node(), new Message.NeedsSnapshot(fetch.epoch(), List.of(local.self())));
+      return;
+    }
+    Mark previous = outline.markAt(common);
+    if (log.isInMemory(common + 1)) {
+      reply(previous, log.batchFrom(common + 1));
+    } else {
+      reading = true;
+      log.readFrom(common + 1, entries -> reply(previous, entries));
+    }
+  }
+
+  private void reply(Mark previous, List<Entry> entries) {
+    reading = false;
+    if (!entries.isEmpty()) {
+      local.send(candidate.node(), new Message.Fetched(candidate.epoch(), previous, entries));
+    }
+  }
+}
