@@ -4,7 +4,7 @@ package io.viewq.dispatch.store;
 public enum Table {
   /** Rows that change, read by key: tasks, queues, locks, sessions. Many look-ups miss. */
   ROWS,
-  /** Small rows that are scanned in order and deleted from the front: queue order, timers. */
+  /** Often rewritten, soon deleted, read by key and often missed: pages of ordered indexes. */
   INDEXES,
   /** Written once, looked up by key and mostly missed, dropped by range: finished tasks. */
   FINISHED,

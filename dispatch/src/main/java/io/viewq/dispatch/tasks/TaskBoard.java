@@ -1,7 +1,9 @@
 package io.viewq.dispatch.tasks;
 
 import io.viewq.dispatch.store.Changes;
+import io.viewq.dispatch.store.RowCache;
 import io.viewq.dispatch.store.Store;
+import io.viewq.protocol.Limits;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
@@ -12,61 +14,103 @@ import java.util.List;
  * The tasks, queues, locks and holders of one group's zones. What it answers depends only on the
  * calls of {@link #apply}, {@link #runTimers} and {@link #holdLeasesUntil}, never on what is cached
  * or when it was written back. Its keys in the store start with a byte below 0x80.
+ *
+ * <p>Each call that may add to the cache trims it first, while no row is in use.
  */
 public final class TaskBoard {
   /** Hears, during a change, that a queue may have gained a task that can be claimed. */
   public interface Listener {
+    /**
+     * The board is in the middle of the change, so only {@link TaskBoard#claimable} may be called.
+     */
     void mayHaveWork(String zone, String queue);
   }
 
+  private final RowCache cache;
+  private final Tables tables;
+  private final Lifecycle lifecycle;
+  private final Reads reads;
+  private final Timers timers;
+
   /** Resumes from the store, with the heap for its cache roughly bounded by {@code cacheBytes}. */
-  public TaskBoard(Store store, long keepFinishedMillis, long cacheBytes, Listener listener) {}
+  public TaskBoard(Store store, long keepFinishedMillis, long cacheBytes, Listener listener) {
+    Ledger ledger = new Ledger(store, Math.min(keepFinishedMillis, Limits.EXACT_INTEGER));
+    cache = new RowCache(store, cacheBytes);
+    tables = Tables.in(cache, ledger, listener);
+    lifecycle = new Lifecycle(tables);
+    reads = new Reads(tables);
+    timers = new Timers(tables, lifecycle);
+  }
 
   /**
    * Applies a valid command and returns its result or refusal, without {@code position}. A claim
-   * that finds nothing changes nothing.
+   * that finds nothing changes no task, and leaves {@link #claimable} at 0 for its queues.
    */
   public Reply.Builder apply(
       String zone, String worker, Write write, long position, long nowMillis) {
-    throw new UnsupportedOperationException();
+    cache.trim();
+    try {
+      return new Command(tables, lifecycle, zone, worker, nowMillis).apply(write);
+    } catch (Refusal refusal) {
+      return refusal.reply();
+    }
   }
 
   /** Answers a valid read, without {@code position}. */
   public Reply.Builder read(Request request, long nowMillis) {
-    throw new UnsupportedOperationException();
+    cache.trim();
+    try {
+      return reads.answer(request, nowMillis);
+    } catch (Refusal refusal) {
+      return refusal.reply();
+    }
   }
 
   /** Returns what the worker holds. */
   public List<ClaimedTask> held(String zone, String worker, long nowMillis) {
-    throw new UnsupportedOperationException();
+    cache.trim();
+    return reads.held(zone, worker, nowMillis);
   }
 
   /** Whether the token is the task's current one. */
   public boolean isHeldWith(String zone, String task, long token) {
-    throw new UnsupportedOperationException();
+    cache.trim();
+    Task found = tables.live().find(zone, task);
+    return found != null && found.isHeldWith(token);
   }
 
   /** Returns about how many tasks claims on the queue could take now; 0 only if there is none. */
   public long claimable(String zone, String queue) {
-    throw new UnsupportedOperationException();
+    TaskQueue found = tables.queues().peek(zone, queue);
+    return found == null ? 0 : tables.offers().claimable(found);
   }
 
   /** Returns when {@link #runTimers} next has work, or {@link Long#MAX_VALUE}. */
   public long nextTimerMillis() {
-    throw new UnsupportedOperationException();
+    cache.trim();
+    return timers.nextMillis();
   }
 
   /** Ends a bounded number of the delays and leases that are due, and drops old finished tasks. */
-  public void runTimers(long position, long nowMillis) {}
+  public void runTimers(long position, long nowMillis) {
+    cache.trim();
+    timers.run(nowMillis);
+  }
 
   /** Lets no lease end before that group time. */
-  public void holdLeasesUntil(long millis) {}
+  public void holdLeasesUntil(long millis) {
+    timers.holdLeasesUntil(millis);
+  }
 
   /** Whether unwritten changes have outgrown the cache, so that it is time to write back. */
   public boolean needsWriteBack() {
-    return false;
+    return cache.needsWriteBack();
   }
 
   /** Hands over all unwritten changes. The store has them before the next call. */
-  public void writeBack(Changes changes) {}
+  public void writeBack(Changes changes) {
+    cache.writeBack(changes);
+    tables.finished().writeDrops(changes);
+    tables.ledger().writeBack(changes);
+  }
 }

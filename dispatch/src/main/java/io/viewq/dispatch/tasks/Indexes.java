@@ -1,0 +1,155 @@
+package io.viewq.dispatch.tasks;
+
+import io.viewq.dispatch.store.Key;
+import io.viewq.dispatch.store.RowCache;
+import io.viewq.dispatch.store.Table;
+import io.viewq.group.Invariant;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Any number of ordered indexes, each a B+ tree whose pages are cached rows. An index is named by
+ * the key of its root page, and an empty one takes no row.
+ *
+ * <p>With a store key for each entry, finding the first would mean a scan, which walks over the
+ * tombstones of all that was removed lately. Here each step is a look-up by key, one for each level
+ * of the tree at worst, and a run of additions or removals is written back as one row a page.
+ *
+ * <p>Pages are freed when they are empty and never merged: queues drain from the front, so sparse
+ * pages do not last.
+ */
+final class Indexes {
+  /** More would make trees shallower, and an addition to a cold page dearer. */
+  static final int PAGE_ENTRIES = 64;
+
+  private final RowCache.Rows<IndexPage> pages;
+  private final Ledger ledger;
+
+  Indexes(RowCache cache, Ledger ledger) {
+    this.pages = cache.rows(Table.INDEXES, IndexPage.CODEC);
+    this.ledger = ledger;
+  }
+
+  /** Adds an entry with a rank that the index does not have. */
+  void add(Key index, Rank rank, Key target) {
+    IndexEntry entry = new IndexEntry(rank, target);
+    IndexPage root = pages.get(index);
+    if (root == null) {
+      pages.create(index, new IndexPage(true, List.of(entry)));
+      return;
+    }
+    IndexEntry upperHalf = addBelow(index, root, entry);
+    if (upperHalf != null) {
+      pages.put(index, new IndexPage(false, List.of(allocate(root), upperHalf)));
+    }
+  }
+
+  /** Removes the entry with a rank that the index has. */
+  void remove(Key index, Rank rank) {
+    IndexPage root = page(index);
+    removeBelow(index, root, rank);
+    while (!root.isLeaf() && root.size() == 1) {
+      Key onlyChild = root.get(0).target();
+      root = page(onlyChild);
+      pages.discard(onlyChild);
+      pages.put(index, root);
+    }
+    if (root.size() == 0) {
+      pages.delete(index);
+    }
+  }
+
+  @Nullable IndexEntry first(Key index) {
+    IndexPage page = pages.get(index);
+    if (page == null) {
+      return null;
+    }
+    while (!page.isLeaf()) {
+      page = page(page.get(0).target());
+    }
+    return page.get(0);
+  }
+
+  /** Returns the first entry at or above the rank. */
+  @Nullable IndexEntry ceiling(Key index, Rank rank) {
+    List<IndexEntry> found = list(index, rank, 1);
+    return found.isEmpty() ? null : found.getFirst();
+  }
+
+  boolean contains(Key index, Rank rank) {
+    IndexEntry entry = ceiling(index, rank);
+    return entry != null && entry.rank().equals(rank);
+  }
+
+  /** Returns up to {@code limit} entries at or above the rank, in order. */
+  List<IndexEntry> list(Key index, Rank from, int limit) {
+    List<IndexEntry> found = new ArrayList<>();
+    IndexPage root = pages.get(index);
+    if (root != null) {
+      collect(root, from, limit, found);
+    }
+    return found;
+  }
+
+  List<IndexEntry> all(Key index) {
+    return list(index, Rank.LOWEST, Integer.MAX_VALUE);
+  }
+
+  /** Returns the entry for a new page to the right of this one, if it had to be split. */
+  private @Nullable IndexEntry addBelow(Key key, IndexPage page, IndexEntry entry) {
+    int slot = page.slotFor(entry.rank());
+    if (page.isLeaf()) {
+      Invariant.check(!page.has(slot, entry.rank()), "an index has a rank twice");
+      page.insert(slot, entry);
+    } else {
+      Key child = page.get(slot).target();
+      IndexEntry newChild = addBelow(child, page(child), entry);
+      if (newChild == null) {
+        return null;
+      }
+      page.insert(slot + 1, newChild);
+    }
+    IndexEntry upperHalf = page.size() > PAGE_ENTRIES ? allocate(page.split()) : null;
+    pages.put(key, page);
+    return upperHalf;
+  }
+
+  private void removeBelow(Key key, IndexPage page, Rank rank) {
+    int slot = page.slotFor(rank);
+    if (page.isLeaf()) {
+      Invariant.check(page.has(slot, rank), "an index lacks the rank to remove");
+    } else {
+      Key childKey = page.get(slot).target();
+      IndexPage child = page(childKey);
+      removeBelow(childKey, child, rank);
+      if (child.size() > 0) {
+        return;
+      }
+      pages.discard(childKey);
+    }
+    page.remove(slot);
+    pages.put(key, page);
+  }
+
+  private void collect(IndexPage page, Rank from, int limit, List<IndexEntry> found) {
+    for (int slot = page.slotFor(from); slot < page.size() && found.size() < limit; slot++) {
+      if (page.isLeaf()) {
+        found.add(page.get(slot));
+      } else {
+        collect(page(page.get(slot).target()), from, limit, found);
+      }
+    }
+  }
+
+  /** Gives the page a new key, and returns the entry for its parent. */
+  private IndexEntry allocate(IndexPage page) {
+    Key key = Keys.page(ledger.nextPageNumber());
+    pages.create(key, page);
+    return new IndexEntry(page.get(0).rank(), key);
+  }
+
+  private IndexPage page(Key key) {
+    return Linked.row(pages.get(key), key);
+  }
+}

@@ -1,0 +1,87 @@
+package io.viewq.dispatch.tasks;
+
+import io.viewq.dispatch.store.Key;
+import io.viewq.protocol.wire.TaskState;
+
+/** The key of every kind of row on the board. The tags are part of the disk format. */
+final class Keys {
+  static final Key LEDGER = Key.tagged(0x01).build();
+
+  /** The index of delayed tasks, by when they become ready. */
+  static final Key DELAYS = Key.tagged(0x02).build();
+
+  /** The index of claimed tasks, by when their leases end. */
+  static final Key LEASES = Key.tagged(0x03).build();
+
+  private Keys() {}
+
+  static Key task(String zone, String id) {
+    return Key.tagged(0x10).text(zone).text(id).build();
+  }
+
+  /** A payload that is too large to be rewritten with its task. */
+  static Key payload(String zone, String id) {
+    return Key.tagged(0x11).text(zone).text(id).build();
+  }
+
+  static Key finished(long generation, String zone, String id) {
+    return inGeneration(generation).text(zone).text(id).build();
+  }
+
+  /** Sorts before the generation's finished tasks and after all earlier ones. */
+  static Key generationStart(long generation) {
+    return inGeneration(generation).build();
+  }
+
+  private static Key.Builder inGeneration(long generation) {
+    return Key.tagged(0x12).number(generation);
+  }
+
+  static Key queue(String zone, String name) {
+    return Key.tagged(0x20).text(zone).text(name).build();
+  }
+
+  /** The index of a zone's queues, by number. */
+  static Key queuesOf(String zone) {
+    return Key.tagged(0x21).text(zone).build();
+  }
+
+  /** The index of the ready tasks that a queue offers to claims, in claim order. */
+  static Key offered(TaskQueue queue) {
+    return Key.tagged(0x22).number(queue.number).build();
+  }
+
+  /** The index of a queue's other ready tasks, in claim order. */
+  static Key blocked(TaskQueue queue) {
+    return Key.tagged(0x23).number(queue.number).build();
+  }
+
+  /** The index of a queue's tasks in an unfinished state other than ready, by ticket. */
+  static Key inState(TaskQueue queue, TaskState state) {
+    return Key.tagged(0x24).number(queue.number).number(state.getNumber()).build();
+  }
+
+  /** The index of a worker's tasks, by token. */
+  static Key heldBy(String zone, String worker) {
+    return Key.tagged(0x30).text(zone).text(worker).build();
+  }
+
+  static Key lockHolder(String zone, String lock) {
+    return Key.tagged(0x40).text(zone).text(lock).build();
+  }
+
+  /** The index of a lock's ready tasks, by queue number and then in claim order. */
+  static Key lanes(String zone, String lock) {
+    return Key.tagged(0x41).text(zone).text(lock).build();
+  }
+
+  /** The index of the queues that offer none of a held lock's tasks, by number. */
+  static Key parkedLanes(String zone, String lock) {
+    return Key.tagged(0x42).text(zone).text(lock).build();
+  }
+
+  /** An index page other than a root. */
+  static Key page(long number) {
+    return Key.tagged(0x50).number(number).build();
+  }
+}

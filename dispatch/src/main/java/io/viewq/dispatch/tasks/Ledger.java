@@ -1,0 +1,95 @@
+package io.viewq.dispatch.tasks;
+
+import io.viewq.dispatch.store.Changes;
+import io.viewq.dispatch.store.RowReader;
+import io.viewq.dispatch.store.RowWriter;
+import io.viewq.dispatch.store.Store;
+import io.viewq.dispatch.store.Table;
+import java.util.Arrays;
+
+/** The board's one row of counters and marks, which also names the format of all its rows. */
+final class Ledger {
+  private static final int FORMAT = 1;
+
+  final long keepFinishedMillis;
+
+  /** No lease ends before this. */
+  long leasesHeldUntilMillis;
+
+  /** Whether a client has ever given a task an id like those that are made up. */
+  boolean idImitated;
+
+  /** The generations that may have finished tasks: none while the oldest is above the newest. */
+  long oldestGeneration;
+
+  long newestGeneration = -1;
+
+  private long lastTicket;
+  private long lastQueueNumber;
+  private long lastPageNumber;
+  private byte[] written;
+
+  Ledger(Store store, long keepFinishedMillis) {
+    this.keepFinishedMillis = keepFinishedMillis;
+    byte[] row = store.get(Table.ROWS, Keys.LEDGER.bytes());
+    if (row != null) {
+      decode(new RowReader(row));
+    }
+    written = encode();
+  }
+
+  /** Returns a number above all earlier ones in the group: a token, or a place among equals. */
+  long nextTicket() {
+    return ++lastTicket;
+  }
+
+  long nextQueueNumber() {
+    return ++lastQueueNumber;
+  }
+
+  long nextPageNumber() {
+    return ++lastPageNumber;
+  }
+
+  void writeBack(Changes changes) {
+    byte[] row = encode();
+    if (!Arrays.equals(row, written)) {
+      changes.put(Table.ROWS, Keys.LEDGER.bytes(), row);
+      written = row;
+    }
+  }
+
+  private byte[] encode() {
+    return new RowWriter()
+        .unsigned(FORMAT)
+        .unsigned(keepFinishedMillis)
+        .unsigned(leasesHeldUntilMillis)
+        .flag(idImitated)
+        .signed(oldestGeneration)
+        .signed(newestGeneration)
+        .unsigned(lastTicket)
+        .unsigned(lastQueueNumber)
+        .unsigned(lastPageNumber)
+        .finish();
+  }
+
+  private void decode(RowReader in) {
+    expect("format version", FORMAT, in.unsigned());
+    // Generations are cut by this setting, so another value would miss finished tasks.
+    expect("keep-finished in milliseconds", keepFinishedMillis, in.unsigned());
+    leasesHeldUntilMillis = in.unsigned();
+    idImitated = in.flag();
+    oldestGeneration = in.signed();
+    newestGeneration = in.signed();
+    lastTicket = in.unsigned();
+    lastQueueNumber = in.unsigned();
+    lastPageNumber = in.unsigned();
+  }
+
+  private static void expect(String what, long ours, long stored) {
+    if (ours != stored) {
+      throw new IllegalStateException(
+          "the stored tasks' %s is %s, but this node's is %s".formatted(what, stored, ours));
+    }
+  }
+}

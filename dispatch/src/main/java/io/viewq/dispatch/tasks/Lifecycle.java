@@ -1,0 +1,146 @@
+package io.viewq.dispatch.tasks;
+
+import com.google.protobuf.ByteString;
+import io.viewq.protocol.wire.TaskInfo;
+import io.viewq.protocol.wire.TaskState;
+import org.jspecify.annotations.Nullable;
+
+/** Moves tasks between states. Its callers have checked that each move is allowed. */
+final class Lifecycle {
+  private final Tables tables;
+  private final Filing filing;
+
+  Lifecycle(Tables tables) {
+    this.tables = tables;
+    this.filing = new Filing(tables);
+  }
+
+  void create(Task task, ByteString payload, long delayMillis, long nowMillis) {
+    tables.live().create(task, payload);
+    enterQueue(task, delayMillis, nowMillis);
+  }
+
+  void claim(Task task, String worker, long leaseMillis, long nowMillis) {
+    filing.unfile(task);
+    filing.hold(task, worker);
+    task.attempt++;
+    enter(task, TaskState.CLAIMED, Deadlines.after(nowMillis, leaseMillis));
+  }
+
+  void extend(Task task, long leaseMillis, long nowMillis) {
+    filing.unfile(task);
+    enter(task, TaskState.CLAIMED, Deadlines.after(nowMillis, leaseMillis));
+  }
+
+  void markOverdue(Task task) {
+    filing.unfile(task);
+    enter(task, TaskState.OVERDUE, 0);
+  }
+
+  void endDelay(Task task, long nowMillis) {
+    filing.unfile(task);
+    enterQueue(task, 0, nowMillis);
+  }
+
+  /** A ready task stays as old as it was, and a delayed one keeps its time. */
+  void update(Task task, String queue, long priority) {
+    filing.unfile(task);
+    task.queue = queue;
+    task.priority = priority;
+    filing.file(task);
+  }
+
+  void complete(Task task, @Nullable ByteString result, long nowMillis) {
+    finish(task, TaskState.COMPLETED, result, nowMillis);
+  }
+
+  /** Cancels a task that nobody holds, and marks one that somebody does. */
+  void cancel(Task task, long nowMillis) {
+    task.cancelRequested = true;
+    if (task.isHeld()) {
+      tables.live().changed(task);
+    } else {
+      finish(task, TaskState.CANCELLED, null, nowMillis);
+    }
+  }
+
+  /** What a holder asks for when it gives its task back. */
+  record Comeback(long priority, long delayMillis, @Nullable String reason) {}
+
+  /** Takes a held task back, to be claimed again unless it is cancelled or out of attempts. */
+  void requeue(Task task, Comeback comeback, long nowMillis) {
+    // A held task's place in the indexes does not depend on its priority.
+    task.priority = comeback.priority();
+    task.reason = comeback.reason();
+    if (task.cancelRequested) {
+      finish(task, TaskState.CANCELLED, null, nowMillis);
+    } else if (task.attempt >= tables.queues().of(task).settings.getMaxAttempts()) {
+      bury(task, nowMillis);
+    } else {
+      leave(task);
+      enterQueue(task, comeback.delayMillis(), nowMillis);
+    }
+  }
+
+  /** Takes a held task from its holder, or revives a dead one. */
+  void release(Task task, @Nullable String reason, long nowMillis) {
+    task.reason = reason;
+    if (task.cancelRequested) {
+      finish(task, TaskState.CANCELLED, null, nowMillis);
+      return;
+    }
+    if (task.state == TaskState.DEAD) {
+      task.attempt = 0;
+    }
+    leave(task);
+    enterQueue(task, 0, nowMillis);
+  }
+
+  private void bury(Task task, long nowMillis) {
+    report(task, TaskState.DEAD, null, nowMillis);
+    leave(task);
+    task.ticket = tables.ledger().nextTicket();
+    enter(task, TaskState.DEAD, 0);
+  }
+
+  private void finish(Task task, TaskState state, @Nullable ByteString result, long nowMillis) {
+    report(task, state, result, nowMillis);
+    tables.queues().addToCount(leave(task), state, 1);
+    tables.live().delete(task);
+    task.state = state;
+    TaskInfo.Builder info = task.describe();
+    if (result != null) {
+      info.setResult(result);
+    }
+    tables.finished().add(task, info.build(), nowMillis);
+  }
+
+  /** Enqueues the reply, if one was asked for. The task must still have its holder, if any. */
+  private void report(Task task, TaskState outcome, @Nullable ByteString result, long nowMillis) {
+    if (task.replyTo != null) {
+      Task reply = new Task(task.zone, TaskIds.forReply(tables.ledger()), task.replyTo);
+      create(reply, Outcomes.payload(task, outcome, result), 0, nowMillis);
+    }
+  }
+
+  private TaskQueue leave(Task task) {
+    TaskQueue queue = filing.unfile(task);
+    filing.letGo(task);
+    return queue;
+  }
+
+  private void enterQueue(Task task, long delayMillis, long nowMillis) {
+    task.ticket = tables.ledger().nextTicket();
+    if (delayMillis > 0) {
+      enter(task, TaskState.DELAYED, Deadlines.after(nowMillis, delayMillis));
+    } else {
+      enter(task, TaskState.READY, 0);
+    }
+  }
+
+  private void enter(Task task, TaskState state, long dueMillis) {
+    task.state = state;
+    task.dueMillis = dueMillis;
+    filing.file(task);
+  }
+}

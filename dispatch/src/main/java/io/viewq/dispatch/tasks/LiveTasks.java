@@ -1,0 +1,100 @@
+package io.viewq.dispatch.tasks;
+
+import com.google.protobuf.ByteString;
+import io.viewq.dispatch.store.Key;
+import io.viewq.dispatch.store.RowCache;
+import io.viewq.dispatch.store.RowCodec;
+import io.viewq.dispatch.store.RowReader;
+import io.viewq.dispatch.store.RowWriter;
+import io.viewq.dispatch.store.Table;
+import io.viewq.protocol.wire.ClaimedTask;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of unfinished tasks and their payloads. */
+final class LiveTasks {
+  /** Up to this size, rewriting a payload with its task costs less than a second row would. */
+  static final int INLINE_PAYLOAD_BYTES = 1 << 10;
+
+  private final RowCache.Rows<Task> tasks;
+  private final RowCache.Rows<ByteString> payloads;
+
+  LiveTasks(RowCache cache) {
+    tasks = cache.rows(Table.ROWS, Task.CODEC);
+    payloads = cache.rows(Table.ROWS, new PayloadCodec());
+  }
+
+  @Nullable Task find(String zone, String id) {
+    return tasks.get(Keys.task(zone, id));
+  }
+
+  Task get(IndexEntry entry) {
+    return Linked.row(tasks.get(entry.target()), entry.target());
+  }
+
+  /** Like {@link #get}, for reading only: a long listing must not flood the cache. */
+  Task peek(IndexEntry entry) {
+    return Linked.row(tasks.peek(entry.target()), entry.target());
+  }
+
+  void create(Task task, ByteString payload) {
+    if (payload.size() <= INLINE_PAYLOAD_BYTES) {
+      task.inlinePayload = payload;
+    } else {
+      payloads.create(Keys.payload(task.zone, task.id), payload);
+    }
+    tasks.create(task.key, task);
+  }
+
+  void changed(Task task) {
+    tasks.put(task.key, task);
+  }
+
+  void delete(Task task) {
+    tasks.discard(task.key);
+    if (task.inlinePayload == null) {
+      payloads.discard(Keys.payload(task.zone, task.id));
+    }
+  }
+
+  ByteString payload(Task task) {
+    if (task.inlinePayload != null) {
+      return task.inlinePayload;
+    }
+    Key key = Keys.payload(task.zone, task.id);
+    return Linked.row(payloads.peek(key), key);
+  }
+
+  /** Returns a held task as its holder sees it. */
+  ClaimedTask asClaim(Task task, long nowMillis) {
+    ClaimedTask.Builder claim =
+        ClaimedTask.newBuilder()
+            .setId(task.id)
+            .setQueue(task.queue)
+            .setPayload(payload(task))
+            .setPriority(task.priority)
+            .setAttempt(task.attempt)
+            .setToken(task.ticket)
+            .setLeaseMs(Deadlines.remainingMillis(task.dueMillis, nowMillis));
+    if (task.lock != null) {
+      claim.setLock(task.lock);
+    }
+    return claim.build();
+  }
+
+  private static final class PayloadCodec implements RowCodec<ByteString> {
+    @Override
+    public void write(ByteString payload, RowWriter out) {
+      out.bytes(payload);
+    }
+
+    @Override
+    public ByteString read(Key key, RowReader in) {
+      return in.bytes();
+    }
+
+    @Override
+    public int heapBytes(ByteString payload) {
+      return 40 + payload.size();
+    }
+  }
+}

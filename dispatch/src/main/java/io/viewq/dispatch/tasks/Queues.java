@@ -1,0 +1,73 @@
+package io.viewq.dispatch.tasks;
+
+import io.viewq.dispatch.store.Key;
+import io.viewq.dispatch.store.RowCache;
+import io.viewq.dispatch.store.Table;
+import io.viewq.protocol.wire.QueueInfo;
+import io.viewq.protocol.wire.TaskState;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of queues. A queue exists from when it first gets a task or is configured. */
+final class Queues {
+  private final RowCache.Rows<TaskQueue> rows;
+  private final Indexes indexes;
+  private final Ledger ledger;
+
+  Queues(RowCache cache, Indexes indexes, Ledger ledger) {
+    this.rows = cache.rows(Table.ROWS, TaskQueue.CODEC);
+    this.indexes = indexes;
+    this.ledger = ledger;
+  }
+
+  @Nullable TaskQueue find(String zone, String name) {
+    return rows.get(Keys.queue(zone, name));
+  }
+
+  /** Like {@link #find}, for reading only. */
+  @Nullable TaskQueue peek(String zone, String name) {
+    return rows.peek(Keys.queue(zone, name));
+  }
+
+  TaskQueue findOrCreate(String zone, String name) {
+    TaskQueue queue = find(zone, name);
+    if (queue == null) {
+      queue = new TaskQueue(zone, name, ledger.nextQueueNumber());
+      rows.create(queue.key, queue);
+      indexes.add(Keys.queuesOf(zone), Rank.ofTicket(queue.number), queue.key);
+    }
+    return queue;
+  }
+
+  /** Returns the queue of a task that is on the board. */
+  TaskQueue of(Task task) {
+    return get(Keys.queue(task.zone, task.queue));
+  }
+
+  TaskQueue numbered(String zone, long number) {
+    Key index = Keys.queuesOf(zone);
+    return get(Linked.row(indexes.ceiling(index, Rank.ofTicket(number)), index).target());
+  }
+
+  void changed(TaskQueue queue) {
+    rows.put(queue.key, queue);
+  }
+
+  void addToCount(TaskQueue queue, TaskState state, int change) {
+    queue.addToCount(state, change);
+    changed(queue);
+  }
+
+  /** Describes the zone's queues, by name. */
+  List<QueueInfo> describeAll(String zone) {
+    return indexes.all(Keys.queuesOf(zone)).stream()
+        .map(entry -> Linked.row(rows.peek(entry.target()), entry.target()).describe())
+        .sorted(Comparator.comparing(QueueInfo::getQueue))
+        .toList();
+  }
+
+  private TaskQueue get(Key key) {
+    return Linked.row(rows.get(key), key);
+  }
+}

@@ -1,0 +1,92 @@
+package io.viewq.dispatch.tasks;
+
+import io.viewq.group.Invariant;
+import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.ListTasks;
+import io.viewq.protocol.wire.QueueInfo;
+import io.viewq.protocol.wire.QueueList;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.TaskInfo;
+import io.viewq.protocol.wire.TaskPage;
+import io.viewq.protocol.wire.TaskState;
+import io.viewq.protocol.wire.WorkerInfo;
+import java.util.List;
+
+/** Answers reads. They run on one replica only, so they must change no row. */
+final class Reads {
+  private static final int DEFAULT_PAGE_TASKS = 100;
+
+  private final Tables tables;
+
+  Reads(Tables tables) {
+    this.tables = tables;
+  }
+
+  Reply.Builder answer(Request request, long nowMillis) throws Refusal {
+    String zone = request.getZone();
+    Reply.Builder reply = Reply.newBuilder();
+    return switch (request.getKindCase()) {
+      case GET_TASK -> reply.setTask(task(zone, request.getGetTask().getTask(), nowMillis));
+      case GET_QUEUE -> reply.setQueue(queue(zone, request.getGetQueue().getQueue()));
+      case LIST_QUEUES ->
+          reply.setQueues(QueueList.newBuilder().addAllQueues(tables.queues().describeAll(zone)));
+      case LIST_TASKS -> reply.setTasks(page(zone, request.getListTasks()));
+      case GET_WORKER ->
+          reply.setWorker(worker(zone, request.getGetWorker().getWorker(), nowMillis));
+      default -> throw new Invariant.Violation(request.getKindCase() + " is not a read");
+    };
+  }
+
+  List<ClaimedTask> held(String zone, String worker, long nowMillis) {
+    return tables.indexes().all(Keys.heldBy(zone, worker)).stream()
+        .map(entry -> tables.live().asClaim(tables.live().peek(entry), nowMillis))
+        .toList();
+  }
+
+  private WorkerInfo.Builder worker(String zone, String worker, long nowMillis) {
+    return WorkerInfo.newBuilder().setWorker(worker).addAllHeld(held(zone, worker, nowMillis));
+  }
+
+  private TaskInfo task(String zone, String id, long nowMillis) throws Refusal {
+    Task task = tables.live().find(zone, id);
+    return task == null ? tables.finished().require(zone, id, nowMillis) : describe(task);
+  }
+
+  private TaskInfo describe(Task task) {
+    return task.describe().setId(task.id).setPayload(tables.live().payload(task)).build();
+  }
+
+  private QueueInfo queue(String zone, String name) {
+    TaskQueue queue = tables.queues().find(zone, name);
+    return queue == null
+        ? QueueInfo.newBuilder().setQueue(name).setSettings(TaskQueue.DEFAULT_SETTINGS).build()
+        : queue.describe();
+  }
+
+  private TaskPage.Builder page(String zone, ListTasks request) throws Refusal {
+    TaskState state = request.getState();
+    Rank from = request.hasAfter() ? PageCursor.parse(state, request.getAfter()) : Rank.LOWEST;
+    int limit = request.hasLimit() ? request.getLimit() : DEFAULT_PAGE_TASKS;
+    TaskQueue queue = tables.queues().find(zone, request.getQueue());
+    // One entry more tells whether there is a next page.
+    List<IndexEntry> entries = queue == null ? List.of() : list(queue, state, from, limit + 1);
+    TaskPage.Builder page = TaskPage.newBuilder();
+    ReplyRoom room = new ReplyRoom(limit);
+    for (int i = 0; i < entries.size(); i++) {
+      if (room.isFull()) {
+        return page.setNext(PageCursor.after(state, entries.get(i - 1).rank()));
+      }
+      TaskInfo task = describe(tables.live().peek(entries.get(i)));
+      page.addTasks(task);
+      room.add(task.getPayload());
+    }
+    return page;
+  }
+
+  private List<IndexEntry> list(TaskQueue queue, TaskState state, Rank from, int limit) {
+    return state == TaskState.READY
+        ? tables.offers().list(queue, from, limit)
+        : tables.indexes().list(Keys.inState(queue, state), from, limit);
+  }
+}

@@ -1,0 +1,125 @@
+package io.viewq.dispatch.tasks;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.viewq.dispatch.store.Key;
+import io.viewq.dispatch.store.RowCodec;
+import io.viewq.dispatch.store.RowReader;
+import io.viewq.dispatch.store.RowWriter;
+import io.viewq.protocol.wire.TaskInfo;
+import io.viewq.protocol.wire.TaskState;
+import org.jspecify.annotations.Nullable;
+
+/** An unfinished task's row. Once the task is on the board, only {@link Lifecycle} changes it. */
+final class Task {
+  static final RowCodec<Task> CODEC = new Codec();
+
+  final Key key;
+  final String zone;
+  final String id;
+
+  String queue;
+  TaskState state = TaskState.READY;
+  long priority;
+  int attempt;
+  boolean cancelRequested;
+
+  /** The token while the task is held; otherwise it tells when the task entered its state. */
+  long ticket;
+
+  /** When the delay or the lease is over, for a delayed or claimed task; otherwise 0. */
+  long dueMillis;
+
+  @Nullable String lock;
+  @Nullable String replyTo;
+  @Nullable String holder;
+  @Nullable String reason;
+
+  /** Null if the payload has a row of its own. */
+  @Nullable ByteString inlinePayload;
+
+  Task(String zone, String id, String queue) {
+    this.key = Keys.task(zone, id);
+    this.zone = zone;
+    this.id = id;
+    this.queue = queue;
+  }
+
+  boolean isHeld() {
+    return holder != null;
+  }
+
+  boolean isHeldWith(long token) {
+    return isHeld() && ticket == token;
+  }
+
+  /** Returns what users see of the task, but for its id and payload. */
+  TaskInfo.Builder describe() {
+    TaskInfo.Builder info =
+        TaskInfo.newBuilder()
+            .setQueue(queue)
+            .setState(state)
+            .setPriority(priority)
+            .setAttempt(attempt)
+            .setCancelRequested(cancelRequested);
+    if (lock != null) {
+      info.setLock(lock);
+    }
+    if (holder != null) {
+      info.setHolder(holder);
+    }
+    if (reason != null) {
+      info.setReason(reason);
+    }
+    return info;
+  }
+
+  private static final class Codec implements RowCodec<Task> {
+    @Override
+    public void write(Task task, RowWriter out) {
+      out.text(task.queue)
+          .unsigned(task.state.getNumber())
+          .signed(task.priority)
+          .unsigned(task.attempt)
+          .flag(task.cancelRequested)
+          .unsigned(task.ticket)
+          .unsigned(task.dueMillis)
+          .optionalText(task.lock)
+          .optionalText(task.replyTo)
+          .optionalText(task.holder)
+          .optionalText(task.reason)
+          .optionalBytes(task.inlinePayload);
+    }
+
+    @Override
+    public Task read(Key key, RowReader in) {
+      Key.Reader names = key.fields();
+      Task task = new Task(names.text(), names.text(), in.text());
+      task.state = requireNonNull(TaskState.forNumber(in.unsignedInt()));
+      task.priority = in.signed();
+      task.attempt = in.unsignedInt();
+      task.cancelRequested = in.flag();
+      task.ticket = in.unsigned();
+      task.dueMillis = in.unsigned();
+      task.lock = in.optionalText();
+      task.replyTo = in.optionalText();
+      task.holder = in.optionalText();
+      task.reason = in.optionalText();
+      task.inlinePayload = in.optionalBytes();
+      return task;
+    }
+
+    @Override
+    public int heapBytes(Task task) {
+      int names = heapBytes(task.zone) + heapBytes(task.id) + heapBytes(task.queue);
+      int options = heapBytes(task.lock) + heapBytes(task.replyTo) + heapBytes(task.holder);
+      int payload = task.inlinePayload == null ? 0 : task.inlinePayload.size();
+      return 128 + names + options + heapBytes(task.reason) + payload;
+    }
+
+    private static int heapBytes(@Nullable String text) {
+      return text == null ? 0 : 44 + text.length();
+    }
+  }
+}

@@ -1,0 +1,123 @@
+package io.viewq.dispatch.tasks;
+
+import io.viewq.dispatch.store.Key;
+import io.viewq.dispatch.store.RowCodec;
+import io.viewq.dispatch.store.RowReader;
+import io.viewq.dispatch.store.RowWriter;
+import io.viewq.protocol.wire.Configure;
+import io.viewq.protocol.wire.OnOverdue;
+import io.viewq.protocol.wire.QueueInfo;
+import io.viewq.protocol.wire.QueueSettings;
+import io.viewq.protocol.wire.TaskState;
+
+/** A queue's row: its settings and counts. */
+final class TaskQueue {
+  static final RowCodec<TaskQueue> CODEC = new Codec();
+
+  static final QueueSettings DEFAULT_SETTINGS =
+      QueueSettings.newBuilder()
+          .setLeaseMs(300_000)
+          .setMaxAttempts(25)
+          .setOnOverdue(OnOverdue.HOLD)
+          .build();
+
+  final Key key;
+  final String zone;
+  final String name;
+
+  /** Unique in the group; it stands for the queue in indexes. */
+  final long number;
+
+  QueueSettings settings = DEFAULT_SETTINGS;
+
+  /** The size of the index of {@link Keys#offered} tasks. */
+  long offered;
+
+  /** By the state's number, less one. */
+  private final long[] counts = new long[TaskState.CANCELLED_VALUE];
+
+  TaskQueue(String zone, String name, long number) {
+    this.key = Keys.queue(zone, name);
+    this.zone = zone;
+    this.name = name;
+    this.number = number;
+  }
+
+  /** Changes the settings that the command names. */
+  void configure(Configure command) {
+    QueueSettings.Builder changed = settings.toBuilder();
+    if (command.hasPaused()) {
+      changed.setPaused(command.getPaused());
+    }
+    if (command.hasLeaseMs()) {
+      changed.setLeaseMs(command.getLeaseMs());
+    }
+    if (command.hasMaxAttempts()) {
+      changed.setMaxAttempts(command.getMaxAttempts());
+    }
+    if (command.hasOnOverdue()) {
+      changed.setOnOverdue(command.getOnOverdue());
+    }
+    settings = changed.build();
+  }
+
+  void addToCount(TaskState state, int change) {
+    counts[state.getNumber() - 1] += change;
+  }
+
+  private long count(TaskState state) {
+    return counts[state.getNumber() - 1];
+  }
+
+  QueueInfo describe() {
+    return QueueInfo.newBuilder()
+        .setQueue(name)
+        .setReady(count(TaskState.READY))
+        .setDelayed(count(TaskState.DELAYED))
+        .setClaimed(count(TaskState.CLAIMED))
+        .setOverdue(count(TaskState.OVERDUE))
+        .setDead(count(TaskState.DEAD))
+        .setCompleted(count(TaskState.COMPLETED))
+        .setCancelled(count(TaskState.CANCELLED))
+        .setSettings(settings)
+        .build();
+  }
+
+  private static final class Codec implements RowCodec<TaskQueue> {
+    @Override
+    public void write(TaskQueue queue, RowWriter out) {
+      out.unsigned(queue.number)
+          .flag(queue.settings.getPaused())
+          .unsigned(queue.settings.getLeaseMs())
+          .unsigned(queue.settings.getMaxAttempts())
+          .unsigned(queue.settings.getOnOverdueValue())
+          .unsigned(queue.offered);
+      for (long count : queue.counts) {
+        out.unsigned(count);
+      }
+    }
+
+    @Override
+    public TaskQueue read(Key key, RowReader in) {
+      Key.Reader names = key.fields();
+      TaskQueue queue = new TaskQueue(names.text(), names.text(), in.unsigned());
+      queue.settings =
+          QueueSettings.newBuilder()
+              .setPaused(in.flag())
+              .setLeaseMs(in.unsigned())
+              .setMaxAttempts(in.unsignedInt())
+              .setOnOverdueValue(in.unsignedInt())
+              .build();
+      queue.offered = in.unsigned();
+      for (int i = 0; i < queue.counts.length; i++) {
+        queue.counts[i] = in.unsigned();
+      }
+      return queue;
+    }
+
+    @Override
+    public int heapBytes(TaskQueue queue) {
+      return 256 + queue.zone.length() + queue.name.length();
+    }
+  }
+}
