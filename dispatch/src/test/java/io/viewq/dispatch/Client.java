@@ -1,0 +1,55 @@
+package io.viewq.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Reply;
+import java.util.List;
+
+/** The sender of one copy of one request. */
+final class Client implements Caller {
+  private Reply reply;
+  private boolean gone;
+
+  @Override
+  public void reply(Reply reply) {
+    assertThat(this.reply).as("an earlier reply").isNull();
+    this.reply = reply;
+  }
+
+  @Override
+  public boolean isGone() {
+    return gone;
+  }
+
+  void leave() {
+    gone = true;
+  }
+
+  boolean isWaiting() {
+    return reply == null;
+  }
+
+  Reply answer() {
+    assertThat(reply).as("the reply").isNotNull();
+    return reply;
+  }
+
+  Reply result() {
+    assertThat(answer().hasFailure()).as("%s", reply).isFalse();
+    return reply;
+  }
+
+  ErrorCode error() {
+    return answer().getFailure().getCode();
+  }
+
+  List<ClaimedTask> tasks() {
+    return StateMachine.claimedIn(result());
+  }
+
+  List<String> taskIds() {
+    return tasks().stream().map(ClaimedTask::getId).toList();
+  }
+}

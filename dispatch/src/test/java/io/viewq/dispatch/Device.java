@@ -1,0 +1,97 @@
+package io.viewq.dispatch;
+
+import com.google.protobuf.ByteString;
+import io.viewq.protocol.wire.Claim;
+import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.Complete;
+import io.viewq.protocol.wire.Enqueue;
+import io.viewq.protocol.wire.GetTask;
+import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.OpenSession;
+import io.viewq.protocol.wire.Release;
+import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Resolve;
+import io.viewq.protocol.wire.Write;
+import java.util.function.UnaryOperator;
+
+/** Builds one session's requests, each with the next SEQ. */
+final class Device {
+  static final String ZONE = "freezer";
+  static final String QUEUE = "pick";
+
+  private final String session;
+  private long seq;
+
+  Device(String session) {
+    this.session = session;
+  }
+
+  static Request open(String worker) {
+    return inZone().setOpenSession(OpenSession.newBuilder().setWorker(worker)).build();
+  }
+
+  static Request open(String worker, String key) {
+    return inZone().setOpenSession(OpenSession.newBuilder().setWorker(worker).setKey(key)).build();
+  }
+
+  static Request getTask(String id) {
+    return inZone().setGetTask(GetTask.newBuilder().setTask(id)).build();
+  }
+
+  static Request resolve(Request operation) {
+    Write write = operation.getWrite();
+    return inZone()
+        .setResolve(Resolve.newBuilder().setSession(write.getSession()).setSeq(write.getSeq()))
+        .build();
+  }
+
+  static Request edit(Request operation, UnaryOperator<Write.Builder> change) {
+    return operation.toBuilder().setWrite(change.apply(operation.getWrite().toBuilder())).build();
+  }
+
+  static NewTask.Builder task(String id) {
+    return NewTask.newBuilder().setId(id).setPayload(ByteString.copyFromUtf8("\"" + id + "\""));
+  }
+
+  Request enqueue(String... ids) {
+    Enqueue.Builder enqueue = Enqueue.newBuilder().setQueue(QUEUE);
+    for (String id : ids) {
+      enqueue.addTasks(task(id));
+    }
+    return next(Write.newBuilder().setEnqueue(enqueue));
+  }
+
+  Request enqueue(String queue, NewTask.Builder task) {
+    return next(Write.newBuilder().setEnqueue(Enqueue.newBuilder().setQueue(queue).addTasks(task)));
+  }
+
+  Request claim() {
+    return claim(0);
+  }
+
+  Request claim(int waitMillis) {
+    return claim(waitMillis, Claim.newBuilder().addQueues(QUEUE));
+  }
+
+  Request claim(int waitMillis, Claim.Builder claim) {
+    return next(Write.newBuilder().setWaitMs(waitMillis).setClaim(claim));
+  }
+
+  Request completeAndClaim(ClaimedTask task) {
+    Complete.Builder complete = Complete.newBuilder().setTask(task.getId());
+    complete.setToken(task.getToken()).setNext(Claim.newBuilder().addQueues(QUEUE));
+    return next(Write.newBuilder().setComplete(complete));
+  }
+
+  Request release(String id) {
+    return next(Write.newBuilder().setRelease(Release.newBuilder().setTask(id)));
+  }
+
+  private Request next(Write.Builder write) {
+    return inZone().setWrite(write.setSession(session).setSeq(++seq)).build();
+  }
+
+  private static Request.Builder inZone() {
+    return Request.newBuilder().setZone(ZONE);
+  }
+}

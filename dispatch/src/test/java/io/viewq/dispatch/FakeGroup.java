@@ -1,0 +1,265 @@
+package io.viewq.dispatch;
+
+import io.viewq.dispatch.validation.InvalidRequestException;
+import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.group.Checkpoint;
+import io.viewq.group.Clock;
+import io.viewq.group.Delivery;
+import io.viewq.group.Epoch;
+import io.viewq.group.Group;
+import io.viewq.group.NodeId;
+import io.viewq.group.Restore;
+import io.viewq.group.Roster;
+import io.viewq.group.Snapshot;
+import io.viewq.group.Status;
+import io.viewq.group.View;
+import io.viewq.protocol.wire.Request;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Three dispatchers on a perfect total order, whose links a test can stall. {@code a} is the
+ * sequencer. Their caches differ, down to one that holds nothing.
+ */
+final class FakeGroup implements Clock {
+  static final long RETRY_WINDOW_MILLIS = 600_000;
+
+  /** Group time and the replicas' clock have different origins. */
+  private static final long CLOCK_OFFSET_MILLIS = 7_000_000;
+
+  private static final long DAY_MILLIS = 86_400_000;
+
+  /** A message, or a view if there is none. */
+  private record Entry(Node sender, int senderEra, ByteBuffer message, Checkpoint after) {}
+
+  private record Barrier(long number, int logSize) {}
+
+  private final List<Entry> log = new ArrayList<>();
+  private List<Checkpoint.DeliveredView> views = List.of();
+  private long groupMillis;
+
+  final Node a = new Node(1, 1 << 20);
+  final Node b = new Node(2, 64 << 20);
+  final Node c = new Node(3, 0);
+  final List<Node> nodes = List.of(a, b, c);
+
+  @Override
+  public long monotonicMillis() {
+    return groupMillis - CLOCK_OFFSET_MILLIS;
+  }
+
+  @Override
+  public long wallMillis() {
+    throw new AssertionError("a dispatcher must not read the wall clock");
+  }
+
+  int logSize() {
+    return log.size();
+  }
+
+  Device open(String worker) {
+    return new Device(a.send(Device.open(worker)).result().getSessionOpened().getSession());
+  }
+
+  /** Lets time pass, tick by tick. */
+  void pass(long millis) {
+    for (long left = millis; left > 0; left -= Dispatcher.TICK_MILLIS) {
+      leap(Math.min(left, Dispatcher.TICK_MILLIS));
+    }
+  }
+
+  /** Lets time pass with a single tick. */
+  void leap(long millis) {
+    groupMillis += millis;
+    nodes.forEach(node -> node.dispatcher.tick());
+    settle();
+  }
+
+  /** Orders a view that ends an outage. Group time has missed {@code downtimeMillis} in all. */
+  void resume(long outageMillis, long downtimeMillis) {
+    List<NodeId> members = nodes.stream().map(node -> node.id).toList();
+    long index = log.size() + 1L;
+    View view =
+        new View(
+            index,
+            index,
+            Epoch.NONE,
+            a.id,
+            members,
+            Roster.vacant(members),
+            View.Cause.RESUMED,
+            "a test",
+            true,
+            outageMillis,
+            downtimeMillis);
+    views = List.of(new Checkpoint.DeliveredView(view, index, 0));
+    order(a, null);
+    settle();
+  }
+
+  /** Orders and delivers until nothing more happens. All nodes send before any hears. */
+  void settle() {
+    boolean busy = true;
+    while (busy) {
+      nodes.forEach(Node::flush);
+      busy = false;
+      for (Node node : nodes) {
+        busy |= node.catchUp();
+      }
+    }
+  }
+
+  private void order(Node sender, ByteBuffer message) {
+    long position = log.size() + 1L;
+    Checkpoint after = new Checkpoint(position, position, groupMillis, 0, views);
+    log.add(new Entry(sender, sender.era, message, after));
+  }
+
+  /** One replica. */
+  final class Node implements Group {
+    final WatchedStore store = new WatchedStore();
+    final Queue<byte[]> outbox = new ArrayDeque<>();
+    Dispatcher dispatcher;
+
+    /** While false, its multicasts wait in the outbox. */
+    boolean sending = true;
+
+    /** While false, it is delivered nothing. */
+    boolean hearing = true;
+
+    int barriersAsked;
+    int appliedReports;
+
+    private final NodeId id;
+    private final DispatchConfig config;
+    private final Queue<Barrier> barriers = new ArrayDeque<>();
+    private final Queue<Runnable> tasks = new ArrayDeque<>();
+    private int delivered;
+
+    /** Rises with each start and each snapshot, after which earlier messages are not local. */
+    private int era;
+
+    Node(int number, long cacheBytes) {
+      id = new NodeId(number);
+      config = new DispatchConfig(42, 7, RETRY_WINDOW_MILLIS, DAY_MILLIS, cacheBytes);
+      start();
+    }
+
+    /** Submits a request, and lets all that follows from it happen. */
+    Client send(Request request) {
+      Client client = submit(request);
+      settle();
+      return client;
+    }
+
+    Client submit(Request request) {
+      Client client = new Client();
+      try {
+        dispatcher.submit(ValidRequest.of(request), client);
+      } catch (InvalidRequestException e) {
+        throw new AssertionError(e);
+      }
+      return client;
+    }
+
+    void setServing(boolean serving) {
+      Status.Role role = id.number() == 1 ? Status.Role.SEQUENCER : Status.Role.FOLLOWER;
+      dispatcher.statusChanged(
+          new Status(role, new NodeId(1), serving, serving, CLOCK_OFFSET_MILLIS, ""));
+    }
+
+    /** Starts again from what the store has, as after a crash. */
+    void restart() {
+      outbox.clear();
+      barriers.clear();
+      start();
+      settle();
+    }
+
+    /** Copies the donor's state and begins to commit it. Deliveries go on from there. */
+    CompletableFuture<Void> rebuildFrom(Node donor) {
+      try (Snapshot snapshot = donor.dispatcher.snapshot().join()) {
+        Restore restore = dispatcher.restore(snapshot.checkpoint()).join();
+        Optional<byte[]> chunk = snapshot.next().join();
+        for (; chunk.isPresent(); chunk = snapshot.next().join()) {
+          restore.write(chunk.get()).join();
+        }
+        hearing = false;
+        era++;
+        CompletableFuture<Void> done =
+            restore.commit().thenRun(() -> resumeFrom(snapshot.checkpoint()));
+        settle();
+        return done;
+      }
+    }
+
+    @Override
+    public void multicast(byte[] message) {
+      outbox.add(message);
+    }
+
+    @Override
+    public void barrier(long barrier) {
+      barriersAsked++;
+      barriers.add(new Barrier(barrier, log.size()));
+    }
+
+    @Override
+    public void applied(Checkpoint checkpoint) {
+      appliedReports++;
+    }
+
+    @Override
+    public void saved(Checkpoint checkpoint) {
+      throw new AssertionError("only the host knows what is durable");
+    }
+
+    private void start() {
+      era++;
+      dispatcher = new Dispatcher(config, store, this, FakeGroup.this, tasks::add);
+      resumeFrom(store.checkpoint());
+      setServing(true);
+    }
+
+    private void resumeFrom(Checkpoint checkpoint) {
+      delivered = Math.toIntExact(checkpoint.position());
+      hearing = true;
+    }
+
+    private void flush() {
+      while (!tasks.isEmpty()) {
+        tasks.remove().run();
+      }
+      dispatcher.drain();
+      while (sending && !outbox.isEmpty()) {
+        order(this, ByteBuffer.wrap(outbox.remove()));
+      }
+    }
+
+    private boolean catchUp() {
+      boolean busy = false;
+      for (; hearing && delivered < log.size(); busy = true) {
+        deliver(log.get(delivered++));
+      }
+      for (; !barriers.isEmpty() && barriers.peek().logSize() <= delivered; busy = true) {
+        dispatcher.barrierPassed(barriers.remove().number());
+      }
+      return busy;
+    }
+
+    private void deliver(Entry entry) {
+      if (entry.message() == null) {
+        dispatcher.viewChanged(entry.after().view().orElseThrow(), entry.after());
+      } else {
+        boolean local = entry.sender().id.equals(id) && entry.senderEra() == era;
+        List<ByteBuffer> messages = List.of(entry.message());
+        dispatcher.deliver(new Delivery(entry.sender().id, local, messages, entry.after()));
+      }
+    }
+  }
+}

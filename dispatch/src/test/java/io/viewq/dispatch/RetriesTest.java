@@ -1,0 +1,196 @@
+package io.viewq.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.TaskState;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class RetriesTest extends GroupScenario {
+  private static final long WINDOW = FakeGroup.RETRY_WINDOW_MILLIS;
+
+  @Test
+  void anOperationThatIsOrderedTwiceIsAppliedOnce() {
+    a.send(manager.enqueue("x", "y"));
+    Request claim = robot.claim();
+    int before = group.logSize();
+
+    Client original = a.submit(claim);
+    Client retry = b.send(claim);
+
+    assertThat(group.logSize()).isEqualTo(before + 2);
+    assertThat(original.result().getReplayed()).isFalse();
+    assertThat(retry.result()).isEqualTo(original.result().toBuilder().setReplayed(true).build());
+    assertThat(stateOf("y")).isEqualTo(TaskState.READY);
+  }
+
+  @Test
+  void aCopyThatWasNeverOrderedDoesNotBlockTheRetry() {
+    Request enqueue = manager.enqueue("x");
+    b.sending = false;
+    assertThat(b.send(enqueue).isWaiting()).isTrue();
+    b.restart();
+    b.sending = true;
+
+    assertThat(b.send(enqueue).result().getReplayed()).isFalse();
+    assertThat(stateOf("x")).isEqualTo(TaskState.READY);
+  }
+
+  @Test
+  void emptyClaimsAndRefusalsAreResultsLikeAnyOther() {
+    Request claim = robot.claim();
+    Request release = robot.release("x");
+    a.send(claim);
+    long refusedAt = a.send(release).answer().getPosition();
+    a.send(manager.enqueue("x"));
+
+    assertThat(b.send(claim).tasks()).isEmpty();
+    Client retry = c.send(release);
+    assertThat(retry.error()).isEqualTo(ErrorCode.TASK_NOT_FOUND);
+    assertThat(retry.answer().getPosition()).isPositive().isEqualTo(refusedAt);
+  }
+
+  @Test
+  void anIdBelongsToOneOperation() {
+    Request enqueue = manager.enqueue("x");
+    a.send(enqueue);
+    Request other = Device.edit(manager.enqueue("y"), write -> write.setSeq(1));
+
+    assertThat(b.send(other).error()).isEqualTo(ErrorCode.OPERATION_MISMATCH);
+    assertThat(b.send(enqueue).result().getReplayed()).isTrue();
+  }
+
+  @Test
+  void aResultLastsTheWholeWindowOnRestartedAndRebuiltReplicas() {
+    a.send(manager.enqueue("x"));
+    Request claim = robot.claim();
+    ClaimedTask task = a.send(claim).tasks().getFirst();
+    a.send(robot.completeAndClaim(task));
+    b.dispatcher.writeBack();
+    b.restart();
+    c.rebuildFrom(a).join();
+
+    group.leap(WINDOW);
+    for (FakeGroup.Node node : group.nodes) {
+      assertThat(node.send(claim).tasks()).containsExactly(task);
+    }
+    group.leap(2_000);
+    for (FakeGroup.Node node : group.nodes) {
+      assertThat(node.send(claim).error()).isEqualTo(ErrorCode.OPERATION_EXPIRED);
+      assertThat(node.send(Device.resolve(claim)).error()).isEqualTo(ErrorCode.OPERATION_EXPIRED);
+    }
+    group.leap(Duration.ofHours(24).toMillis());
+    assertThat(a.send(claim).error()).isEqualTo(ErrorCode.SESSION_EXPIRED);
+  }
+
+  @Test
+  void downtimeCountsTowardTheWindow() {
+    Request enqueue = manager.enqueue("x");
+    a.send(enqueue);
+
+    group.resume(Long.MAX_VALUE, WINDOW - 1_000);
+    assertThat(a.send(enqueue).result().getReplayed()).isTrue();
+    group.resume(Long.MAX_VALUE, WINDOW + 3_000);
+    assertThat(a.send(enqueue).error()).isEqualTo(ErrorCode.OPERATION_EXPIRED);
+  }
+
+  @Test
+  void resolveRulesOutADelayedOriginal() {
+    a.send(manager.enqueue("x"));
+    Request claim = robot.claim();
+    b.sending = false;
+    Client delayed = b.send(claim);
+
+    assertThat(a.send(Device.resolve(claim)).result().getResolved().hasOriginal()).isFalse();
+    b.sending = true;
+    group.settle();
+
+    assertThat(delayed.error()).isEqualTo(ErrorCode.OPERATION_ABORTED);
+    assertThat(c.send(Device.resolve(claim)).result().hasResolved()).isTrue();
+    assertThat(stateOf("x")).isEqualTo(TaskState.READY);
+  }
+
+  @Test
+  void resolveGivesTheOriginalReply() {
+    Request enqueue = manager.enqueue("x");
+    Reply original = a.send(enqueue).result();
+
+    assertThat(b.send(Device.resolve(enqueue)).result().getResolved().getOriginal())
+        .isEqualTo(original);
+  }
+
+  @Test
+  void aReplayNamesTheTasksThatItNoLongerHolds() {
+    a.send(manager.enqueue("x", "y"));
+    Request claim = robot.claim();
+    Request complete = robot.completeAndClaim(a.send(claim).tasks().getFirst());
+    a.send(complete);
+    assertThat(b.send(claim).result().getRevokedList()).containsExactly("x");
+    assertThat(b.send(complete).result().getRevokedList()).isEmpty();
+
+    a.send(manager.release("y"));
+    assertThat(a.send(robot.claim()).taskIds()).containsExactly("y");
+
+    assertThat(b.send(complete).result().getRevokedList()).containsExactly("y");
+  }
+
+  @Test
+  void duplicatesInFlightShareOneMulticast() {
+    Request enqueue = manager.enqueue("x");
+    int before = group.logSize();
+
+    Client first = b.submit(enqueue);
+    Client second = b.submit(enqueue);
+    Client different = b.send(Device.edit(manager.enqueue("y"), write -> write.setSeq(1)));
+
+    assertThat(group.logSize()).isEqualTo(before + 2);
+    assertThat(second.result()).isEqualTo(first.result().toBuilder().setReplayed(true).build());
+    assertThat(different.error()).isEqualTo(ErrorCode.OPERATION_MISMATCH);
+  }
+
+  @Test
+  void aDuplicateOnALaggingReplicaLearnsWhatWasRevokedBeforeItArrived() {
+    a.send(manager.enqueue("x"));
+    Request claim = robot.claim();
+    b.hearing = false;
+    b.send(claim);
+    a.send(manager.release("x"));
+    int before = group.logSize();
+
+    Client duplicate = b.send(claim);
+    b.hearing = true;
+    group.settle();
+
+    assertThat(group.logSize()).isEqualTo(before);
+    assertThat(duplicate.result().getRevokedList()).containsExactly("x");
+  }
+
+  @Test
+  void anOperationWaitsForExactlyTheOneThatItFollows() {
+    Request first = manager.enqueue("x");
+    Request second = Device.edit(manager.enqueue("y"), write -> write.setAfter(1));
+    a.send(manager.enqueue("z"));
+
+    assertThat(a.send(second).error()).isEqualTo(ErrorCode.OUT_OF_ORDER);
+    a.send(first);
+    assertThat(a.send(second).result().getReplayed()).isFalse();
+  }
+
+  @Test
+  void theDigestTellsDifferentResultsApart() {
+    FakeGroup other = new FakeGroup();
+    Device otherManager = other.open("manager");
+    other.open("robot");
+
+    a.send(manager.enqueue("x"));
+    other.a.send(otherManager.enqueue("y"));
+
+    ResultDigest digest = a.dispatcher.resultDigest();
+    assertThat(other.a.dispatcher.resultDigest().position()).isEqualTo(digest.position());
+    assertThat(other.a.dispatcher.resultDigest().hash()).isNotEqualTo(digest.hash());
+  }
+}

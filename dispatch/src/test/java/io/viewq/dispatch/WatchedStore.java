@@ -1,0 +1,78 @@
+package io.viewq.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.dispatch.store.Changes;
+import io.viewq.dispatch.store.Cursor;
+import io.viewq.dispatch.store.MemoryStore;
+import io.viewq.dispatch.store.Store;
+import io.viewq.dispatch.store.Table;
+import io.viewq.group.Checkpoint;
+import io.viewq.group.Restore;
+import io.viewq.group.Snapshot;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** A store that counts its calls, and fails the test if it is called during a restore's commit. */
+public final class WatchedStore implements Store {
+  public final MemoryStore contents = new MemoryStore();
+  public int calls;
+
+  /** Commits finish when this does. */
+  CompletableFuture<Void> commitGate = CompletableFuture.completedFuture(null);
+
+  private boolean committing;
+
+  @Override
+  public Checkpoint checkpoint() {
+    return use().checkpoint();
+  }
+
+  @Override
+  public byte[] get(Table table, byte[] key) {
+    return use().get(table, key);
+  }
+
+  @Override
+  public Cursor scan(Table table, byte[] from, byte[] to) {
+    return use().scan(table, from, to);
+  }
+
+  @Override
+  public void write(Checkpoint checkpoint, Consumer<Changes> writer) {
+    use().write(checkpoint, writer);
+  }
+
+  @Override
+  public Snapshot snapshot() {
+    return use().snapshot();
+  }
+
+  @Override
+  public Restore restore(Checkpoint checkpoint) {
+    Restore restore = use().restore(checkpoint);
+    return new Restore() {
+      @Override
+      public CompletableFuture<Void> write(byte[] chunk) {
+        return restore.write(chunk);
+      }
+
+      @Override
+      public CompletableFuture<Void> commit() {
+        committing = true;
+        return commitGate.thenCompose(_ -> restore.commit()).thenRun(() -> committing = false);
+      }
+
+      @Override
+      public void abandon() {
+        restore.abandon();
+      }
+    };
+  }
+
+  private MemoryStore use() {
+    assertThat(committing).as("a commit is running").isFalse();
+    calls++;
+    return contents;
+  }
+}
