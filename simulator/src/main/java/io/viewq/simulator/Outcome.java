@@ -1,0 +1,85 @@
+package io.viewq.simulator;
+
+import static java.util.Objects.requireNonNull;
+import io.viewq.simulator.check.CheckFailure;
+import io.viewq.simulator.cluster.Cluster;
+import io.viewq.simulator.core.Dice;
+import io.viewq.simulator.clients.Habits;
+import io.viewq.simulator.faults.Nemesis;
+import io.viewq.simulator.cluster.Node;
+import org.jspecify.annotations.Nullable;
+import io.viewq.simulator.cluster.Setup;
+import java.util.SortedMap;
+import java.util.stream.Stream;
+import io.viewq.simulator.core.Trace;
+import io.viewq.simulator.clients.Workload;
+import io.viewq.simulator.core.World;
+/**
+ * How one seed's run ended.
+ *
+ * @param reached how often it met each kind of fault, view, reply and so on
+ * @param failure null if it passed
+ */
+public record Outcome(
+    long seed,
+    long traceHash,
+    long simulatedMillis,
+    SortedMap<String, Long> reached,
+    @Nullable Throwable failure) {
+  private static final int TRACE_LEAD_MILLIS = 3_000;
+
+  /** Runs the cluster, clients and faults that the seed draws. */
+  public static Outcome of(long seed, Trace.Printing printing) {
+    World world = new World(seed, printing);
+    Throwable failure = null;
+    try {
+      run(world);
+    } catch (RuntimeException | Error e) {
+      failure = e;
+    }
+    Trace trace = world.trace();
+    return new Outcome(seed, trace.hash(), world.scheduler().nowMillis(), trace.reached(), failure);
+  }
+
+  private static void run(World world) {
+    Dice dice = world.newDice();
+    Simulation simulation = new Simulation(world, Setup.draw(dice), Habits.draw(dice));
+    Cluster cluster = simulation.cluster();
+    Workload workload = new Workload(simulation.clients());
+    Nemesis nemesis = new Nemesis(world, cluster);
+    cluster.nodes().forEach(Node::start);
+    workload.start();
+    if (dice.chance(0.8)) {
+      simulation.await("the groups are founded", 30_000, cluster::isWhole);
+    }
+    nemesis.start();
+    world.scheduler().runFor(dice.between(5_000, 40_000));
+    nemesis.stop();
+    workload.stop();
+    simulation.finish();
+  }
+
+  /** Returns the same words for all failures that probably have one cause. */
+  public String failureKind() {
+    Throwable cause = requireNonNull(failure);
+    while (cause.getCause() != null) {
+      cause = cause.getCause();
+    }
+    if (cause instanceof CheckFailure check) {
+      return check.kind();
+    }
+    String place =
+        Stream.of(cause.getStackTrace())
+            .map(StackTraceElement::toString)
+            .filter(frame -> frame.startsWith("io.viewq") && !frame.contains("Invariant"))
+            .findFirst()
+            .orElse("an unknown place");
+    return cause.getClass().getSimpleName() + " at " + place;
+  }
+
+  /** Returns the command that shows the last seconds before the failure. */
+  public String replayCommand() {
+    return "scripts/simulate --seeds %d --trace --from %d"
+        .formatted(seed, Math.max(0, simulatedMillis - TRACE_LEAD_MILLIS));
+  }
+}

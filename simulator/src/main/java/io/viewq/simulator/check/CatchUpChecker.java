@@ -1,0 +1,72 @@
+package io.viewq.simulator.check;
+
+import static java.util.Objects.requireNonNull;
+import io.viewq.simulator.observe.Observation.Answered;
+import io.viewq.group.Checkpoint;
+import java.util.HashMap;
+import java.util.HashSet;
+import io.viewq.group.Incarnation;
+import java.util.Map;
+import io.viewq.simulator.observe.Observation;
+import java.util.Optional;
+import io.viewq.simulator.observe.Observation.ProofLost;
+import io.viewq.simulator.observe.ReplicaId;
+import java.util.Set;
+import io.viewq.simulator.observe.Observation.Started;
+import io.viewq.simulator.observe.Observation.StatusChanged;
+/** Promise 7: a node whose disk may have forgotten catches up before it votes or answers. */
+final class CatchUpChecker extends Checker {
+  private record Voter(ReplicaId replica, Incarnation incarnation) {}
+
+  private final Map<ReplicaId, Incarnation> incarnations = new HashMap<>();
+  private final Set<Voter> discredited = new HashSet<>();
+  private final Map<Voter, Long> headAtBirth = new HashMap<>();
+
+  CatchUpChecker(History history) {
+    super(history);
+  }
+
+  @Override
+  public void observe(Observation observation) {
+    switch (observation) {
+      case ProofLost(var node) ->
+          headAtBirth.keySet().stream()
+              .filter(voter -> voter.replica.node().equals(node))
+              .forEach(discredited::add);
+      case Started started -> checkStart(new Voter(started.replica(), started.incarnation()));
+      case StatusChanged(var replica, var status) when status.ready() -> checkVoter(replica);
+      case Answered(var attempt, var reply) -> {
+        var replica = new ReplicaId(attempt.node(), attempt.operation().group());
+        require(
+            reply.getPosition() <= history.reachedBy(replica).position(),
+            "a replica answered from a position that it had not reached",
+            attempt,
+            reply);
+      }
+      default -> {}
+    }
+  }
+
+  private void checkStart(Voter voter) {
+    require(!discredited.contains(voter), "a node kept its incarnation without proof", voter);
+    incarnations.put(voter.replica, voter.incarnation);
+    headAtBirth.putIfAbsent(voter, history.head(voter.replica.group()).position());
+  }
+
+  private void checkVoter(ReplicaId replica) {
+    Voter voter = new Voter(replica, requireNonNull(incarnations.get(replica)));
+    Checkpoint reached = history.reachedBy(replica);
+    Optional<Incarnation> seat =
+        reached.view().map(view -> view.roster().incarnationOf(replica.node()));
+    require(
+        seat.equals(Optional.of(voter.incarnation)),
+        "a replica is ready without having delivered its admission",
+        replica,
+        reached);
+    require(
+        reached.position() >= requireNonNull(headAtBirth.get(voter)),
+        "a replica is ready without having caught up",
+        replica,
+        reached);
+  }
+}

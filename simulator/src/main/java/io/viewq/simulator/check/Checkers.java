@@ -1,0 +1,49 @@
+package io.viewq.simulator.check;
+
+import io.viewq.simulator.cluster.Setup;
+import java.util.List;
+import java.util.function.LongSupplier;
+import io.viewq.simulator.observe.Observation;
+import io.viewq.simulator.observe.Observer;
+/** All the checkers of one run. */
+public final class Checkers implements Observer {
+  private final History history;
+  private final List<Checker> checkers;
+
+  public Checkers(Setup setup, LongSupplier nowMillis) {
+    history = new History(nowMillis);
+    checkers =
+        List.of(
+            new TotalOrderChecker(history),
+            new DurabilityChecker(history, setup.majority()),
+            new PrimaryViewChecker(history, setup.majority()),
+            new CatchUpChecker(history),
+            new SenderOrderChecker(history),
+            new BarrierChecker(history),
+            new GroupTimeChecker(history),
+            new RetryChecker(history, setup.retryWindowMillis()),
+            new NoGoingBackChecker(history),
+            new ExactlyOnceChecker(history),
+            new SingleHolderChecker(history),
+            new DeadlineChecker(history),
+            new ConvergenceChecker(history));
+  }
+
+  @Override
+  public void observe(Observation observation) {
+    for (Checker checker : checkers) {
+      checker.observe(observation);
+    }
+    history.observe(observation);
+  }
+
+  /** Whether every replica has delivered all that any replica of its group has. */
+  public boolean areReplicasLevel() {
+    return history.areReplicasLevel();
+  }
+
+  /** Judges the whole history. Call it once the cluster has recovered and been audited. */
+  public void finish() {
+    checkers.forEach(Checker::finish);
+  }
+}

@@ -1,0 +1,40 @@
+package io.viewq.simulator.check;
+
+import io.viewq.simulator.observe.Observation.Answered;
+import io.viewq.group.Checkpoint;
+import java.util.HashMap;
+import java.util.Map;
+import io.viewq.simulator.observe.Observation;
+import io.viewq.simulator.observe.ReplicaId;
+import io.viewq.protocol.wire.Request;
+/** Replicas that have delivered the same hold the same state: they answer the same reads alike. */
+final class ConvergenceChecker extends Checker {
+  private record Question(Request request, long position) {}
+
+  private final Map<Question, Answered> firstAnswers = new HashMap<>();
+
+  ConvergenceChecker(History history) {
+    super(history);
+  }
+
+  @Override
+  public void observe(Observation observation) {
+    if (observation instanceof Answered answered && answered.reply().getPosition() > 0) {
+      Request request = answered.attempt().operation().request();
+      if (request.hasGetTask()
+          || request.hasGetQueue()
+          || request.hasListQueues()
+          || request.hasListTasks()) {
+        Question question = new Question(request, answered.reply().getPosition());
+        Answered first = firstAnswers.computeIfAbsent(question, _ -> answered);
+        require(
+            first.reply().equals(answered.reply()),
+            "two replicas hold different states at one position",
+            first.attempt(),
+            first.reply(),
+            answered.attempt(),
+            answered.reply());
+      }
+    }
+  }
+}

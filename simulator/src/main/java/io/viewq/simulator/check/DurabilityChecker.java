@@ -1,0 +1,61 @@
+package io.viewq.simulator.check;
+
+import io.viewq.group.Checkpoint;
+import io.viewq.simulator.observe.Observation.Delivered;
+import java.util.HashMap;
+import io.viewq.simulator.observe.Observation.Logged;
+import java.util.Map;
+import io.viewq.group.NodeId;
+import io.viewq.simulator.observe.Observation;
+import io.viewq.simulator.observe.ReplicaId;
+import java.util.Set;
+import io.viewq.simulator.observe.Observation.Synced;
+import java.util.TreeSet;
+import io.viewq.simulator.observe.Observation.ViewDelivered;
+/**
+ * Promise 6: nothing is delivered, and so nothing acknowledged, before a majority has synced it.
+ * That the syncs are honest shows after power cuts, when {@link TotalOrderChecker} misses nothing.
+ */
+final class DurabilityChecker extends Checker {
+  private record Slot(ReplicaId replica, long index) {}
+
+  private record Entry(int group, long index, int hash) {
+    static Entry of(Logged logged) {
+      return new Entry(logged.replica().group(), logged.index(), logged.hash());
+    }
+  }
+
+  private final int majority;
+  private final Map<Slot, Entry> logged = new HashMap<>();
+  private final Map<Entry, Set<NodeId>> syncedBy = new HashMap<>();
+
+  DurabilityChecker(History history, int majority) {
+    super(history);
+    this.majority = majority;
+  }
+
+  @Override
+  public void observe(Observation observation) {
+    switch (observation) {
+      case Logged entry -> logged.put(new Slot(entry.replica(), entry.index()), Entry.of(entry));
+      case Synced(var entry) ->
+          syncedBy.computeIfAbsent(Entry.of(entry), _ -> new TreeSet<>()).add(entry.replica().node());
+      case Delivered delivered -> check(delivered.replica(), delivered.after());
+      case ViewDelivered delivered -> check(delivered.replica(), delivered.after());
+      default -> {}
+    }
+  }
+
+  private void check(ReplicaId replica, Checkpoint after) {
+    if (history.isNews(replica, after)) {
+      Entry entry = logged.get(new Slot(replica, after.index()));
+      Set<NodeId> holders = entry == null ? Set.of() : syncedBy.getOrDefault(entry, Set.of());
+      require(
+          holders.size() >= majority,
+          "an entry was delivered before a majority had synced it",
+          replica,
+          after,
+          holders);
+    }
+  }
+}

@@ -1,0 +1,188 @@
+package io.viewq.simulator.check;
+
+import static java.util.Objects.requireNonNull;
+import io.viewq.simulator.observe.Observation.Answered;
+import java.util.ArrayList;
+import io.viewq.simulator.observe.Attempt;
+import io.viewq.group.Checkpoint;
+import io.viewq.protocol.wire.ClaimedTask;
+import java.util.Comparator;
+import io.viewq.simulator.observe.Observation.Delivered;
+import java.util.HashMap;
+import java.util.HashSet;
+import io.viewq.simulator.observe.Observation.Installing;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.Map;
+import io.viewq.simulator.observe.MessageId;
+import io.viewq.simulator.observe.Observation.Multicast;
+import java.util.NavigableMap;
+import org.jspecify.annotations.Nullable;
+import io.viewq.simulator.observe.Observation;
+import io.viewq.simulator.observe.Observer;
+import io.viewq.simulator.observe.Operation;
+import io.viewq.simulator.observe.ReplicaId;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import io.viewq.simulator.observe.Observation.Requested;
+import java.util.Set;
+import io.viewq.simulator.observe.Observation.Started;
+import java.util.TreeMap;
+import io.viewq.simulator.observe.Observation.ViewDelivered;
+import io.viewq.protocol.wire.Write;
+/** The facts about a run so far that several checkers need. It judges nothing. */
+final class History implements Observer {
+  /** The first delivery, by any replica, that reached a checkpoint. */
+  record Step(Checkpoint after, long realMillis) {}
+
+  /** When an attempt was sent, and how far its group had delivered by then. */
+  record Departure(long realMillis, Checkpoint head) {}
+
+  /** An operation and the first result that any node gave for it. */
+  record Result(Operation operation, Reply reply) {
+    Write write() {
+      return operation.request().getWrite();
+    }
+
+    /** Returns the tasks that it handed out. */
+    List<ClaimedTask> claimed() {
+      return (reply.hasCompleted() ? reply.getCompleted().getNext() : reply.getClaims())
+          .getTasksList();
+    }
+  }
+
+  /** One operation's fate, as far as replies have told it. */
+  static final class Fate {
+    final Operation operation;
+    final Departure began;
+    @Nullable Reply result;
+    boolean ruledOut;
+
+    private Fate(Operation operation, Departure began) {
+      this.operation = operation;
+      this.began = began;
+    }
+  }
+
+  private final LongSupplier nowMillis;
+  private final Map<Integer, NavigableMap<Long, Step>> steps = new HashMap<>();
+  private final Map<ReplicaId, Checkpoint> reached = new LinkedHashMap<>();
+  private final Map<MessageId, Long> multicastMillis = new HashMap<>();
+  private final Map<Integer, Departure> departures = new HashMap<>();
+  private final Map<Integer, Fate> fates = new LinkedHashMap<>();
+
+  History(LongSupplier nowMillis) {
+    this.nowMillis = nowMillis;
+  }
+
+  @Override
+  public void observe(Observation observation) {
+    switch (observation) {
+      case Started started -> reached.put(started.replica(), started.saved());
+      case Installing(var replica, var checkpoint) -> reached.put(replica, checkpoint);
+      case Delivered delivered -> advance(delivered.replica(), delivered.after());
+      case ViewDelivered delivered -> advance(delivered.replica(), delivered.after());
+      case Multicast multicast -> multicastMillis.put(multicast.message(), nowMillis());
+      case Requested(var attempt) -> depart(attempt);
+      case Answered answered -> {
+        Fate fate = fateOf(answered.attempt().operation());
+        fate.ruledOut |= answered.rulesOut();
+        if (fate.result == null) {
+          fate.result = answered.result().orElse(null);
+        }
+      }
+      default -> {}
+    }
+  }
+
+  private void advance(ReplicaId replica, Checkpoint after) {
+    reached.put(replica, after);
+    if (isNews(replica, after)) {
+      stepsOf(replica.group()).put(after.position(), new Step(after, nowMillis()));
+    }
+  }
+
+  private void depart(Attempt attempt) {
+    Operation operation = attempt.operation();
+    Departure departure = new Departure(nowMillis(), head(operation.group()));
+    departures.put(attempt.serial(), departure);
+    fates.computeIfAbsent(operation.serial(), _ -> new Fate(operation, departure));
+  }
+
+  private NavigableMap<Long, Step> stepsOf(int group) {
+    return steps.computeIfAbsent(
+        group, _ -> new TreeMap<>(Map.of(0L, new Step(Checkpoint.ORIGIN, 0))));
+  }
+
+  /** Returns true simulated time. */
+  long nowMillis() {
+    return nowMillis.getAsLong();
+  }
+
+  /** Returns the furthest that any replica of the group has ever delivered. */
+  Checkpoint head(int group) {
+    return stepsOf(group).lastEntry().getValue().after;
+  }
+
+  /** Whether the replica is the first of its group to deliver this far. */
+  boolean isNews(ReplicaId replica, Checkpoint after) {
+    return after.position() > head(replica.group()).position();
+  }
+
+  /** Returns the delivery that covered a position, which is at most the head's. */
+  Step stepAt(int group, long position) {
+    return requireNonNull(stepsOf(group).ceilingEntry(position)).getValue();
+  }
+
+  Checkpoint reachedBy(ReplicaId replica) {
+    return reached.getOrDefault(replica, Checkpoint.ORIGIN);
+  }
+
+  boolean areReplicasLevel() {
+    return reached.keySet().stream()
+        .allMatch(replica -> reachedBy(replica).position() == head(replica.group()).position());
+  }
+
+  long multicastMillis(MessageId message) {
+    return requireNonNull(multicastMillis.get(message));
+  }
+
+  Departure departureOf(Attempt attempt) {
+    return requireNonNull(departures.get(attempt.serial()));
+  }
+
+  Fate fateOf(Operation operation) {
+    return requireNonNull(fates.get(operation.serial()));
+  }
+
+  /** Returns all results in the order of their positions, a write before the reads that saw it. */
+  List<Result> results() {
+    List<Result> results = new ArrayList<>();
+    for (Fate fate : fates.values()) {
+      if (fate.result != null) {
+        results.add(new Result(fate.operation, fate.result));
+      }
+    }
+    results.sort(
+        Comparator.comparingLong((Result result) -> result.reply.getPosition())
+            .thenComparing(result -> !result.operation.request().hasWrite()));
+    return results;
+  }
+
+  /** Returns the writes of which no reply said whether they happened. */
+  List<Request> unknownWrites() {
+    return fates.values().stream()
+        .filter(fate -> fate.result == null && !fate.ruledOut)
+        .map(fate -> fate.operation.request())
+        .filter(Request::hasWrite)
+        .toList();
+  }
+
+  /** Returns the tasks whose hold an unknown write may have ended or changed. */
+  Set<TaskName> uncertainTasks() {
+    Set<TaskName> tasks = new HashSet<>();
+    unknownWrites().forEach(request -> TaskName.heldIn(request).ifPresent(tasks::add));
+    return tasks;
+  }
+}

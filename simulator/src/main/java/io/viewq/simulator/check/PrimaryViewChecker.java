@@ -1,0 +1,77 @@
+package io.viewq.simulator.check;
+
+import io.viewq.simulator.observe.Observation.Delivered;
+import java.util.HashMap;
+import java.util.Map;
+import io.viewq.group.NodeId;
+import io.viewq.simulator.observe.Observation;
+import java.util.Optional;
+import java.util.function.Predicate;
+import io.viewq.simulator.observe.Observation.Started;
+import io.viewq.simulator.observe.Observation.Stopped;
+import io.viewq.group.View;
+import io.viewq.simulator.observe.Observation.ViewDelivered;
+/**
+ * Promise 5: there is one chain of views, each with a majority of the one before, and a group takes
+ * writes only from the members of its view and only while a majority of them run.
+ */
+final class PrimaryViewChecker extends Checker {
+  private final int majority;
+  private final Map<NodeId, Long> downSinceMillis = new HashMap<>();
+
+  PrimaryViewChecker(History history, int majority) {
+    super(history);
+    this.majority = majority;
+  }
+
+  @Override
+  public void observe(Observation observation) {
+    switch (observation) {
+      case Started started -> downSinceMillis.remove(started.replica().node());
+      case Stopped(var replica) -> downSinceMillis.put(replica.node(), history.nowMillis());
+      case ViewDelivered(var replica, var view, var after) when history.isNews(replica, after) ->
+          checkSuccession(history.head(replica.group()).view(), view);
+      case Delivered delivered when history.isNews(delivered.replica(), delivered.after()) ->
+          checkWrite(history.head(delivered.replica().group()).view(), delivered);
+      default -> {}
+    }
+  }
+
+  private void checkSuccession(Optional<View> previous, View view) {
+    require(view.id() == previous.map(View::id).orElse(0L) + 1, "a view is misnumbered", view);
+    require(view.members().size() >= majority, "a view is smaller than a majority", view);
+    require(view.members().contains(view.sequencer()), "a sequencer is no member", view);
+    if (previous.isPresent() && view.cause() != View.Cause.RECOVERED) {
+      require(
+          holdsForMost(previous.get(), view.members()::contains),
+          "a view lacks a majority of the one before",
+          previous.get(),
+          view);
+    }
+  }
+
+  private void checkWrite(Optional<View> current, Delivered delivered) {
+    require(
+        current.filter(View::founded).isPresent(),
+        "a message was delivered before the group was founded",
+        delivered.replica(),
+        delivered.after());
+    View view = current.orElseThrow();
+    require(
+        view.members().contains(delivered.sender()),
+        "a message came from outside the view",
+        delivered.sender(),
+        delivered.after(),
+        view);
+    long sentMillis = history.multicastMillis(delivered.messages().getLast());
+    require(
+        holdsForMost(view, node -> downSinceMillis.getOrDefault(node, sentMillis) >= sentMillis),
+        "a write went through while most of the view was down",
+        delivered.after(),
+        view);
+  }
+
+  private static boolean holdsForMost(View view, Predicate<NodeId> test) {
+    return 2 * view.members().stream().filter(test).count() > view.members().size();
+  }
+}

@@ -1,0 +1,40 @@
+package io.viewq.simulator.clients;
+
+import io.viewq.simulator.cluster.Setup;
+import java.util.ArrayList;
+import java.util.List;
+import io.viewq.protocol.wire.ListQueues;
+import io.viewq.protocol.wire.ListTasks;
+import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.TaskState;
+/** Reads the whole state from every replica, for the checkers to compare and add up. */
+public final class Audit {
+  static final List<TaskState> UNFINISHED =
+      List.of(
+          TaskState.READY, TaskState.DELAYED, TaskState.CLAIMED, TaskState.OVERDUE, TaskState.DEAD);
+
+  private Audit() {}
+
+  public static void begin(Clients clients) {
+    Setup setup = clients.cluster.setup();
+    for (String zone : setup.zones()) {
+      for (Request.Builder read : reads()) {
+        Request request = read.setZone(zone).build();
+        setup.nodes().forEach(node -> clients.call(request, node));
+      }
+    }
+  }
+
+  private static List<Request.Builder> reads() {
+    List<Request.Builder> reads = new ArrayList<>();
+    reads.add(Request.newBuilder().setListQueues(ListQueues.getDefaultInstance()));
+    reads.add(list(Queues.OUTCOMES, TaskState.READY));
+    Queues.WORK.forEach(queue -> UNFINISHED.forEach(state -> reads.add(list(queue, state))));
+    return reads;
+  }
+
+  private static Request.Builder list(String queue, TaskState state) {
+    return Request.newBuilder()
+        .setListTasks(ListTasks.newBuilder().setQueue(queue).setState(state).setLimit(1_000));
+  }
+}

@@ -1,0 +1,93 @@
+package io.viewq.simulator.clients;
+
+import io.viewq.simulator.cluster.Cluster;
+import io.viewq.simulator.observe.Observation.Answered;
+import io.viewq.simulator.observe.Attempt;
+import java.util.function.Consumer;
+import io.viewq.simulator.core.Dice;
+import io.viewq.dispatch.validation.InvalidRequestException;
+import io.viewq.group.NodeId;
+import io.viewq.simulator.observe.Operation;
+import io.viewq.protocol.wire.Request;
+import io.viewq.simulator.observe.Observation.Requested;
+import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.simulator.core.World;
+import io.viewq.protocol.Zones;
+/** The clients' way into the cluster: it numbers operations and carries their copies. */
+public final class Clients {
+  private static final int STRAY_MILLIS = 8_000;
+
+  final World world;
+  final Cluster cluster;
+  final Dice dice;
+  private Habits habits;
+  private int operations;
+  private int attempts;
+  private int undecided;
+
+  public Clients(World world, Cluster cluster, Habits habits) {
+    this.world = world;
+    this.cluster = cluster;
+    this.dice = world.newDice();
+    this.habits = habits;
+  }
+
+  Habits habits() {
+    return habits;
+  }
+
+  /** Stops the losses and the whims, so that every operation can finish. */
+  public void calm() {
+    habits = Habits.PLAIN;
+  }
+
+  /** Returns how many operations have had no final answer. */
+  public int undecided() {
+    return undecided;
+  }
+
+  /** Begins an operation, and keeps at it until it is decided, trying that node first. */
+  public Call call(Request request, NodeId node) {
+    int group = Zones.groupOf(request.getZone(), cluster.setup().groups());
+    Call call = new Call(this, new Operation(operations++, group, request), node);
+    undecided++;
+    call.whenDecided(_ -> undecided--);
+    call.send();
+    return call;
+  }
+
+  NodeId anyNode() {
+    return dice.pick(cluster.setup().nodes());
+  }
+
+  /** Sends one copy of an operation over a connection of its own. */
+  public Connection send(
+      Operation operation, NodeId node, boolean resolving, Consumer<Answered> listener) {
+    Attempt attempt = new Attempt(attempts++, operation, node, resolving);
+    Connection connection = new Connection(this, attempt, listener);
+    world.report(new Requested(attempt));
+    ValidRequest request = validate(attempt.request());
+    Runnable arrive = () -> cluster.node(node).submit(operation.group(), request, connection);
+    if (dice.chance(habits.strayRate())) {
+      world.scheduler().afterMillis(dice.spread(10, STRAY_MILLIS), arrive);
+    } else {
+      carry(arrive);
+    }
+    return connection;
+  }
+
+  /** Takes something across the clients' network, unless it is lost. */
+  void carry(Runnable arrive) {
+    if (!dice.chance(habits.lossRate())) {
+      world.scheduler().afterMicros(dice.between(100, 2_000), arrive);
+    }
+  }
+
+  private static ValidRequest validate(Request request) {
+    try {
+      return ValidRequest.of(request);
+    } catch (InvalidRequestException e) {
+      throw new IllegalArgumentException("a simulated client built an invalid request", e);
+    }
+  }
+}

@@ -1,0 +1,155 @@
+package io.viewq.simulator.clients;
+
+import java.util.ArrayList;
+import com.google.protobuf.ByteString;
+import io.viewq.protocol.wire.Cancel;
+import io.viewq.protocol.wire.Claim;
+import io.viewq.protocol.wire.ClaimTask;
+import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.Complete;
+import io.viewq.protocol.wire.Configure;
+import io.viewq.simulator.core.Dice;
+import io.viewq.protocol.wire.Enqueue;
+import io.viewq.protocol.wire.Extend;
+import io.viewq.protocol.wire.GetQueue;
+import io.viewq.protocol.wire.GetTask;
+import io.viewq.protocol.wire.GetWorker;
+import java.util.List;
+import io.viewq.protocol.wire.ListQueues;
+import io.viewq.protocol.wire.ListTasks;
+import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.OnOverdue;
+import io.viewq.protocol.wire.Release;
+import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Requeue;
+import io.viewq.protocol.wire.Update;
+import io.viewq.protocol.wire.Write;
+/** Makes up one zone's commands and reads, over few enough names for them to collide. */
+final class Commands {
+  private static final int LOCKS = 4;
+  private static final int RECENT_TASKS = 12;
+
+  private final Dice dice;
+  private final int largestPayloadBytes;
+  private final List<String> tasks = new ArrayList<>(List.of("never-enqueued"));
+  private int named;
+
+  Commands(Dice dice) {
+    this.dice = dice;
+    this.largestPayloadBytes = dice.spread(8, 2_000);
+  }
+
+  /** Learns of a task, so that supervisors and scanners can name it. */
+  void learn(String task) {
+    tasks.add(task);
+  }
+
+  /** Returns a command that needs no held task. */
+  Write.Builder any() {
+    Write.Builder write = Write.newBuilder();
+    return switch (dice.between(0, 15)) {
+      case 0, 1, 2, 3, 4 -> write.setEnqueue(enqueue());
+      case 5, 6, 7, 8, 9, 10 -> write.setClaim(claim());
+      case 11 -> write.setClaimTask(ClaimTask.newBuilder().setTask(task()).setLeaseMs(leaseMillis()));
+      case 12 -> write.setCancel(Cancel.newBuilder().setTask(task()));
+      case 13 -> write.setRelease(Release.newBuilder().setTask(task()));
+      case 14 ->
+          write.setUpdate(
+              Update.newBuilder().setTask(task()).setPriority(priority()).setQueue(queue()));
+      default -> write.setConfigure(configure());
+    };
+  }
+
+  /** Returns what a holder does with its task. */
+  Write.Builder about(ClaimedTask held) {
+    Write.Builder write = Write.newBuilder();
+    String id = held.getId();
+    long token = held.getToken();
+    Complete.Builder complete = Complete.newBuilder().setTask(id).setToken(token);
+    return switch (dice.between(0, 5)) {
+      case 0, 1 -> write.setComplete(complete.setResult(payload()));
+      case 2, 3 -> write.setComplete(complete.setNext(claim()));
+      case 4 ->
+          write.setRequeue(
+              Requeue.newBuilder().setTask(id).setToken(token).setDelayMs(delayMillis()));
+      default ->
+          write.setExtend(Extend.newBuilder().setTask(id).setToken(token).setLeaseMs(leaseMillis()));
+    };
+  }
+
+  Request.Builder read(String worker) {
+    Request.Builder request = Request.newBuilder();
+    return switch (dice.between(0, 6)) {
+      case 0, 1, 2 -> request.setGetTask(GetTask.newBuilder().setTask(task()));
+      case 3 -> request.setGetQueue(GetQueue.newBuilder().setQueue(queue()));
+      case 4 -> request.setListQueues(ListQueues.getDefaultInstance());
+      case 5 -> request.setGetWorker(GetWorker.newBuilder().setWorker(worker));
+      default ->
+          request.setListTasks(
+              ListTasks.newBuilder()
+                  .setQueue(queue())
+                  .setState(dice.pick(Audit.UNFINISHED))
+                  .setLimit(5));
+    };
+  }
+
+  private Enqueue.Builder enqueue() {
+    Enqueue.Builder enqueue = Enqueue.newBuilder().setQueue(queue());
+    for (int count = dice.spread(1, 4); count > 0; count--) {
+      NewTask.Builder task =
+          NewTask.newBuilder().setPayload(payload()).setPriority(priority()).setDelayMs(delayMillis());
+      if (dice.chance(0.5)) {
+        task.setId("t" + ++named);
+      }
+      if (dice.chance(0.3)) {
+        task.setLock("pallet" + dice.between(1, LOCKS));
+      }
+      if (dice.chance(0.2)) {
+        task.setReplyTo(Queues.OUTCOMES);
+      }
+      enqueue.addTasks(task);
+    }
+    return enqueue;
+  }
+
+  private Claim.Builder claim() {
+    return Claim.newBuilder()
+        .addAllQueues(dice.pick(dice.between(1, Queues.WORK.size()), Queues.WORK))
+        .setMax(dice.spread(1, 4))
+        .setLeaseMs(leaseMillis());
+  }
+
+  private Configure.Builder configure() {
+    String queue = queue();
+    return Configure.newBuilder()
+        .setQueue(queue)
+        .setPaused(dice.chance(0.1))
+        .setMaxAttempts(dice.between(1, 5))
+        .setOnOverdue(queue.equals(Queues.LAPSING) ? OnOverdue.REQUEUE : OnOverdue.HOLD);
+  }
+
+  private String task() {
+    int oldest = dice.chance(0.8) ? Math.max(0, tasks.size() - RECENT_TASKS) : 0;
+    return dice.pick(tasks.subList(oldest, tasks.size()));
+  }
+
+  private String queue() {
+    return dice.pick(Queues.WORK);
+  }
+
+  private int priority() {
+    return dice.between(-1, 1);
+  }
+
+  private int leaseMillis() {
+    return dice.spread(20, 10_000);
+  }
+
+  private int delayMillis() {
+    return dice.chance(0.25) ? dice.spread(10, 5_000) : 0;
+  }
+
+  private ByteString payload() {
+    return ByteString.copyFromUtf8('"' + "x".repeat(dice.spread(1, largestPayloadBytes)) + '"');
+  }
+}

@@ -1,0 +1,177 @@
+package io.viewq.simulator.cluster;
+
+import io.viewq.simulator.observe.Observation.Installed;
+import io.viewq.group.Application;
+import io.viewq.simulator.observe.Observation.BarrierPassed;
+import java.util.function.BiConsumer;
+import java.nio.ByteBuffer;
+import io.viewq.group.Checkpoint;
+import java.util.concurrent.CompletableFuture;
+import io.viewq.simulator.observe.Observation.Delivered;
+import io.viewq.group.Delivery;
+import io.viewq.simulator.observe.Observation.Installing;
+import java.util.List;
+import io.viewq.simulator.observe.MessageId;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import io.viewq.simulator.observe.ReplicaId;
+import io.viewq.group.Restore;
+import io.viewq.group.Snapshot;
+import io.viewq.group.Status;
+import io.viewq.simulator.observe.Observation.StatusChanged;
+import java.util.function.Supplier;
+import io.viewq.group.View;
+import io.viewq.simulator.observe.Observation.ViewDelivered;
+import io.viewq.simulator.core.World;
+/** Reports a replica's calls as it makes them, and carries them to its dispatcher's lane. */
+final class ApplicationBridge implements Application {
+  private final NodeProcess process;
+  private final World world;
+  private final ReplicaId id;
+  private final Application target;
+  private Status status = Status.STARTING;
+  private Checkpoint delivered;
+
+  ApplicationBridge(NodeProcess process, ReplicaId id, Application target, Checkpoint saved) {
+    this.process = process;
+    this.world = process.node.world;
+    this.id = id;
+    this.target = target;
+    this.delivered = saved;
+  }
+
+  Status status() {
+    return status;
+  }
+
+  Checkpoint delivered() {
+    return delivered;
+  }
+
+  @Override
+  public void deliver(Delivery labelled) {
+    delivered = labelled.after();
+    List<MessageId> labels = labelled.messages().stream().map(Labels::read).toList();
+    world.report(new Delivered(id, labelled.sender(), labels, delivered));
+    List<ByteBuffer> messages = labelled.messages().stream().map(Labels::strip).toList();
+    Delivery delivery = new Delivery(labelled.sender(), labelled.local(), messages, delivered);
+    process.applying.execute(() -> target.deliver(delivery));
+  }
+
+  @Override
+  public void viewChanged(View view, Checkpoint after) {
+    delivered = after;
+    world.report(new ViewDelivered(id, view, after));
+    process.applying.execute(() -> target.viewChanged(view, after));
+  }
+
+  @Override
+  public void barrierPassed(long barrier) {
+    world.report(new BarrierPassed(id, barrier));
+    process.applying.execute(() -> target.barrierPassed(barrier));
+  }
+
+  @Override
+  public void statusChanged(Status changed) {
+    status = changed;
+    world.report(new StatusChanged(id, changed));
+    process.applying.execute(() -> target.statusChanged(changed));
+  }
+
+  @Override
+  public CompletableFuture<Snapshot> snapshot() {
+    world.trace().reach("snapshot taken");
+    return callOn(process.applying, () -> target.snapshot().thenApply(SlowSnapshot::new));
+  }
+
+  @Override
+  public CompletableFuture<Restore> restore(Checkpoint checkpoint) {
+    return callOn(
+        process.applying,
+        () -> target.restore(checkpoint).thenApply(it -> new SlowRestore(it, checkpoint)));
+  }
+
+  /** Nothing here makes a future fail, so one that does ends the run and is not swallowed. */
+  private <T> CompletableFuture<T> callOn(Lane lane, Supplier<CompletableFuture<T>> call) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    BiConsumer<T, @Nullable Throwable> finish =
+        (value, failure) ->
+            lane.execute(
+                () -> {
+                  if (failure != null) {
+                    throw new IllegalStateException("a state transfer failed", failure);
+                  }
+                  result.complete(value);
+                });
+    lane.execute(
+        () -> {
+          var _ = call.get().whenComplete(finish);
+        });
+    return result;
+  }
+
+  private final class SlowSnapshot implements Snapshot {
+    private final Snapshot snapshot;
+
+    SlowSnapshot(Snapshot snapshot) {
+      this.snapshot = snapshot;
+    }
+
+    @Override
+    public Checkpoint checkpoint() {
+      return snapshot.checkpoint();
+    }
+
+    @Override
+    public CompletableFuture<Optional<byte[]>> next() {
+      return callOn(process.storing, snapshot::next);
+    }
+
+    @Override
+    public void close() {
+      process.storing.execute(snapshot::close);
+    }
+  }
+
+  private final class SlowRestore implements Restore {
+    private final Restore restore;
+    private final Checkpoint checkpoint;
+
+    SlowRestore(Restore restore, Checkpoint checkpoint) {
+      this.restore = restore;
+      this.checkpoint = checkpoint;
+    }
+
+    @Override
+    public CompletableFuture<Void> write(byte[] chunk) {
+      return callOn(process.storing, () -> restore.write(chunk));
+    }
+
+    @Override
+    public CompletableFuture<Void> commit() {
+      delivered = checkpoint;
+      world.report(new Installing(id, checkpoint));
+      CompletableFuture<Void> committed =
+          callOn(process.storing, () -> restore.commit().thenRun(this::makeDurable));
+      // The replica may give up multicasts until it has heard of this, which it does first.
+      CompletableFuture<Void> heard = new CompletableFuture<>();
+      var _ =
+          committed.thenRun(
+              () -> {
+                heard.complete(null);
+                process.ordering.execute(() -> world.report(new Installed(id)));
+              });
+      return heard;
+    }
+
+    private void makeDurable() {
+      process.node.stores.beginFlush(id.group()).run();
+    }
+
+    @Override
+    public void abandon() {
+      world.trace().reach("snapshot abandoned");
+      process.storing.execute(restore::abandon);
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package io.viewq.simulator.cluster;
+
+import io.viewq.simulator.observe.Observation.BarrierAsked;
+import io.viewq.group.Checkpoint;
+import java.util.function.Consumer;
+import io.viewq.group.Group;
+import io.viewq.simulator.observe.MessageId;
+import io.viewq.simulator.observe.Observation.Multicast;
+import io.viewq.group.Replica;
+import io.viewq.simulator.observe.ReplicaId;
+/** Carries a dispatcher's calls to its replica's lane, and reports them as they arrive. */
+final class GroupBridge implements Group {
+  private final NodeProcess process;
+  private final ReplicaId id;
+  private final int life;
+  private int multicasts;
+
+  GroupBridge(NodeProcess process, ReplicaId id, int life) {
+    this.process = process;
+    this.id = id;
+    this.life = life;
+  }
+
+  @Override
+  public void multicast(byte[] message) {
+    MessageId label = new MessageId(life, ++multicasts);
+    carry(
+        replica -> {
+          process.node.world.report(new Multicast(id, label));
+          replica.multicast(Labels.attach(label, message));
+        });
+  }
+
+  @Override
+  public void barrier(long barrier) {
+    carry(
+        replica -> {
+          process.node.world.report(new BarrierAsked(id, barrier));
+          replica.barrier(barrier);
+        });
+  }
+
+  @Override
+  public void applied(Checkpoint checkpoint) {
+    carry(replica -> replica.applied(checkpoint));
+  }
+
+  @Override
+  public void saved(Checkpoint checkpoint) {
+    carry(replica -> replica.saved(checkpoint));
+  }
+
+  private void carry(Consumer<Replica> call) {
+    process.ordering.execute(() -> call.accept(process.host(id.group()).replica()));
+  }
+}

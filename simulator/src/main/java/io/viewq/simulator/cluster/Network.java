@@ -1,0 +1,225 @@
+package io.viewq.simulator.cluster;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+import io.viewq.simulator.core.Dice;
+import io.viewq.group.detector.Heartbeat;
+import java.util.List;
+import io.viewq.group.Message;
+import io.viewq.group.NodeId;
+import io.viewq.simulator.observe.ReplicaId;
+import io.viewq.simulator.core.Scheduler;
+import io.viewq.simulator.core.Trace;
+import io.viewq.group.Transport;
+/** The links between nodes. In fair weather each is first in, first out, like a connection. */
+public final class Network {
+  private static final int LINK_BUFFER_BYTES = 32 << 10;
+  private static final int REORDER_MICROS = 30_000;
+
+  /** Sees each packet as it is sent. */
+  public interface Interceptor {
+    /** Returns whether it has taken the packet off the network. */
+    boolean take(Packet packet);
+  }
+
+  /** One direction between two nodes. */
+  private static final class Link {
+    int cuts;
+    int generation;
+    int bytesInFlight;
+    long lastArrivalMicros;
+  }
+
+  private final Cluster cluster;
+  private final Scheduler scheduler;
+  private final Trace trace;
+  private final Dice dice;
+  private final PacketPrinter printer;
+  private final Link[][] links;
+  private final List<Interceptor> interceptors = new ArrayList<>();
+  private Weather weather = Weather.FAIR;
+
+  Network(Cluster cluster) {
+    this.cluster = cluster;
+    scheduler = cluster.world.scheduler();
+    trace = cluster.world.trace();
+    dice = cluster.world.newDice();
+    printer = new PacketPrinter(trace);
+    links = new Link[cluster.setup().size()][cluster.setup().size()];
+    for (Link[] row : links) {
+      Arrays.setAll(row, _ -> new Link());
+    }
+  }
+
+  public void setWeather(Weather changed) {
+    trace.print("net", changed::toString);
+    weather = changed;
+  }
+
+  public void intercept(Interceptor interceptor) {
+    interceptors.add(interceptor);
+  }
+
+  /** Loses all that one node sends to another, until each such cut has been mended. */
+  public void cut(NodeId from, NodeId to) {
+    link(from, to).cuts++;
+  }
+
+  public void mend(NodeId from, NodeId to) {
+    Link link = link(from, to);
+    // A transport may lose messages without noticing, so the replica is not always told.
+    if (link.cuts > 0 && --link.cuts == 0 && dice.chance(0.7)) {
+      reconnect(from, to);
+    }
+  }
+
+  /** Mends every cut and brings fair weather. What is already on its way may still be late. */
+  public void heal() {
+    setWeather(Weather.FAIR);
+    for (NodeId from : cluster.setup().nodes()) {
+      for (NodeId to : cluster.setup().nodes()) {
+        while (link(from, to).cuts > 0) {
+          mend(from, to);
+        }
+      }
+    }
+  }
+
+  /** Hands a packet to whichever process runs at its destination now. */
+  public void deliver(Packet packet) {
+    arrive(packet, packet.message().encode());
+  }
+
+  Transport transport(ReplicaId sender) {
+    return new Transport() {
+      @Override
+      public void send(NodeId to, Message message) {
+        Network.this.send(new Packet(sender.node(), to, sender.group(), message));
+      }
+
+      @Override
+      public boolean hasRoom(NodeId to) {
+        return link(sender.node(), to).bytesInFlight < LINK_BUFFER_BYTES;
+      }
+    };
+  }
+
+  void send(NodeId from, NodeId to, Heartbeat heartbeat) {
+    if (link(from, to).cuts == 0 && !dice.chance(weather.lossRate())) {
+      byte[] bytes = heartbeat.encode();
+      Consumer<NodeProcess> receive = it -> it.receive(from, Heartbeat.decode(ByteBuffer.wrap(bytes)));
+      scheduler.afterMicros(latencyMicros(), () -> cluster.node(to).withProcess(receive));
+    }
+  }
+
+  private void send(Packet packet) {
+    byte[] bytes = packet.message().encode();
+    trace.mix(Arrays.hashCode(bytes));
+    Link link = link(packet.from(), packet.to());
+    if (isIntercepted(packet) || link.cuts > 0 || dice.chance(weather.lossRate())) {
+      printer.print(packet, " (lost)");
+      return;
+    }
+    if (dice.chance(weather.strayRate())) {
+      carryLate(packet, bytes, strayMicros());
+    } else if (dice.chance(weather.reorderRate())) {
+      carryLate(packet, bytes, latencyMicros() + dice.spread(100, REORDER_MICROS));
+    } else {
+      carryInOrder(link, packet, bytes);
+    }
+    if (dice.chance(weather.duplicateRate())) {
+      carryLate(packet, bytes, strayMicros());
+    }
+  }
+
+  private boolean isIntercepted(Packet packet) {
+    for (Interceptor interceptor : interceptors) {
+      if (interceptor.take(packet)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void carryInOrder(Link link, Packet packet, byte[] bytes) {
+    printer.print(packet, "");
+    int generation = link.generation;
+    link.bytesInFlight += bytes.length;
+    link.lastArrivalMicros = Math.max(link.lastArrivalMicros, scheduler.nowMicros() + latencyMicros());
+    scheduler.afterMicros(
+        link.lastArrivalMicros - scheduler.nowMicros(),
+        () -> {
+          link.bytesInFlight -= bytes.length;
+          if (link.generation == generation) {
+            arrive(packet, bytes);
+          }
+        });
+  }
+
+  private void carryLate(Packet packet, byte[] bytes, long micros) {
+    scheduler.afterMicros(
+        micros,
+        () -> {
+          printer.print(packet, " (arrives, " + micros / Scheduler.MICROS_PER_MILLI + " ms late)");
+          arrive(packet, bytes);
+        });
+  }
+
+  private void arrive(Packet packet, byte[] bytes) {
+    cluster
+        .node(packet.to())
+        .withProcess(
+            it -> it.receive(packet.from(), packet.group(), Message.decode(ByteBuffer.wrap(bytes))));
+  }
+
+  /** Opens the connections of a process that has just started. */
+  void connect(NodeId node) {
+    forPeersOf(
+        node,
+        peer -> {
+          reconnect(node, peer);
+          reconnect(peer, node);
+        });
+  }
+
+  /** Tells those who can reach a machine that nothing listens there. */
+  void refuse(NodeId node) {
+    forPeersOf(node, peer -> afterHandshake(peer, node, process -> process.refused(node)));
+  }
+
+  void loseInFlightFrom(NodeId node) {
+    trace.print(node, () -> "loses what it had in flight");
+    forPeersOf(node, peer -> link(node, peer).generation++);
+  }
+
+  private void reconnect(NodeId from, NodeId to) {
+    if (cluster.node(to).isRunning()) {
+      afterHandshake(from, to, process -> process.reconnected(to));
+    }
+  }
+
+  private void afterHandshake(NodeId from, NodeId to, Consumer<NodeProcess> outcome) {
+    if (link(from, to).cuts == 0 && link(to, from).cuts == 0) {
+      scheduler.afterMicros(3 * latencyMicros(), () -> cluster.node(from).withProcess(outcome));
+    }
+  }
+
+  private void forPeersOf(NodeId node, Consumer<NodeId> action) {
+    cluster.setup().nodes().stream().filter(peer -> !peer.equals(node)).forEach(action);
+  }
+
+  private Link link(NodeId from, NodeId to) {
+    return links[from.number() - 1][to.number() - 1];
+  }
+
+  private long latencyMicros() {
+    int usualMicros = cluster.setup().linkMicros();
+    return dice.between(usualMicros / 2, 2 * usualMicros);
+  }
+
+  private long strayMicros() {
+    return Scheduler.MICROS_PER_MILLI * dice.spread(1, Weather.STRAY_MILLIS);
+  }
+}

@@ -1,0 +1,250 @@
+package io.viewq.simulator.cluster;
+
+import io.viewq.dispatch.Caller;
+import java.util.function.Consumer;
+import io.viewq.simulator.core.Dice;
+import io.viewq.storage.disk.DiskFullException;
+import java.io.IOException;
+import java.util.List;
+import io.viewq.dispatch.store.MemoryStore;
+import io.viewq.group.NodeId;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import io.viewq.simulator.observe.Observation.ProofLost;
+import io.viewq.storage.identity.RefusedException;
+import io.viewq.simulator.disk.SimulatedDisk;
+import io.viewq.simulator.disk.SimulatedWitness;
+import io.viewq.group.Status;
+import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.group.View;
+import io.viewq.simulator.core.World;
+/** One machine, with all that outlives a process, and the faults that can befall it. */
+public final class Node {
+  /** All that a node had stored at one moment. */
+  public record Image(SimulatedDisk.Image files, List<MemoryStore> stores) {}
+
+  final Cluster cluster;
+  final World world;
+  final Dice dice;
+  final NodeClock clock;
+  final SimulatedDisk disk;
+  final SimulatedWitness witness = new SimulatedWitness();
+  final Stores stores;
+  private final NodeId id;
+  private @Nullable NodeProcess process;
+  private Runnable onExit = () -> {};
+  private Runnable onDiskCrash = this::crash;
+  private boolean paused;
+  private boolean stalled;
+  private boolean full;
+  private boolean unreliable;
+
+  Node(Cluster cluster, NodeId id) {
+    this.cluster = cluster;
+    this.id = id;
+    world = cluster.world;
+    dice = world.newDice();
+    clock = new NodeClock(world.scheduler(), dice);
+    disk = new SimulatedDisk(dice.fork().generator());
+    stores = new Stores(cluster.setup().groups());
+  }
+
+  public NodeId id() {
+    return id;
+  }
+
+  public boolean isRunning() {
+    return process != null;
+  }
+
+  /** Returns what the replica last told its application. */
+  public Status status(int group) {
+    return process == null ? Status.STARTING : process.host(group).status();
+  }
+
+  /** Returns the running replica's last delivered view. */
+  public Optional<View> view(int group) {
+    return process == null ? Optional.empty() : process.host(group).delivered().view();
+  }
+
+  /** Sets what happens whenever the process ends or fails to start. */
+  public void onExit(Runnable listener) {
+    onExit = listener;
+  }
+
+  /** Takes a client's request, which is lost if the node is down. */
+  public void submit(int group, ValidRequest request, Caller caller) {
+    if (process != null) {
+      process.host(group).submit(request, caller);
+    }
+  }
+
+  /** Starts the process, unless it is running. */
+  public void start() {
+    if (process != null) {
+      return;
+    }
+    try {
+      process = new NodeProcess(this);
+    } catch (IOException | SimulatedDisk.Crash cause) {
+      fail(cause);
+      onExit.run();
+      return;
+    }
+    cluster.network().connect(id);
+  }
+
+  /** Kills the process. The page cache and the witness stay, and peers find its port closed. */
+  public void crash() {
+    if (stop("crash")) {
+      cluster.network().refuse(id);
+    }
+  }
+
+  /** Cuts the power. Unsynced writes and the witness are lost, and peers hear only silence. */
+  public void reboot() {
+    stop("reboot");
+    disk.losePower();
+    witness.reboot();
+    clock.reboot();
+    world.report(new ProofLost(id));
+  }
+
+  /** Hands the node's work over and then exits, as on SIGTERM. */
+  public void retire(int graceMillis) {
+    NodeProcess retiring = process;
+    if (retiring != null) {
+      world.trace().fault(id, "retire");
+      retiring.retire();
+      world.scheduler().afterMillis(graceMillis, () -> retiring.ifAlive(this::crash));
+    }
+  }
+
+  /** Lets the disk make that many more changes, and strikes in the middle of the next. */
+  public void strikeDuringDiskWork(int changes, Runnable strike) {
+    onDiskCrash = strike;
+    disk.crashAfter(changes);
+  }
+
+  public void setPaused(boolean pause) {
+    paused = pause && process != null;
+    announce(pause, "pause");
+  }
+
+  public void setDiskStalled(boolean stall) {
+    stalled = stall;
+    announce(stall, "stalled disk");
+  }
+
+  public void setDiskFull(boolean fill) {
+    full = fill;
+    disk.setFull(fill);
+    announce(fill, "full disk");
+  }
+
+  public void setFailingSyncs(boolean failing) {
+    unreliable |= failing;
+    disk.setFailingSyncs(failing);
+    announce(failing, "failing syncs");
+  }
+
+  public void jumpWallClock(long millis) {
+    world.trace().fault(id, "wall-clock jump");
+    clock.jumpWall(millis);
+  }
+
+  public Image image() {
+    world.trace().print(id, () -> "has its disk copied");
+    return new Image(disk.image(), stores.image());
+  }
+
+  /** Kills the process and empties the disk. */
+  public void wipe() {
+    tamper("wiped disk");
+    disk.wipe();
+    stores.putBack(List.of());
+    world.report(new ProofLost(id));
+  }
+
+  /** Kills the process and puts an old disk back. The witness stays until a {@link #reboot}. */
+  public void rollBack(Image image) {
+    tamper("old disk");
+    disk.restore(image.files);
+    stores.putBack(image.stores);
+  }
+
+  /** Kills the process and damages its disk. */
+  public void flipBit() {
+    tamper("flipped bit");
+    unreliable = true;
+    disk.flipBit();
+  }
+
+  /** Ends every lasting fault, and starts the process if it is down. */
+  public void heal() {
+    disk.cancelCrash();
+    setFailingSyncs(false);
+    setDiskFull(false);
+    setDiskStalled(false);
+    setPaused(false);
+    start();
+  }
+
+  void withProcess(Consumer<NodeProcess> action) {
+    if (process != null) {
+      action.accept(process);
+    }
+  }
+
+  boolean isBlocked(Lane.Kind kind) {
+    return paused || (stalled && kind == Lane.Kind.DISK);
+  }
+
+  boolean isDiskFull() {
+    return full;
+  }
+
+  /** Ends the process for a failure of its disk, provided that an injected fault explains it. */
+  void fail(Throwable cause) {
+    if (cause instanceof SimulatedDisk.Crash) {
+      world.trace().fault(id, "death during disk work");
+      onDiskCrash.run();
+    } else if ((cause instanceof DiskFullException && full)
+        || (cause instanceof IOException && !(cause instanceof RefusedException) && unreliable)) {
+      world.trace().print(id, () -> "gives up: " + cause);
+      crash();
+    } else {
+      throw new IllegalStateException(id + " failed by itself", cause);
+    }
+  }
+
+  private void tamper(String fault) {
+    crash();
+    world.trace().fault(id, fault);
+  }
+
+  private void announce(boolean begins, String fault) {
+    if (begins) {
+      world.trace().fault(id, fault);
+    } else {
+      world.trace().print(id, () -> "has no " + fault);
+    }
+    withProcess(NodeProcess::wake);
+  }
+
+  private boolean stop(String fault) {
+    NodeProcess stopping = process;
+    if (stopping == null) {
+      return false;
+    }
+    world.trace().fault(id, fault);
+    process = null;
+    paused = false;
+    stopping.stop();
+    if (dice.chance(0.5)) {
+      cluster.network().loseInFlightFrom(id);
+    }
+    onExit.run();
+    return true;
+  }
+}

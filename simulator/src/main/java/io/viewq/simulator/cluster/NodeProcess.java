@@ -1,0 +1,188 @@
+package io.viewq.simulator.cluster;
+
+import java.util.ArrayList;
+import java.util.function.Consumer;
+import io.viewq.storage.DataDirectory;
+import io.viewq.dispatch.Dispatcher;
+import io.viewq.group.detector.FailureDetector;
+import io.viewq.group.detector.Health;
+import io.viewq.group.detector.Heartbeat;
+import java.io.IOException;
+import java.util.List;
+import io.viewq.storage.log.LogHost;
+import io.viewq.group.Message;
+import io.viewq.group.NodeId;
+import io.viewq.storage.identity.Owner;
+import io.viewq.group.Replica;
+import java.util.concurrent.Semaphore;
+/** One run of the server on a node: its threads, log, failure detector and groups. */
+final class NodeProcess {
+  private static final int USUAL_CPU_MICROS = 40;
+
+  /** A node calls itself stuck when a write has waited this long for its sync. */
+  private static final int STUCK_MILLIS = 1_000;
+
+  final Node node;
+  final Lane ordering;
+  final Lane applying;
+  final Lane storing;
+  final Semaphore transferSlots = new Semaphore(1);
+  final DataDirectory directory;
+  private final Lane watching;
+  private final FailureDetector detector;
+  private final List<Lane> lanes = new ArrayList<>();
+  private final List<GroupHost> hosts = new ArrayList<>();
+  private boolean alive;
+  private int savesUnderWay;
+
+  NodeProcess(Node node) throws IOException {
+    this.node = node;
+    Setup setup = node.cluster.setup();
+    int applyMicros = node.dice.chance(0.1) ? node.dice.spread(100, 10_000) : USUAL_CPU_MICROS;
+    ordering = newLane(Lane.Kind.CPU, USUAL_CPU_MICROS, this::drainReplicas);
+    applying = newLane(Lane.Kind.CPU, applyMicros, () -> hosts.forEach(GroupHost::drainDispatcher));
+    watching = newLane(Lane.Kind.CPU, USUAL_CPU_MICROS, () -> {});
+    storing = newDiskLane();
+    LogHost logHost =
+        new LogHost(ordering, newDiskLane(), newDiskLane(), newDiskLane(), node.clock, node::fail);
+    directory = openDirectory(node, logHost);
+    List<NodeId> peers = setup.nodes().stream().filter(id -> !id.equals(node.id())).toList();
+    long processId = node.dice.generator().nextLong();
+    detector = new FailureDetector(node.id(), processId, peers, node.clock, new Verdicts());
+    begin();
+  }
+
+  private static DataDirectory openDirectory(Node node, LogHost host) throws IOException {
+    DataDirectory directory =
+        DataDirectory.open(
+            new DataDirectory.Setup(
+                new Owner("simulated", node.id()),
+                node.disk,
+                node.witness,
+                node.stores,
+                node.dice.fork().generator(),
+                node.cluster.setup().logLimits(),
+                host));
+    node.world.trace().reach("start: " + directory.standing());
+    node.world.trace().print(node.id(), () -> directory.standing() + ": " + directory.reason());
+    return directory;
+  }
+
+  private void begin() {
+    for (int group = 0; group < node.cluster.setup().groups(); group++) {
+      hosts.add(new GroupHost(this, group));
+    }
+    alive = true;
+    ordering.every(Replica.TICK_MILLIS, this::tickReplicas);
+    applying.every(Dispatcher.TICK_MILLIS, () -> hosts.forEach(GroupHost::tickDispatcher));
+    watching.every(FailureDetector.TICK_MILLIS, () -> detector.tick(health()));
+    ordering.every(node.cluster.setup().saveMillis(), this::save);
+    wake();
+  }
+
+  private Lane newDiskLane() {
+    return newLane(Lane.Kind.DISK, node.cluster.setup().syncMicros(), () -> {});
+  }
+
+  private Lane newLane(Lane.Kind kind, int usualMicros, Runnable afterBatch) {
+    Lane lane = new Lane(this, kind, usualMicros, afterBatch);
+    lanes.add(lane);
+    return lane;
+  }
+
+  GroupHost host(int group) {
+    return hosts.get(group);
+  }
+
+  boolean mayRun(Lane.Kind kind) {
+    return alive && !node.isBlocked(kind);
+  }
+
+  void ifAlive(Runnable action) {
+    if (alive) {
+      action.run();
+    }
+  }
+
+  void wake() {
+    lanes.forEach(Lane::wake);
+  }
+
+  void stop() {
+    alive = false;
+    hosts.forEach(GroupHost::stop);
+    node.stores.close();
+  }
+
+  void retire() {
+    tellReplicas(Replica::retire);
+  }
+
+  void receive(NodeId from, int group, Message message) {
+    ordering.execute(() -> host(group).replica().receive(from, message));
+  }
+
+  void receive(NodeId from, Heartbeat heartbeat) {
+    watching.execute(() -> detector.receive(from, heartbeat));
+  }
+
+  void refused(NodeId peer) {
+    watching.execute(() -> detector.refused(peer));
+  }
+
+  void reconnected(NodeId peer) {
+    tellReplicas(replica -> replica.reconnected(peer));
+  }
+
+  private void tellReplicas(Consumer<Replica> news) {
+    ordering.execute(() -> hosts.forEach(host -> news.accept(host.replica())));
+  }
+
+  private Health health() {
+    return new Health(directory.log().oldestWaitMillis() > STUCK_MILLIS, node.isDiskFull());
+  }
+
+  private void tickReplicas() {
+    hosts.forEach(host -> host.replica().tick());
+    if (directory.log().isCheckpointDue()) {
+      save();
+    }
+  }
+
+  private void drainReplicas() {
+    hosts.forEach(host -> host.replica().drain());
+    directory.log().commit();
+  }
+
+  private void save() {
+    if (savesUnderWay == 0) {
+      directory.log().checkpointBegun();
+      savesUnderWay = hosts.size();
+      hosts.forEach(host -> host.save(() -> savesUnderWay--));
+    }
+  }
+
+  private final class Verdicts implements FailureDetector.Output {
+    @Override
+    public void send(NodeId to, Heartbeat heartbeat) {
+      node.cluster.network().send(node.id(), to, heartbeat);
+    }
+
+    @Override
+    public void suspect(NodeId suspect, String why) {
+      node.world.trace().print(node.id(), () -> "suspects " + suspect + ": " + why);
+      tellReplicas(replica -> replica.suspect(suspect, why));
+    }
+
+    @Override
+    public void trust(NodeId trusted) {
+      node.world.trace().print(node.id(), () -> "trusts " + trusted);
+      tellReplicas(replica -> replica.trust(trusted));
+    }
+
+    @Override
+    public void healthChanged(NodeId peer, Health health) {
+      node.world.trace().print(node.id(), () -> "hears of " + peer + ": " + health);
+    }
+  }
+}

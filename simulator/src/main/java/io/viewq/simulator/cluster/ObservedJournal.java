@@ -1,0 +1,100 @@
+package io.viewq.simulator.cluster;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.Iterator;
+import io.viewq.group.Journal;
+import java.util.List;
+import io.viewq.simulator.observe.Observation.Logged;
+import java.util.Optional;
+import io.viewq.simulator.observe.ReplicaId;
+import io.viewq.simulator.observe.Observation.Synced;
+import io.viewq.simulator.core.World;
+/** Reports what a replica writes to the real log, and when the log calls it durable. */
+final class ObservedJournal implements Journal {
+  private final World world;
+  private final ReplicaId id;
+  private final Journal journal;
+  private final List<Logged> unsynced = new ArrayList<>();
+
+  ObservedJournal(World world, ReplicaId id, Journal journal) {
+    this.world = world;
+    this.id = id;
+    this.journal = journal;
+    if (journal.firstIndex() <= journal.lastIndex()) {
+      long index = journal.firstIndex();
+      for (Iterator<byte[]> recovered = journal.replay(index); recovered.hasNext(); index++) {
+        world.report(new Synced(log(index, recovered.next())));
+      }
+    }
+  }
+
+  private Logged log(long index, byte[] entry) {
+    Logged logged = new Logged(id, index, Arrays.hashCode(entry));
+    world.report(logged);
+    return logged;
+  }
+
+  @Override
+  public long firstIndex() {
+    return journal.firstIndex();
+  }
+
+  @Override
+  public long lastIndex() {
+    return journal.lastIndex();
+  }
+
+  @Override
+  public Optional<byte[]> recoveredState() {
+    return journal.recoveredState();
+  }
+
+  @Override
+  public Iterator<byte[]> replay(long fromIndex) {
+    return journal.replay(fromIndex);
+  }
+
+  @Override
+  public void append(long index, byte[] entry) {
+    if (index <= journal.lastIndex()) {
+      world.trace().reach("log tail discarded");
+      world.trace().print(id, () -> "discards its log from " + index);
+    }
+    unsynced.add(log(index, entry));
+    journal.append(index, entry);
+  }
+
+  @Override
+  public void restartAt(long nextIndex) {
+    journal.restartAt(nextIndex);
+  }
+
+  @Override
+  public void saveState(byte[] state) {
+    journal.saveState(state);
+  }
+
+  @Override
+  public void sync(Runnable synced) {
+    List<Logged> covered = List.copyOf(unsynced);
+    unsynced.clear();
+    journal.sync(
+        () -> {
+          covered.forEach(entry -> world.report(new Synced(entry)));
+          synced.run();
+        });
+  }
+
+  @Override
+  public void read(long fromIndex, long toIndex, int maxBytes, Consumer<List<byte[]>> entries) {
+    world.trace().reach("log read from disk");
+    journal.read(fromIndex, toIndex, maxBytes, entries);
+  }
+
+  @Override
+  public void release(long savedIndex, long wantedIndex) {
+    journal.release(savedIndex, wantedIndex);
+  }
+}

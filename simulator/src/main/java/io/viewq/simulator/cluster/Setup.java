@@ -1,0 +1,78 @@
+package io.viewq.simulator.cluster;
+
+import io.viewq.simulator.core.Dice;
+import java.util.stream.IntStream;
+import java.util.List;
+import io.viewq.storage.log.LogLimits;
+import io.viewq.group.NodeId;
+import java.util.stream.Stream;
+import io.viewq.group.Tuning;
+import io.viewq.protocol.Zones;
+/**
+ * A run's cluster. Every node has a replica of every group.
+ *
+ * @param cacheBytes for each dispatcher
+ * @param saveMillis how often a node makes its stores durable
+ * @param linkMicros the usual latency of the network, one way
+ * @param syncMicros the usual latency of a disk
+ */
+public record Setup(
+    int size,
+    int groups,
+    Tuning tuning,
+    LogLimits logLimits,
+    long retryWindowMillis,
+    long cacheBytes,
+    int saveMillis,
+    int linkMicros,
+    int syncMicros) {
+
+  /** Returns one group on quick, even hardware, with a log that a few hundred writes outgrow. */
+  public static Setup plain(int size) {
+    return new Setup(size, 1, Tuning.DEFAULT, LogLimits.TINY, 600_000, 1 << 20, 1_000, 200, 500);
+  }
+
+  /** Draws bounds so small that trimming, disk reads, transfers and expiry are everyday events. */
+  public static Setup draw(Dice dice) {
+    int batchBytes = dice.spread(64, 16 << 10);
+    int segmentBytes = dice.pick(List.of(8 << 10, 16 << 10, 32 << 10));
+    long softBytes = (long) segmentBytes * dice.between(1, 3);
+    return new Setup(
+        dice.pick(List.of(1, 3, 3, 3, 3, 3, 5, 5, 5, 5, 5, 5, 5, 5, 5, 5)),
+        dice.chance(0.15) ? 2 : 1,
+        new Tuning(batchBytes, batchBytes * dice.spread(2, 32), dice.spread(64, 64 << 10)),
+        new LogLimits(
+            segmentBytes / 2, segmentBytes, softBytes, softBytes * dice.spread(1, 6), segmentBytes),
+        dice.spread(1_000, 60_000),
+        dice.spread(512, 256 << 10),
+        dice.spread(200, 10_000),
+        dice.spread(50, 5_000),
+        dice.spread(100, 10_000));
+  }
+
+  public int majority() {
+    return size / 2 + 1;
+  }
+
+  public List<NodeId> nodes() {
+    return IntStream.rangeClosed(1, size).mapToObj(NodeId::new).toList();
+  }
+
+  /** Returns a group's replicas, in the order in which they prefer to be the sequencer. */
+  public List<NodeId> replicas(int group) {
+    return IntStream.range(0, size).mapToObj(i -> new NodeId((group + i) % size + 1)).toList();
+  }
+
+  /** Returns one zone of each group. */
+  public List<String> zones() {
+    return IntStream.range(0, groups).mapToObj(this::zoneIn).toList();
+  }
+
+  private String zoneIn(int group) {
+    return Stream.iterate(1, number -> number + 1)
+        .map(number -> "zone" + number)
+        .filter(zone -> Zones.groupOf(zone, groups) == group)
+        .findFirst()
+        .orElseThrow();
+  }
+}

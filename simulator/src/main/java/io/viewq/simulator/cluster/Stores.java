@@ -1,0 +1,67 @@
+package io.viewq.simulator.cluster;
+
+import java.util.ArrayList;
+import io.viewq.storage.disk.DamageException;
+import java.util.List;
+import io.viewq.dispatch.store.MemoryStore;
+import io.viewq.storage.SavedState;
+import java.util.stream.Stream;
+/** A node's stores, each with the last durable state to which a crash takes it back. */
+final class Stores implements SavedState {
+  private final int groups;
+  private List<MemoryStore> live = List.of();
+
+  /** Empty while no store has been created. Its elements are never changed, only replaced. */
+  private List<MemoryStore> durable = new ArrayList<>();
+
+  Stores(int groups) {
+    this.groups = groups;
+  }
+
+  @Override
+  public void open() throws DamageException {
+    if (durable.isEmpty()) {
+      throw new DamageException("the store is missing");
+    }
+    live = durable.stream().map(MemoryStore::copy).toList();
+  }
+
+  @Override
+  public void create() throws DamageException {
+    putBack(Stream.generate(MemoryStore::new).limit(groups).toList());
+    open();
+  }
+
+  @Override
+  public long savedIndex(int group) {
+    return of(group).checkpoint().index();
+  }
+
+  @Override
+  public void close() {
+    live = List.of();
+  }
+
+  MemoryStore of(int group) {
+    return live.get(group);
+  }
+
+  /** Begins to make a store durable as it is now, and returns the step that finishes that. */
+  Runnable beginFlush(int group) {
+    MemoryStore frozen = of(group).copy();
+    return () -> {
+      // A snapshot may have been installed meanwhile.
+      if (frozen.checkpoint().index() >= durable.get(group).checkpoint().index()) {
+        durable.set(group, frozen);
+      }
+    };
+  }
+
+  List<MemoryStore> image() {
+    return List.copyOf(durable);
+  }
+
+  void putBack(List<MemoryStore> image) {
+    durable = new ArrayList<>(image);
+  }
+}

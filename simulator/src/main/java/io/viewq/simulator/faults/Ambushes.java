@@ -1,0 +1,58 @@
+package io.viewq.simulator.faults;
+
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.function.Consumer;
+import java.util.Deque;
+import io.viewq.simulator.core.Dice;
+import java.util.List;
+import io.viewq.group.Message;
+import io.viewq.simulator.cluster.Network;
+import io.viewq.group.NodeId;
+import io.viewq.simulator.cluster.Packet;
+import java.util.stream.Stream;
+import io.viewq.simulator.core.World;
+/** Strikes at a chosen step of the protocol: when a message of some type is next sent. */
+final class Ambushes implements Network.Interceptor {
+  private static final int MOST_ARMED = 6;
+  private static final List<Class<?>> TYPES = typesOf(Message.class).toList();
+
+  private final World world;
+  private final Dice dice;
+  private final Consumer<NodeId> strike;
+  private final Deque<Class<?>> armed = new ArrayDeque<>();
+
+  Ambushes(World world, Consumer<NodeId> strike) {
+    this.world = world;
+    this.dice = world.newDice();
+    this.strike = strike;
+  }
+
+  private static Stream<Class<?>> typesOf(Class<?> type) {
+    return type.isSealed()
+        ? Stream.of(type.getPermittedSubclasses())
+            .sorted(Comparator.comparing(Class::getName))
+            .flatMap(Ambushes::typesOf)
+        : Stream.of(type);
+  }
+
+  void arm() {
+    armed.add(dice.pick(TYPES));
+    if (armed.size() > MOST_ARMED) {
+      armed.remove();
+    }
+  }
+
+  @Override
+  public boolean take(Packet packet) {
+    Class<?> type = packet.message().getClass();
+    // The chance spreads strikes over a step's first few messages.
+    if (armed.contains(type) && dice.chance(0.5)) {
+      armed.remove(type);
+      world.trace().fault("net", "ambush at " + type.getSimpleName());
+      NodeId victim = dice.chance(0.5) ? packet.from() : packet.to();
+      world.scheduler().afterMicros(dice.spread(1, 20_000), () -> strike.accept(victim));
+    }
+    return false;
+  }
+}

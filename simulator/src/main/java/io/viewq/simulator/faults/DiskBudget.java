@@ -1,0 +1,61 @@
+package io.viewq.simulator.faults;
+
+import io.viewq.simulator.cluster.Cluster;
+import java.util.HashSet;
+import java.util.stream.IntStream;
+import io.viewq.simulator.cluster.Node;
+import io.viewq.group.NodeId;
+import org.jspecify.annotations.Nullable;
+import io.viewq.simulator.observe.Observation;
+import io.viewq.simulator.observe.Observer;
+import java.util.Set;
+import io.viewq.simulator.observe.Observation.StatusChanged;
+/**
+ * Keeps the loss of synced data within what a group survives.
+ *
+ * <p>Every stable entry is on a majority, so only a minority may be <em>forgetful</em>: robbed of
+ * data, and not yet ready again in every group. Of those, one may be <em>deceptive</em>, with a disk
+ * that is old but can look intact after a reboot, because a cold start hears from only one more
+ * than a majority. A flipped bit counts as deceptive, since in the last batch it looks like a write
+ * that a power cut tore.
+ */
+final class DiskBudget implements Observer {
+  private final Cluster cluster;
+  private final Set<NodeId> forgetful = new HashSet<>();
+  private @Nullable NodeId deceptive;
+
+  DiskBudget(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  /** Returns whether the node may lose its disk now, and if so counts on that. */
+  boolean spendOnLoss(NodeId node) {
+    int minority = cluster.setup().size() - cluster.setup().majority();
+    if (forgetful.size() < minority) {
+      forgetful.add(node);
+    }
+    return forgetful.contains(node);
+  }
+
+  /** Like {@link #spendOnLoss}, for a loss that may not show. */
+  boolean spendOnDeceit(NodeId node) {
+    boolean allowed = (deceptive == null || deceptive.equals(node)) && spendOnLoss(node);
+    if (allowed) {
+      deceptive = node;
+    }
+    return allowed;
+  }
+
+  @Override
+  public void observe(Observation observation) {
+    if (observation instanceof StatusChanged changed) {
+      Node node = cluster.node(changed.replica().node());
+      if (IntStream.range(0, cluster.setup().groups()).allMatch(it -> node.status(it).ready())) {
+        forgetful.remove(node.id());
+        if (node.id().equals(deceptive)) {
+          deceptive = null;
+        }
+      }
+    }
+  }
+}

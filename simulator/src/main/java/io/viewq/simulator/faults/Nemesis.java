@@ -1,0 +1,195 @@
+package io.viewq.simulator.faults;
+
+import java.util.ArrayList;
+import io.viewq.simulator.cluster.Cluster;
+import java.util.function.Consumer;
+import io.viewq.simulator.core.Dice;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import io.viewq.simulator.cluster.Node;
+import io.viewq.group.NodeId;
+import io.viewq.simulator.cluster.Weather;
+import io.viewq.simulator.core.World;
+/** Injects one seed's mix of faults, ends each after a while, and restarts what has stopped. */
+public final class Nemesis {
+  private static final int IMAGE_INTERVAL_MILLIS = 8_000;
+  private static final int HOUR_MILLIS = 3_600_000;
+
+  private final World world;
+  private final Cluster cluster;
+  private final Dice dice;
+  private final DiskBudget budget;
+  private final Ambushes ambushes;
+  private final Partitions partitions;
+  private final List<Fault> mix;
+  private final Weather climate;
+  private final int gapMillis;
+  private final int longestMillis;
+  private final Map<NodeId, List<Node.Image>> images = new HashMap<>();
+
+  /** A cold start trusts the wall clock that shows the least downtime, so most must be right. */
+  private final List<Node> badClocks;
+
+  private boolean active;
+
+  public Nemesis(World world, Cluster cluster) {
+    this.world = world;
+    this.cluster = cluster;
+    dice = world.newDice();
+    budget = new DiskBudget(cluster);
+    ambushes = new Ambushes(world, this::strike);
+    partitions = new Partitions(dice, cluster.setup().nodes());
+    mix = dice.pick(dice.spread(2, Fault.values().length + 1), List.of(Fault.values()));
+    climate = dice.chance(0.4) ? Weather.FAIR : Weather.draw(dice, 0.1);
+    gapMillis = dice.spread(200, 4_000);
+    longestMillis = Math.min(gapMillis * dice.spread(1, 20), 15_000);
+    badClocks = dice.pick(cluster.setup().size() / 2, cluster.nodes());
+  }
+
+  public void start() {
+    world.trace().print("plan", () -> "%s, about every %d ms".formatted(mix, gapMillis));
+    active = true;
+    world.watch(budget);
+    cluster.network().intercept(ambushes);
+    cluster.network().setWeather(climate);
+    cluster.nodes().forEach(node -> node.onExit(() -> afterAWhile(node::start)));
+    takeImage();
+    injectNext();
+  }
+
+  /** Injects nothing more, and leaves the healing to its caller. */
+  public void stop() {
+    active = false;
+  }
+
+  private void injectNext() {
+    // Faults that come in bursts catch the group while it is still dealing with the last.
+    int millis = dice.chance(0.3) ? dice.spread(1, 300) : dice.between(0, 2 * gapMillis);
+    after(
+        millis,
+        () -> {
+          inject(dice.pick(mix), victim());
+          injectNext();
+        });
+  }
+
+  private Node victim() {
+    Node any = dice.pick(cluster.nodes());
+    int group = dice.between(0, cluster.setup().groups() - 1);
+    return dice.chance(0.35) ? cluster.sequencer(group).orElse(any) : any;
+  }
+
+  private void inject(Fault fault, Node node) {
+    switch (fault) {
+      case CRASH -> node.crash();
+      case RETIRE -> node.retire(dice.spread(1, 1_000));
+      case REBOOT -> node.reboot();
+      case POWER_CUT -> cutPower();
+      case DEATH_DURING_DISK_WORK ->
+          node.strikeDuringDiskWork(
+              dice.spread(1, 30) - 1, dice.pick(List.of(node::crash, node::reboot, this::cutPower)));
+      case AMBUSH -> ambush(node);
+      case PAUSE -> forAWhile(node::setPaused);
+      case SPLIT -> partition("split", partitions.split());
+      case ISOLATION -> partition("isolation", partitions.isolate(node.id()));
+      case ONE_WAY_PARTITION -> partition("one-way partition", partitions.oneWay(node.id()));
+      case BROKEN_LINKS -> partition("broken links", partitions.partial(node.id()));
+      case STORM -> storm();
+      case STALLED_DISK -> forAWhile(node::setDiskStalled);
+      case FULL_DISK -> forAWhile(node::setDiskFull);
+      case FAILING_SYNCS -> forAWhile(node::setFailingSyncs);
+      case WIPED_DISK -> tamper(node, budget.spendOnLoss(node.id()), node::wipe);
+      case OLD_DISK -> rollBack(node);
+      case FLIPPED_BIT -> tamper(node, budget.spendOnDeceit(node.id()), node::flipBit);
+      case CLOCK_JUMP -> jumpClock();
+    }
+  }
+
+  private void cutPower() {
+    world.trace().fault("all", "power cut");
+    cluster.nodes().forEach(Node::reboot);
+  }
+
+  /** Sets traps, and gives the group a reason to run into them. */
+  private void ambush(Node node) {
+    ambushes.arm();
+    ambushes.arm();
+    inject(dice.pick(List.of(Fault.CRASH, Fault.ISOLATION, Fault.WIPED_DISK, Fault.REBOOT)), node);
+  }
+
+  private void strike(NodeId victim) {
+    List<Fault> sudden = List.of(Fault.CRASH, Fault.REBOOT, Fault.PAUSE, Fault.ISOLATION);
+    if (active) {
+      inject(dice.pick(dice.chance(0.7) ? sudden : mix), cluster.node(victim));
+    }
+  }
+
+  private void partition(String kind, List<Partitions.Cut> cuts) {
+    world.trace().fault("net", kind);
+    world.trace().print("net", () -> "cuts " + cuts);
+    cuts.forEach(cut -> cluster.network().cut(cut.from(), cut.to()));
+    afterAWhile(
+        () -> {
+          world.trace().print("net", () -> "mends " + cuts);
+          cuts.forEach(cut -> cluster.network().mend(cut.from(), cut.to()));
+        });
+  }
+
+  private void storm() {
+    world.trace().fault("net", "storm");
+    forAWhile(on -> cluster.network().setWeather(on ? Weather.draw(dice, 0.8) : climate));
+  }
+
+  private void takeImage() {
+    if (mix.contains(Fault.OLD_DISK)) {
+      Node node = dice.pick(cluster.nodes());
+      images.computeIfAbsent(node.id(), _ -> new ArrayList<>()).add(node.image());
+      after(dice.between(0, IMAGE_INTERVAL_MILLIS / cluster.setup().size()), this::takeImage);
+    }
+  }
+
+  private void rollBack(Node node) {
+    List<Node.Image> old = images.get(node.id());
+    if (old != null) {
+      tamper(node, budget.spendOnDeceit(node.id()), () -> node.rollBack(dice.pick(old)));
+    }
+  }
+
+  private void tamper(Node node, boolean allowed, Runnable damage) {
+    if (allowed) {
+      damage.run();
+      if (dice.chance(0.5)) {
+        world.trace().print(node.id(), () -> "reboots as well");
+        node.reboot();
+      }
+    }
+  }
+
+  private void jumpClock() {
+    if (!badClocks.isEmpty()) {
+      dice.pick(badClocks).jumpWallClock(dice.between(-HOUR_MILLIS, HOUR_MILLIS));
+    }
+  }
+
+  private void forAWhile(Consumer<Boolean> fault) {
+    fault.accept(true);
+    afterAWhile(() -> fault.accept(false));
+  }
+
+  private void afterAWhile(Runnable action) {
+    after(dice.chance(0.5) ? dice.spread(1, longestMillis) : dice.between(0, longestMillis), action);
+  }
+
+  private void after(int millis, Runnable action) {
+    world
+        .scheduler()
+        .afterMillis(
+            millis,
+            () -> {
+              if (active) {
+                action.run();
+              }
+            });
+  }
+}

@@ -1,0 +1,80 @@
+package io.viewq.simulator.observe;
+
+import io.viewq.group.Checkpoint;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.group.Incarnation;
+import java.util.List;
+import io.viewq.group.NodeId;
+import java.util.Optional;
+import io.viewq.protocol.Replies;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.group.Status;
+import io.viewq.group.View;
+/** One thing that an application, a client or a disk could have seen. */
+public sealed interface Observation {
+  /** A replica started, with its application's state at that checkpoint. */
+  record Started(ReplicaId replica, int life, Incarnation incarnation, Checkpoint saved)
+      implements Observation {}
+
+  /** A replica's process ended. */
+  record Stopped(ReplicaId replica) implements Observation {}
+
+  /** A node rebooted or had its disk replaced, so nothing vouches for what it has stored. */
+  record ProofLost(NodeId node) implements Observation {}
+
+  record Multicast(ReplicaId replica, MessageId message) implements Observation {}
+
+  record Delivered(ReplicaId replica, NodeId sender, List<MessageId> messages, Checkpoint after)
+      implements Observation {}
+
+  record ViewDelivered(ReplicaId replica, View view, Checkpoint after) implements Observation {}
+
+  /** A replica is about to replace its state with a snapshot. */
+  record Installing(ReplicaId replica, Checkpoint checkpoint) implements Observation {}
+
+  /** A replica has heard that the snapshot is in place, and may have given up its multicasts. */
+  record Installed(ReplicaId replica) implements Observation {}
+
+  record BarrierAsked(ReplicaId replica, long barrier) implements Observation {}
+
+  record BarrierPassed(ReplicaId replica, long barrier) implements Observation {}
+
+  record StatusChanged(ReplicaId replica, Status status) implements Observation {}
+
+  /** A replica's log holds an entry with that hash, perhaps not durably. */
+  record Logged(ReplicaId replica, long index, int hash) implements Observation {}
+
+  /** An entry that was logged has become durable. */
+  record Synced(Logged entry) implements Observation {}
+
+  record Requested(Attempt attempt) implements Observation {}
+
+  /** A node replied. The reply may yet be lost on its way. */
+  record Answered(Attempt attempt, Reply reply) implements Observation {
+    /** Returns the error's code, or {@link ErrorCode#ERROR_CODE_UNSPECIFIED} if there is none. */
+    public ErrorCode code() {
+      return reply.getFailure().getCode();
+    }
+
+    /** Whether the reply ends the operation, if only by saying that it is too late to tell. */
+    public boolean isFinal() {
+      return !Replies.asksForRetry(code());
+    }
+
+    /** Whether the reply says that no copy of the operation is or will be applied. */
+    public boolean rulesOut() {
+      return code() == ErrorCode.OPERATION_ABORTED
+          || code() == ErrorCode.SESSION_SUPERSEDED
+          || (reply.hasResolved() && !reply.getResolved().hasOriginal());
+    }
+
+    /** Returns the operation's result, if the reply has it, without the marks of a replay. */
+    public Optional<Reply> result() {
+      if (rulesOut() || !isFinal() || reply.getPosition() == 0) {
+        return Optional.empty();
+      }
+      Reply original = reply.hasResolved() ? reply.getResolved().getOriginal() : reply;
+      return Optional.of(original.toBuilder().clearReplayed().clearRevoked().build());
+    }
+  }
+}
