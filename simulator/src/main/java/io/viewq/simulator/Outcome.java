@@ -1,19 +1,21 @@
 package io.viewq.simulator;
 
 import static java.util.Objects.requireNonNull;
+
 import io.viewq.simulator.check.CheckFailure;
-import io.viewq.simulator.cluster.Cluster;
-import io.viewq.simulator.core.Dice;
 import io.viewq.simulator.clients.Habits;
-import io.viewq.simulator.faults.Nemesis;
+import io.viewq.simulator.clients.Workload;
+import io.viewq.simulator.cluster.Cluster;
 import io.viewq.simulator.cluster.Node;
-import org.jspecify.annotations.Nullable;
 import io.viewq.simulator.cluster.Setup;
+import io.viewq.simulator.core.Dice;
+import io.viewq.simulator.core.Trace;
+import io.viewq.simulator.core.World;
+import io.viewq.simulator.faults.Nemesis;
 import java.util.SortedMap;
 import java.util.stream.Stream;
-import io.viewq.simulator.core.Trace;
-import io.viewq.simulator.clients.Workload;
-import io.viewq.simulator.core.World;
+import org.jspecify.annotations.Nullable;
+
 /**
  * How one seed's run ended.
  *

@@ -1,12 +1,12 @@
 package io.viewq.simulator;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.Callable;
 import io.viewq.simulator.check.CheckFailure;
-import java.time.Duration;
-import java.util.List;
 import io.viewq.simulator.core.Trace;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicLong;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -56,7 +56,8 @@ public final class Simulate implements Callable<Integer> {
   private final Summary summary = new Summary();
 
   public static void main(String[] arguments) {
-    CommandLine command = new CommandLine(new Simulate()).registerConverter(Seeds.class, Seeds::parse);
+    CommandLine command =
+        new CommandLine(new Simulate()).registerConverter(Seeds.class, Seeds::parse);
     System.exit(command.execute(arguments));
   }
 

@@ -1,17 +1,18 @@
 package io.viewq.simulator;
 
-import io.viewq.simulator.clients.Audit;
-import java.util.function.BooleanSupplier;
 import io.viewq.simulator.check.CheckFailure;
 import io.viewq.simulator.check.Checkers;
+import io.viewq.simulator.clients.Audit;
 import io.viewq.simulator.clients.Clients;
-import io.viewq.simulator.cluster.Cluster;
 import io.viewq.simulator.clients.Habits;
-import io.viewq.simulator.observe.Narrator;
+import io.viewq.simulator.cluster.Cluster;
 import io.viewq.simulator.cluster.Node;
 import io.viewq.simulator.cluster.Setup;
-import io.viewq.simulator.observe.Observation.ViewDelivered;
 import io.viewq.simulator.core.World;
+import io.viewq.simulator.observe.Narrator;
+import io.viewq.simulator.observe.Observation.ViewDelivered;
+import java.util.function.BooleanSupplier;
+
 /** A cluster, its clients and the checkers: what a seeded run and a scripted one have in common. */
 public final class Simulation {
   /** How long a healed cluster has to become whole, decide everything and fall quiet. */

@@ -1,11 +1,12 @@
 package io.viewq.simulator;
 
-import java.util.LongSummaryStatistics;
-import java.time.Duration;
 import java.io.PrintStream;
+import java.time.Duration;
+import java.util.LongSummaryStatistics;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+
 /** Adds up the outcomes of many seeds. Any thread may call it. */
 final class Summary {
   private static final int SEEDS_LISTED = 20;

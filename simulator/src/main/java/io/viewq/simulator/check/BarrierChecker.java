@@ -1,15 +1,16 @@
 package io.viewq.simulator.check;
 
+import io.viewq.group.Checkpoint;
+import io.viewq.simulator.observe.Observation;
 import io.viewq.simulator.observe.Observation.BarrierAsked;
 import io.viewq.simulator.observe.Observation.BarrierPassed;
-import io.viewq.group.Checkpoint;
+import io.viewq.simulator.observe.Observation.Stopped;
+import io.viewq.simulator.observe.ReplicaId;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
-import io.viewq.simulator.observe.Observation;
-import io.viewq.simulator.observe.ReplicaId;
-import io.viewq.simulator.observe.Observation.Stopped;
 import java.util.TreeMap;
+
 /** A barrier passes only once its replica has all that any replica had when it was asked for. */
 final class BarrierChecker extends Checker {
   private final Map<ReplicaId, NavigableMap<Long, Long>> headWhenAsked = new HashMap<>();

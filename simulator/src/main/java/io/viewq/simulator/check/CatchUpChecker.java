@@ -1,19 +1,21 @@
 package io.viewq.simulator.check;
 
 import static java.util.Objects.requireNonNull;
-import io.viewq.simulator.observe.Observation.Answered;
+
 import io.viewq.group.Checkpoint;
-import java.util.HashMap;
-import java.util.HashSet;
 import io.viewq.group.Incarnation;
-import java.util.Map;
 import io.viewq.simulator.observe.Observation;
-import java.util.Optional;
+import io.viewq.simulator.observe.Observation.Answered;
 import io.viewq.simulator.observe.Observation.ProofLost;
-import io.viewq.simulator.observe.ReplicaId;
-import java.util.Set;
 import io.viewq.simulator.observe.Observation.Started;
 import io.viewq.simulator.observe.Observation.StatusChanged;
+import io.viewq.simulator.observe.ReplicaId;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
 /** Promise 7: a node whose disk may have forgotten catches up before it votes or answers. */
 final class CatchUpChecker extends Checker {
   private record Voter(ReplicaId replica, Incarnation incarnation) {}

@@ -1,13 +1,14 @@
 package io.viewq.simulator.check;
 
 import com.google.protobuf.MessageLite;
-import java.util.Arrays;
 import io.viewq.group.Checkpoint;
-import java.util.stream.Collectors;
+import io.viewq.group.View;
 import io.viewq.simulator.observe.Narrator;
 import io.viewq.simulator.observe.Observation;
 import io.viewq.simulator.observe.Observer;
-import io.viewq.group.View;
+import java.util.Arrays;
+import java.util.stream.Collectors;
+
 /** Judges a run by one promise. */
 abstract class Checker implements Observer {
   final History history;

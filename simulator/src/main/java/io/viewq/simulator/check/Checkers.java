@@ -1,10 +1,11 @@
 package io.viewq.simulator.check;
 
 import io.viewq.simulator.cluster.Setup;
-import java.util.List;
-import java.util.function.LongSupplier;
 import io.viewq.simulator.observe.Observation;
 import io.viewq.simulator.observe.Observer;
+import java.util.List;
+import java.util.function.LongSupplier;
+
 /** All the checkers of one run. */
 public final class Checkers implements Observer {
   private final History history;

@@ -1,12 +1,11 @@
 package io.viewq.simulator.check;
 
+import io.viewq.protocol.wire.Request;
+import io.viewq.simulator.observe.Observation;
 import io.viewq.simulator.observe.Observation.Answered;
-import io.viewq.group.Checkpoint;
 import java.util.HashMap;
 import java.util.Map;
-import io.viewq.simulator.observe.Observation;
-import io.viewq.simulator.observe.ReplicaId;
-import io.viewq.protocol.wire.Request;
+
 /** Replicas that have delivered the same hold the same state: they answer the same reads alike. */
 final class ConvergenceChecker extends Checker {
   private record Question(Request request, long position) {}

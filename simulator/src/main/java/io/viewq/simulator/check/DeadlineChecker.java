@@ -2,16 +2,17 @@ package io.viewq.simulator.check;
 
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.EnqueuedTask;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import io.viewq.simulator.observe.Operation;
 import io.viewq.protocol.wire.Reply;
-import java.util.Set;
-import java.util.stream.Stream;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Write;
+import io.viewq.simulator.observe.Operation;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
 /** Leases and delays never end early in real time, counted from when they were asked for. */
 final class DeadlineChecker extends Checker {
   /** Before this real time, the task must stay delayed or claimed. */

@@ -1,17 +1,18 @@
 package io.viewq.simulator.check;
 
 import io.viewq.group.Checkpoint;
-import io.viewq.simulator.observe.Observation.Delivered;
-import java.util.HashMap;
-import io.viewq.simulator.observe.Observation.Logged;
-import java.util.Map;
 import io.viewq.group.NodeId;
 import io.viewq.simulator.observe.Observation;
-import io.viewq.simulator.observe.ReplicaId;
-import java.util.Set;
+import io.viewq.simulator.observe.Observation.Delivered;
+import io.viewq.simulator.observe.Observation.Logged;
 import io.viewq.simulator.observe.Observation.Synced;
-import java.util.TreeSet;
 import io.viewq.simulator.observe.Observation.ViewDelivered;
+import io.viewq.simulator.observe.ReplicaId;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
 /**
  * Promise 6: nothing is delivered, and so nothing acknowledged, before a majority has synced it.
  * That the syncs are honest shows after power cuts, when {@link TotalOrderChecker} misses nothing.
@@ -39,7 +40,9 @@ final class DurabilityChecker extends Checker {
     switch (observation) {
       case Logged entry -> logged.put(new Slot(entry.replica(), entry.index()), Entry.of(entry));
       case Synced(var entry) ->
-          syncedBy.computeIfAbsent(Entry.of(entry), _ -> new TreeSet<>()).add(entry.replica().node());
+          syncedBy
+              .computeIfAbsent(Entry.of(entry), _ -> new TreeSet<>())
+              .add(entry.replica().node());
       case Delivered delivered -> check(delivered.replica(), delivered.after());
       case ViewDelivered delivered -> check(delivered.replica(), delivered.after());
       default -> {}

@@ -1,19 +1,20 @@
 package io.viewq.simulator.check;
 
-import io.viewq.simulator.observe.Observation.Answered;
-import io.viewq.simulator.observe.Attempt;
 import io.viewq.protocol.wire.EnqueuedTask;
 import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.QueueInfo;
+import io.viewq.protocol.wire.Write;
+import io.viewq.simulator.clients.Queues;
+import io.viewq.simulator.observe.Attempt;
+import io.viewq.simulator.observe.Observation;
+import io.viewq.simulator.observe.Observation.Answered;
+import io.viewq.simulator.observe.Observation.Requested;
+import io.viewq.simulator.observe.Operation;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
-import io.viewq.simulator.observe.Observation;
-import io.viewq.simulator.observe.Operation;
-import io.viewq.protocol.wire.QueueInfo;
-import io.viewq.simulator.clients.Queues;
-import io.viewq.simulator.observe.Observation.Requested;
 import java.util.Set;
-import io.viewq.protocol.wire.Write;
+
 /**
  * Promise 1: an acknowledged operation is applied once and stays applied, and a refused copy is
  * never applied. The queues' counts, whenever they are read, must add up to what was acknowledged.

@@ -1,11 +1,12 @@
 package io.viewq.simulator.check;
 
 import io.viewq.group.Checkpoint;
+import io.viewq.simulator.observe.Observation;
 import io.viewq.simulator.observe.Observation.Delivered;
+import io.viewq.simulator.observe.Observation.ViewDelivered;
 import java.util.HashMap;
 import java.util.Map;
-import io.viewq.simulator.observe.Observation;
-import io.viewq.simulator.observe.Observation.ViewDelivered;
+
 /**
  * Group time never runs backwards or faster than real time.
  *

@@ -1,36 +1,38 @@
 package io.viewq.simulator.check;
 
 import static java.util.Objects.requireNonNull;
-import io.viewq.simulator.observe.Observation.Answered;
-import java.util.ArrayList;
-import io.viewq.simulator.observe.Attempt;
+
 import io.viewq.group.Checkpoint;
 import io.viewq.protocol.wire.ClaimedTask;
-import java.util.Comparator;
-import io.viewq.simulator.observe.Observation.Delivered;
-import java.util.HashMap;
-import java.util.HashSet;
-import io.viewq.simulator.observe.Observation.Installing;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.function.LongSupplier;
-import java.util.Map;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Write;
+import io.viewq.simulator.observe.Attempt;
 import io.viewq.simulator.observe.MessageId;
-import io.viewq.simulator.observe.Observation.Multicast;
-import java.util.NavigableMap;
-import org.jspecify.annotations.Nullable;
 import io.viewq.simulator.observe.Observation;
+import io.viewq.simulator.observe.Observation.Answered;
+import io.viewq.simulator.observe.Observation.Delivered;
+import io.viewq.simulator.observe.Observation.Installing;
+import io.viewq.simulator.observe.Observation.Multicast;
+import io.viewq.simulator.observe.Observation.Requested;
+import io.viewq.simulator.observe.Observation.Started;
+import io.viewq.simulator.observe.Observation.ViewDelivered;
 import io.viewq.simulator.observe.Observer;
 import io.viewq.simulator.observe.Operation;
 import io.viewq.simulator.observe.ReplicaId;
-import io.viewq.protocol.wire.Reply;
-import io.viewq.protocol.wire.Request;
-import io.viewq.simulator.observe.Observation.Requested;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
-import io.viewq.simulator.observe.Observation.Started;
 import java.util.TreeMap;
-import io.viewq.simulator.observe.Observation.ViewDelivered;
-import io.viewq.protocol.wire.Write;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
 /** The facts about a run so far that several checkers need. It judges nothing. */
 final class History implements Observer {
   /** The first delivery, by any replica, that reached a checkpoint. */

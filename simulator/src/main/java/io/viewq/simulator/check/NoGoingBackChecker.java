@@ -1,15 +1,16 @@
 package io.viewq.simulator.check;
 
-import io.viewq.simulator.observe.Observation.Answered;
 import io.viewq.protocol.wire.EnqueuedTask;
-import java.util.HashSet;
-import java.util.List;
-import io.viewq.simulator.observe.Observation;
-import io.viewq.simulator.observe.Operation;
 import io.viewq.protocol.wire.Reply;
-import java.util.Set;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Write;
+import io.viewq.simulator.observe.Observation;
+import io.viewq.simulator.observe.Observation.Answered;
+import io.viewq.simulator.observe.Operation;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
 /**
  * Promise 4: no client sees acknowledged writes disappear or the queue go backwards, whichever
  * nodes it asks. Positions follow real time and {@code after}, and reads reflect their positions.

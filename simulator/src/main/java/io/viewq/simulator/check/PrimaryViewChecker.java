@@ -1,16 +1,17 @@
 package io.viewq.simulator.check;
 
-import io.viewq.simulator.observe.Observation.Delivered;
-import java.util.HashMap;
-import java.util.Map;
 import io.viewq.group.NodeId;
+import io.viewq.group.View;
 import io.viewq.simulator.observe.Observation;
-import java.util.Optional;
-import java.util.function.Predicate;
+import io.viewq.simulator.observe.Observation.Delivered;
 import io.viewq.simulator.observe.Observation.Started;
 import io.viewq.simulator.observe.Observation.Stopped;
-import io.viewq.group.View;
 import io.viewq.simulator.observe.Observation.ViewDelivered;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+
 /**
  * Promise 5: there is one chain of views, each with a majority of the one before, and a group takes
  * writes only from the members of its view and only while a majority of them run.

@@ -1,10 +1,11 @@
 package io.viewq.simulator.check;
 
-import io.viewq.simulator.observe.Observation.Answered;
-import io.viewq.simulator.observe.Attempt;
 import io.viewq.group.Checkpoint;
-import io.viewq.simulator.observe.Observation;
 import io.viewq.protocol.wire.Reply;
+import io.viewq.simulator.observe.Attempt;
+import io.viewq.simulator.observe.Observation;
+import io.viewq.simulator.observe.Observation.Answered;
+
 /**
  * Promise 2: within the retry window an operation has one answer, and after it, it is refused
  * explicitly.
@@ -55,7 +56,8 @@ final class RetryChecker extends Checker {
   private void checkResult(History.Fate fate, Attempt attempt, Reply result) {
     require(!fate.ruledOut, "an operation was applied although it was ruled out", attempt);
     if (fate.result != null) {
-      require(fate.result.equals(result), "a retry got another result", attempt, fate.result, result);
+      require(
+          fate.result.equals(result), "a retry got another result", attempt, fate.result, result);
     }
     Checkpoint ordered = history.stepAt(fate.operation.group(), result.getPosition()).after();
     long ageMillis = history.departureOf(attempt).head().elapsedMillis() - ordered.elapsedMillis();

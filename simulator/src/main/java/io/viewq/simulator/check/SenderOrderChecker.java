@@ -1,19 +1,21 @@
 package io.viewq.simulator.check;
 
-import io.viewq.simulator.observe.Observation.Installed;
 import static java.util.Objects.requireNonNull;
-import java.util.BitSet;
-import io.viewq.simulator.observe.Observation.Delivered;
-import java.util.HashMap;
-import io.viewq.simulator.observe.Observation.Installing;
-import java.util.LinkedHashMap;
-import java.util.Map;
+
 import io.viewq.simulator.observe.MessageId;
-import io.viewq.simulator.observe.Observation.Multicast;
 import io.viewq.simulator.observe.Observation;
-import io.viewq.simulator.observe.ReplicaId;
+import io.viewq.simulator.observe.Observation.Delivered;
+import io.viewq.simulator.observe.Observation.Installed;
+import io.viewq.simulator.observe.Observation.Installing;
+import io.viewq.simulator.observe.Observation.Multicast;
 import io.viewq.simulator.observe.Observation.Started;
 import io.viewq.simulator.observe.Observation.Stopped;
+import io.viewq.simulator.observe.ReplicaId;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
 /**
  * A sender's messages are delivered at most once, in the order sent and without gaps, and all of
  * them if it lives. Only installing a snapshot lets it give some up.

@@ -1,13 +1,14 @@
 package io.viewq.simulator.check;
 
 import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.Write;
+import io.viewq.simulator.clients.Queues;
+import io.viewq.simulator.observe.Operation;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
-import io.viewq.simulator.observe.Operation;
-import io.viewq.simulator.clients.Queues;
 import java.util.Set;
-import io.viewq.protocol.wire.Write;
+
 /**
  * Promise 8: under default settings a held task, or its lock, goes to nobody else until an
  * operation has ended the hold. Tokens grow, and a completed task is never handed out again.
@@ -69,7 +70,8 @@ final class SingleHolderChecker extends Checker {
     ClaimedTask claim = held.remove(task);
     if (claim != null) {
       locked.remove(new Lock(task.zone(), claim.getLock()));
-      long token = write.hasComplete() ? write.getComplete().getToken() : write.getRequeue().getToken();
+      long token =
+          write.hasComplete() ? write.getComplete().getToken() : write.getRequeue().getToken();
       require(
           write.hasRelease() || token == claim.getToken(),
           "a stale token ended a hold",

@@ -1,9 +1,10 @@
 package io.viewq.simulator.check;
 
-import io.viewq.simulator.observe.Operation;
-import java.util.Optional;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
+import io.viewq.simulator.observe.Operation;
+import java.util.Optional;
+
 /** A task's id, which is unique only in its zone. */
 record TaskName(String zone, String id) {
   static TaskName of(Operation operation, String id) {

@@ -1,16 +1,17 @@
 package io.viewq.simulator.check;
 
-import java.util.ArrayList;
 import io.viewq.group.Checkpoint;
-import io.viewq.simulator.observe.Observation.Delivered;
-import java.util.HashMap;
-import io.viewq.simulator.observe.Observation.Installing;
-import java.util.List;
-import java.util.Map;
 import io.viewq.simulator.observe.Observation;
-import io.viewq.simulator.observe.ReplicaId;
+import io.viewq.simulator.observe.Observation.Delivered;
+import io.viewq.simulator.observe.Observation.Installing;
 import io.viewq.simulator.observe.Observation.Started;
 import io.viewq.simulator.observe.Observation.ViewDelivered;
+import io.viewq.simulator.observe.ReplicaId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
 /** Promise 3: all replicas deliver the same messages and views, in one order and without gaps. */
 final class TotalOrderChecker extends Checker {
   private final Map<Integer, List<Object>> orders = new HashMap<>();
@@ -45,7 +46,8 @@ final class TotalOrderChecker extends Checker {
         order.add(item);
       }
       Object first = order.get(offset++);
-      require(first.equals(item), "two replicas disagree on a position", replica, offset, first, item);
+      require(
+          first.equals(item), "two replicas disagree on a position", replica, offset, first, item);
     }
     if (!history.isNews(replica, after)) {
       checkKnown(replica, after);
@@ -53,7 +55,8 @@ final class TotalOrderChecker extends Checker {
   }
 
   private void checkKnown(ReplicaId replica, Checkpoint checkpoint) {
-    require(!history.isNews(replica, checkpoint), "a state was never delivered", replica, checkpoint);
+    require(
+        !history.isNews(replica, checkpoint), "a state was never delivered", replica, checkpoint);
     Checkpoint first = history.stepAt(replica.group(), checkpoint.position()).after();
     require(
         first.position() != checkpoint.position()

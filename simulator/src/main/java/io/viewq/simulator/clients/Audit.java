@@ -1,12 +1,13 @@
 package io.viewq.simulator.clients;
 
-import io.viewq.simulator.cluster.Setup;
-import java.util.ArrayList;
-import java.util.List;
 import io.viewq.protocol.wire.ListQueues;
 import io.viewq.protocol.wire.ListTasks;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.TaskState;
+import io.viewq.simulator.cluster.Setup;
+import java.util.ArrayList;
+import java.util.List;
+
 /** Reads the whole state from every replica, for the checkers to compare and add up. */
 public final class Audit {
   static final List<TaskState> UNFINISHED =

@@ -1,13 +1,15 @@
 package io.viewq.simulator.clients;
 
 import static java.util.Objects.requireNonNull;
-import io.viewq.simulator.observe.Observation.Answered;
-import java.util.ArrayList;
-import java.util.function.Consumer;
-import java.util.List;
+
 import io.viewq.group.NodeId;
-import org.jspecify.annotations.Nullable;
+import io.viewq.simulator.observe.Observation.Answered;
 import io.viewq.simulator.observe.Operation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /** One operation, pursued with retries, hedges and {@code resolve} until it is decided. */
 public final class Call {
   /** Patience doubles with each copy, up to this, so that a slow group is not buried. */

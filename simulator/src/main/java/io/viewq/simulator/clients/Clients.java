@@ -1,18 +1,19 @@
 package io.viewq.simulator.clients;
 
-import io.viewq.simulator.cluster.Cluster;
-import io.viewq.simulator.observe.Observation.Answered;
-import io.viewq.simulator.observe.Attempt;
-import java.util.function.Consumer;
-import io.viewq.simulator.core.Dice;
 import io.viewq.dispatch.validation.InvalidRequestException;
-import io.viewq.group.NodeId;
-import io.viewq.simulator.observe.Operation;
-import io.viewq.protocol.wire.Request;
-import io.viewq.simulator.observe.Observation.Requested;
 import io.viewq.dispatch.validation.ValidRequest;
-import io.viewq.simulator.core.World;
+import io.viewq.group.NodeId;
 import io.viewq.protocol.Zones;
+import io.viewq.protocol.wire.Request;
+import io.viewq.simulator.cluster.Cluster;
+import io.viewq.simulator.core.Dice;
+import io.viewq.simulator.core.World;
+import io.viewq.simulator.observe.Attempt;
+import io.viewq.simulator.observe.Observation.Answered;
+import io.viewq.simulator.observe.Observation.Requested;
+import io.viewq.simulator.observe.Operation;
+import java.util.function.Consumer;
+
 /** The clients' way into the cluster: it numbers operations and carries their copies. */
 public final class Clients {
   private static final int STRAY_MILLIS = 8_000;

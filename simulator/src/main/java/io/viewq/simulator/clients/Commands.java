@@ -1,6 +1,5 @@
 package io.viewq.simulator.clients;
 
-import java.util.ArrayList;
 import com.google.protobuf.ByteString;
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Claim;
@@ -8,13 +7,11 @@ import io.viewq.protocol.wire.ClaimTask;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Complete;
 import io.viewq.protocol.wire.Configure;
-import io.viewq.simulator.core.Dice;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.Extend;
 import io.viewq.protocol.wire.GetQueue;
 import io.viewq.protocol.wire.GetTask;
 import io.viewq.protocol.wire.GetWorker;
-import java.util.List;
 import io.viewq.protocol.wire.ListQueues;
 import io.viewq.protocol.wire.ListTasks;
 import io.viewq.protocol.wire.NewTask;
@@ -24,6 +21,10 @@ import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Requeue;
 import io.viewq.protocol.wire.Update;
 import io.viewq.protocol.wire.Write;
+import io.viewq.simulator.core.Dice;
+import java.util.ArrayList;
+import java.util.List;
+
 /** Makes up one zone's commands and reads, over few enough names for them to collide. */
 final class Commands {
   private static final int LOCKS = 4;
@@ -50,7 +51,8 @@ final class Commands {
     return switch (dice.between(0, 15)) {
       case 0, 1, 2, 3, 4 -> write.setEnqueue(enqueue());
       case 5, 6, 7, 8, 9, 10 -> write.setClaim(claim());
-      case 11 -> write.setClaimTask(ClaimTask.newBuilder().setTask(task()).setLeaseMs(leaseMillis()));
+      case 11 ->
+          write.setClaimTask(ClaimTask.newBuilder().setTask(task()).setLeaseMs(leaseMillis()));
       case 12 -> write.setCancel(Cancel.newBuilder().setTask(task()));
       case 13 -> write.setRelease(Release.newBuilder().setTask(task()));
       case 14 ->
@@ -73,7 +75,8 @@ final class Commands {
           write.setRequeue(
               Requeue.newBuilder().setTask(id).setToken(token).setDelayMs(delayMillis()));
       default ->
-          write.setExtend(Extend.newBuilder().setTask(id).setToken(token).setLeaseMs(leaseMillis()));
+          write.setExtend(
+              Extend.newBuilder().setTask(id).setToken(token).setLeaseMs(leaseMillis()));
     };
   }
 
@@ -97,7 +100,10 @@ final class Commands {
     Enqueue.Builder enqueue = Enqueue.newBuilder().setQueue(queue());
     for (int count = dice.spread(1, 4); count > 0; count--) {
       NewTask.Builder task =
-          NewTask.newBuilder().setPayload(payload()).setPriority(priority()).setDelayMs(delayMillis());
+          NewTask.newBuilder()
+              .setPayload(payload())
+              .setPriority(priority())
+              .setDelayMs(delayMillis());
       if (dice.chance(0.5)) {
         task.setId("t" + ++named);
       }

@@ -1,11 +1,12 @@
 package io.viewq.simulator.clients;
 
-import io.viewq.simulator.observe.Observation.Answered;
-import io.viewq.simulator.observe.Attempt;
 import io.viewq.dispatch.Caller;
-import io.viewq.simulator.check.CheckFailure;
-import java.util.function.Consumer;
 import io.viewq.protocol.wire.Reply;
+import io.viewq.simulator.check.CheckFailure;
+import io.viewq.simulator.observe.Attempt;
+import io.viewq.simulator.observe.Observation.Answered;
+import java.util.function.Consumer;
+
 /** The way back for the reply to one attempt. */
 public final class Connection implements Caller {
   private final Clients clients;

@@ -1,18 +1,19 @@
 package io.viewq.simulator.clients;
 
-import io.viewq.simulator.observe.Observation.Answered;
-import java.util.ArrayList;
+import io.viewq.group.NodeId;
 import io.viewq.protocol.wire.ClaimedTask;
-import io.viewq.simulator.core.Dice;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Extend;
-import java.util.List;
-import io.viewq.group.NodeId;
-import org.jspecify.annotations.Nullable;
 import io.viewq.protocol.wire.OpenSession;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
+import io.viewq.simulator.core.Dice;
+import io.viewq.simulator.observe.Observation.Answered;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** A worker in one zone. It sends a few operations, waits for them all, thinks, and goes on. */
 final class Device {
   private final Workload workload;
@@ -43,7 +44,8 @@ final class Device {
       return;
     }
     if (session == null) {
-      OpenSession.Builder open = OpenSession.newBuilder().setWorker(worker).setKey("k" + ++openings);
+      OpenSession.Builder open =
+          OpenSession.newBuilder().setWorker(worker).setKey("k" + ++openings);
       call(Request.newBuilder().setOpenSession(open));
     } else if (dice.chance(0.2)) {
       call(commands.read(worker));
@@ -108,7 +110,8 @@ final class Device {
     }
     if (request.getWrite().hasExtend() && reply.hasChanged()) {
       Extend extend = request.getWrite().getExtend();
-      held.add(ClaimedTask.newBuilder().setId(extend.getTask()).setToken(extend.getToken()).build());
+      held.add(
+          ClaimedTask.newBuilder().setId(extend.getTask()).setToken(extend.getToken()).build());
     }
     held.addAll(reply.getClaims().getTasksList());
     held.addAll(reply.getCompleted().getNext().getTasksList());

@@ -1,6 +1,7 @@
 package io.viewq.simulator.clients;
 
 import io.viewq.simulator.core.Dice;
+
 /**
  * How a run's clients behave.
  *

@@ -1,6 +1,7 @@
 package io.viewq.simulator.clients;
 
 import java.util.List;
+
 /** The queues that every simulated zone has. */
 public final class Queues {
   /** Keeps the default of holding overdue tasks, as does {@link #PUT}. */

@@ -2,6 +2,7 @@ package io.viewq.simulator.clients;
 
 import io.viewq.simulator.core.Dice;
 import java.util.List;
+
 /** A seed's devices, and their pace. */
 public final class Workload {
   private static final int IDLE_MICROS = 5_000_000;
@@ -42,6 +43,8 @@ public final class Workload {
   }
 
   int thinkMicros() {
-    return dice.chance(idleRate) ? dice.between(0, IDLE_MICROS) : dice.spread(1_000, longestThinkMicros);
+    return dice.chance(idleRate)
+        ? dice.between(0, IDLE_MICROS)
+        : dice.spread(1_000, longestThinkMicros);
   }
 }

@@ -1,28 +1,29 @@
 package io.viewq.simulator.cluster;
 
-import io.viewq.simulator.observe.Observation.Installed;
 import io.viewq.group.Application;
-import io.viewq.simulator.observe.Observation.BarrierPassed;
-import java.util.function.BiConsumer;
-import java.nio.ByteBuffer;
 import io.viewq.group.Checkpoint;
-import java.util.concurrent.CompletableFuture;
-import io.viewq.simulator.observe.Observation.Delivered;
 import io.viewq.group.Delivery;
-import io.viewq.simulator.observe.Observation.Installing;
-import java.util.List;
-import io.viewq.simulator.observe.MessageId;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import io.viewq.simulator.observe.ReplicaId;
 import io.viewq.group.Restore;
 import io.viewq.group.Snapshot;
 import io.viewq.group.Status;
-import io.viewq.simulator.observe.Observation.StatusChanged;
-import java.util.function.Supplier;
 import io.viewq.group.View;
-import io.viewq.simulator.observe.Observation.ViewDelivered;
 import io.viewq.simulator.core.World;
+import io.viewq.simulator.observe.MessageId;
+import io.viewq.simulator.observe.Observation.BarrierPassed;
+import io.viewq.simulator.observe.Observation.Delivered;
+import io.viewq.simulator.observe.Observation.Installed;
+import io.viewq.simulator.observe.Observation.Installing;
+import io.viewq.simulator.observe.Observation.StatusChanged;
+import io.viewq.simulator.observe.Observation.ViewDelivered;
+import io.viewq.simulator.observe.ReplicaId;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /** Reports a replica's calls as it makes them, and carries them to its dispatcher's lane. */
 final class ApplicationBridge implements Application {
   private final NodeProcess process;

@@ -1,14 +1,15 @@
 package io.viewq.simulator.cluster;
 
-import java.util.Comparator;
-import java.util.List;
-import io.viewq.simulator.observe.Narrator;
 import io.viewq.group.NodeId;
-import java.util.Optional;
-import io.viewq.simulator.observe.ReplicaId;
 import io.viewq.group.Status;
 import io.viewq.group.View;
 import io.viewq.simulator.core.World;
+import io.viewq.simulator.observe.Narrator;
+import io.viewq.simulator.observe.ReplicaId;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
 /** The nodes of one run and the network between them. */
 public final class Cluster {
   final World world;

@@ -1,13 +1,14 @@
 package io.viewq.simulator.cluster;
 
-import io.viewq.simulator.observe.Observation.BarrierAsked;
 import io.viewq.group.Checkpoint;
-import java.util.function.Consumer;
 import io.viewq.group.Group;
-import io.viewq.simulator.observe.MessageId;
-import io.viewq.simulator.observe.Observation.Multicast;
 import io.viewq.group.Replica;
+import io.viewq.simulator.observe.MessageId;
+import io.viewq.simulator.observe.Observation.BarrierAsked;
+import io.viewq.simulator.observe.Observation.Multicast;
 import io.viewq.simulator.observe.ReplicaId;
+import java.util.function.Consumer;
+
 /** Carries a dispatcher's calls to its replica's lane, and reports them as they arrive. */
 final class GroupBridge implements Group {
   private final NodeProcess process;

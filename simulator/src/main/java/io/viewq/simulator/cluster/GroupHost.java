@@ -1,20 +1,21 @@
 package io.viewq.simulator.cluster;
 
 import io.viewq.dispatch.Caller;
-import io.viewq.group.Checkpoint;
 import io.viewq.dispatch.DispatchConfig;
 import io.viewq.dispatch.Dispatcher;
-import java.time.Duration;
+import io.viewq.dispatch.store.MemoryStore;
+import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.group.Checkpoint;
 import io.viewq.group.Environment;
 import io.viewq.group.GroupConfig;
 import io.viewq.group.Incarnation;
-import io.viewq.dispatch.store.MemoryStore;
 import io.viewq.group.Replica;
-import io.viewq.simulator.observe.ReplicaId;
-import io.viewq.simulator.observe.Observation.Started;
 import io.viewq.group.Status;
+import io.viewq.simulator.observe.Observation.Started;
 import io.viewq.simulator.observe.Observation.Stopped;
-import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.simulator.observe.ReplicaId;
+import java.time.Duration;
+
 /** One group in one process: a replica and a dispatcher, each on its lane, calling each other. */
 final class GroupHost {
   private static final long CLUSTER_ID = 0x5EED;

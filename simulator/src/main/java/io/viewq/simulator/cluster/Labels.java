@@ -1,7 +1,8 @@
 package io.viewq.simulator.cluster;
 
-import java.nio.ByteBuffer;
 import io.viewq.simulator.observe.MessageId;
+import java.nio.ByteBuffer;
+
 /** Puts a {@link MessageId} in front of a multicast, so that checkers can tell equal ones apart. */
 final class Labels {
   private static final int BYTES = 2 * Integer.BYTES;

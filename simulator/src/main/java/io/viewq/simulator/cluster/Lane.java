@@ -1,10 +1,11 @@
 package io.viewq.simulator.cluster;
 
-import java.util.ArrayDeque;
 import io.viewq.simulator.core.Dice;
-import java.util.concurrent.Executor;
-import java.util.Queue;
 import io.viewq.simulator.disk.SimulatedDisk;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+
 /** One thread of a process: it runs tasks in order, in batches, each batch after some delay. */
 final class Lane implements Executor {
   private static final double HICCUP_RATE = 0.002;

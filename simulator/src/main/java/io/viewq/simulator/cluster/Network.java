@@ -1,18 +1,19 @@
 package io.viewq.simulator.cluster;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.nio.ByteBuffer;
-import java.util.function.Consumer;
-import io.viewq.simulator.core.Dice;
-import io.viewq.group.detector.Heartbeat;
-import java.util.List;
 import io.viewq.group.Message;
 import io.viewq.group.NodeId;
-import io.viewq.simulator.observe.ReplicaId;
+import io.viewq.group.Transport;
+import io.viewq.group.detector.Heartbeat;
+import io.viewq.simulator.core.Dice;
 import io.viewq.simulator.core.Scheduler;
 import io.viewq.simulator.core.Trace;
-import io.viewq.group.Transport;
+import io.viewq.simulator.observe.ReplicaId;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+
 /** The links between nodes. In fair weather each is first in, first out, like a connection. */
 public final class Network {
   private static final int LINK_BUFFER_BYTES = 32 << 10;
@@ -109,7 +110,8 @@ public final class Network {
   void send(NodeId from, NodeId to, Heartbeat heartbeat) {
     if (link(from, to).cuts == 0 && !dice.chance(weather.lossRate())) {
       byte[] bytes = heartbeat.encode();
-      Consumer<NodeProcess> receive = it -> it.receive(from, Heartbeat.decode(ByteBuffer.wrap(bytes)));
+      Consumer<NodeProcess> receive =
+          it -> it.receive(from, Heartbeat.decode(ByteBuffer.wrap(bytes)));
       scheduler.afterMicros(latencyMicros(), () -> cluster.node(to).withProcess(receive));
     }
   }
@@ -147,7 +149,8 @@ public final class Network {
     printer.print(packet, "");
     int generation = link.generation;
     link.bytesInFlight += bytes.length;
-    link.lastArrivalMicros = Math.max(link.lastArrivalMicros, scheduler.nowMicros() + latencyMicros());
+    link.lastArrivalMicros =
+        Math.max(link.lastArrivalMicros, scheduler.nowMicros() + latencyMicros());
     scheduler.afterMicros(
         link.lastArrivalMicros - scheduler.nowMicros(),
         () -> {
@@ -171,7 +174,8 @@ public final class Network {
     cluster
         .node(packet.to())
         .withProcess(
-            it -> it.receive(packet.from(), packet.group(), Message.decode(ByteBuffer.wrap(bytes))));
+            it ->
+                it.receive(packet.from(), packet.group(), Message.decode(ByteBuffer.wrap(bytes))));
   }
 
   /** Opens the connections of a process that has just started. */

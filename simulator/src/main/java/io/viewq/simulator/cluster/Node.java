@@ -1,23 +1,24 @@
 package io.viewq.simulator.cluster;
 
 import io.viewq.dispatch.Caller;
-import java.util.function.Consumer;
-import io.viewq.simulator.core.Dice;
-import io.viewq.storage.disk.DiskFullException;
-import java.io.IOException;
-import java.util.List;
 import io.viewq.dispatch.store.MemoryStore;
+import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.NodeId;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import io.viewq.simulator.observe.Observation.ProofLost;
-import io.viewq.storage.identity.RefusedException;
+import io.viewq.group.Status;
+import io.viewq.group.View;
+import io.viewq.simulator.core.Dice;
+import io.viewq.simulator.core.World;
 import io.viewq.simulator.disk.SimulatedDisk;
 import io.viewq.simulator.disk.SimulatedWitness;
-import io.viewq.group.Status;
-import io.viewq.dispatch.validation.ValidRequest;
-import io.viewq.group.View;
-import io.viewq.simulator.core.World;
+import io.viewq.simulator.observe.Observation.ProofLost;
+import io.viewq.storage.disk.DiskFullException;
+import io.viewq.storage.identity.RefusedException;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /** One machine, with all that outlives a process, and the faults that can befall it. */
 public final class Node {
   /** All that a node had stored at one moment. */

@@ -3,6 +3,7 @@ package io.viewq.simulator.cluster;
 import io.viewq.group.Clock;
 import io.viewq.simulator.core.Dice;
 import io.viewq.simulator.core.Scheduler;
+
 /** A machine's clocks. Each boot gives the monotonic one a new origin. */
 final class NodeClock implements Clock {
   private static final long WALL_ORIGIN_MILLIS = 1_800_000_000_000L;

@@ -1,20 +1,21 @@
 package io.viewq.simulator.cluster;
 
-import java.util.ArrayList;
-import java.util.function.Consumer;
-import io.viewq.storage.DataDirectory;
 import io.viewq.dispatch.Dispatcher;
+import io.viewq.group.Message;
+import io.viewq.group.NodeId;
+import io.viewq.group.Replica;
 import io.viewq.group.detector.FailureDetector;
 import io.viewq.group.detector.Health;
 import io.viewq.group.detector.Heartbeat;
-import java.io.IOException;
-import java.util.List;
-import io.viewq.storage.log.LogHost;
-import io.viewq.group.Message;
-import io.viewq.group.NodeId;
+import io.viewq.storage.DataDirectory;
 import io.viewq.storage.identity.Owner;
-import io.viewq.group.Replica;
+import io.viewq.storage.log.LogHost;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+
 /** One run of the server on a node: its threads, log, failure detector and groups. */
 final class NodeProcess {
   private static final int USUAL_CPU_MICROS = 40;

@@ -1,16 +1,17 @@
 package io.viewq.simulator.cluster;
 
+import io.viewq.group.Journal;
+import io.viewq.simulator.core.World;
+import io.viewq.simulator.observe.Observation.Logged;
+import io.viewq.simulator.observe.Observation.Synced;
+import io.viewq.simulator.observe.ReplicaId;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.function.Consumer;
 import java.util.Iterator;
-import io.viewq.group.Journal;
 import java.util.List;
-import io.viewq.simulator.observe.Observation.Logged;
 import java.util.Optional;
-import io.viewq.simulator.observe.ReplicaId;
-import io.viewq.simulator.observe.Observation.Synced;
-import io.viewq.simulator.core.World;
+import java.util.function.Consumer;
+
 /** Reports what a replica writes to the real log, and when the log calls it durable. */
 final class ObservedJournal implements Journal {
   private final World world;

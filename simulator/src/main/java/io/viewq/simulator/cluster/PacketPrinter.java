@@ -1,11 +1,12 @@
 package io.viewq.simulator.cluster;
 
-import java.util.regex.Pattern;
+import io.viewq.group.NodeId;
+import io.viewq.simulator.core.Trace;
+import io.viewq.simulator.observe.ReplicaId;
 import java.util.HashMap;
 import java.util.Map;
-import io.viewq.group.NodeId;
-import io.viewq.simulator.observe.ReplicaId;
-import io.viewq.simulator.core.Trace;
+import java.util.regex.Pattern;
+
 /** Prints packets, leaving out those that say nothing new on their link. */
 final class PacketPrinter {
   private static final int WIDTH = 400;
@@ -27,7 +28,8 @@ final class PacketPrinter {
     }
     String text = ARRAYS.matcher(packet.message().toString()).replaceAll("bytes");
     String gist = TIMES.matcher(text).replaceAll("") + fate;
-    Topic topic = new Topic(packet.from(), packet.to(), packet.group(), packet.message().getClass());
+    Topic topic =
+        new Topic(packet.from(), packet.to(), packet.group(), packet.message().getClass());
     if (!gist.equals(lastSaid.put(topic, gist))) {
       String brief = text.length() > WIDTH ? text.substring(0, WIDTH) + "..." : text;
       trace.print(

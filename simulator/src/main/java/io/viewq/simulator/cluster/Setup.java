@@ -1,13 +1,14 @@
 package io.viewq.simulator.cluster;
 
-import io.viewq.simulator.core.Dice;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.viewq.storage.log.LogLimits;
 import io.viewq.group.NodeId;
-import java.util.stream.Stream;
 import io.viewq.group.Tuning;
 import io.viewq.protocol.Zones;
+import io.viewq.simulator.core.Dice;
+import io.viewq.storage.log.LogLimits;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
 /**
  * A run's cluster. Every node has a replica of every group.
  *

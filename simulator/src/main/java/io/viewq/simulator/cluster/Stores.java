@@ -1,11 +1,12 @@
 package io.viewq.simulator.cluster;
 
-import java.util.ArrayList;
-import io.viewq.storage.disk.DamageException;
-import java.util.List;
 import io.viewq.dispatch.store.MemoryStore;
 import io.viewq.storage.SavedState;
+import io.viewq.storage.disk.DamageException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Stream;
+
 /** A node's stores, each with the last durable state to which a crash takes it back. */
 final class Stores implements SavedState {
   private final int groups;

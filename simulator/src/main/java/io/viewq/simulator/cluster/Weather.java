@@ -1,6 +1,7 @@
 package io.viewq.simulator.cluster;
 
 import io.viewq.simulator.core.Dice;
+
 /**
  * The share of messages to which the network does each of its harms.
  *

@@ -1,10 +1,11 @@
 package io.viewq.simulator.core;
 
-import java.util.Collections;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.random.RandomGenerator;
 import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+
 /** Seeded chance. */
 public final class Dice {
   private final SplittableRandom random;

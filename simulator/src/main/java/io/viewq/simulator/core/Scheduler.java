@@ -1,7 +1,8 @@
 package io.viewq.simulator.core;
 
-import java.util.function.BooleanSupplier;
 import java.util.PriorityQueue;
+import java.util.function.BooleanSupplier;
+
 /** The one event queue, ordered by time and then by when an event was added. */
 public final class Scheduler {
   public static final long MICROS_PER_MILLI = 1_000;

@@ -1,10 +1,11 @@
 package io.viewq.simulator.core;
 
-import java.util.function.Consumer;
 import java.util.Locale;
 import java.util.SortedMap;
-import java.util.function.Supplier;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
 /** A run's timeline: always as a hash and as counts, and on request in words. */
 public final class Trace {
   private static final long MIXER = 0x9E3779B97F4A7C15L;

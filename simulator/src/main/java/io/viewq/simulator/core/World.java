@@ -1,9 +1,10 @@
 package io.viewq.simulator.core;
 
-import java.util.ArrayList;
-import java.util.List;
 import io.viewq.simulator.observe.Observation;
 import io.viewq.simulator.observe.Observer;
+import java.util.ArrayList;
+import java.util.List;
+
 /** What all parts of one run share. */
 public final class World {
   private final Scheduler scheduler = new Scheduler();

@@ -1,17 +1,18 @@
 package io.viewq.simulator.faults;
 
+import io.viewq.group.Message;
+import io.viewq.group.NodeId;
+import io.viewq.simulator.cluster.Network;
+import io.viewq.simulator.cluster.Packet;
+import io.viewq.simulator.core.Dice;
+import io.viewq.simulator.core.World;
 import java.util.ArrayDeque;
 import java.util.Comparator;
-import java.util.function.Consumer;
 import java.util.Deque;
-import io.viewq.simulator.core.Dice;
 import java.util.List;
-import io.viewq.group.Message;
-import io.viewq.simulator.cluster.Network;
-import io.viewq.group.NodeId;
-import io.viewq.simulator.cluster.Packet;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
-import io.viewq.simulator.core.World;
+
 /** Strikes at a chosen step of the protocol: when a message of some type is next sent. */
 final class Ambushes implements Network.Interceptor {
   private static final int MOST_ARMED = 6;

@@ -1,23 +1,24 @@
 package io.viewq.simulator.faults;
 
-import io.viewq.simulator.cluster.Cluster;
-import java.util.HashSet;
-import java.util.stream.IntStream;
-import io.viewq.simulator.cluster.Node;
 import io.viewq.group.NodeId;
-import org.jspecify.annotations.Nullable;
+import io.viewq.simulator.cluster.Cluster;
+import io.viewq.simulator.cluster.Node;
 import io.viewq.simulator.observe.Observation;
-import io.viewq.simulator.observe.Observer;
-import java.util.Set;
 import io.viewq.simulator.observe.Observation.StatusChanged;
+import io.viewq.simulator.observe.Observer;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Keeps the loss of synced data within what a group survives.
  *
  * <p>Every stable entry is on a majority, so only a minority may be <em>forgetful</em>: robbed of
- * data, and not yet ready again in every group. Of those, one may be <em>deceptive</em>, with a disk
- * that is old but can look intact after a reboot, because a cold start hears from only one more
- * than a majority. A flipped bit counts as deceptive, since in the last batch it looks like a write
- * that a power cut tore.
+ * data, and not yet ready again in every group. Of those, one may be <em>deceptive</em>, with a
+ * disk that is old but can look intact after a reboot, because a cold start hears from only one
+ * more than a majority. A flipped bit counts as deceptive, since in the last batch it looks like a
+ * write that a power cut tore.
  */
 final class DiskBudget implements Observer {
   private final Cluster cluster;

@@ -1,16 +1,17 @@
 package io.viewq.simulator.faults;
 
-import java.util.ArrayList;
+import io.viewq.group.NodeId;
 import io.viewq.simulator.cluster.Cluster;
-import java.util.function.Consumer;
+import io.viewq.simulator.cluster.Node;
+import io.viewq.simulator.cluster.Weather;
 import io.viewq.simulator.core.Dice;
+import io.viewq.simulator.core.World;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.viewq.simulator.cluster.Node;
-import io.viewq.group.NodeId;
-import io.viewq.simulator.cluster.Weather;
-import io.viewq.simulator.core.World;
+import java.util.function.Consumer;
+
 /** Injects one seed's mix of faults, ends each after a while, and restarts what has stopped. */
 public final class Nemesis {
   private static final int IMAGE_INTERVAL_MILLIS = 8_000;
@@ -88,7 +89,8 @@ public final class Nemesis {
       case POWER_CUT -> cutPower();
       case DEATH_DURING_DISK_WORK ->
           node.strikeDuringDiskWork(
-              dice.spread(1, 30) - 1, dice.pick(List.of(node::crash, node::reboot, this::cutPower)));
+              dice.spread(1, 30) - 1,
+              dice.pick(List.of(node::crash, node::reboot, this::cutPower)));
       case AMBUSH -> ambush(node);
       case PAUSE -> forAWhile(node::setPaused);
       case SPLIT -> partition("split", partitions.split());
@@ -178,7 +180,8 @@ public final class Nemesis {
   }
 
   private void afterAWhile(Runnable action) {
-    after(dice.chance(0.5) ? dice.spread(1, longestMillis) : dice.between(0, longestMillis), action);
+    after(
+        dice.chance(0.5) ? dice.spread(1, longestMillis) : dice.between(0, longestMillis), action);
   }
 
   private void after(int millis, Runnable action) {

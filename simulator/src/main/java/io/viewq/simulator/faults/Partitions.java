@@ -1,10 +1,11 @@
 package io.viewq.simulator.faults;
 
-import java.util.ArrayList;
-import io.viewq.simulator.core.Dice;
-import java.util.List;
 import io.viewq.group.NodeId;
+import io.viewq.simulator.core.Dice;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Predicate;
+
 /** Draws the links that a partition cuts. */
 final class Partitions {
   /** One direction between two nodes. */

@@ -4,6 +4,7 @@ import io.viewq.group.NodeId;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Resolve;
 import io.viewq.protocol.wire.Write;
+
 /**
  * One copy of an operation, sent to one node.
  *

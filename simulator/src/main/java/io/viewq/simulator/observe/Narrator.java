@@ -1,23 +1,24 @@
 package io.viewq.simulator.observe;
 
 import com.google.protobuf.MessageLite;
-import io.viewq.simulator.observe.Observation.Answered;
-import java.util.Arrays;
 import io.viewq.group.Checkpoint;
-import java.util.stream.Collectors;
-import io.viewq.simulator.observe.Observation.Delivered;
-import java.util.HashMap;
 import io.viewq.group.Incarnation;
-import io.viewq.simulator.observe.Observation.Installing;
-import java.util.Map;
+import io.viewq.group.Status;
+import io.viewq.group.View;
 import io.viewq.protocol.wire.Reply;
+import io.viewq.simulator.core.Trace;
+import io.viewq.simulator.observe.Observation.Answered;
+import io.viewq.simulator.observe.Observation.Delivered;
+import io.viewq.simulator.observe.Observation.Installing;
 import io.viewq.simulator.observe.Observation.Requested;
 import io.viewq.simulator.observe.Observation.Started;
-import io.viewq.group.Status;
 import io.viewq.simulator.observe.Observation.StatusChanged;
-import io.viewq.simulator.core.Trace;
-import io.viewq.group.View;
 import io.viewq.simulator.observe.Observation.ViewDelivered;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.Collectors;
+
 /** Puts observations into the trace: its hash, its counts and its printed lines. */
 public final class Narrator implements Observer {
   private final Trace trace;
@@ -99,6 +100,7 @@ public final class Narrator implements Observer {
   }
 
   /** Returns a request or reply on one line. */
+  @SuppressWarnings("LiteProtoToString") // Only a shrinker would lose the field names.
   public static String describe(MessageLite message) {
     // The first line is a comment that holds an object's address.
     return message.toString().lines().skip(1).map(String::strip).collect(Collectors.joining(" "));

@@ -1,15 +1,16 @@
 package io.viewq.simulator.observe;
 
 import io.viewq.group.Checkpoint;
-import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.group.Incarnation;
-import java.util.List;
 import io.viewq.group.NodeId;
-import java.util.Optional;
-import io.viewq.protocol.Replies;
-import io.viewq.protocol.wire.Reply;
 import io.viewq.group.Status;
 import io.viewq.group.View;
+import io.viewq.protocol.Replies;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Reply;
+import java.util.List;
+import java.util.Optional;
+
 /** One thing that an application, a client or a disk could have seen. */
 public sealed interface Observation {
   /** A replica started, with its application's state at that checkpoint. */

@@ -2,6 +2,7 @@ package io.viewq.simulator.observe;
 
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
+
 /**
  * Something that a client wants done, however often it has to ask.
  *

@@ -1,0 +1,213 @@
+package io.viewq.simulator.script;
+
+import io.viewq.group.NodeId;
+import io.viewq.group.View;
+import io.viewq.protocol.wire.GetTask;
+import io.viewq.protocol.wire.OpenSession;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.TaskState;
+import io.viewq.simulator.Simulation;
+import io.viewq.simulator.clients.Call;
+import io.viewq.simulator.clients.Habits;
+import io.viewq.simulator.cluster.Cluster;
+import io.viewq.simulator.cluster.Node;
+import io.viewq.simulator.cluster.Packet;
+import io.viewq.simulator.cluster.Setup;
+import io.viewq.simulator.core.Trace;
+import io.viewq.simulator.core.World;
+import io.viewq.simulator.observe.Observation;
+import io.viewq.simulator.observe.Observation.Answered;
+import io.viewq.simulator.observe.Observation.Synced;
+import io.viewq.simulator.observe.Observation.ViewDelivered;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * A history told step by step, on one group whose sequencer is {@link #A}. Time passes only in the
+ * methods that say so. A stopped node stays down until it is started.
+ */
+public final class Scenario {
+  public static final NodeId A = new NodeId(1);
+  public static final NodeId B = new NodeId(2);
+  public static final NodeId C = new NodeId(3);
+  public static final NodeId D = new NodeId(4);
+  public static final NodeId E = new NodeId(5);
+
+  private static final int PATIENCE_MILLIS = 60_000;
+
+  private final World world;
+  private final Simulation simulation;
+  private final Cluster cluster;
+  private final List<Observation> observed = new ArrayList<>();
+  private final List<Interception> interceptions = new ArrayList<>();
+
+  /** Prepares a cluster with no node running. {@code -Dviewq.trace} prints the timeline. */
+  public Scenario(Setup setup) {
+    boolean tracing = System.getProperty("viewq.trace") != null;
+    world =
+        new World(1, tracing ? new Trace.Printing(0, System.out::println) : Trace.Printing.NONE);
+    simulation = new Simulation(world, setup, Habits.PLAIN);
+    cluster = simulation.cluster();
+    world.watch(observed::add);
+  }
+
+  /** Returns five nodes that have founded their group. */
+  public static Scenario ofFive() {
+    return founded(Setup.plain(5));
+  }
+
+  /** Starts all nodes, and runs until they are ready under {@link #A}. */
+  public static Scenario founded(Setup setup) {
+    Scenario scenario = new Scenario(setup);
+    scenario.cluster.nodes().forEach(Node::start);
+    scenario.runUntil(
+        "the group is founded under A",
+        () -> scenario.cluster.isWhole() && scenario.sequencer().equals(Optional.of(A)));
+    return scenario;
+  }
+
+  /** Returns a node, for the faults that have no shorthand here. */
+  public Node node(NodeId id) {
+    return cluster.node(id);
+  }
+
+  public void start(NodeId... nodes) {
+    Stream.of(nodes).map(this::node).forEach(Node::start);
+  }
+
+  /** See {@link Node#crash}. */
+  public void crash(NodeId... nodes) {
+    Stream.of(nodes).map(this::node).forEach(Node::crash);
+  }
+
+  /** See {@link Node#reboot}. */
+  public void reboot(NodeId... nodes) {
+    Stream.of(nodes).map(this::node).forEach(Node::reboot);
+  }
+
+  /** See {@link Node#wipe}. */
+  public void wipe(NodeId... nodes) {
+    Stream.of(nodes).map(this::node).forEach(Node::wipe);
+  }
+
+  /** Cuts these nodes off from the others, both ways, heartbeats included. */
+  public void partition(NodeId... side) {
+    List<NodeId> inside = List.of(side);
+    world.trace().print("net", () -> "cuts off " + inside);
+    for (NodeId other : cluster.setup().nodes()) {
+      if (!inside.contains(other)) {
+        inside.forEach(node -> cut(node, other));
+        inside.forEach(node -> cut(other, node));
+      }
+    }
+  }
+
+  /** Cuts one direction of one link, heartbeats included. */
+  public void cut(NodeId from, NodeId to) {
+    cluster.network().cut(from, to);
+  }
+
+  /** Mends every cut. */
+  public void mend() {
+    cluster.network().heal();
+  }
+
+  /** Catches the group's matching packets, to be lost or released later. Heartbeats still pass. */
+  public Interception intercept(Predicate<Packet> matches) {
+    Interception interception = new Interception(cluster.network(), matches);
+    cluster.network().intercept(interception);
+    interceptions.add(interception);
+    return interception;
+  }
+
+  /** Sends a request for the group's zone, and retries it, anywhere, until it is decided. */
+  public Call call(NodeId node, Request.Builder request) {
+    Request zoned = request.setZone(cluster.setup().zones().getFirst()).build();
+    return simulation.clients().call(zoned, node);
+  }
+
+  /** Sends one more copy of an operation to one node, and runs until that copy is answered. */
+  public Reply resend(Call call, NodeId node) {
+    List<Answered> answers = new ArrayList<>();
+    simulation.clients().send(call.operation(), node, false, answers::add);
+    runUntil("the copy is answered", () -> !answers.isEmpty());
+    return answers.getFirst().reply();
+  }
+
+  /** Runs until the worker has a session. */
+  public Session openSession(String worker) {
+    OpenSession.Builder open = OpenSession.newBuilder().setWorker(worker).setKey("first");
+    Reply reply = await(call(A, Request.newBuilder().setOpenSession(open)));
+    return new Session(this, reply.getSessionOpened().getSession());
+  }
+
+  /** Runs until a read of the task is answered; the state is unspecified if there is no task. */
+  public TaskState stateOf(String task, NodeId node) {
+    Request.Builder read = Request.newBuilder().setGetTask(GetTask.newBuilder().setTask(task));
+    return await(call(node, read)).getTask().getState();
+  }
+
+  /** Runs until the call is decided. */
+  public Reply await(Call call) {
+    runUntil(call.operation() + " is decided", call::isDecided);
+    return call.decision().reply();
+  }
+
+  /** Runs until all these nodes are ready in a view of just them. */
+  public void awaitView(NodeId... members) {
+    List<NodeId> expected = Stream.of(members).sorted().toList();
+    Predicate<NodeId> isIn =
+        id -> isReady(id) && node(id).view(0).orElseThrow().members().equals(expected);
+    runUntil("the view is " + expected, () -> expected.stream().allMatch(isIn));
+  }
+
+  /** Runs until the condition holds, and fails if a minute is not enough. */
+  public void runUntil(String expectation, BooleanSupplier condition) {
+    simulation.await(expectation, PATIENCE_MILLIS, condition);
+    world.trace().print("story", () -> expectation);
+  }
+
+  public void runFor(Duration time) {
+    world.scheduler().runFor(time.toMillis());
+  }
+
+  public boolean isReady(NodeId id) {
+    return node(id).status(0).ready();
+  }
+
+  public Optional<NodeId> sequencer() {
+    return cluster.sequencer(0).map(Node::id);
+  }
+
+  /** Returns all observations of one kind so far, to show that a situation was reached. */
+  public <T extends Observation> List<T> seen(Class<T> kind) {
+    return observed.stream().filter(kind::isInstance).map(kind::cast).toList();
+  }
+
+  /** Returns each view that any replica has delivered, oldest first. */
+  public List<View> views() {
+    return seen(ViewDelivered.class).stream().map(ViewDelivered::view).distinct().toList();
+  }
+
+  /** Returns the index of the last entry that the node has synced. */
+  public long syncedIndex(NodeId id) {
+    for (Observation observation : observed.reversed()) {
+      if (observation instanceof Synced(var entry) && entry.replica().node().equals(id)) {
+        return entry.index();
+      }
+    }
+    return 0;
+  }
+
+  /** Heals everything, demands a full recovery and has the checkers judge the whole story. */
+  public void finish() {
+    interceptions.forEach(Interception::lift);
+    simulation.finish();
+  }
+}

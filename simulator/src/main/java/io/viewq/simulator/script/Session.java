@@ -1,0 +1,41 @@
+package io.viewq.simulator.script;
+
+import com.google.protobuf.ByteString;
+import io.viewq.group.NodeId;
+import io.viewq.protocol.wire.Claim;
+import io.viewq.protocol.wire.Enqueue;
+import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Write;
+import io.viewq.simulator.clients.Call;
+import io.viewq.simulator.clients.Queues;
+
+/** A scripted worker's session. Each call retries, from the named node on, until it is decided. */
+public final class Session {
+  private final Scenario scenario;
+  private final String id;
+  private long seq;
+
+  Session(Scenario scenario, String id) {
+    this.scenario = scenario;
+    this.id = id;
+  }
+
+  public Call write(NodeId node, Write.Builder write) {
+    return scenario.call(node, Request.newBuilder().setWrite(write.setSession(id).setSeq(++seq)));
+  }
+
+  /** Enqueues one task in {@link Queues#PICK}. */
+  public Call enqueue(NodeId node, String task) {
+    NewTask.Builder added =
+        NewTask.newBuilder().setId(task).setPayload(ByteString.copyFromUtf8("{}"));
+    return write(
+        node,
+        Write.newBuilder().setEnqueue(Enqueue.newBuilder().setQueue(Queues.PICK).addTasks(added)));
+  }
+
+  /** Claims one task of {@link Queues#PICK}. */
+  public Call claim(NodeId node) {
+    return write(node, Write.newBuilder().setClaim(Claim.newBuilder().addQueues(Queues.PICK)));
+  }
+}
