@@ -1,0 +1,139 @@
+package io.viewq.group.detector;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.group.Clock;
+import io.viewq.group.NodeId;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+final class FailureDetectorTest implements Clock {
+  private final End a = new End(1, 2);
+  private final End b = new End(2, 1);
+  private long nowMillis;
+
+  @BeforeEach
+  void meet() {
+    run(100);
+    assertThat(a.verdicts).containsExactly("trust n2");
+    assertThat(b.verdicts).containsExactly("trust n1");
+    a.verdicts.clear();
+    b.verdicts.clear();
+  }
+
+  @Test
+  void shortPauseIsNoEvidence() {
+    b.paused = true;
+    run(150);
+    b.paused = false;
+    run(1_000);
+    assertThat(a.verdicts).isEmpty();
+    assertThat(b.verdicts).isEmpty();
+  }
+
+  @Test
+  void silentNodeIsSuspectedAndAccusesNobodyWhenItWakes() {
+    b.paused = true;
+    run(280);
+    assertThat(a.verdicts).containsExactly("n2 went silent");
+    run(5_000);
+    b.paused = false;
+    run(1_000);
+    assertThat(a.verdicts).containsExactly("n2 went silent", "trust n2");
+    assertThat(b.verdicts).isEmpty();
+  }
+
+  @Test
+  void nodeThatCanSendButNotHearIsSuspected() {
+    b.deaf = true;
+    run(600);
+    assertThat(a.verdicts).containsExactly("n2 stopped hearing n1");
+  }
+
+  @Test
+  void stuckNodeIsSuspectedDespiteItsHeartbeats() {
+    b.health = new Health(true, false);
+    run(50);
+    assertThat(a.verdicts).containsExactly("n2 has a stuck disk or thread");
+    assertThat(b.verdicts).containsExactly("n2 has a stuck disk or thread");
+  }
+
+  @Test
+  void refusedConnectionIsEvidenceAtOnce() {
+    a.detector.refused(b.self);
+    assertThat(a.verdicts).containsExactly("n2 closed its connections");
+  }
+
+  @Test
+  void restartIsNoticedHoweverQuick() {
+    b.detector = new FailureDetector(b.self, 99, List.of(a.self), this, b);
+    run(100);
+    assertThat(a.verdicts).containsExactly("n2 restarted", "trust n2");
+  }
+
+  private void run(long millis) {
+    for (long end = nowMillis + millis; nowMillis < end; nowMillis += FailureDetector.TICK_MILLIS) {
+      a.step();
+      b.step();
+    }
+  }
+
+  @Override
+  public long monotonicMillis() {
+    return nowMillis;
+  }
+
+  @Override
+  public long wallMillis() {
+    throw new AssertionError("the detector must not read the wall clock");
+  }
+
+  private final class End implements FailureDetector.Output {
+    final NodeId self;
+    final NodeId peer;
+    final Queue<Heartbeat> socket = new ArrayDeque<>();
+    final List<String> verdicts = new ArrayList<>();
+    FailureDetector detector;
+    Health health = Health.GOOD;
+    boolean paused;
+    boolean deaf;
+
+    End(int self, int peer) {
+      this.self = new NodeId(self);
+      this.peer = new NodeId(peer);
+      detector =
+          new FailureDetector(this.self, self, List.of(this.peer), FailureDetectorTest.this, this);
+    }
+
+    void step() {
+      if (!paused) {
+        detector.tick(health);
+        while (!deaf && !socket.isEmpty()) {
+          detector.receive(peer, socket.remove());
+        }
+      }
+    }
+
+    @Override
+    public void send(NodeId to, Heartbeat heartbeat) {
+      (to.equals(a.self) ? a : b).socket.add(heartbeat);
+    }
+
+    @Override
+    public void suspect(NodeId node, String why) {
+      verdicts.add(node + " " + why);
+    }
+
+    @Override
+    public void trust(NodeId node) {
+      verdicts.add("trust " + node);
+    }
+
+    @Override
+    public void healthChanged(NodeId node, Health changed) {}
+  }
+}
