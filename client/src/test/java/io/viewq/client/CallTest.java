@@ -1,0 +1,164 @@
+package io.viewq.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import com.google.protobuf.ByteString;
+import io.viewq.client.FakeNode.Received;
+import io.viewq.protocol.Framing;
+import io.viewq.protocol.Limits;
+import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.Enqueued;
+import io.viewq.protocol.wire.EnqueuedTask;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Failure;
+import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Resolved;
+import io.viewq.protocol.wire.TaskState;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class CallTest extends ScriptedTest {
+  @Test
+  void anIdIsKnownBeforeSendingAndCanBeResolvedByAnotherClient() throws Exception {
+    Operation<?> cancel = open(cluster.client()).cancel("t");
+    String saved = cancel.id().toString();
+    var _ = cancel.start();
+    Received sent = cluster.next();
+    assertThat(saved).isEqualTo(sent.write().getSession() + ":" + sent.write().getSeq());
+
+    var outcome = cluster.client().build().zone("dock").resolve(OperationId.parse(saved)).start();
+    Received resolve = cluster.next();
+    assertThat(resolve.request().getResolve().getSeq()).isEqualTo(sent.write().getSeq());
+    resolve.answer(Reply.newBuilder().setResolved(Resolved.newBuilder().setOriginal(cancelled())));
+    assertThat(outcome.get()).contains(cancelled().build());
+  }
+
+  @Test
+  void aReplayedClaimLeavesOutRevokedTasks() {
+    cluster.script = copy -> copy.answer(claimed("kept", "lost").addRevoked("lost"));
+    assertThat(open(cluster.client()).claim("pick").run())
+        .extracting(ClaimedTask::getId)
+        .containsExactly("kept");
+  }
+
+  @Test
+  void aRefusalCarriesItsDetails() {
+    Failure.Builder held =
+        Failure.newBuilder()
+            .setCode(ErrorCode.TASK_UNAVAILABLE)
+            .setState(TaskState.CLAIMED)
+            .setHolder("other");
+    cluster.script = copy -> copy.answer(Reply.newBuilder().setFailure(held));
+    TaskException e =
+        catchThrowableOfType(TaskException.class, open(cluster.client()).claimTask("t")::run);
+    assertThat(e.state()).contains(TaskState.CLAIMED);
+    assertThat(e.holder()).contains("other");
+  }
+
+  @Test
+  void anUndecidedOperationIsNotMovedToANewSession() throws Exception {
+    Session session = open(cluster.client());
+    var cancel = session.cancel("t").start();
+    cluster.next().hangUp();
+    cluster.next().refuse(ErrorCode.SESSION_EXPIRED);
+    assertThatThrownBy(cancel::get).hasCauseInstanceOf(SessionEndedException.class);
+
+    var _ = session.zone().task("t").start();
+    assertThat(cluster.next().request().hasGetTask()).isTrue();
+  }
+
+  @Test
+  void waitingOnAnIoThreadFails() throws Exception {
+    Session session = open(cluster.client());
+    var first = session.cancel("t").start();
+    var blocking = first.thenApply(_ -> session.cancel("u").run());
+    var joining = first.thenApply(_ -> session.cancel("v").start().thenApply(x -> x).join());
+    cluster.next().answer(cancelled());
+    assertThatThrownBy(blocking::get).hasCauseInstanceOf(IllegalStateException.class);
+    assertThatThrownBy(joining::get).hasCauseInstanceOf(IllegalStateException.class);
+  }
+
+  @Test
+  void pendingCallsAreBounded() throws Exception {
+    Session session = open(cluster.client().maxPending(1));
+    var first = session.cancel("t").start();
+    assertThat(catchThrowableOfType(ViewqException.class, session.cancel("u")::run).code())
+        .isEqualTo(ErrorCode.OVERLOADED);
+
+    cluster.next().answer(cancelled());
+    first.get();
+    var _ = session.cancel("v").start();
+    assertThat(cluster.next().write().getCancel().getTask()).isEqualTo("v");
+  }
+
+  @Test
+  void closingFailsWhatIsPendingAndWhatFollows() throws Exception {
+    ViewqClient client = cluster.client().build();
+    Session session = client.zone("dock").openSession("robot").run();
+    CompletableFuture<?> pending = session.cancel("t").start();
+    cluster.next();
+    client.close();
+    assertThatThrownBy(pending::get).hasCauseInstanceOf(OutcomeUnknownException.class);
+    assertThatThrownBy(session.zone().queues()::run).isInstanceOf(NoAnswerException.class);
+
+    cluster.close();
+    assertThatThrownBy(session.zone().queues()::run).isInstanceOf(NoAnswerException.class);
+  }
+
+  @Test
+  void anInterruptEndsTheWaitWithTheId() {
+    Operation<?> cancel = open(cluster.client()).cancel("t");
+    Thread.currentThread().interrupt();
+    var e = catchThrowableOfType(OutcomeUnknownException.class, cancel::run);
+    assertThat(Thread.interrupted()).isTrue();
+    assertThat(e.id()).isEqualTo(cancel.id());
+  }
+
+  @Test
+  void largeMessagesPassAndOversizedOnesAreRefusedHere() {
+    cluster.script =
+        copy -> {
+          Enqueued.Builder echo = Enqueued.newBuilder();
+          for (NewTask task : copy.write().getEnqueue().getTasksList()) {
+            echo.addTasks(EnqueuedTask.newBuilder().setIdBytes(task.getPayload()));
+          }
+          copy.answer(Reply.newBuilder().setEnqueued(echo));
+        };
+    Session session = open(cluster.client());
+    String payload = "7".repeat(Limits.PAYLOAD_BYTES);
+    NewTask task = NewTask.newBuilder().setPayload(ByteString.copyFromUtf8(payload)).build();
+
+    assertThat(session.enqueue("q", Collections.nCopies(15, task)).run())
+        .hasSize(15)
+        .allMatch(echoed -> echoed.getId().equals(payload));
+    Call<?> oversized = session.enqueue("q", Collections.nCopies(20, task));
+    assertThat(catchThrowableOfType(ViewqException.class, oversized::run).code())
+        .isEqualTo(ErrorCode.TOO_LARGE);
+  }
+
+  @Test
+  void aMissedDeadlineSaysWhatIsWrongWithTheNodes() {
+    cluster.node(1).preamble = Framing.PREAMBLE + 1;
+    ViewqClient client = cluster.client().build();
+    Call<?> describe = client.describeCluster().deadline(Duration.ofMillis(50));
+    String message;
+    do {
+      message = catchThrowableOfType(NoAnswerException.class, describe::run).getMessage();
+    } while (!message.contains("("));
+    assertThat(message).contains(cluster.node(1).address() + ": speaks protocol version 2, not 1");
+  }
+
+  @Test
+  void malformedAddressesAndIdsAreRefused() {
+    for (String node : List.of("host", "host:0", "host:65535", "http://host:7400", "")) {
+      assertThatThrownBy(() -> ViewqClient.connect(node)).hasMessageContaining("HOST:PORT");
+    }
+    assertThatThrownBy(() -> OperationId.parse("s:0")).hasMessageContaining("SESSION:SEQ");
+  }
+}

@@ -1,0 +1,144 @@
+package io.viewq.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.client.FakeNode.Received;
+import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Failure;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.SessionOpened;
+import io.viewq.protocol.wire.TaskState;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class FailoverTest extends ScriptedTest {
+  private static final Duration HEDGE = Duration.ofMillis(50);
+
+  @Test
+  void aKilledNodesOperationGoesToAnotherReplicaUnderTheSameId() throws Exception {
+    var cancel = open(cluster.client()).cancel("t").start();
+    Received first = cluster.next();
+    assertThat(first.node().number).isEqualTo(1);
+    first.node().kill();
+
+    Received second = cluster.next();
+    assertThat(second.node().number).isIn(2, 3);
+    assertThat(second.write()).isEqualTo(first.write());
+    second.answer(cancelled());
+    assertThat(cancel.get().getState()).isEqualTo(TaskState.CANCELLED);
+  }
+
+  @Test
+  void aSilentNodeIsHedgedAndThenAvoided() throws Exception {
+    Session session = open(cluster.client().minHedgeDelay(HEDGE));
+    cluster.node(1).silent = true;
+    cluster.script =
+        copy -> {
+          if (!copy.node().silent) {
+            copy.answer(cancelled().setSequencer(1).setPosition(copy.node().number));
+          }
+        };
+    assertThat(session.cancel("t").wholeReply().run().getPosition()).isIn(2L, 3L);
+    assertThat(session.cancel("u").wholeReply().run().getPosition()).isIn(2L, 3L);
+  }
+
+  @Test
+  void aLateAnswerToAnEarlierCopyCounts() throws Exception {
+    var cancel = open(cluster.client().minHedgeDelay(HEDGE)).cancel("t").start();
+    Received first = cluster.next();
+    cluster.next(copy -> !copy.node().equals(first.node()));
+    first.answer(cancelled());
+    assertThat(cancel.get().getState()).isEqualTo(TaskState.CANCELLED);
+  }
+
+  @Test
+  void aNodeWithoutAQuorumIsPassedOverDespiteRetryAfter() throws Exception {
+    var _ = open(cluster.client()).cancel("t").start();
+    cluster.next().answer(refusal(ErrorCode.NO_QUORUM, Duration.ofHours(1)));
+    assertThat(cluster.next().node().number).isIn(2, 3);
+  }
+
+  @Test
+  void anOverloadedNodeIsGivenItsRetryAfter() throws Exception {
+    var _ = open(cluster.client()).cancel("t").start();
+    Received first = cluster.next();
+    long refusedAt = System.nanoTime();
+    first.answer(refusal(ErrorCode.OVERLOADED, Duration.ofMillis(200)));
+    assertThat(cluster.next().write()).isEqualTo(first.write());
+    assertThat(Duration.ofNanos(System.nanoTime() - refusedAt).toMillis()).isGreaterThan(198);
+  }
+
+  @Test
+  void requestsFollowTheSequencer() {
+    cluster.script =
+        copy -> copy.answer(cancelled().setSequencer(3).setPosition(copy.node().number));
+    Session session = open(cluster.client());
+    while (session.cancel("t").wholeReply().run().getPosition() != 3) {
+      Thread.onSpinWait();
+    }
+    for (int i = 0; i < 20; i++) {
+      assertThat(session.cancel("t").wholeReply().run().getPosition()).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void eachDeviceConnectsToTheSequencerAndOneStandby() throws Exception {
+    int devices = 100;
+    cluster.script = copy -> copy.answer(cancelled());
+    for (int i = 0; i < devices; i++) {
+      open(cluster.client()).cancel("t").run();
+    }
+    while (cluster.node(2).connections() + cluster.node(3).connections() < devices) {
+      Thread.sleep(5);
+    }
+    assertThat(cluster.node(1).connections()).isEqualTo(devices);
+    assertThat(IntStream.rangeClosed(1, 5).map(n -> cluster.node(n).connections()).sum())
+        .isEqualTo(2 * devices);
+  }
+
+  @Test
+  void openingIsRepeatedWithTheSameKey() throws Exception {
+    var session = cluster.client().build().zone("dock").openSession().start();
+    Received first = cluster.next();
+    first.hangUp();
+    Received second = cluster.next();
+    assertThat(second.request().getOpenSession().getKey())
+        .isNotEmpty()
+        .isEqualTo(first.request().getOpenSession().getKey());
+    second.answer(Reply.newBuilder().setSessionOpened(SessionOpened.newBuilder().setSession("s")));
+    assertThat(session.get().id()).isEqualTo("s");
+  }
+
+  @Test
+  void aWaitingClaimLeavesASilentNodeWithWhatRemainsOfItsWait() throws Exception {
+    Session session = open(cluster.client().minHedgeDelay(HEDGE).pingInterval(HEDGE));
+    var claim = session.claim(Duration.ofMinutes(1), "pick").start();
+    Received parked = cluster.next();
+    parked.node().silent = true;
+
+    Received abandon = null;
+    Received resumed = null;
+    while (abandon == null || resumed == null) {
+      Received received = cluster.next();
+      if (received.request().hasWrite()) {
+        resumed = received;
+      } else if (received.socket().equals(parked.socket())) {
+        abandon = received;
+      }
+    }
+    assertThat(abandon.request().getAbandon().getId()).isEqualTo(parked.request().getId());
+    assertThat(resumed.node()).isNotEqualTo(parked.node());
+    assertThat(resumed.write().getSeq()).isEqualTo(parked.write().getSeq());
+    assertThat(resumed.write().getWaitMs()).isBetween(1, 59_999);
+    resumed.answer(claimed("t"));
+    assertThat(claim.get()).extracting(ClaimedTask::getId).containsExactly("t");
+  }
+
+  private static Reply.Builder refusal(ErrorCode code, Duration retryAfter) {
+    return Reply.newBuilder()
+        .setFailure(
+            Failure.newBuilder().setCode(code).setRetryAfterMs((int) retryAfter.toMillis()));
+  }
+}

@@ -1,0 +1,97 @@
+package io.viewq.client;
+
+import io.viewq.client.FakeNode.Received;
+import io.viewq.protocol.wire.ClusterMap;
+import io.viewq.protocol.wire.GroupPlacement;
+import io.viewq.protocol.wire.NodeAddress;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.SessionOpened;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * Fake nodes with one group on the first three, sequenced by node 1. They answer pings and open
+ * sessions, each named after its worker. Other requests go to the script, or else to {@link #next}.
+ */
+final class FakeCluster implements AutoCloseable {
+  /** A hedge delay with which a test sees no copy that it did not provoke. */
+  static final Duration NO_HEDGING = Duration.ofHours(1);
+
+  private final List<FakeNode> nodes = new ArrayList<>();
+  private final BlockingQueue<Received> inbox = new LinkedBlockingQueue<>();
+  private final ClusterMap map;
+  private final IoThreads threads = new IoThreads(2);
+  volatile Consumer<Received> script = inbox::add;
+
+  FakeCluster(int size) {
+    ClusterMap.Builder builder = ClusterMap.newBuilder();
+    for (int number = 1; number <= size; number++) {
+      FakeNode node = new FakeNode(number, this::handle);
+      nodes.add(node);
+      builder.addNodes(
+          NodeAddress.newBuilder().setNumber(number).setHost("127.0.0.1").setPort(node.httpPort()));
+    }
+    map =
+        builder
+            .addGroups(GroupPlacement.newBuilder().addAllReplicas(List.of(1, 2, 3)).setSequencer(1))
+            .build();
+  }
+
+  FakeNode node(int number) {
+    return nodes.get(number - 1);
+  }
+
+  /** Starts to build a client that knows only node 1, and does not hedge. */
+  ViewqClient.Builder client() {
+    return ViewqClient.builder(List.of(node(1).address()))
+        .threads(threads)
+        .minHedgeDelay(NO_HEDGING);
+  }
+
+  Received next() throws InterruptedException {
+    return inbox.take();
+  }
+
+  /** Skips requests until one fits. */
+  Received next(Predicate<Received> wanted) throws InterruptedException {
+    while (true) {
+      Received received = next();
+      if (wanted.test(received)) {
+        return received;
+      }
+    }
+  }
+
+  private void handle(Received received) {
+    switch (received.request().getKindCase()) {
+      case DESCRIBE_CLUSTER -> {
+        if (!received.node().silent) {
+          received.answer(Reply.newBuilder().setCluster(map));
+        }
+      }
+      case OPEN_SESSION -> {
+        String worker = received.request().getOpenSession().getWorker();
+        if (worker.isEmpty()) {
+          script.accept(received);
+        } else {
+          received.answer(
+              Reply.newBuilder()
+                  .setSessionOpened(
+                      SessionOpened.newBuilder().setSession(worker).setWorker(worker)));
+        }
+      }
+      default -> script.accept(received);
+    }
+  }
+
+  @Override
+  public void close() {
+    threads.close();
+    nodes.forEach(FakeNode::kill);
+  }
+}

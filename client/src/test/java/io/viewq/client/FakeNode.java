@@ -1,0 +1,124 @@
+package io.viewq.client;
+
+import io.viewq.protocol.Framing;
+import io.viewq.protocol.Replies;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Write;
+import java.io.BufferedInputStream;
+import java.io.Closeable;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+
+/** Speaks the native protocol's framing on loopback, and leaves all answers to a script. */
+final class FakeNode {
+  /** A request as it arrived, and the way to answer it. */
+  record Received(FakeNode node, Socket socket, Request request) {
+    Write write() {
+      return request.getWrite();
+    }
+
+    void answer(Reply.Builder reply) {
+      byte[] body = reply.setId(request.getId()).build().toByteArray();
+      send(socket, ByteBuffer.allocate(4 + body.length).putInt(body.length).put(body).array());
+    }
+
+    void refuse(ErrorCode code) {
+      answer(Replies.failure(code, code.name()).toBuilder());
+    }
+
+    void hangUp() {
+      close(socket);
+    }
+  }
+
+  final int number;
+  volatile boolean silent;
+  volatile int preamble = Framing.PREAMBLE;
+  private final ServerSocket listener;
+  private final Consumer<Received> script;
+  private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
+
+  FakeNode(int number, Consumer<Received> script) {
+    this.number = number;
+    this.script = script;
+    try {
+      listener = new ServerSocket(0, 1_000, InetAddress.getLoopbackAddress());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    Thread.startVirtualThread(this::accept);
+  }
+
+  int httpPort() {
+    return listener.getLocalPort() - Framing.PORT_OFFSET;
+  }
+
+  String address() {
+    return "127.0.0.1:" + httpPort();
+  }
+
+  int connections() {
+    return sockets.size();
+  }
+
+  void kill() {
+    close(listener);
+    sockets.forEach(FakeNode::close);
+  }
+
+  private void accept() {
+    try {
+      while (true) {
+        Socket socket = listener.accept();
+        sockets.add(socket);
+        Thread.startVirtualThread(() -> serve(socket));
+      }
+    } catch (IOException killed) {
+      // That is how a node ends.
+    }
+  }
+
+  private void serve(Socket socket) {
+    try (socket;
+        var in = new DataInputStream(new BufferedInputStream(socket.getInputStream()))) {
+      socket.setTcpNoDelay(true);
+      send(socket, ByteBuffer.allocate(4).putInt(preamble).array());
+      boolean greeted = in.readInt() == Framing.PREAMBLE;
+      while (greeted && !listener.isClosed()) {
+        script.accept(new Received(this, socket, Request.parseFrom(in.readNBytes(in.readInt()))));
+      }
+    } catch (IOException closed) {
+      // That is how a connection ends.
+    } finally {
+      sockets.remove(socket);
+    }
+  }
+
+  private static void send(Socket socket, byte[] bytes) {
+    try {
+      synchronized (socket) {
+        socket.getOutputStream().write(bytes);
+      }
+    } catch (IOException e) {
+      close(socket);
+    }
+  }
+
+  private static void close(Closeable socket) {
+    try {
+      socket.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

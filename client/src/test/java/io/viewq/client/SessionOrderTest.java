@@ -1,0 +1,181 @@
+package io.viewq.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.viewq.client.FakeNode.Received;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Resolved;
+import io.viewq.protocol.wire.Write;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class SessionOrderTest extends ScriptedTest {
+  @Test
+  void eachOperationNamesItsPredecessorButNotAWaitingClaim() throws Exception {
+    Session session = open(cluster.client());
+    var _ = session.cancel("a").start();
+    var _ = session.claim(Duration.ofMinutes(1), "pick").start();
+    var _ = session.cancel("b").start();
+    expect(1, 0);
+    expect(2, 0);
+    expect(3, 1);
+  }
+
+  @Test
+  void afterARefusalAllAreResentInOrder() throws Exception {
+    Session session = open(cluster.client());
+    var _ = session.cancel("a").start();
+    var _ = session.cancel("b").start();
+    Received first = expect(1, 0);
+    expect(2, 1).refuse(ErrorCode.OUT_OF_ORDER);
+    first.refuse(ErrorCode.OVERLOADED);
+    expect(1, 0);
+    expect(2, 1);
+  }
+
+  @Test
+  void anInvalidPredecessorIsSkipped() throws Exception {
+    Session session = open(cluster.client());
+    for (String task : List.of("a", "", "c")) {
+      var _ = session.cancel(task).start();
+    }
+    Received first = expect(1, 0);
+    expect(2, 1).refuse(ErrorCode.INVALID_REQUEST);
+    expect(3, 2).refuse(ErrorCode.OUT_OF_ORDER);
+    first.refuse(ErrorCode.OVERLOADED);
+    expect(1, 0);
+    expect(3, 1);
+  }
+
+  @Test
+  void theOrderIsThatOfStartingEvenIfAnIdWasTakenEarlier() throws Exception {
+    Session session = open(cluster.client());
+    Operation<?> reserved = session.cancel("late");
+    assertThat(reserved.id().seq()).isEqualTo(1);
+    var _ = session.cancel("early").start();
+    var _ = reserved.start();
+    Received early = expect(2, 0);
+    expectNothingElseSent(session);
+    early.answer(cancelled());
+    expect(1, 0);
+  }
+
+  @Test
+  void anOperationThatWasGivenUpIsResolvedInItsTurn() throws Exception {
+    Session session = open(cluster.client());
+    var _ = session.cancel("a").start();
+    var impatient = session.cancel("b").deadline(Duration.ofMillis(20)).start();
+    Received first = expect(1, 0);
+    expect(2, 1);
+    assertThatThrownBy(impatient::get)
+        .cause()
+        .isInstanceOfSatisfying(
+            OutcomeUnknownException.class, e -> assertThat(e.id()).hasToString("robot:2"));
+    var _ = session.cancel("c").start();
+    expectNothingElseSent(session);
+
+    first.answer(cancelled());
+    Received resolve = cluster.next();
+    assertThat(resolve.request().getResolve().getSeq()).isEqualTo(2);
+    resolve.answer(Reply.newBuilder().setResolved(Resolved.getDefaultInstance()));
+    expect(3, 2);
+  }
+
+  @Test
+  void pipelinedOperationsAreAppliedOnceAndInOrderByUnreliableNodes() {
+    UnreliableGroup group = new UnreliableGroup();
+    cluster.script = group::receive;
+    ViewqClient client = cluster.client().minHedgeDelay(Duration.ofMillis(5)).build();
+    List<CompletableFuture<?>> answers = new ArrayList<>();
+    List<Session> sessions = new ArrayList<>();
+    for (int i = 0; i < 20; i++) {
+      sessions.add(client.zone("dock").openSession("robot" + i).run());
+    }
+    List<Long> valid = new ArrayList<>();
+    for (long seq = 1; seq <= 100; seq++) {
+      String task = seq % 17 == 0 ? "" : "t";
+      for (Session session : sessions) {
+        answers.add(session.cancel(task).start().exceptionally(_ -> null));
+      }
+      if (!task.isEmpty()) {
+        valid.add(seq);
+      }
+    }
+    answers.forEach(CompletableFuture::join);
+
+    for (Session session : sessions) {
+      assertThat(group.appliedIn(session)).isEqualTo(valid);
+    }
+  }
+
+  private Received expect(long seq, long after) throws InterruptedException {
+    Received received = cluster.next();
+    assertThat(List.of(received.write().getSeq(), received.write().getAfter()))
+        .containsExactly(seq, after);
+    return received;
+  }
+
+  // A read has no place in the order, so it arrives after all that has been sent.
+  private void expectNothingElseSent(Session session) throws InterruptedException {
+    var _ = session.zone().queues().start();
+    assertThat(cluster.next().request().hasListQueues()).isTrue();
+  }
+
+  /** Deduplicates and honours {@code after} as a group does, behind nodes that fail at random. */
+  private static final class UnreliableGroup {
+    private final Random random = new Random(1);
+    private final Set<OperationId> decided = new HashSet<>();
+    private final List<OperationId> applied = new ArrayList<>();
+
+    synchronized void receive(Received copy) {
+      if (copy.write().getCancel().getTask().isEmpty()) {
+        copy.refuse(ErrorCode.INVALID_REQUEST);
+        return;
+      }
+      switch (random.nextInt(400)) {
+        case 0, 1 -> copy.refuse(ErrorCode.OVERLOADED);
+        case 2 -> copy.refuse(ErrorCode.NO_QUORUM);
+        case 3, 4 -> {} // Lost on the way there.
+        case 5, 6 -> deliver(copy.write()); // The answer is lost.
+        case 7 -> {
+          if (deliver(copy.write()) && random.nextBoolean()) {
+            copy.hangUp();
+          }
+        }
+        default -> {
+          if (deliver(copy.write())) {
+            copy.answer(cancelled().setSequencer(1 + applied.size() / 100 % 3));
+          } else {
+            copy.refuse(ErrorCode.OUT_OF_ORDER);
+          }
+        }
+      }
+    }
+
+    private boolean deliver(Write write) {
+      if (write.getAfter() != 0
+          && !decided.contains(new OperationId(write.getSession(), write.getAfter()))) {
+        return false;
+      }
+      if (decided.add(OperationId.of(write))) {
+        applied.add(OperationId.of(write));
+      }
+      return true;
+    }
+
+    synchronized List<Long> appliedIn(Session session) {
+      return applied.stream()
+          .filter(id -> id.session().equals(session.id()))
+          .map(OperationId::seq)
+          .toList();
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package io.viewq.client.io;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.viewq.protocol.Framing;
+import io.viewq.protocol.wire.Request;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.WritableByteChannel;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class FramesTest {
+  /** A socket that takes a random few bytes at a time, straight into a reader. */
+  private static final class Trickle implements WritableByteChannel, Connection.Listener {
+    final List<Request> arrived = new ArrayList<>();
+    final FrameReader reader = new FrameReader();
+    final Random random = new Random(1);
+
+    @Override
+    public int write(ByteBuffer source) throws IOException {
+      byte[] taken = new byte[Math.min(source.remaining(), random.nextInt(1 << random.nextInt(9)))];
+      source.get(taken);
+      reader.accept(taken, taken.length, this);
+      return taken.length;
+    }
+
+    @Override
+    public void onFrame(byte[] bytes, int offset, int length) throws IOException {
+      arrived.add(Request.parseFrom(Arrays.copyOfRange(bytes, offset, offset + length)));
+    }
+
+    @Override
+    public boolean isOpen() {
+      return true;
+    }
+
+    @Override
+    public void close() {}
+
+    @Override
+    public void onSignOfLife() {}
+
+    @Override
+    public void onLost(String cause) {}
+  }
+
+  private final Trickle socket = new Trickle();
+
+  @Test
+  void messagesSurviveAnySplit() throws IOException {
+    FrameWriter writer = new FrameWriter();
+    List<Request> sent = new ArrayList<>();
+    for (int length = 0; length < 300; length++) {
+      sent.add(Request.newBuilder().setZone("z".repeat(length)).build());
+    }
+    sent.forEach(writer::add);
+    byte[] scratch = new byte[128];
+    while (!writer.writeTo(socket, scratch)) {
+      Arrays.fill(scratch, (byte) 0);
+    }
+    assertThat(socket.arrived).isEqualTo(sent);
+  }
+
+  @Test
+  void anAbsurdLengthIsRefused() {
+    byte[] bytes = ByteBuffer.allocate(8).putInt(Framing.PREAMBLE).putInt(-1).array();
+    assertThatThrownBy(() -> socket.reader.accept(bytes, bytes.length, socket))
+        .hasMessage("sent a frame of 4294967295 bytes");
+  }
+}
