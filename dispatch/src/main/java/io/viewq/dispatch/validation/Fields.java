@@ -8,13 +8,15 @@ import com.google.protobuf.UnknownFieldSetLite;
 import io.viewq.protocol.Limits;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.regex.Pattern;
 
 /** The rules for single fields. Each check returns the value that passed it. */
 public final class Fields {
   /** Bounds free text: a reason, a session's key, a cursor. */
   static final int TEXT_BYTES = 4 << 10;
 
-  private static final int SERVER_MADE_ID_BYTES = 256;
+  /** A reply task's id has a control character, so that no client can take it first. */
+  private static final Pattern REPLY_ID = Pattern.compile("reply\\x01[0-9a-z]{1,13}");
 
   // Protobuf Lite keeps the fields that it does not know, but only in a protected member.
   private static final VarHandle UNKNOWN_FIELDS = findUnknownFields();
@@ -23,7 +25,9 @@ public final class Fields {
 
   /** Checks the name of a zone, queue, worker, new task or lock. */
   public static String name(String field, String name) throws InvalidRequestException {
-    present(field, name);
+    if (name.isEmpty()) {
+      throw invalid("`" + field + "` is missing or empty. Give a name.");
+    }
     sized(field, name, Limits.NAME_BYTES);
     for (int i = 0; i < name.length(); i++) {
       if (Character.isISOControl(name.charAt(i))) {
@@ -37,8 +41,7 @@ public final class Fields {
 
   /** Checks an id that refers to a task, which a client or the server may have named. */
   static String taskReference(String field, String id) throws InvalidRequestException {
-    present(field, id);
-    return sized(field, id, SERVER_MADE_ID_BYTES);
+    return id.indexOf('\1') >= 0 && REPLY_ID.matcher(id).matches() ? id : name(field, id);
   }
 
   static String text(String field, String text) throws InvalidRequestException {
@@ -65,12 +68,6 @@ public final class Fields {
       throw invalid(
           "The %s message has a field that this node does not know. Leave it out, or upgrade the node."
               .formatted(message.getClass().getSimpleName()));
-    }
-  }
-
-  private static void present(String field, String value) throws InvalidRequestException {
-    if (value.isEmpty()) {
-      throw invalid("`" + field + "` is missing or empty. Give a name.");
     }
   }
 

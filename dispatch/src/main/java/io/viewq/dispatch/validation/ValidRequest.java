@@ -58,7 +58,7 @@ public record ValidRequest(Request request, long fingerprint) {
     if (Long.compareUnsigned(write.getAfter(), write.getSeq()) >= 0) {
       throw invalid("`after` must be 0 or an earlier `seq` than this operation's own.");
     }
-    Fields.range("wait_ms", Integer.toUnsignedLong(write.getWaitMs()), 0, Limits.WAIT_MILLIS);
+    Fields.range("wait_ms", write.getWaitMs(), 0, Limits.WAIT_MILLIS);
     if (write.getWaitMs() != 0 && !write.hasClaim()) {
       throw invalid("Only a claim on `queues` can wait. Leave out `wait_ms`.");
     }

@@ -1,12 +1,56 @@
 package io.viewq.server.api;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.viewq.protocol.Framing;
+import io.viewq.server.api.binary.NativeConnection;
+import io.viewq.server.api.connection.Connections;
+import io.viewq.server.api.connection.PortLimits;
+import io.viewq.server.api.http.HttpApi;
+import io.viewq.server.api.http.HttpConnection;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /** A node's HTTP port, and the native port above it. */
 public final class ClientPorts implements AutoCloseable {
-  private ClientPorts() {}
+  private static final Duration CLOSING_GRACE = Duration.ofSeconds(2);
+
+  /** Room for a dead node's devices, which all arrive at once. The kernel may allow less. */
+  private static final int ACCEPT_BACKLOG = 65_535;
+
+  // Idle connections stay open, so only probes can find a device that vanished without a word.
+  private static final int PROBE_AFTER_SECONDS = 60;
+  private static final int PROBE_INTERVAL_SECONDS = 10;
+  private static final int PROBES = 6;
+
+  private final EventLoopGroup acceptor =
+      new MultiThreadIoEventLoopGroup(
+          1, new DefaultThreadFactory("viewq-accept"), EpollIoHandler.newFactory());
+  private final List<Channel> listeners = new CopyOnWriteArrayList<>();
+  private final EventLoopGroup loops;
+  private final Connections connections;
+
+  private ClientPorts(EventLoopGroup loops, Connections connections) {
+    this.loops = loops;
+    this.connections = connections;
+  }
 
   /**
    * Listens on both ports.
@@ -19,16 +63,77 @@ public final class ClientPorts implements AutoCloseable {
   public static ClientPorts open(
       String host, int port, Backend backend, PrometheusRegistry registry, EventLoopGroup loops)
       throws IOException {
-    return new ClientPorts();
+    return open(host, port, backend, registry, loops, PortLimits.standard());
+  }
+
+  static ClientPorts open(
+      String host,
+      int port,
+      Backend backend,
+      PrometheusRegistry registry,
+      EventLoopGroup loops,
+      PortLimits limits)
+      throws IOException {
+    InetAddress address = InetAddress.getByName(host);
+    InetSocketAddress httpAddress = new InetSocketAddress(address, port);
+    HttpApi api = new HttpApi(httpAddress, backend, registry);
+    ClientPorts ports = new ClientPorts(loops, new Connections(loops, limits, registry));
+    try {
+      ports.listen(httpAddress, (channel, loop) -> new HttpConnection(channel, loop, backend, api));
+      ports.listen(
+          new InetSocketAddress(address, port + Framing.PORT_OFFSET),
+          (channel, loop) -> new NativeConnection(channel, loop, backend));
+      return ports;
+    } catch (IOException e) {
+      ports.close();
+      throw e;
+    }
   }
 
   /** Refuses new connections, and goes on serving the open ones. */
-  public void stopAccepting() {}
+  public void stopAccepting() {
+    listeners.forEach(listener -> listener.close().awaitUninterruptibly());
+    listeners.clear();
+  }
 
   /**
    * Takes no more requests, sends the replies that are due within two seconds, and closes every
    * connection. It does not wait for waiting claims, whose clients retry elsewhere.
    */
   @Override
-  public void close() {}
+  public void close() {
+    stopAccepting();
+    acceptor.shutdownGracefully(0, CLOSING_GRACE.toMillis(), MILLISECONDS).awaitUninterruptibly();
+    connections.close(CLOSING_GRACE);
+  }
+
+  private void listen(InetSocketAddress address, Connections.Factory protocol) throws IOException {
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(acceptor, loops)
+            .channel(EpollServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+            .childOption(ChannelOption.TCP_NODELAY, true)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childOption(EpollChannelOption.TCP_KEEPIDLE, PROBE_AFTER_SECONDS)
+            .childOption(EpollChannelOption.TCP_KEEPINTVL, PROBE_INTERVAL_SECONDS)
+            .childOption(EpollChannelOption.TCP_KEEPCNT, PROBES)
+            .childHandler(
+                new ChannelInitializer<SocketChannel>() {
+                  @Override
+                  protected void initChannel(SocketChannel channel) {
+                    connections.admit(channel, protocol);
+                  }
+                })
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new IOException(
+          "Cannot listen for clients on %s:%s: %s"
+              .formatted(address.getHostString(), address.getPort(), bound.cause().getMessage()),
+          bound.cause());
+    }
+    listeners.add(bound.channel());
+  }
 }

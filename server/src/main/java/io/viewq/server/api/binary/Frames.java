@@ -1,0 +1,110 @@
+package io.viewq.server.api.binary;
+
+import static io.viewq.dispatch.validation.InvalidRequestException.invalid;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.WireFormat;
+import io.viewq.dispatch.validation.InvalidRequestException;
+import io.viewq.protocol.Limits;
+import io.viewq.protocol.wire.Complete;
+import io.viewq.protocol.wire.Enqueue;
+import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Write;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes the frames that clients send. */
+final class Frames {
+  /** The largest command, and room for the zone and the operation ID around it. */
+  static final int MAX_BYTES = Limits.REQUEST_BYTES + (1 << 10);
+
+  /** A tag and the longest varint: as much of a frame as {@link #idOf} looks at. */
+  static final int ID_BYTES = 11;
+
+  /** Well above the seven that each task of the largest enqueue can have. */
+  private static final int MAX_FIELDS = 16 * Limits.TASKS_PER_REQUEST;
+
+  private static final int SMALLEST_FIELD_BYTES = 2;
+
+  /** The messages of a request, as far as they contain others. */
+  private enum Nesting {
+    REQUEST,
+    WRITE,
+    ENQUEUE,
+    COMPLETE,
+    FLAT;
+
+    /** Returns what a length-delimited field holds, or null if it is text. */
+    @Nullable Nesting inside(int field) {
+      return switch (this) {
+        case REQUEST ->
+            switch (field) {
+              case Request.ZONE_FIELD_NUMBER -> null;
+              case Request.WRITE_FIELD_NUMBER -> WRITE;
+              default -> FLAT;
+            };
+        case WRITE ->
+            switch (field) {
+              case Write.SESSION_FIELD_NUMBER -> null;
+              case Write.ENQUEUE_FIELD_NUMBER -> ENQUEUE;
+              case Write.COMPLETE_FIELD_NUMBER -> COMPLETE;
+              default -> FLAT;
+            };
+        case ENQUEUE -> field == Enqueue.TASKS_FIELD_NUMBER ? FLAT : null;
+        case COMPLETE -> field == Complete.NEXT_FIELD_NUMBER ? FLAT : null;
+        case FLAT -> null;
+      };
+    }
+  }
+
+  private Frames() {}
+
+  static Request decode(byte[] frame) throws InvalidRequestException {
+    try {
+      // Two bytes make an object, so one frame could otherwise fill hundreds of megabytes.
+      if (frame.length > MAX_FIELDS * SMALLEST_FIELD_BYTES
+          && countFields(CodedInputStream.newInstance(frame), Nesting.REQUEST) > MAX_FIELDS) {
+        throw invalid("The request has more tasks, queues or fields than any may have. Split it.");
+      }
+      return Request.parseFrom(frame);
+    } catch (IOException e) {
+      throw invalid("The frame is not a Request of viewq.proto: " + e.getMessage());
+    }
+  }
+
+  /** Returns the id of a frame that cannot be decoded, if it is the first field; otherwise 0. */
+  static long idOf(byte[] frame) {
+    CodedInputStream in = CodedInputStream.newInstance(frame);
+    try {
+      int tag = in.readTag();
+      return WireFormat.getTagFieldNumber(tag) == Request.ID_FIELD_NUMBER
+              && WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_VARINT
+          ? in.readUInt64()
+          : 0;
+    } catch (IOException e) {
+      return 0;
+    }
+  }
+
+  private static int countFields(CodedInputStream in, Nesting nesting) throws IOException {
+    int fields = 0;
+    for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
+      int type = WireFormat.getTagWireType(tag);
+      Nesting inner = nesting.inside(WireFormat.getTagFieldNumber(tag));
+      fields++;
+      if (type == WireFormat.WIRETYPE_START_GROUP) {
+        throw new IOException("it has a group, and the schema has none.");
+      } else if (type == WireFormat.WIRETYPE_LENGTH_DELIMITED && inner != null) {
+        int outerLimit = in.pushLimit(in.readRawVarint32());
+        fields += countFields(in, inner);
+        in.popLimit(outerLimit);
+      } else {
+        in.skipField(tag);
+      }
+      if (fields > MAX_FIELDS) {
+        break;
+      }
+    }
+    return fields;
+  }
+}

@@ -1,0 +1,200 @@
+package io.viewq.server.api.binary;
+
+import static io.viewq.dispatch.validation.InvalidRequestException.invalid;
+import static io.viewq.dispatch.validation.InvalidRequestException.tooLarge;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.util.collection.LongObjectHashMap;
+import io.netty.util.collection.LongObjectMap;
+import io.viewq.dispatch.validation.InvalidRequestException;
+import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.protocol.Framing;
+import io.viewq.protocol.Limits;
+import io.viewq.protocol.Replies;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import io.viewq.server.api.Backend;
+import io.viewq.server.api.connection.Connection;
+import io.viewq.server.api.connection.Drop;
+import io.viewq.server.api.connection.Exchange;
+import io.viewq.server.api.connection.Loop;
+import io.viewq.server.api.connection.Port;
+
+/** One connection of the native protocol, with many requests in flight. */
+public final class NativeConnection extends Connection {
+  private static final int BYTES_IN_FLIGHT = 4 * Limits.REQUEST_BYTES;
+  private static final int RETRY_AFTER_MILLIS = 1_000;
+
+  /** The {@code id} of a failure that concerns the connection, or a frame without a legible id. */
+  private static final long NO_REQUEST = 0;
+
+  private final Backend backend;
+
+  /**
+   * Waiting claims, by request id. They take no room from other requests, or they could keep out
+   * the very enqueue or {@code abandon} that would end their wait.
+   */
+  private final LongObjectMap<Exchange> waiting = new LongObjectHashMap<>();
+
+  private int requestsInFlight;
+  private long bytesInFlight;
+  private boolean greeted;
+  private long bytesToSkip;
+
+  public NativeConnection(SocketChannel channel, Loop loop, Backend backend) {
+    super(channel, loop, Port.NATIVE);
+    this.backend = backend;
+  }
+
+  @Override
+  protected boolean hasRoom() {
+    return requestsInFlight < loop().limits().requestsInFlight() && bytesInFlight < BYTES_IN_FLIGHT;
+  }
+
+  @Override
+  protected boolean takeRequest(ByteBuf input) {
+    if (bytesToSkip > 0) {
+      return skip(input);
+    }
+    if (input.readableBytes() < Integer.BYTES) {
+      return false;
+    }
+    if (!greeted) {
+      greet(input.readInt());
+      return true;
+    }
+    long length = input.getUnsignedInt(input.readerIndex());
+    int needed = length > Frames.MAX_BYTES ? Frames.ID_BYTES : (int) length;
+    if (input.readableBytes() < Integer.BYTES + needed) {
+      return false;
+    }
+    byte[] frame = ByteBufUtil.getBytes(input, input.readerIndex() + Integer.BYTES, needed);
+    input.skipBytes(Integer.BYTES + needed);
+    bytesToSkip = length - needed;
+    try {
+      if (bytesToSkip > 0) {
+        throw tooLarge(
+            "The frame has %s bytes, and a request may have %s. Split it."
+                .formatted(length, Limits.REQUEST_BYTES));
+      }
+      serve(Frames.decode(frame));
+    } catch (InvalidRequestException e) {
+      refuse(Frames.idOf(frame), e.reply());
+    }
+    return true;
+  }
+
+  @Override
+  protected int partialRequestBytes() {
+    return Long.signum(bytesToSkip);
+  }
+
+  @Override
+  protected void answer(Exchange exchange, Reply reply) {
+    Request request = exchange.request();
+    if (!exchange.waits()) {
+      requestsInFlight--;
+      bytesInFlight -= request.getSerializedSize();
+    } else if (exchange.equals(waiting.get(request.getId()))) {
+      waiting.remove(request.getId());
+    }
+    int sequencer = request.getZone().isEmpty() ? 0 : backend.sequencerOf(request.getZone());
+    write(request.getId(), sequencer, reply);
+  }
+
+  @Override
+  protected boolean owesReplies() {
+    return requestsInFlight > 0;
+  }
+
+  @Override
+  protected void explain(Drop reason) {
+    if (greeted) {
+      refuse(
+          NO_REQUEST,
+          reason == Drop.SLOW_REQUEST
+              ? invalid("The rest of a frame did not arrive in time. Connect again.").reply()
+              : overloaded("The node has no memory left for large requests. Try again."));
+    }
+  }
+
+  /** Answers with this node's preamble in any case, so that a client can tell what is wrong. */
+  private void greet(int preamble) {
+    output(Integer.BYTES).writeInt(Framing.PREAMBLE);
+    greeted = true;
+    if (preamble != Framing.PREAMBLE) {
+      finish(Drop.BROKEN_FRAMING);
+    }
+  }
+
+  private boolean skip(ByteBuf input) {
+    int skipped = (int) Math.min(bytesToSkip, input.readableBytes());
+    input.skipBytes(skipped);
+    bytesToSkip -= skipped;
+    return bytesToSkip == 0;
+  }
+
+  private void serve(Request request) {
+    Exchange exchange = new Exchange(this, request);
+    try {
+      ValidRequest valid = ValidRequest.of(request);
+      if (request.hasAbandon()) {
+        abandon(request.getAbandon().getId());
+      } else if (exchange.waits()) {
+        startWaiting(valid, exchange);
+      } else if (request.hasDescribeCluster()) {
+        track(exchange).reply(Reply.newBuilder().setCluster(backend.clusterMap()).build());
+      } else {
+        backend.submit(valid, track(exchange));
+      }
+    } catch (InvalidRequestException e) {
+      refuse(request.getId(), e.reply());
+    }
+  }
+
+  private Exchange track(Exchange exchange) {
+    requestsInFlight++;
+    bytesInFlight += exchange.request().getSerializedSize();
+    return exchange;
+  }
+
+  private void startWaiting(ValidRequest claim, Exchange exchange) throws InvalidRequestException {
+    long id = claim.request().getId();
+    if (waiting.containsKey(id)) {
+      throw invalid("Another claim is waiting under this `id`. Give each request its own.");
+    }
+    if (waiting.size() >= loop().limits().waitingClaims()) {
+      refuse(id, overloaded("Too many claims wait on this connection. Open another."));
+      return;
+    }
+    waiting.put(id, exchange);
+    backend.submit(claim, exchange);
+  }
+
+  private void abandon(long id) {
+    Exchange claim = waiting.remove(id);
+    if (claim != null) {
+      claim.abandon();
+    }
+  }
+
+  private void refuse(long id, Reply failure) {
+    loop().metrics().refused(Port.NATIVE, failure.getFailure().getCode());
+    write(id, 0, failure);
+  }
+
+  private void write(long id, int sequencer, Reply reply) {
+    ReplyFrame frame = new ReplyFrame(id, sequencer, reply);
+    frame.writeTo(output(frame.size()));
+  }
+
+  private static Reply overloaded(String message) {
+    Reply reply = Replies.failure(ErrorCode.OVERLOADED, message);
+    return reply.toBuilder()
+        .setFailure(reply.getFailure().toBuilder().setRetryAfterMs(RETRY_AFTER_MILLIS))
+        .build();
+  }
+}

@@ -1,0 +1,293 @@
+package io.viewq.server.api.connection;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.viewq.protocol.wire.Reply;
+import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The flow control of one client connection; a subclass speaks its protocol. It is the last handler
+ * of its pipeline, takes and gives plain bytes, and runs on its loop's thread.
+ *
+ * <p>Bytes stay undecoded until there is room for their request, and the socket is not read while
+ * any wait so. Epoll reports a client's departure even then. An idle connection holds no buffer and
+ * no timer.
+ */
+public abstract class Connection extends ChannelInboundHandlerAdapter {
+  private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+
+  /** A batch of replies is sent once it is this large, and no request is taken behind as much. */
+  private static final int BATCH_BYTES = 64 << 10;
+
+  /** Each connection may hold this much uncounted, so small requests pass when buffers are full. */
+  private static final int UNCOUNTED_BYTES = 4 << 10;
+
+  private static final int SWEEPS_OF_LINGERING = 3;
+
+  private enum Phase {
+    SERVING,
+    /** Takes no more requests, and lingers once its replies are sent. */
+    FINISHING,
+    /** Discards input for a while: closing on unread bytes would reset the last reply away. */
+    LINGERING,
+    /** Takes no more requests, and closes once its replies are sent. */
+    LEAVING
+  }
+
+  private final SocketChannel channel;
+  private final Loop loop;
+  private final Port port;
+  private final Outbox outbox;
+  private ByteBuf input = Unpooled.EMPTY_BUFFER;
+  private Phase phase = Phase.SERVING;
+  private long countedBytes;
+  private int sweepsAwaitingInput;
+  private int sweepsAwaitingReader;
+  private boolean hasNewReplies;
+  private volatile boolean closed;
+
+  protected Connection(SocketChannel channel, Loop loop, Port port) {
+    this.channel = channel;
+    this.loop = loop;
+    this.port = port;
+    this.outbox = new Outbox(channel, this::readerProgressed);
+  }
+
+  /** Whether another request may be in flight. */
+  protected abstract boolean hasRoom();
+
+  /** Consumes input, up to the end of one request. Returns false if that needs more bytes. */
+  protected abstract boolean takeRequest(ByteBuf input);
+
+  /** Returns the memory held for a request that is partly consumed; 0 only if there is none. */
+  protected abstract int partialRequestBytes();
+
+  /** Writes the reply to an exchange. */
+  protected abstract void answer(Exchange exchange, Reply reply);
+
+  /** Whether a reply is due soon. That of a waiting claim is not. */
+  protected abstract boolean owesReplies();
+
+  /** Tells the client that its unfinished request is dropped, as too slow or for lack of memory. */
+  protected abstract void explain(Drop reason);
+
+  protected final Loop loop() {
+    return loop;
+  }
+
+  /** Returns a buffer with an array and room for so many bytes, to be sent with its batch. */
+  protected final ByteBuf output(int bytes) {
+    return outbox.reserve(bytes);
+  }
+
+  /** Takes no more requests, and ends the connection once its replies are sent. */
+  protected final void finish() {
+    if (phase == Phase.SERVING) {
+      phase = Phase.FINISHING;
+    }
+  }
+
+  protected final void finish(Drop reason) {
+    loop.metrics().dropped(reason);
+    finish();
+  }
+
+  protected final boolean isServing() {
+    return phase == Phase.SERVING;
+  }
+
+  /** Runs a step on the connection's thread, later, and sends what it wrote. For any thread. */
+  protected final void later(Runnable step) {
+    loop.execute(
+        () -> {
+          guarded(step);
+          proceed();
+        });
+  }
+
+  @Override
+  public final void channelRead(ChannelHandlerContext context, Object message) {
+    input =
+        ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(context.alloc(), input, (ByteBuf) message);
+    takeRequests();
+  }
+
+  @Override
+  public final void channelReadComplete(ChannelHandlerContext context) {
+    proceed();
+  }
+
+  @Override
+  public final void channelInactive(ChannelHandlerContext context) {
+    closed = true;
+  }
+
+  @Override
+  public final void handlerRemoved(ChannelHandlerContext context) {
+    closed = true;
+    discardInput();
+    outbox.discard();
+    loop.buffers().giveBack(countedBytes);
+    loop.forget(this);
+  }
+
+  @Override
+  public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    fail(cause);
+  }
+
+  final boolean isClosed() {
+    return closed;
+  }
+
+  /** Writes a reply. Returns true for the first since {@link #proceed}, which is then due. */
+  final boolean deliver(Exchange exchange) {
+    Reply reply = exchange.answer();
+    loop.metrics().answered(port, exchange, reply);
+    guarded(
+        () -> {
+          answer(exchange, reply);
+          if (outbox.batchBytes() >= BATCH_BYTES) {
+            outbox.send();
+            countMemory();
+          }
+        });
+    boolean first = !hasNewReplies;
+    hasNewReplies = true;
+    return first;
+  }
+
+  /** Does all that can be done now: takes requests, sends replies, and closes if it is time. */
+  final void proceed() {
+    hasNewReplies = false;
+    guarded(
+        () -> {
+          takeRequests();
+          outbox.send();
+          countMemory();
+          closeIfDone();
+        });
+  }
+
+  final void checkDeadlines() {
+    boolean midRequest = isServing() && !isFull() && hasPartialRequest();
+    sweepsAwaitingInput = midRequest || phase == Phase.LINGERING ? sweepsAwaitingInput + 1 : 0;
+    sweepsAwaitingReader = outbox.blockedBytes() > 0 ? sweepsAwaitingReader + 1 : 0;
+    if (sweepsAwaitingReader > Loop.SWEEPS_OF_PATIENCE) {
+      drop(Drop.NOT_READING);
+    } else if (phase == Phase.LINGERING && sweepsAwaitingInput > SWEEPS_OF_LINGERING) {
+      close();
+    } else if (sweepsAwaitingInput > Loop.SWEEPS_OF_PATIENCE) {
+      dropPartialRequest(Drop.SLOW_REQUEST);
+    }
+  }
+
+  final void leave() {
+    phase = Phase.LEAVING;
+    proceed();
+  }
+
+  final void close() {
+    closed = true;
+    var _ = channel.close();
+  }
+
+  private void takeRequests() {
+    while (isServing() && !closed && input.isReadable() && !isFull() && takeRequest(input)) {
+      sweepsAwaitingInput = 0;
+      if (outbox.batchBytes() >= BATCH_BYTES) {
+        outbox.send();
+      }
+    }
+    if (isServing() && input.isReadable()) {
+      input.discardSomeReadBytes();
+    } else {
+      discardInput();
+    }
+    channel.config().setAutoRead(!(input.isReadable() && isFull()));
+  }
+
+  private boolean isFull() {
+    return !hasRoom() || outbox.blockedBytes() >= BATCH_BYTES;
+  }
+
+  private boolean hasPartialRequest() {
+    return input.isReadable() || partialRequestBytes() > 0;
+  }
+
+  private void discardInput() {
+    input.release();
+    input = Unpooled.EMPTY_BUFFER;
+  }
+
+  private void countMemory() {
+    long held = input.capacity() + (long) partialRequestBytes() + outbox.blockedBytes();
+    long growth = Math.max(0, held - UNCOUNTED_BYTES) - countedBytes;
+    countedBytes += growth;
+    if (growth < 0) {
+      loop.buffers().giveBack(-growth);
+    } else if (growth > 0 && !loop.buffers().take(growth)) {
+      if (isServing() && !isFull() && outbox.blockedBytes() == 0) {
+        dropPartialRequest(Drop.BUFFERS_FULL);
+      } else {
+        drop(Drop.BUFFERS_FULL);
+      }
+    }
+  }
+
+  private void closeIfDone() {
+    if (isServing() || owesReplies() || outbox.blockedBytes() > 0) {
+      return;
+    }
+    if (phase == Phase.LEAVING) {
+      close();
+    } else if (phase == Phase.FINISHING) {
+      phase = Phase.LINGERING;
+      sweepsAwaitingInput = 0;
+      var _ = channel.shutdownOutput();
+    }
+  }
+
+  private void readerProgressed() {
+    // This may be inside a write, which is no place to start another.
+    later(() -> sweepsAwaitingReader = 0);
+  }
+
+  private void dropPartialRequest(Drop reason) {
+    finish(reason);
+    guarded(() -> explain(reason));
+    proceed();
+  }
+
+  private void drop(Drop reason) {
+    loop.metrics().dropped(reason);
+    close();
+  }
+
+  /** Runs a step unless the connection is closed. Its failure must not touch other connections. */
+  private void guarded(Runnable step) {
+    if (closed) {
+      return;
+    }
+    try {
+      step.run();
+    } catch (RuntimeException e) {
+      fail(e);
+    }
+  }
+
+  private void fail(Throwable cause) {
+    if (cause instanceof IOException) {
+      close();
+    } else {
+      LOG.error("Closing the connection from {}", channel.remoteAddress(), cause);
+      drop(Drop.INTERNAL_ERROR);
+    }
+  }
+}

@@ -1,0 +1,11 @@
+package io.viewq.server.api.connection;
+
+/** Why the node ended a connection. */
+public enum Drop {
+  TOO_MANY_CONNECTIONS,
+  BUFFERS_FULL,
+  SLOW_REQUEST,
+  NOT_READING,
+  BROKEN_FRAMING,
+  INTERNAL_ERROR
+}

@@ -1,0 +1,69 @@
+package io.viewq.server.api.connection;
+
+import static java.util.Objects.requireNonNull;
+
+import io.viewq.dispatch.Caller;
+import io.viewq.group.Invariant;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import org.jspecify.annotations.Nullable;
+
+/** One request in flight, which carries its reply back to its connection's thread. */
+public final class Exchange implements Caller {
+  private final Connection connection;
+  private final Request request;
+  private final Verb verb;
+  private final long startNanos = System.nanoTime();
+  private volatile boolean abandoned;
+
+  // Both reach the loop's thread through Loop.post.
+  private @Nullable Reply reply;
+  @Nullable Exchange link;
+
+  public Exchange(Connection connection, Request request) {
+    this.connection = connection;
+    this.request = request;
+    this.verb = Verb.of(request);
+  }
+
+  @Override
+  public void reply(Reply reply) {
+    Invariant.check(this.reply == null, "A request got a second reply");
+    this.reply = reply;
+    connection.loop().post(this);
+  }
+
+  @Override
+  public boolean isGone() {
+    return abandoned || connection.isClosed();
+  }
+
+  public void abandon() {
+    abandoned = true;
+  }
+
+  public Request request() {
+    return request;
+  }
+
+  /** Whether it is a claim that may wait, and so stay in flight for a long time. */
+  public boolean waits() {
+    return verb == Verb.WAITING_CLAIM;
+  }
+
+  Connection connection() {
+    return connection;
+  }
+
+  Verb verb() {
+    return verb;
+  }
+
+  long startNanos() {
+    return startNanos;
+  }
+
+  Reply answer() {
+    return requireNonNull(reply);
+  }
+}

@@ -1,0 +1,154 @@
+package io.viewq.server.api.connection;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.channel.socket.SocketChannel;
+import io.netty.util.concurrent.EventExecutor;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One event loop's connections. Replies from other threads pile up here, so that however many there
+ * are, they cost one wake-up of the loop and one write to each socket.
+ */
+public final class Loop {
+  /** Deadlines are counted in sweeps, so a pause of the process is not held against clients. */
+  static final int SWEEPS_OF_PATIENCE = 30;
+
+  private final EventExecutor thread;
+  private final PortLimits limits;
+  private final Allowance seats;
+  private final Allowance buffers;
+  private final PortMetrics metrics;
+  private final Set<Connection> connections = new HashSet<>();
+  private final List<Connection> answered = new ArrayList<>();
+  private final Future<?> sweeps;
+  private final CompletableFuture<@Nullable Void> emptied = new CompletableFuture<>();
+  private boolean closing;
+
+  /** A stack linked through the exchanges themselves, so bounded by the requests in flight. */
+  private final AtomicReference<@Nullable Exchange> newestReply = new AtomicReference<>();
+
+  Loop(
+      EventExecutor thread,
+      PortLimits limits,
+      Allowance seats,
+      Allowance buffers,
+      PortMetrics metrics) {
+    this.thread = thread;
+    this.limits = limits;
+    this.seats = seats;
+    this.buffers = buffers;
+    this.metrics = metrics;
+    long periodNanos = limits.patience().toNanos() / SWEEPS_OF_PATIENCE;
+    this.sweeps = thread.scheduleWithFixedDelay(this::sweep, periodNanos, periodNanos, NANOSECONDS);
+  }
+
+  public PortLimits limits() {
+    return limits;
+  }
+
+  public PortMetrics metrics() {
+    return metrics;
+  }
+
+  Allowance buffers() {
+    return buffers;
+  }
+
+  void admit(SocketChannel channel, Connections.Factory protocol) {
+    if (!seats.take(1) || closing) {
+      seats.giveBack(1);
+      metrics.dropped(Drop.TOO_MANY_CONNECTIONS);
+      var _ = channel.close();
+      return;
+    }
+    Connection connection = protocol.create(channel, this);
+    connections.add(connection);
+    channel.pipeline().addLast(connection);
+  }
+
+  void forget(Connection connection) {
+    connections.remove(connection);
+    seats.giveBack(1);
+    completeIfEmptied();
+  }
+
+  /** Any thread may call this. Only the first reply of a batch wakes the loop. */
+  void post(Exchange exchange) {
+    Exchange older;
+    do {
+      older = newestReply.get();
+      exchange.link = older;
+    } while (!newestReply.compareAndSet(older, exchange));
+    if (older == null) {
+      execute(this::deliverReplies);
+    }
+  }
+
+  /** Runs the task on the loop, unless that has shut down and taken its connections with it. */
+  void execute(Runnable task) {
+    try {
+      thread.execute(task);
+    } catch (RejectedExecutionException e) {
+      emptied.complete(null);
+    }
+  }
+
+  CompletableFuture<@Nullable Void> close(Duration grace) {
+    execute(
+        () -> {
+          closing = true;
+          sweeps.cancel(false);
+          List.copyOf(connections).forEach(Connection::leave);
+          Runnable cutOff = () -> List.copyOf(connections).forEach(Connection::close);
+          var _ = thread.schedule(cutOff, grace.toNanos(), NANOSECONDS);
+          completeIfEmptied();
+        });
+    return emptied;
+  }
+
+  private void deliverReplies() {
+    Exchange exchange = reversed(newestReply.getAndSet(null));
+    while (exchange != null) {
+      Connection connection = exchange.connection();
+      if (connection.deliver(exchange)) {
+        answered.add(connection);
+      }
+      Exchange next = exchange.link;
+      exchange.link = null;
+      exchange = next;
+    }
+    answered.forEach(Connection::proceed);
+    answered.clear();
+  }
+
+  private static @Nullable Exchange reversed(@Nullable Exchange newest) {
+    Exchange oldest = null;
+    while (newest != null) {
+      Exchange older = newest.link;
+      newest.link = oldest;
+      oldest = newest;
+      newest = older;
+    }
+    return oldest;
+  }
+
+  private void sweep() {
+    List.copyOf(connections).forEach(Connection::checkDeadlines);
+  }
+
+  private void completeIfEmptied() {
+    if (closing && connections.isEmpty()) {
+      emptied.complete(null);
+    }
+  }
+}

@@ -1,0 +1,42 @@
+package io.viewq.server.api.connection;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+
+/**
+ * What clients may take up on one node.
+ *
+ * @param connections on both ports together; one more is closed as soon as it is accepted
+ * @param bufferedBytes of unfinished requests and unsent replies, over all connections; beyond it,
+ *     a connection that needs more is dropped
+ * @param patience how long one request may take to arrive, and a reply to be read
+ * @param requestsInFlight on one native connection; beyond it, the node stops reading
+ * @param waitingClaims on one native connection; one more is refused as overloaded
+ */
+public record PortLimits(
+    int connections,
+    long bufferedBytes,
+    Duration patience,
+    int requestsInFlight,
+    int waitingClaims) {
+
+  private static final int MAX_CONNECTIONS = 100_000;
+  private static final long MAX_BUFFERED_BYTES = 256L << 20;
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+  private static final int REQUESTS_IN_FLIGHT = 16_384;
+  private static final int WAITING_CLAIMS = 65_536;
+
+  /** Returns limits that leave files and memory for the log, the store and the peers. */
+  public static PortLimits standard() {
+    long files =
+        ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+            .getMaxFileDescriptorCount();
+    return new PortLimits(
+        (int) Math.min(MAX_CONNECTIONS, files - files / 8),
+        Math.min(MAX_BUFFERED_BYTES, Runtime.getRuntime().maxMemory() / 4),
+        PATIENCE,
+        REQUESTS_IN_FLIGHT,
+        WAITING_CLAIMS);
+  }
+}

@@ -1,0 +1,175 @@
+package io.viewq.server.api.http;
+
+import static io.viewq.dispatch.validation.InvalidRequestException.invalid;
+
+import io.viewq.dispatch.validation.Fields;
+import io.viewq.dispatch.validation.InvalidRequestException;
+import io.viewq.protocol.Limits;
+import io.viewq.protocol.wire.Cancel;
+import io.viewq.protocol.wire.Claim;
+import io.viewq.protocol.wire.ClaimTask;
+import io.viewq.protocol.wire.Complete;
+import io.viewq.protocol.wire.Configure;
+import io.viewq.protocol.wire.Enqueue;
+import io.viewq.protocol.wire.Extend;
+import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.OnOverdue;
+import io.viewq.protocol.wire.OpenSession;
+import io.viewq.protocol.wire.Release;
+import io.viewq.protocol.wire.Requeue;
+import io.viewq.protocol.wire.Update;
+import io.viewq.protocol.wire.Write;
+import org.jspecify.annotations.Nullable;
+
+/** The JSON form of each command. The rules for the values are validation's, and come later. */
+final class Commands {
+  /** Reads one verb's body into a write. */
+  interface Decoder {
+    Write.Builder decode(byte[] body, Write.Builder write) throws InvalidRequestException;
+  }
+
+  static final String VERBS =
+      "enqueue, claim, complete, requeue, extend, cancel, release, update, configure";
+
+  // An empty worker is checked here because the native message takes it for an absent one.
+  static final Shape<OpenSession.Builder> OPEN_SESSION =
+      Shape.<OpenSession.Builder>empty()
+          .optional("worker", (to, json) -> to.setWorker(Fields.name("worker", json.string())));
+
+  private static final Shape<NewTask.Builder> NEW_TASK =
+      Shape.<NewTask.Builder>empty()
+          .optional("id", (to, json) -> to.setId(json.string()))
+          .required("payload", (to, json) -> to.setPayload(json.verbatim()))
+          .optional("priority", (to, json) -> to.setPriority(json.int64()))
+          .optional("delay_ms", (to, json) -> to.setDelayMs(json.int64()))
+          .optional("lock", (to, json) -> to.setLock(json.string()))
+          .optional("reply_to", (to, json) -> to.setReplyTo(json.string()));
+
+  private static final Shape<Enqueue.Builder> ENQUEUE =
+      Shape.<Enqueue.Builder>empty()
+          .required("queue", (to, json) -> to.setQueue(json.string()))
+          .required("tasks", Commands::readTasks);
+
+  private static final Shape<Claim.Builder> NEXT =
+      Shape.<Claim.Builder>empty()
+          .required("queues", Commands::readQueues)
+          .optional("max", (to, json) -> to.setMax(json.int32()))
+          .optional("lease_ms", (to, json) -> to.setLeaseMs(json.int64()));
+
+  private static final Shape<EitherClaim> CLAIM =
+      Shape.<EitherClaim>empty()
+          .optional("queues", (to, json) -> readQueues(to.claim, json))
+          .optional("max", (to, json) -> to.claim.setMax(json.int32()))
+          .optional("lease_ms", (to, json) -> to.claim.setLeaseMs(json.int64()))
+          .optional("wait_ms", (to, json) -> to.waitMillis = json.int32())
+          .optional("task", (to, json) -> to.task = json.string());
+
+  private static final Shape<Complete.Builder> COMPLETE =
+      Shape.<Complete.Builder>empty()
+          .required("task", (to, json) -> to.setTask(json.string()))
+          .required("token", (to, json) -> to.setToken(json.int64()))
+          .optionalJson("result", (to, json) -> to.setResult(json.verbatim()))
+          .optional("next", (to, json) -> to.setNext(json.object(NEXT, Claim.newBuilder())));
+
+  private static final Shape<Requeue.Builder> REQUEUE =
+      Shape.<Requeue.Builder>empty()
+          .required("task", (to, json) -> to.setTask(json.string()))
+          .required("token", (to, json) -> to.setToken(json.int64()))
+          .optional("delay_ms", (to, json) -> to.setDelayMs(json.int64()))
+          .optional("priority", (to, json) -> to.setPriority(json.int64()))
+          .optional("reason", (to, json) -> to.setReason(json.string()));
+
+  private static final Shape<Extend.Builder> EXTEND =
+      Shape.<Extend.Builder>empty()
+          .required("task", (to, json) -> to.setTask(json.string()))
+          .required("token", (to, json) -> to.setToken(json.int64()))
+          .optional("lease_ms", (to, json) -> to.setLeaseMs(json.int64()));
+
+  private static final Shape<Cancel.Builder> CANCEL =
+      Shape.<Cancel.Builder>empty().required("task", (to, json) -> to.setTask(json.string()));
+
+  private static final Shape<Release.Builder> RELEASE =
+      Shape.<Release.Builder>empty()
+          .required("task", (to, json) -> to.setTask(json.string()))
+          .optional("reason", (to, json) -> to.setReason(json.string()));
+
+  private static final Shape<Update.Builder> UPDATE =
+      Shape.<Update.Builder>empty()
+          .required("task", (to, json) -> to.setTask(json.string()))
+          .optional("priority", (to, json) -> to.setPriority(json.int64()))
+          .optional("queue", (to, json) -> to.setQueue(json.string()));
+
+  private static final Shape<Configure.Builder> CONFIGURE =
+      Shape.<Configure.Builder>empty()
+          .required("queue", (to, json) -> to.setQueue(json.string()))
+          .optional("paused", (to, json) -> to.setPaused(json.bool()))
+          .optional("lease_ms", (to, json) -> to.setLeaseMs(json.int64()))
+          .optional("max_attempts", (to, json) -> to.setMaxAttempts(json.int32()))
+          .optional("on_overdue", (to, json) -> to.setOnOverdueValue(onOverdue(json.string())));
+
+  /** The body of {@code claim}, which is one of two commands. */
+  private static final class EitherClaim {
+    final Claim.Builder claim = Claim.newBuilder();
+    int waitMillis;
+    @Nullable String task;
+
+    Write.Builder addTo(Write.Builder write) throws InvalidRequestException {
+      write.setWaitMs(waitMillis);
+      if (task == null) {
+        return write.setClaim(claim);
+      }
+      if (claim.getQueuesCount() > 0 || claim.hasMax()) {
+        throw invalid("A claim of one `task` takes neither `queues` nor `max`. Leave them out.");
+      }
+      ClaimTask.Builder scanned = ClaimTask.newBuilder().setTask(task);
+      if (claim.hasLeaseMs()) {
+        scanned.setLeaseMs(claim.getLeaseMs());
+      }
+      return write.setClaimTask(scanned);
+    }
+  }
+
+  private Commands() {}
+
+  /** Returns null if there is no such verb. */
+  static @Nullable Decoder decoderOf(String verb) {
+    return switch (verb) {
+      case "enqueue" ->
+          (body, to) -> to.setEnqueue(JsonBody.read(body, ENQUEUE, Enqueue.newBuilder()));
+      case "claim" -> (body, to) -> JsonBody.read(body, CLAIM, new EitherClaim()).addTo(to);
+      case "complete" ->
+          (body, to) -> to.setComplete(JsonBody.read(body, COMPLETE, Complete.newBuilder()));
+      case "requeue" ->
+          (body, to) -> to.setRequeue(JsonBody.read(body, REQUEUE, Requeue.newBuilder()));
+      case "extend" -> (body, to) -> to.setExtend(JsonBody.read(body, EXTEND, Extend.newBuilder()));
+      case "cancel" -> (body, to) -> to.setCancel(JsonBody.read(body, CANCEL, Cancel.newBuilder()));
+      case "release" ->
+          (body, to) -> to.setRelease(JsonBody.read(body, RELEASE, Release.newBuilder()));
+      case "update" -> (body, to) -> to.setUpdate(JsonBody.read(body, UPDATE, Update.newBuilder()));
+      case "configure" ->
+          (body, to) -> to.setConfigure(JsonBody.read(body, CONFIGURE, Configure.newBuilder()));
+      default -> null;
+    };
+  }
+
+  private static void readTasks(Enqueue.Builder enqueue, JsonBody json)
+      throws InvalidRequestException {
+    json.array(
+        Limits.TASKS_PER_REQUEST,
+        () -> enqueue.addTasks(json.object(NEW_TASK, NewTask.newBuilder())));
+  }
+
+  private static void readQueues(Claim.Builder claim, JsonBody json)
+      throws InvalidRequestException {
+    json.array(Limits.QUEUES_PER_CLAIM, () -> claim.addQueues(json.string()));
+  }
+
+  /** Any other word becomes an unknown value, for validation to refuse. */
+  private static int onOverdue(String word) {
+    return switch (word) {
+      case "hold" -> OnOverdue.HOLD_VALUE;
+      case "requeue" -> OnOverdue.REQUEUE_VALUE;
+      default -> -1;
+    };
+  }
+}

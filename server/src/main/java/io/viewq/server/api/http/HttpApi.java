@@ -1,0 +1,79 @@
+package io.viewq.server.api.http;
+
+import io.netty.handler.codec.http.HttpMethod;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.viewq.dispatch.validation.InvalidRequestException;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.server.api.Backend;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The table of paths. One instance serves all of a node's connections. */
+public final class HttpApi {
+  private static final List<String> ZONES = List.of("v1", "zones");
+  private static final List<String> GROUPS = List.of("v1", "node", "groups");
+
+  private final BrowserGuard guard;
+  private final NodePages pages;
+
+  public HttpApi(InetSocketAddress address, Backend backend, PrometheusRegistry registry) {
+    this.guard = new BrowserGuard(address);
+    this.pages = new NodePages(backend, registry);
+  }
+
+  Route route(Received received) throws InvalidRequestException {
+    String objection = guard.objectionTo(received.head().headers());
+    if (objection != null) {
+      return new Route.Done(Errors.of(ErrorCode.FORBIDDEN, objection));
+    }
+    Target target = Target.parse(received.head().uri());
+    Endpoint endpoint = find(target.path());
+    if (endpoint == null) {
+      return new Route.Done(
+          Errors.notFound(
+              "There is no such path. Under /v1/zones/ZONE/, POST to sessions, resolve, "
+                  + Commands.VERBS
+                  + ", or GET tasks/ID, queues, queues/QUEUE, queues/QUEUE/tasks or"
+                  + " workers/WORKER."));
+    }
+    return endpoint.route(received, target);
+  }
+
+  private @Nullable Endpoint find(List<String> path) {
+    if (isBelow(ZONES, path)) {
+      String zone = path.get(ZONES.size());
+      List<String> rest = path.subList(ZONES.size() + 1, path.size());
+      return rest.isEmpty()
+          ? new Endpoint(HttpMethod.GET, (_, _) -> new Route.Done(pages.placement(zone)))
+          : ZoneRoutes.find(zone, rest);
+    }
+    if (isBelow(GROUPS, path) && path.size() == GROUPS.size() + 1) {
+      return new Endpoint(HttpMethod.GET, (_, _) -> new Route.Pending(pages.group(path.getLast())));
+    }
+    return switch (String.join("/", path)) {
+      case "live" -> page(pages::live);
+      case "ready" -> page(pages::ready);
+      case "metrics" -> page(pages::metrics);
+      case "v1/cluster" -> page(pages::cluster);
+      case "v1/node" -> new Endpoint(HttpMethod.GET, (_, _) -> new Route.Pending(pages.node()));
+      case "v1/node/recover" -> new Endpoint(HttpMethod.POST, this::recover);
+      default -> null;
+    };
+  }
+
+  /** Recovery can lose data, so an option that it would ignore must stop it. */
+  private Route recover(Received received, Target target) throws InvalidRequestException {
+    target.allowOnly(List.of());
+    return new Route.Pending(JsonBody.read(received.body(), Shape.empty(), pages).recover());
+  }
+
+  private static Endpoint page(Supplier<Response> page) {
+    return new Endpoint(HttpMethod.GET, (_, _) -> new Route.Done(page.get()));
+  }
+
+  private static boolean isBelow(List<String> prefix, List<String> path) {
+    return path.size() > prefix.size() && path.subList(0, prefix.size()).equals(prefix);
+  }
+}

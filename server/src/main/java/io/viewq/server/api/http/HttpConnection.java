@@ -1,0 +1,127 @@
+package io.viewq.server.api.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import io.viewq.dispatch.validation.InvalidRequestException;
+import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import io.viewq.server.api.Backend;
+import io.viewq.server.api.connection.Connection;
+import io.viewq.server.api.connection.Drop;
+import io.viewq.server.api.connection.Exchange;
+import io.viewq.server.api.connection.Loop;
+import io.viewq.server.api.connection.Port;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One HTTP connection. It serves one request at a time, so pipelined ones keep their order. */
+public final class HttpConnection extends Connection {
+  private final Backend backend;
+  private final HttpApi api;
+  private final RequestReader reader =
+      new RequestReader(() -> Response.writeContinue(this::output));
+
+  /** The request that is being served. */
+  private @Nullable HttpRequest current;
+
+  private boolean currentWaits;
+
+  public HttpConnection(SocketChannel channel, Loop loop, Backend backend, HttpApi api) {
+    super(channel, loop, Port.HTTP);
+    this.backend = backend;
+    this.api = api;
+  }
+
+  @Override
+  protected boolean hasRoom() {
+    return current == null;
+  }
+
+  @Override
+  protected boolean takeRequest(ByteBuf input) {
+    try {
+      Received received = reader.read(input);
+      if (received != null) {
+        serve(received);
+      }
+      return received != null;
+    } catch (InvalidRequestException e) {
+      // Where the next request begins is unknown, or behind a body that is not worth reading.
+      finish(Drop.BROKEN_FRAMING);
+      refuse(e);
+      return true;
+    }
+  }
+
+  @Override
+  protected int partialRequestBytes() {
+    return reader.heldBytes();
+  }
+
+  @Override
+  protected void answer(Exchange exchange, Reply reply) {
+    respond(ReplyJson.responseTo(reply));
+  }
+
+  @Override
+  protected boolean owesReplies() {
+    return current != null && !currentWaits;
+  }
+
+  @Override
+  protected void explain(Drop reason) {
+    reader.forget();
+    respond(
+        reason == Drop.SLOW_REQUEST
+            ? Errors.requestTimeout()
+            : Errors.of(
+                ErrorCode.OVERLOADED,
+                "The node has no memory left for large requests. Try again, here or elsewhere."));
+  }
+
+  private void serve(Received received) {
+    current = received.head();
+    currentWaits = false;
+    try {
+      switch (api.route(received)) {
+        case Route.Call(Request request) -> submit(request);
+        case Route.Done(Response response) -> respond(response);
+        case Route.Pending(CompletableFuture<Response> future) -> {
+          var _ = future.thenAccept(response -> later(() -> respond(response)));
+        }
+      }
+    } catch (InvalidRequestException e) {
+      refuse(e);
+    }
+  }
+
+  private void submit(Request request) throws InvalidRequestException {
+    ValidRequest valid = ValidRequest.of(request);
+    Exchange exchange = new Exchange(this, request);
+    currentWaits = exchange.waits();
+    backend.submit(valid, exchange);
+  }
+
+  private void refuse(InvalidRequestException refusal) {
+    Reply reply = refusal.reply();
+    loop().metrics().refused(Port.HTTP, reply.getFailure().getCode());
+    respond(ReplyJson.responseTo(reply));
+  }
+
+  private void respond(Response response) {
+    HttpRequest request = current;
+    current = null;
+    if (request != null && !HttpUtil.isKeepAlive(request)) {
+      finish();
+    }
+    response.writeHead(this::output, isServing());
+    if (request == null || !request.method().equals(HttpMethod.HEAD)) {
+      output(response.body().length).writeBytes(response.body());
+    }
+  }
+}

@@ -1,0 +1,174 @@
+package io.viewq.server.api.http;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.viewq.dispatch.validation.Fields;
+import io.viewq.dispatch.validation.InvalidRequestException;
+import io.viewq.group.Checkpoint.DeliveredView;
+import io.viewq.group.NodeId;
+import io.viewq.group.View;
+import io.viewq.protocol.Zones;
+import io.viewq.protocol.wire.ClusterMap;
+import io.viewq.protocol.wire.GroupPlacement;
+import io.viewq.protocol.wire.NodeAddress;
+import io.viewq.server.api.Backend;
+import io.viewq.server.api.Backend.ReplicaState;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** What a node answers by itself, also without a quorum. */
+final class NodePages {
+  private static final int ANSWER_WITHIN_SECONDS = 4;
+
+  private final Backend backend;
+  private final PrometheusRegistry registry;
+  private final PrometheusTextFormatWriter metricsWriter = PrometheusTextFormatWriter.create();
+
+  NodePages(Backend backend, PrometheusRegistry registry) {
+    this.backend = backend;
+    this.registry = registry;
+  }
+
+  Response live() {
+    return Response.ok(json -> json.put("live", true));
+  }
+
+  Response ready() {
+    return backend.isReady()
+        ? Response.ok(json -> json.put("ready", true))
+        : Errors.notReady(
+            "The node is starting, catching up, cut off or stopping."
+                + " GET /v1/node says what each group is waiting for.");
+  }
+
+  Response metrics() {
+    ByteArrayOutputStream text = new ByteArrayOutputStream();
+    try {
+      metricsWriter.write(text, registry.scrape());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return new Response(HttpResponseStatus.OK, "", text.toByteArray())
+        .with("Content-Type", metricsWriter.getContentType());
+  }
+
+  Response placement(String zone) throws InvalidRequestException {
+    ClusterMap map = backend.clusterMap();
+    int group = Zones.groupOf(Fields.name("zone", zone), map.getGroupsCount());
+    return Response.ok(json -> placement(json.put("zone", zone), group, map));
+  }
+
+  Response cluster() {
+    ClusterMap map = backend.clusterMap();
+    List<Integer> groups = IntStream.range(0, map.getGroupsCount()).boxed().toList();
+    return Response.ok(
+        json ->
+            json.put("cluster_id", map.getClusterId())
+                .put("node", nameOf(map.getNode()))
+                .put("retry_window_ms", map.getRetryWindowMs())
+                .objects("nodes", map.getNodesList(), NodePages::address)
+                .objects("groups", groups, (out, group) -> placement(out, group, map)));
+  }
+
+  CompletableFuture<Response> node() {
+    return inTime(
+        backend.replicas(),
+        replicas ->
+            Response.ok(json -> ownName(json).objects("groups", replicas, NodePages::replica)));
+  }
+
+  CompletableFuture<Response> group(String group) {
+    return inTime(
+        backend.replicas(),
+        replicas ->
+            replicas.stream()
+                .filter(replica -> Integer.toString(replica.group()).equals(group))
+                .findFirst()
+                .map(replica -> Response.ok(json -> replicaWithViews(json, replica)))
+                .orElseGet(
+                    () ->
+                        Errors.notFound(
+                            "This node has no replica of that group."
+                                + " GET /v1/cluster says which nodes have.")));
+  }
+
+  CompletableFuture<Response> recover() {
+    return inTime(
+        backend.recover(), groups -> Response.ok(json -> ownName(json).numbers("groups", groups)));
+  }
+
+  /** Renders on the common pool, since the thread that completes the facts orders messages. */
+  private static <T> CompletableFuture<Response> inTime(
+      CompletableFuture<T> facts, Function<T, Response> page) {
+    return facts
+        .thenApplyAsync(page)
+        .orTimeout(ANSWER_WITHIN_SECONDS, SECONDS)
+        .exceptionally(
+            _ -> Errors.notReady("The node's replicas did not answer. Try again, or see its log."));
+  }
+
+  private JsonWriter ownName(JsonWriter json) {
+    return json.put("node", nameOf(backend.clusterMap().getNode()));
+  }
+
+  private static void address(JsonWriter json, NodeAddress node) {
+    json.put("node", nameOf(node.getNumber()))
+        .put("host", node.getHost())
+        .put("port", node.getPort());
+  }
+
+  private static void placement(JsonWriter json, int group, ClusterMap map) {
+    GroupPlacement placement = map.getGroups(group);
+    json.put("group", group)
+        .strings("replicas", placement.getReplicasList().stream().map(NodeId::new).toList())
+        .putIf(placement.getSequencer() != 0, "sequencer", nameOf(placement.getSequencer()));
+  }
+
+  private static void replica(JsonWriter json, ReplicaState replica) {
+    json.put("group", replica.group()).put("role", replica.status().role());
+    replica
+        .delivered()
+        .view()
+        .ifPresentOrElse(
+            view -> json.object("view", out -> view(out, view)), () -> json.putNull("view"));
+    json.put("delivered", replica.delivered().position())
+        .put("digest", hex(replica.delivered().digest()))
+        .put("ready", replica.status().ready())
+        .putIf(!replica.status().ready(), "waiting_for", replica.status().waitingFor());
+  }
+
+  private static void replicaWithViews(JsonWriter json, ReplicaState replica) {
+    replica(json, replica);
+    json.objects("views", replica.delivered().views(), NodePages::deliveredView);
+  }
+
+  private static void deliveredView(JsonWriter json, DeliveredView delivered) {
+    view(json, delivered.view());
+    json.put("position", delivered.position())
+        .put("reason", delivered.view().reason())
+        .put("digest", hex(delivered.digest()));
+  }
+
+  private static void view(JsonWriter json, View view) {
+    json.put("id", view.id())
+        .strings("members", view.members())
+        .put("sequencer", view.sequencer().toString());
+  }
+
+  private static String nameOf(int node) {
+    return new NodeId(node).toString();
+  }
+
+  private static String hex(long digest) {
+    return HexFormat.of().toHexDigits(digest);
+  }
+}

@@ -1,0 +1,51 @@
+package io.viewq.server.api.http;
+
+import static io.viewq.dispatch.validation.InvalidRequestException.invalid;
+
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.util.AsciiString;
+import io.viewq.dispatch.validation.InvalidRequestException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The {@code SESSION:SEQ} in a write's {@code Idempotency-Key} header. */
+record OperationId(String session, long seq) {
+  private static final AsciiString HEADER = AsciiString.cached("idempotency-key");
+
+  static OperationId of(HttpRequest request) throws InvalidRequestException {
+    String key = keyOf(request);
+    if (key == null) {
+      throw invalid(
+          "The Idempotency-Key header is missing. Open a session, and send SESSION:SEQ,"
+              + " counting SEQ up from 1.");
+    }
+    int colon = key.lastIndexOf(':');
+    if (colon < 0 || key.startsWith("+", colon + 1)) {
+      throw malformed();
+    }
+    try {
+      return new OperationId(
+          key.substring(0, colon), Long.parseLong(key, colon + 1, key.length(), 10));
+    } catch (NumberFormatException e) {
+      throw malformed();
+    }
+  }
+
+  /** Returns the header without the quotes that it may have, or null if there is none. */
+  static @Nullable String keyOf(HttpRequest request) throws InvalidRequestException {
+    List<String> keys = request.headers().getAll(HEADER);
+    if (keys.isEmpty()) {
+      return null;
+    }
+    if (keys.size() > 1) {
+      throw invalid("The Idempotency-Key header is given twice. Give it once.");
+    }
+    String key = keys.getFirst();
+    boolean quoted = key.length() >= 2 && key.startsWith("\"") && key.endsWith("\"");
+    return quoted ? key.substring(1, key.length() - 1) : key;
+  }
+
+  private static InvalidRequestException malformed() {
+    return invalid("The Idempotency-Key must be SESSION:SEQ, where SEQ is from 1 to 2^63 - 1.");
+  }
+}

@@ -1,0 +1,182 @@
+package io.viewq.server.api.http;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.viewq.protocol.wire.Changed;
+import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.Completed;
+import io.viewq.protocol.wire.Failure;
+import io.viewq.protocol.wire.QueueInfo;
+import io.viewq.protocol.wire.QueueSettings;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Resolved;
+import io.viewq.protocol.wire.TaskInfo;
+import io.viewq.protocol.wire.TaskState;
+
+/** Turns replies into HTTP responses. */
+final class ReplyJson {
+  private static final long MILLIS_PER_SECOND = 1_000;
+
+  private ReplyJson() {}
+
+  static Response responseTo(Reply reply) {
+    HttpResponseStatus status = statusOf(reply);
+    Response response = Response.json(status, json -> reply(json, reply));
+    if (status.equals(HttpResponseStatus.TOO_MANY_REQUESTS)
+        || status.equals(HttpResponseStatus.SERVICE_UNAVAILABLE)
+        || status.equals(HttpResponseStatus.INSUFFICIENT_STORAGE)) {
+      long seconds = Math.ceilDiv(reply.getFailure().getRetryAfterMs(), MILLIS_PER_SECOND);
+      return response.with("Retry-After", Long.toString(Math.max(1, seconds)));
+    }
+    return response;
+  }
+
+  private static HttpResponseStatus statusOf(Reply reply) {
+    if (!reply.hasFailure()) {
+      return HttpResponseStatus.OK;
+    }
+    return switch (reply.getFailure().getCode()) {
+      case INVALID_REQUEST -> HttpResponseStatus.BAD_REQUEST;
+      case UNAUTHENTICATED -> HttpResponseStatus.UNAUTHORIZED;
+      case FORBIDDEN -> HttpResponseStatus.FORBIDDEN;
+      case TASK_NOT_FOUND -> HttpResponseStatus.NOT_FOUND;
+      case STALE_TOKEN, TASK_UNAVAILABLE, OPERATION_ABORTED -> HttpResponseStatus.CONFLICT;
+      case SESSION_SUPERSEDED, OPERATION_EXPIRED, SESSION_EXPIRED -> HttpResponseStatus.GONE;
+      case TOO_LARGE -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
+      case OPERATION_MISMATCH -> HttpResponseStatus.UNPROCESSABLE_ENTITY;
+      case OVERLOADED -> HttpResponseStatus.TOO_MANY_REQUESTS;
+      case NO_QUORUM -> HttpResponseStatus.SERVICE_UNAVAILABLE;
+      case OUTCOME_UNKNOWN -> HttpResponseStatus.GATEWAY_TIMEOUT;
+      case DISK_FULL -> HttpResponseStatus.INSUFFICIENT_STORAGE;
+      // No HTTP request has an `after`, so none can be out of order.
+      case OUT_OF_ORDER, ERROR_CODE_UNSPECIFIED, UNRECOGNIZED ->
+          HttpResponseStatus.INTERNAL_SERVER_ERROR;
+    };
+  }
+
+  private static void reply(JsonWriter json, Reply reply) {
+    result(json, reply);
+    if (reply.getPosition() != 0 || !reply.hasFailure()) {
+      json.put("position", reply.getPosition());
+    }
+    if (reply.getReplayed()) {
+      json.put("replayed", true);
+      if (reply.hasClaims() || reply.getCompleted().hasNext()) {
+        json.strings("revoked", reply.getRevokedList());
+      }
+    }
+  }
+
+  private static void result(JsonWriter json, Reply reply) {
+    switch (reply.getKindCase()) {
+      case FAILURE -> json.object("error", error -> failure(error, reply.getFailure()));
+      case ENQUEUED ->
+          json.objects(
+              "tasks",
+              reply.getEnqueued().getTasksList(),
+              (out, task) -> out.put("id", task.getId()).put("created", task.getCreated()));
+      case CLAIMS -> json.objects("tasks", reply.getClaims().getTasksList(), ReplyJson::claim);
+      case COMPLETED -> completed(json, reply.getCompleted());
+      case CHANGED -> changed(json, reply.getChanged());
+      case CONFIGURED ->
+          settings(
+              json.put("queue", reply.getConfigured().getQueue()),
+              reply.getConfigured().getSettings());
+      case SESSION_OPENED ->
+          json.put("session", reply.getSessionOpened().getSession())
+              .put("worker", reply.getSessionOpened().getWorker())
+              .objects("held", reply.getSessionOpened().getHeldList(), ReplyJson::claim);
+      case RESOLVED -> resolved(json, reply.getResolved());
+      case TASK -> task(json, reply.getTask());
+      case QUEUE -> queue(json, reply.getQueue());
+      case QUEUES -> json.objects("queues", reply.getQueues().getQueuesList(), ReplyJson::queue);
+      case TASKS ->
+          json.objects("tasks", reply.getTasks().getTasksList(), ReplyJson::task)
+              .putIf(reply.getTasks().hasNext(), "next", reply.getTasks().getNext());
+      case WORKER ->
+          json.put("worker", reply.getWorker().getWorker())
+              .objects("held", reply.getWorker().getHeldList(), ReplyJson::claim);
+      case CLUSTER, KIND_NOT_SET ->
+          throw new IllegalArgumentException("No zone replies with " + reply.getKindCase());
+    }
+  }
+
+  private static void failure(JsonWriter json, Failure failure) {
+    json.put("code", failure.getCode()).put("message", failure.getMessage());
+    if (failure.hasState()) {
+      json.put("state", failure.getState());
+    }
+    json.putIf(failure.hasHolder(), "holder", failure.getHolder());
+  }
+
+  private static void claim(JsonWriter json, ClaimedTask task) {
+    json.put("id", task.getId())
+        .put("queue", task.getQueue())
+        .verbatim("payload", task.getPayload())
+        .put("priority", task.getPriority())
+        .put("attempt", task.getAttempt())
+        .put("token", task.getToken())
+        .put("lease_ms", task.getLeaseMs())
+        .putIf(task.hasLock(), "lock", task.getLock());
+  }
+
+  private static void completed(JsonWriter json, Completed completed) {
+    json.put("state", TaskState.COMPLETED);
+    if (completed.hasNext()) {
+      json.objects("tasks", completed.getNext().getTasksList(), ReplyJson::claim);
+    }
+  }
+
+  private static void changed(JsonWriter json, Changed changed) {
+    json.put("state", changed.getState());
+    if (changed.hasCancelRequested()) {
+      json.put("cancel_requested", changed.getCancelRequested());
+    }
+  }
+
+  private static void resolved(JsonWriter json, Resolved resolved) {
+    if (resolved.hasOriginal()) {
+      json.put("outcome", "done")
+          .put("status", statusOf(resolved.getOriginal()).code())
+          .object("result", result -> reply(result, resolved.getOriginal()));
+    } else {
+      json.put("outcome", "aborted");
+    }
+  }
+
+  private static void task(JsonWriter json, TaskInfo task) {
+    json.put("id", task.getId())
+        .put("queue", task.getQueue())
+        .put("state", task.getState())
+        .put("priority", task.getPriority())
+        .put("attempt", task.getAttempt())
+        .put("cancel_requested", task.getCancelRequested())
+        .putIf(task.hasLock(), "lock", task.getLock())
+        .putIf(task.hasHolder(), "holder", task.getHolder())
+        .putIf(task.hasReason(), "reason", task.getReason());
+    if (task.hasPayload()) {
+      json.verbatim("payload", task.getPayload());
+    }
+    if (task.hasResult()) {
+      json.verbatim("result", task.getResult());
+    }
+  }
+
+  private static void queue(JsonWriter json, QueueInfo queue) {
+    json.put("queue", queue.getQueue())
+        .put("ready", queue.getReady())
+        .put("delayed", queue.getDelayed())
+        .put("claimed", queue.getClaimed())
+        .put("overdue", queue.getOverdue())
+        .put("dead", queue.getDead())
+        .put("completed", queue.getCompleted())
+        .put("cancelled", queue.getCancelled());
+    settings(json, queue.getSettings());
+  }
+
+  private static void settings(JsonWriter json, QueueSettings settings) {
+    json.put("paused", settings.getPaused())
+        .put("lease_ms", settings.getLeaseMs())
+        .put("max_attempts", settings.getMaxAttempts())
+        .put("on_overdue", settings.getOnOverdue());
+  }
+}

@@ -1,0 +1,53 @@
+package io.viewq.server.api.http;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.function.IntFunction;
+
+/**
+ * An HTTP response. Nothing in its head comes from a client.
+ *
+ * @param headers whole header lines, each with its line end
+ */
+record Response(HttpResponseStatus status, String headers, byte[] body) {
+  private static final String JSON = "Content-Type: application/json\r\n";
+
+  static Response json(HttpResponseStatus status, JsonWriter.Members members) {
+    return new Response(status, JSON, JsonWriter.encode(members));
+  }
+
+  static Response ok(JsonWriter.Members members) {
+    return json(HttpResponseStatus.OK, members);
+  }
+
+  static void writeContinue(IntFunction<ByteBuf> output) {
+    write(output, "HTTP/1.1 100 Continue\r\n\r\n");
+  }
+
+  Response with(String header, String value) {
+    return new Response(status, headers + header + ": " + value + "\r\n", body);
+  }
+
+  /** A cached read would not be linearizable, so no response may be stored. */
+  void writeHead(IntFunction<ByteBuf> output, boolean keepAlive) {
+    write(
+        output,
+        "HTTP/1.1 "
+            + status.code()
+            + " "
+            + status.reasonPhrase()
+            + "\r\n"
+            + headers
+            + "Content-Length: "
+            + body.length
+            + "\r\nCache-Control: no-store\r\nConnection: "
+            + (keepAlive ? "keep-alive" : "close")
+            + "\r\n\r\n");
+  }
+
+  private static void write(IntFunction<ByteBuf> output, String text) {
+    output.apply(text.length()).writeBytes(text.getBytes(US_ASCII));
+  }
+}

@@ -1,0 +1,138 @@
+package io.viewq.server.api.http;
+
+import static io.viewq.dispatch.validation.InvalidRequestException.invalid;
+
+import io.netty.handler.codec.http.HttpMethod;
+import io.viewq.dispatch.validation.InvalidRequestException;
+import io.viewq.protocol.wire.GetQueue;
+import io.viewq.protocol.wire.GetTask;
+import io.viewq.protocol.wire.GetWorker;
+import io.viewq.protocol.wire.ListQueues;
+import io.viewq.protocol.wire.ListTasks;
+import io.viewq.protocol.wire.OpenSession;
+import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Resolve;
+import io.viewq.protocol.wire.TaskState;
+import io.viewq.protocol.wire.Write;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The paths below {@code /v1/zones/{zone}}, each of which becomes a {@link Request}. */
+final class ZoneRoutes {
+  private static final List<String> LISTING_PARAMETERS = List.of("state", "limit", "after");
+
+  /** Fills in a request's kind. */
+  private interface Kind {
+    Request.Builder addTo(Request.Builder request, Received received, Target target)
+        throws InvalidRequestException;
+  }
+
+  private ZoneRoutes() {}
+
+  /** Returns what the path leads to, or null if it leads nowhere. */
+  static @Nullable Endpoint find(String zone, List<String> path) {
+    if (path.size() == 1) {
+      return findVerb(zone, path.getFirst());
+    }
+    String name = path.get(1);
+    if (path.size() == 3 && path.getFirst().equals("queues") && path.getLast().equals("tasks")) {
+      return call(
+          HttpMethod.GET,
+          LISTING_PARAMETERS,
+          zone,
+          (to, _, target) -> to.setListTasks(listing(name, target.query())));
+    }
+    if (path.size() > 2) {
+      return null;
+    }
+    return switch (path.getFirst()) {
+      case "tasks" -> get(zone, (to, _, _) -> to.setGetTask(GetTask.newBuilder().setTask(name)));
+      case "queues" ->
+          get(zone, (to, _, _) -> to.setGetQueue(GetQueue.newBuilder().setQueue(name)));
+      case "workers" ->
+          get(zone, (to, _, _) -> to.setGetWorker(GetWorker.newBuilder().setWorker(name)));
+      default -> null;
+    };
+  }
+
+  private static @Nullable Endpoint findVerb(String zone, String verb) {
+    Commands.Decoder command = Commands.decoderOf(verb);
+    if (command != null) {
+      return post(zone, (to, received, _) -> to.setWrite(write(command, received)));
+    }
+    return switch (verb) {
+      case "sessions" -> post(zone, (to, received, _) -> to.setOpenSession(opening(received)));
+      case "resolve" -> post(zone, (to, received, _) -> to.setResolve(resolve(received)));
+      case "queues" -> get(zone, (to, _, _) -> to.setListQueues(ListQueues.getDefaultInstance()));
+      default -> null;
+    };
+  }
+
+  private static Write.Builder write(Commands.Decoder command, Received received)
+      throws InvalidRequestException {
+    OperationId id = OperationId.of(received.head());
+    return command.decode(
+        received.body(), Write.newBuilder().setSession(id.session()).setSeq(id.seq()));
+  }
+
+  private static OpenSession.Builder opening(Received received) throws InvalidRequestException {
+    OpenSession.Builder opening = OpenSession.newBuilder();
+    String key = OperationId.keyOf(received.head());
+    if (key != null) {
+      opening.setKey(key);
+    }
+    return JsonBody.read(received.body(), Commands.OPEN_SESSION, opening);
+  }
+
+  private static Resolve.Builder resolve(Received received) throws InvalidRequestException {
+    OperationId id = OperationId.of(received.head());
+    Resolve.Builder resolve = Resolve.newBuilder().setSession(id.session()).setSeq(id.seq());
+    return JsonBody.read(received.body(), Shape.empty(), resolve);
+  }
+
+  private static ListTasks.Builder listing(String queue, Map<String, String> query)
+      throws InvalidRequestException {
+    ListTasks.Builder listing =
+        ListTasks.newBuilder().setQueue(queue).setState(state(query.getOrDefault("state", "")));
+    String limit = query.get("limit");
+    if (limit != null) {
+      try {
+        listing.setLimit(Integer.parseInt(limit));
+      } catch (NumberFormatException e) {
+        throw invalid("`limit` must be a number of tasks, such as 100.");
+      }
+    }
+    String after = query.get("after");
+    return after == null ? listing : listing.setAfter(after);
+  }
+
+  private static TaskState state(String word) {
+    return switch (word) {
+      case "ready" -> TaskState.READY;
+      case "delayed" -> TaskState.DELAYED;
+      case "claimed" -> TaskState.CLAIMED;
+      case "overdue" -> TaskState.OVERDUE;
+      case "dead" -> TaskState.DEAD;
+      default -> TaskState.TASK_STATE_UNSPECIFIED;
+    };
+  }
+
+  private static Endpoint get(String zone, Kind kind) {
+    return call(HttpMethod.GET, List.of(), zone, kind);
+  }
+
+  private static Endpoint post(String zone, Kind kind) {
+    return call(HttpMethod.POST, List.of(), zone, kind);
+  }
+
+  private static Endpoint call(HttpMethod method, List<String> parameters, String zone, Kind kind) {
+    return new Endpoint(
+        method,
+        (received, target) -> {
+          target.allowOnly(parameters);
+          return new Route.Call(
+              kind.addTo(Request.newBuilder().setZone(zone), received, target).build());
+        });
+  }
+}
