@@ -1,0 +1,46 @@
+package io.viewq.server;
+
+import io.viewq.dispatch.Caller;
+import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.group.NodeId;
+import io.viewq.server.host.Host;
+import io.viewq.server.host.HostedGroup;
+import io.viewq.server.relay.Refusals;
+import io.viewq.server.relay.Replicas;
+import java.util.Objects;
+
+/** Shows a host's groups to the router. */
+record HostedReplicas(Host host) implements Replicas {
+  /** A replica counts as serving through a lapse this short: most likely all are in a flush. */
+  private static final int LAPSE_MILLIS = 300;
+
+  @Override
+  public boolean holds(int group) {
+    return host.group(group) != null;
+  }
+
+  @Override
+  public boolean serves(int group) {
+    HostedGroup hosted = host.group(group);
+    return hosted != null && hosted.servedWithin(LAPSE_MILLIS) && !host.isStuck();
+  }
+
+  @Override
+  public int sequencerOf(int group) {
+    HostedGroup hosted = host.group(group);
+    NodeId sequencer = hosted == null ? null : hosted.status().sequencer();
+    return sequencer == null ? 0 : sequencer.number();
+  }
+
+  @Override
+  public boolean suspects(NodeId node) {
+    return host.suspicions().isSuspected(node);
+  }
+
+  @Override
+  public void submit(int group, ValidRequest request, Caller caller) {
+    if (!Objects.requireNonNull(host.group(group)).offer(request, caller)) {
+      caller.reply(Refusals.OVERLOADED);
+    }
+  }
+}

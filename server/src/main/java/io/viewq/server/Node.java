@@ -1,0 +1,179 @@
+package io.viewq.server;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.viewq.group.Clock;
+import io.viewq.server.api.Backend;
+import io.viewq.server.api.ClientPorts;
+import io.viewq.server.config.Address;
+import io.viewq.server.config.NodeConfig;
+import io.viewq.server.config.Sizing;
+import io.viewq.server.host.Host;
+import io.viewq.server.host.Surroundings;
+import io.viewq.server.loop.IoLoop;
+import io.viewq.server.peer.Identity;
+import io.viewq.server.peer.PeerPort;
+import io.viewq.server.peer.Purpose;
+import io.viewq.server.relay.Router;
+import io.viewq.storage.NodeStorage;
+import io.viewq.storage.StorageConfig;
+import io.viewq.storage.identity.Owner;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One running node: its parts, and the order in which they start and stop. */
+public final class Node implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+  private static final int HANDOVER_MILLIS = 2_000;
+  private static final int CHECKPOINT_MILLIS = 10_000;
+
+  private final NodeConfig config;
+  private final Deque<Runnable> closers;
+  private final Host host;
+  private final Router router;
+  private final Backend backend;
+  private final ClientPorts clientPorts;
+
+  /**
+   * Recovers the data directory and begins to serve. The node is ready once it has found its peers.
+   *
+   * @param failed told, on any thread, of a bug or a broken disk. It must end the process: to the
+   *     rest of the cluster that is only a crash, while going on might give a wrong answer
+   * @throws IOException with a message for the operator, if the directory or a port cannot be had
+   */
+  public static Node start(NodeConfig config, Path data, Sizing sizing, Consumer<Throwable> failed)
+      throws IOException {
+    Deque<Runnable> closers = new ArrayDeque<>();
+    try {
+      return new Node(config, data, sizing, failed, closers);
+    } catch (IOException e) {
+      closers.forEach(Runnable::run);
+      throw e;
+    }
+  }
+
+  private Node(
+      NodeConfig config,
+      Path data,
+      Sizing sizing,
+      Consumer<Throwable> failed,
+      Deque<Runnable> closers)
+      throws IOException {
+    this.config = config;
+    this.closers = closers;
+    Clock clock = new SystemClock();
+    Identity identity = new Identity(config, new SecureRandom().nextLong());
+    IoLoop ordering = new IoLoop("ordering", failed);
+    closers.push(ordering::close);
+
+    Owner owner = new Owner(config.cluster().name(), config.self());
+    NodeStorage storage = NodeStorage.open(new StorageConfig(data, owner), clock, ordering, failed);
+    closers.push(storage::close);
+    LOG.info(
+        "{} has its data in {} ({}: {})",
+        owner,
+        data,
+        storage.directory().standing(),
+        storage.directory().reason());
+
+    host = new Host(new Surroundings(identity, clock, storage, failed), sizing, ordering);
+    closers.push(host::close);
+    router = new Router(identity, new HostedReplicas(host), clock, failed);
+    closers.push(router::close);
+    backend = new NodeBackend(config, host, router);
+
+    closers.push(PeerPort.open(identity, this::acceptorFor, failed)::close);
+    EventLoopGroup loops = clientLoops(sizing);
+    closers.push(() -> loops.shutdownGracefully(0, 0, MILLISECONDS).awaitUninterruptibly());
+    Address address = config.address();
+    clientPorts =
+        ClientPorts.open(
+            address.host(), address.port(), backend, NodeMetrics.of(host, router, storage), loops);
+
+    host.start();
+    router.start();
+    LOG.info(
+        "{} serves HTTP on {}, the native protocol on port {} and its peers on port {}",
+        config.self(),
+        address,
+        address.nativePort(),
+        address.peerPort());
+  }
+
+  public Backend backend() {
+    return backend;
+  }
+
+  /** Hands this node's groups over, lets its requests finish, saves its state and closes it. */
+  public void stop() {
+    LOG.info("stopping");
+    host.retire();
+    clientPorts.stopAccepting();
+    boolean hasSuccessors = config.cluster().replicas() > 1;
+    if (hasSuccessors && !await(() -> !host.sequencesAnyGroup(), HANDOVER_MILLIS)) {
+      LOG.warn("some groups found no other sequencer in time");
+    }
+    clientPorts.close();
+    CompletableFuture<Void> checkpoint = host.checkpoint();
+    if (!await(checkpoint::isDone, CHECKPOINT_MILLIS)) {
+      LOG.warn("the store was not saved in time; the next start will replay more of the log");
+    }
+    closeParts();
+    LOG.info("stopped");
+  }
+
+  /** Closes the node at once. It loses nothing, but its groups must notice that it has gone. */
+  @Override
+  public void close() {
+    if (!closers.isEmpty()) {
+      clientPorts.close();
+      closeParts();
+    }
+  }
+
+  private void closeParts() {
+    while (!closers.isEmpty()) {
+      closers.pop().run();
+    }
+  }
+
+  private PeerPort.Acceptor acceptorFor(Purpose purpose) {
+    return switch (purpose) {
+      case DATA -> host.dataAcceptor();
+      case HEARTBEAT -> host.heartbeatAcceptor();
+      case RELAY -> router.acceptor();
+    };
+  }
+
+  private static EventLoopGroup clientLoops(Sizing sizing) {
+    return new MultiThreadIoEventLoopGroup(
+        sizing.clientThreads(),
+        new DefaultThreadFactory("client", /* daemon= */ true),
+        EpollIoHandler.newFactory());
+  }
+
+  private static boolean await(BooleanSupplier condition, int limitMillis) {
+    long deadlineNanos = System.nanoTime() + MILLISECONDS.toNanos(limitMillis);
+    while (!condition.getAsBoolean()) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        return false;
+      }
+      LockSupport.parkNanos(MILLISECONDS.toNanos(1));
+    }
+    return true;
+  }
+}

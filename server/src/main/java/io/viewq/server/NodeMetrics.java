@@ -1,0 +1,149 @@
+package io.viewq.server;
+
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.viewq.group.NodeId;
+import io.viewq.group.Status;
+import io.viewq.group.View;
+import io.viewq.server.host.Host;
+import io.viewq.server.host.HostedGroup;
+import io.viewq.server.host.Suspicions;
+import io.viewq.server.relay.Router;
+import io.viewq.storage.NodeStorage;
+import io.viewq.storage.log.SharedLog;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.function.DoubleSupplier;
+import java.util.function.ToDoubleFunction;
+
+/** A node's metrics. Each is read when it is scraped, so none costs a request anything. */
+final class NodeMetrics {
+  private final PrometheusRegistry registry = new PrometheusRegistry();
+  private final Host host;
+
+  private NodeMetrics(Host host) {
+    this.host = host;
+  }
+
+  static PrometheusRegistry of(Host host, Router router, NodeStorage storage) {
+    NodeMetrics metrics = new NodeMetrics(host);
+    metrics.addNode(router);
+    metrics.addGroups();
+    metrics.addPeers(host.suspicions());
+    metrics.addStorage(storage, storage.directory().log());
+    metrics.addJvm(Runtime.getRuntime());
+    return metrics.registry;
+  }
+
+  private void addNode(Router router) {
+    gauge("viewq_ready", "1 while /ready answers 200.", () -> flag(host.isReady()));
+    gauge("viewq_stuck", "1 while a disk or thread makes no progress.", () -> flag(host.isStuck()));
+    counter("viewq_passed_on_total", "Requests that sought another node.", router::passedOn);
+  }
+
+  private void addGroups() {
+    perGroup(
+        "viewq_group_ready",
+        "1 while the replica here is a caught-up voter.",
+        group -> flag(group.status().ready()));
+    perGroup(
+        "viewq_group_sequencer",
+        "1 while this node sequences the group.",
+        group -> flag(group.status().role() == Status.Role.SEQUENCER));
+    perGroup(
+        "viewq_group_position",
+        "Messages and views delivered.",
+        group -> group.delivered().position());
+    perGroup(
+        "viewq_group_view",
+        "The id of the last view delivered, which rises by one at each view change.",
+        group -> group.delivered().view().map(View::id).orElse(0L));
+    perGroup(
+        "viewq_group_members",
+        "Members of the last view delivered.",
+        group -> group.delivered().view().map(view -> view.members().size()).orElse(0));
+  }
+
+  private void addPeers(Suspicions suspicions) {
+    GaugeWithCallback.builder()
+        .name("viewq_peer_suspected")
+        .help("1 while this node suspects that node, which may be itself.")
+        .labelNames("peer")
+        .callback(
+            sample -> {
+              for (NodeId node : suspicions.watched()) {
+                sample.call(flag(suspicions.isSuspected(node)), node.toString());
+              }
+            })
+        .register(registry);
+    counter("viewq_suspicions_total", "Times that a node came under suspicion.", suspicions::count);
+  }
+
+  private void addStorage(NodeStorage storage, SharedLog log) {
+    gauge("viewq_log_bytes", "Size of the log's files.", log::sizeBytes);
+    gauge("viewq_log_unsynced_bytes", "Written to the log, not yet synced.", log::pendingBytes);
+    gauge(
+        "viewq_log_sync_wait_seconds",
+        "Age of the oldest write that is not synced.",
+        () -> log.oldestWaitMillis() / 1e3);
+    counter("viewq_log_syncs_total", "Batches synced to the log.", log::syncs);
+    gauge("viewq_disk_free_bytes", "Free space on the data disk.", storage::freeBytes);
+    gauge("viewq_disk_low", "1 while space is short.", () -> flag(storage.isDiskLow()));
+  }
+
+  private void addJvm(Runtime jvm) {
+    gauge("jvm_heap_used_bytes", "Heap in use.", () -> jvm.totalMemory() - jvm.freeMemory());
+    gauge("jvm_heap_max_bytes", "The heap's limit.", jvm::maxMemory);
+    counter("jvm_gc_seconds_total", "Time spent collecting garbage.", NodeMetrics::gcSeconds);
+    counter("process_cpu_seconds_total", "CPU time used.", NodeMetrics::cpuSeconds);
+    double startSeconds = System.currentTimeMillis() / 1e3;
+    gauge("process_start_time_seconds", "When the node started, since 1970.", () -> startSeconds);
+  }
+
+  private static double gcSeconds() {
+    return ManagementFactory.getGarbageCollectorMXBeans().stream()
+            .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+            .sum()
+        / 1e3;
+  }
+
+  private static double cpuSeconds() {
+    return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis() / 1e3;
+  }
+
+  private void perGroup(String name, String help, ToDoubleFunction<HostedGroup> value) {
+    GaugeWithCallback.builder()
+        .name(name)
+        .help(help)
+        .labelNames("group")
+        .callback(
+            sample -> {
+              for (HostedGroup group : host.groups()) {
+                sample.call(value.applyAsDouble(group), Integer.toString(group.number()));
+              }
+            })
+        .register(registry);
+  }
+
+  private void gauge(String name, String help, DoubleSupplier value) {
+    GaugeWithCallback.builder()
+        .name(name)
+        .help(help)
+        .callback(sample -> sample.call(value.getAsDouble()))
+        .register(registry);
+  }
+
+  private void counter(String name, String help, DoubleSupplier value) {
+    CounterWithCallback.builder()
+        .name(name)
+        .help(help)
+        .callback(sample -> sample.call(value.getAsDouble()))
+        .register(registry);
+  }
+
+  private static double flag(boolean isSet) {
+    return isSet ? 1 : 0;
+  }
+}

@@ -1,0 +1,104 @@
+package io.viewq.server.host;
+
+import io.viewq.group.NodeId;
+import io.viewq.group.detector.FailureDetector;
+import io.viewq.group.detector.Health;
+import io.viewq.group.detector.Heartbeat;
+import io.viewq.server.loop.IoLoop;
+import io.viewq.server.peer.BadFrameException;
+import io.viewq.server.peer.Link;
+import io.viewq.server.peer.Mesh;
+import io.viewq.server.peer.PeerPort;
+import io.viewq.server.peer.Purpose;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** Runs the failure detector on a thread and links of its own, which no load can hold up. */
+final class DetectorThread implements AutoCloseable {
+  private final Surroundings node;
+  private final OrderingThread ordering;
+  private final List<StallWatch> watches;
+  private final IoLoop loop;
+  private final Mesh mesh;
+  private final FailureDetector detector;
+  private volatile boolean isStuck;
+
+  DetectorThread(Surroundings node, OrderingThread ordering, List<StallWatch> watches) {
+    List<NodeId> neighbours = node.placement().neighboursOf(node.self());
+    this.node = node;
+    this.ordering = ordering;
+    this.watches = watches;
+    this.loop = new IoLoop("detector", node.failed());
+    this.mesh = new Mesh(node.identity(), Purpose.HEARTBEAT, neighbours, loop, new Input());
+    this.detector =
+        new FailureDetector(
+            node.self(), node.identity().process(), neighbours, node.clock(), new Output());
+    loop.every(FailureDetector.TICK_MILLIS, this::tick);
+  }
+
+  void start() {
+    loop.start();
+  }
+
+  PeerPort.Acceptor acceptor() {
+    return mesh.acceptor();
+  }
+
+  boolean isStuck() {
+    return isStuck;
+  }
+
+  @Override
+  public void close() {
+    loop.close();
+  }
+
+  private void tick() {
+    boolean anyStuck = false;
+    for (StallWatch watch : watches) {
+      anyStuck |= watch.tick();
+    }
+    isStuck = anyStuck;
+    detector.tick(new Health(anyStuck, node.storage().isDiskLow()));
+  }
+
+  private final class Input implements Mesh.Listener {
+    @Override
+    public void received(NodeId from, ByteBuffer frame) {
+      if (frame.remaining() != Heartbeat.BYTES) {
+        throw new BadFrameException("it sent a heartbeat of " + frame.remaining() + " bytes");
+      }
+      detector.receive(from, Heartbeat.decode(frame));
+    }
+
+    @Override
+    public void refused(NodeId peer) {
+      detector.refused(peer);
+    }
+  }
+
+  private final class Output implements FailureDetector.Output {
+    @Override
+    public void send(NodeId to, Heartbeat heartbeat) {
+      Link link = mesh.linkTo(to);
+      if (link != null) {
+        link.send(Heartbeat.BYTES).writeBytes(heartbeat.encode());
+      }
+    }
+
+    @Override
+    public void suspect(NodeId suspect, String why) {
+      ordering.loop().execute(() -> ordering.suspicions().accuse(suspect, why));
+    }
+
+    @Override
+    public void trust(NodeId trusted) {
+      ordering.loop().execute(() -> ordering.suspicions().acquit(trusted));
+    }
+
+    @Override
+    public void healthChanged(NodeId peer, Health health) {
+      ordering.loop().execute(() -> ordering.suspicions().setDiskLow(peer, health.diskLow()));
+    }
+  }
+}

@@ -1,0 +1,172 @@
+package io.viewq.server.host;
+
+import io.viewq.dispatch.DispatchConfig;
+import io.viewq.group.Replica;
+import io.viewq.group.Status;
+import io.viewq.server.api.Backend.ReplicaState;
+import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.config.Sizing;
+import io.viewq.server.loop.IoLoop;
+import io.viewq.server.peer.PeerPort;
+import io.viewq.storage.log.SharedLog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** All of a node's groups, and the threads that run them. Any thread may call it. */
+public final class Host implements AutoCloseable {
+  private static final int SAMPLE_MILLIS = 100;
+
+  private final OrderingThread ordering;
+  private final List<ApplyThread> applyThreads = new ArrayList<>();
+  private final DetectorThread detector;
+  private final Checkpointer checkpointer;
+  private final List<HostedGroup> groups;
+  private final @Nullable HostedGroup[] byNumber;
+  private volatile boolean isRetiring;
+
+  /**
+   * Recovers every group from storage, blocking. Nothing runs before {@link #start}.
+   *
+   * @param loop becomes the ordering thread; the log must have been given the same one
+   */
+  public Host(Surroundings node, Sizing sizing, IoLoop loop) {
+    ordering = new OrderingThread(loop, node);
+    for (int i = 0; i < sizing.applyThreads(); i++) {
+      applyThreads.add(new ApplyThread("apply-" + i, ordering, node.failed()));
+    }
+    groups = recoverGroups(node, sizing);
+    byNumber = new HostedGroup[node.cluster().groups()];
+    for (HostedGroup group : groups) {
+      byNumber[group.number()] = group;
+      ordering.add(group.replica());
+    }
+    detector = new DetectorThread(node, ordering, stallWatches(node.log()));
+    checkpointer = new Checkpointer(node, loop, groups);
+    loop.every(Checkpointer.TICK_MILLIS, checkpointer::tick);
+    loop.every(DiskGuard.PERIOD_MILLIS, new DiskGuard(node, suspicions(), groups)::check);
+    loop.every(WaitLog.PERIOD_MILLIS, new WaitLog(groups)::check);
+    loop.every(SAMPLE_MILLIS, () -> groups.forEach(HostedGroup::sample));
+  }
+
+  public void start() {
+    applyThreads.forEach(ApplyThread::start);
+    ordering.loop().start();
+    detector.start();
+  }
+
+  /** Returns the groups of which this node has a replica, in ascending order. */
+  public List<HostedGroup> groups() {
+    return groups;
+  }
+
+  public @Nullable HostedGroup group(int number) {
+    return byNumber[number];
+  }
+
+  public Suspicions suspicions() {
+    return ordering.suspicions();
+  }
+
+  public PeerPort.Acceptor dataAcceptor() {
+    return ordering.acceptor();
+  }
+
+  public PeerPort.Acceptor heartbeatAcceptor() {
+    return detector.acceptor();
+  }
+
+  /** Whether the disk, or a thread that orders or applies, has stopped making progress. */
+  public boolean isStuck() {
+    return detector.isStuck();
+  }
+
+  public boolean isReady() {
+    return !isRetiring && !isStuck() && groups.stream().allMatch(group -> group.status().ready());
+  }
+
+  public boolean sequencesAnyGroup() {
+    return groups.stream().anyMatch(group -> group.status().role() == Status.Role.SEQUENCER);
+  }
+
+  public CompletableFuture<List<ReplicaState>> replicas() {
+    return ask(() -> groups.stream().map(Host::stateOf).toList());
+  }
+
+  /** Calls {@link Replica#recover} in every group, and returns those in which it took effect. */
+  public CompletableFuture<List<Integer>> recover() {
+    return ask(
+        () -> {
+          List<Integer> recovered = new ArrayList<>();
+          for (HostedGroup group : groups) {
+            if (group.replica().touch().recover()) {
+              recovered.add(group.number());
+            }
+          }
+          return recovered;
+        });
+  }
+
+  /** Begins to hand over every group that this node sequences. */
+  public void retire() {
+    isRetiring = true;
+    groups.forEach(group -> group.replica().execute(Replica::retire));
+  }
+
+  /** Makes the state that the groups have reached durable in the store. */
+  public CompletableFuture<Void> checkpoint() {
+    CompletableFuture<Void> done = new CompletableFuture<>();
+    ordering.loop().execute(() -> checkpointer.demand(done));
+    return done;
+  }
+
+  /** Ends the threads. Peers see what they would see after a crash. */
+  @Override
+  public void close() {
+    detector.close();
+    ordering.loop().close();
+    applyThreads.forEach(ApplyThread::close);
+  }
+
+  private List<HostedGroup> recoverGroups(Surroundings node, Sizing sizing) {
+    ClusterConfig cluster = node.cluster();
+    List<Integer> numbers = node.placement().groupsOf(node.self());
+    List<HostedGroup> recovered = new ArrayList<>();
+    for (int number : numbers) {
+      DispatchConfig config =
+          new DispatchConfig(
+              cluster.id(),
+              number,
+              cluster.retryWindow().toMillis(),
+              cluster.keepFinished().toMillis(),
+              sizing.cacheBytes() / numbers.size());
+      ApplyThread apply = applyThreads.get(recovered.size() % applyThreads.size());
+      recovered.add(new HostedGroup(config, node, ordering, apply));
+    }
+    return List.copyOf(recovered);
+  }
+
+  private List<StallWatch> stallWatches(SharedLog log) {
+    List<StallWatch> watches = new ArrayList<>();
+    watches.add(new StallWatch("the log's disk", log::syncs, () -> log.oldestWaitMillis() > 0));
+    // These threads always have work, since they tick.
+    watches.add(new StallWatch("the ordering thread", ordering.loop()::progress, () -> true));
+    for (ApplyThread apply : applyThreads) {
+      watches.add(new StallWatch("an apply thread", apply::progress, () -> true));
+    }
+    return watches;
+  }
+
+  private <T> CompletableFuture<T> ask(Supplier<T> question) {
+    CompletableFuture<T> answer = new CompletableFuture<>();
+    ordering.loop().execute(() -> answer.complete(question.get()));
+    return answer;
+  }
+
+  private static ReplicaState stateOf(HostedGroup group) {
+    Replica replica = group.replica().peek();
+    return new ReplicaState(group.number(), replica.status(), replica.delivered());
+  }
+}

@@ -1,0 +1,66 @@
+package io.viewq.server.host;
+
+import io.viewq.group.Application;
+import io.viewq.group.Checkpoint;
+import io.viewq.group.Environment;
+import io.viewq.group.GroupConfig;
+import io.viewq.group.NodeId;
+import io.viewq.group.Replica;
+import io.viewq.group.Tuning;
+import io.viewq.server.loop.Agenda;
+import io.viewq.server.loop.IoLoop;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+
+/** One group's replica, on the ordering thread. */
+final class ReplicaHost {
+  private final int group;
+  private final List<NodeId> roster;
+  private final IoLoop loop;
+  private final Agenda.Item drain;
+  private final Replica replica;
+
+  ReplicaHost(int group, Surroundings node, OrderingThread thread, Application application) {
+    this.group = group;
+    this.roster = node.placement().replicasOf(group);
+    this.loop = thread.loop();
+    this.drain = loop.work().item(() -> peek().drain());
+    Environment environment =
+        new Environment(
+            node.storage().directory().incarnation(),
+            node.clock(),
+            new SplittableRandom(node.identity().process() + group),
+            new WatchedJournal(node.log().journal(group), drain),
+            thread.transport(group),
+            task -> execute(_ -> task.run()),
+            thread.transferSlots());
+    Checkpoint saved = node.storage().store(group).checkpoint();
+    GroupConfig config = new GroupConfig(node.self(), roster, Tuning.DEFAULT);
+    this.replica = new Replica(config, environment, application, saved);
+  }
+
+  int group() {
+    return group;
+  }
+
+  List<NodeId> roster() {
+    return roster;
+  }
+
+  /** Returns the replica, to be given an event. It is drained at the end of this pass. */
+  Replica touch() {
+    drain.markDue();
+    return replica;
+  }
+
+  /** Returns the replica, only to be looked at. */
+  Replica peek() {
+    return replica;
+  }
+
+  /** Gives the replica an event, later. For any thread. */
+  void execute(Consumer<Replica> event) {
+    loop.execute(() -> event.accept(touch()));
+  }
+}

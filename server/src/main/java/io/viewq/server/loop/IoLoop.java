@@ -1,0 +1,134 @@
+package io.viewq.server.loop;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.ManualIoEventLoop;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/**
+ * A thread that works in passes: it reads its sockets, runs its tasks and timers, does the {@link
+ * #work} that these caused, and then sends all its {@link #output}. Batches so grow with the load,
+ * and no timer holds anything back.
+ *
+ * <p>Netty logs what a task throws and carries on. This loop reports it as a failure of the node.
+ */
+public final class IoLoop implements Executor, AutoCloseable {
+  /** Tasks get this much of a pass, so that a flood of them cannot keep the sockets unread. */
+  private static final long TASK_NANOS = MILLISECONDS.toNanos(2);
+
+  private static final long UNTIL_WOKEN = 0;
+
+  private final Consumer<Throwable> failed;
+  private final Thread thread;
+  private final ManualIoEventLoop netty;
+  private final Agenda work = new Agenda();
+  private final Agenda output = new Agenda();
+  private final AtomicLong passes = new AtomicLong();
+  private Runnable afterWork = () -> {};
+
+  public IoLoop(String name, Consumer<Throwable> failed) {
+    this.failed = failed;
+    // Netty gives a thread its own buffer cache only if the thread promises to clean up after it.
+    thread = Threads.create(name, () -> FastThreadLocalThread.runWithFastThreadLocal(this::run), failed);
+    netty = new ManualIoEventLoop(thread, EpollIoHandler.newFactory());
+  }
+
+  /** Sets what each pass does between its work and its output. Call it before {@link #start}. */
+  public void afterWork(Runnable step) {
+    afterWork = step;
+  }
+
+  public void start() {
+    thread.start();
+  }
+
+  /** Returns the loop with which to register channels. */
+  public EventLoop netty() {
+    return netty;
+  }
+
+  public Agenda work() {
+    return work;
+  }
+
+  public Agenda output() {
+    return output;
+  }
+
+  /** Counts passes, for any thread that wants to know whether this one is stuck. */
+  public long progress() {
+    return passes.get();
+  }
+
+  /** Runs a task later, in order, unless the loop is closed first. For any thread. */
+  @Override
+  public void execute(Runnable task) {
+    try {
+      netty.execute(guarded(task));
+    } catch (RejectedExecutionException _) {
+      // The node has stopped, and the task has nothing left to act on.
+    }
+  }
+
+  /** Runs a task once, after a delay. */
+  public void after(long delayMillis, Runnable task) {
+    var _ = netty.schedule(guarded(task), delayMillis, MILLISECONDS);
+  }
+
+  /** Repeats a task for as long as the loop runs. Runs that a pause has cost are not made up. */
+  public void every(long periodMillis, Runnable task) {
+    var _ = repeat(periodMillis, task);
+  }
+
+  /** Like {@link #every}, until the future is cancelled. */
+  public Future<?> repeat(long periodMillis, Runnable task) {
+    return netty.scheduleWithFixedDelay(guarded(task), periodMillis, periodMillis, MILLISECONDS);
+  }
+
+  /** Reports an exception that Netty caught on this thread, and that no peer can have caused. */
+  public void fail(Throwable thrown) {
+    failed.accept(thrown);
+  }
+
+  /** Closes the loop's channels, and waits for its thread to end. */
+  @Override
+  public void close() {
+    var _ = netty.shutdownGracefully(0, 0, MILLISECONDS);
+    if (thread.getState() == Thread.State.NEW) {
+      thread.start(); // Only the loop's own thread can free what it holds.
+    }
+    Threads.join(thread);
+  }
+
+  private void run() {
+    while (!netty.isShuttingDown()) {
+      work.run();
+      afterWork.run();
+      output.run();
+      passes.lazySet(passes.get() + 1);
+      netty.run(UNTIL_WOKEN, TASK_NANOS);
+    }
+    while (!netty.isTerminated()) {
+      netty.runNow();
+    }
+  }
+
+  private Runnable guarded(Runnable task) {
+    return () -> {
+      try {
+        if (!netty.isShuttingDown()) {
+          task.run();
+        }
+      } catch (RuntimeException | Error thrown) {
+        fail(thrown);
+      }
+    };
+  }
+}

@@ -1,0 +1,31 @@
+package io.viewq.server.peer;
+
+import io.netty.channel.Channel;
+import io.viewq.group.NodeId;
+import io.viewq.server.loop.IoLoop;
+
+/** A connection whose hellos have been exchanged, on the loop that will serve it. */
+public final class Connection {
+  final IoLoop loop;
+  final Channel channel;
+  final Hello theirs;
+
+  Connection(IoLoop loop, Channel channel, Hello theirs) {
+    this.loop = loop;
+    this.channel = channel;
+    this.theirs = theirs;
+  }
+
+  public NodeId peer() {
+    return theirs.from();
+  }
+
+  /** Begins to exchange frames. Call this or {@link #close} at once, or frames are lost. */
+  public Link open(Link.Listener listener) {
+    return new Link(this, listener);
+  }
+
+  public void close() {
+    var _ = channel.close();
+  }
+}

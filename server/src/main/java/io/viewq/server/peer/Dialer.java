@@ -1,0 +1,118 @@
+package io.viewq.server.peer;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ConnectTimeoutException;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.viewq.group.NodeId;
+import io.viewq.server.config.Address;
+import io.viewq.server.loop.IoLoop;
+import java.net.ConnectException;
+import java.net.InetSocketAddress;
+import org.jspecify.annotations.Nullable;
+
+/** Opens connections to peers for one purpose, from this node's own address, on one loop. */
+public final class Dialer {
+  /** Shorter than the kernel's wait before it repeats a lost SYN, which then doubles each time. */
+  private static final int CONNECT_TIMEOUT_MILLIS = 500;
+
+  /** Gets one call, on the loop, and never from inside {@link #dial}. */
+  public interface Outcome {
+    void connected(Connection connection);
+
+    /**
+     * @param refused whether the peer's host said that nothing listens there
+     */
+    void failed(boolean refused);
+  }
+
+  private final Identity identity;
+  private final Purpose purpose;
+  private final IoLoop loop;
+  private final Complaints complaints = new Complaints();
+
+  public Dialer(Identity identity, Purpose purpose, IoLoop loop) {
+    this.identity = identity;
+    this.purpose = purpose;
+    this.loop = loop;
+  }
+
+  public void dial(NodeId peer, Outcome outcome) {
+    Address address = identity.config().cluster().addressOf(peer);
+    Attempt attempt = new Attempt(peer, address, outcome);
+    address
+        .ip()
+        .ifPresentOrElse(
+            ip -> attempt.connect(new InetSocketAddress(ip, address.peerPort())),
+            () -> Thread.startVirtualThread(attempt::lookUp));
+  }
+
+  private final class Attempt {
+    private final NodeId peer;
+    private final Address address;
+    private final Outcome outcome;
+    private boolean isOver;
+
+    Attempt(NodeId peer, Address address, Outcome outcome) {
+      this.peer = peer;
+      this.address = address;
+      this.outcome = outcome;
+    }
+
+    /** Blocks, so it must not run on the loop. */
+    void lookUp() {
+      InetSocketAddress remote = new InetSocketAddress(address.host(), address.peerPort());
+      loop.execute(() -> connect(remote));
+    }
+
+    void connect(InetSocketAddress remote) {
+      if (remote.isUnresolved()) {
+        complain("its name does not resolve");
+        failed(null);
+        return;
+      }
+      Bootstrap bootstrap =
+          new Bootstrap()
+              .group(loop.netty())
+              .channel(EpollSocketChannel.class)
+              .option(ChannelOption.TCP_NODELAY, true)
+              .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+              .handler(new HelloReader(loop, this::greeted, this::complain));
+      ChannelFuture connecting = bootstrap.connect(remote, identity.config().local(0));
+      var _ = connecting.addListener(_ -> loop.execute(() -> sayHello(connecting)));
+    }
+
+    private void sayHello(ChannelFuture connecting) {
+      if (connecting.isSuccess()) {
+        Channel channel = connecting.channel();
+        var _ = channel.writeAndFlush(identity.hello(peer, purpose).encode());
+        var _ = channel.closeFuture().addListener(_ -> loop.execute(() -> failed(null)));
+      } else {
+        failed(connecting.cause());
+      }
+    }
+
+    private void greeted(Channel channel, Hello hello) {
+      identity.check(hello);
+      if (!hello.from().equals(peer) || hello.purpose() != purpose) {
+        throw new BadFrameException("the node there answers as " + hello.from());
+      }
+      isOver = true;
+      outcome.connected(new Connection(loop, channel, hello));
+    }
+
+    private void failed(@Nullable Throwable cause) {
+      if (!isOver) {
+        isOver = true;
+        outcome.failed(
+            cause instanceof ConnectException && !(cause instanceof ConnectTimeoutException));
+      }
+    }
+
+    private void complain(String why) {
+      complaints.log("cannot work with %s at %s: %s".formatted(peer, address, why));
+    }
+  }
+}

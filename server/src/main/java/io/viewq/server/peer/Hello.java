@@ -1,0 +1,56 @@
+package io.viewq.server.peer;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.viewq.group.NodeId;
+
+/**
+ * The first bytes in each direction of a peer connection. The dialling node speaks first, and sends
+ * nothing more until it has the answer.
+ *
+ * @param settings a hash of the settings on which replicas must agree
+ * @param process drawn at random when the sender started
+ */
+record Hello(long cluster, long settings, NodeId from, NodeId to, long process, Purpose purpose) {
+  /** Covers all that nodes say to each other, the groups' messages included. */
+  static final int VERSION = 1;
+
+  /** "VWP", then the version. All versions begin like this. */
+  static final int PREAMBLE = ('V' << 24) | ('W' << 16) | ('P' << 8) | VERSION;
+
+  static final int BYTES = 3 * Integer.BYTES + 3 * Long.BYTES + 1;
+
+  ByteBuf encode() {
+    return Unpooled.buffer(BYTES)
+        .writeInt(PREAMBLE)
+        .writeLong(cluster)
+        .writeLong(settings)
+        .writeInt(from.number())
+        .writeInt(to.number())
+        .writeLong(process)
+        .writeByte(purpose.code);
+  }
+
+  /** Refuses a stranger by its first four bytes, without waiting for a whole hello. */
+  static void checkPreamble(int preamble) {
+    if (preamble >>> 8 != PREAMBLE >>> 8) {
+      throw new BadFrameException("it does not speak viewq's peer protocol");
+    }
+    if (preamble != PREAMBLE) {
+      throw new BadFrameException(
+          "it speaks version %d of the peer protocol, and this node version %d"
+              .formatted(preamble & 0xff, VERSION));
+    }
+  }
+
+  static Hello decode(ByteBuf in) {
+    checkPreamble(in.readInt());
+    return new Hello(
+        in.readLong(),
+        in.readLong(),
+        new NodeId(in.readInt()),
+        new NodeId(in.readInt()),
+        in.readLong(),
+        Purpose.of(in.readByte()));
+  }
+}

@@ -1,0 +1,184 @@
+package io.viewq.server.peer;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.viewq.group.NodeId;
+import io.viewq.server.loop.Agenda;
+import io.viewq.server.loop.IoLoop;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Frames to and from one peer, on one loop. A frame is a four-byte length and that many bytes; an
+ * empty one shows that an idle link is alive. All that a pass sends leaves in one system call.
+ */
+public final class Link {
+  private static final Logger LOG = LoggerFactory.getLogger(Link.class);
+
+  private static final WriteBufferWaterMark ROOM = new WriteBufferWaterMark(2 << 20, 4 << 20);
+
+  /** With this much unsent the link is closed, so that both ends know of the loss. */
+  private static final long MAX_UNSENT_BYTES = 96 << 20;
+
+  private static final int CHUNK_BYTES = 32 << 10;
+  private static final int CHECK_MILLIS = 100;
+
+  /** What a link reports, on its loop, and never from inside a call to the link. */
+  public interface Listener {
+    /**
+     * Takes a frame, which is valid only during the call.
+     *
+     * @throws BadFrameException to close the link
+     */
+    void received(Link link, ByteBuffer frame);
+
+    /** Says that {@link #hasRoom} has become true again. */
+    default void hasRoomAgain(Link link) {}
+
+    /** Comes once, last. Any frames that were sent may have been lost. */
+    void closed(Link link);
+  }
+
+  private final IoLoop loop;
+  private final Channel channel;
+  private final Hello theirs;
+  private final Listener listener;
+  private final Agenda.Item flush;
+  private final Future<?> checks;
+
+  private @Nullable ByteBuf chunk;
+  private boolean sentSinceCheck;
+  // Counted in checks and not read from a clock, so that this node's own pause closes nothing.
+  private int silentMillis;
+
+  Link(Connection connection, Listener listener) {
+    this.loop = connection.loop;
+    this.channel = connection.channel;
+    this.theirs = connection.theirs;
+    this.listener = listener;
+    flush = loop.output().item(this::flush);
+    checks = loop.repeat(CHECK_MILLIS, this::check);
+    channel.config().setWriteBufferWaterMark(ROOM);
+    channel.pipeline().addLast(new Reader());
+    var _ = channel.closeFuture().addListener(_ -> loop.execute(this::ended));
+  }
+
+  public NodeId peer() {
+    return theirs.from();
+  }
+
+  /** Returns the size of the largest frame that the peer takes. */
+  public int maxFrameBytes() {
+    return theirs.purpose().maxFrameBytes;
+  }
+
+  /** Whether the link is open and can take more bulk data. */
+  public boolean hasRoom() {
+    return channel.isWritable();
+  }
+
+  /**
+   * Begins a frame, which leaves at the end of the pass unless the link has closed.
+   *
+   * @return where the caller must write exactly that many bytes, at once
+   */
+  public ByteBuf send(int bytes) {
+    int needed = Integer.BYTES + bytes;
+    if (chunk == null || chunk.writableBytes() < needed) {
+      writeChunk();
+      chunk = channel.alloc().directBuffer(Math.max(CHUNK_BYTES, needed));
+    }
+    sentSinceCheck = true;
+    flush.markDue();
+    return chunk.writeInt(bytes);
+  }
+
+  public void close() {
+    var _ = channel.close();
+  }
+
+  long peerProcess() {
+    return theirs.process();
+  }
+
+  private void writeChunk() {
+    if (chunk != null) {
+      ByteBuf full = chunk;
+      chunk = null;
+      var _ = channel.write(full, channel.voidPromise());
+    }
+  }
+
+  private void flush() {
+    writeChunk();
+    channel.flush();
+    if (channel.isActive() && channel.bytesBeforeWritable() > MAX_UNSENT_BYTES) {
+      closeBecause("it does not read what it is sent");
+    }
+  }
+
+  private void check() {
+    silentMillis += CHECK_MILLIS;
+    if (silentMillis > theirs.purpose().silenceMillis) {
+      close();
+    } else if (!sentSinceCheck) {
+      send(0);
+    }
+    sentSinceCheck = false;
+  }
+
+  private void closeBecause(@Nullable String why) {
+    LOG.warn("closing the {} connection with {}: {}", theirs.purpose(), peer(), why);
+    close();
+  }
+
+  private void ended() {
+    checks.cancel(false);
+    listener.closed(this);
+  }
+
+  private final class Reader extends ByteToMessageDecoder {
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
+      silentMillis = 0;
+      while (channel.isActive() && in.readableBytes() >= Integer.BYTES) {
+        int bytes = in.getInt(in.readerIndex());
+        if (bytes < 0 || bytes > maxFrameBytes()) {
+          throw new BadFrameException("it sent a frame of " + bytes + " bytes");
+        }
+        int start = in.readerIndex() + Integer.BYTES;
+        if (in.writerIndex() - start < bytes) {
+          return;
+        }
+        in.readerIndex(start + bytes);
+        if (bytes > 0) {
+          listener.received(Link.this, in.nioBuffer(start, bytes));
+        }
+      }
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+      if (hasRoom()) {
+        loop.execute(() -> listener.hasRoomAgain(Link.this));
+      }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      switch (cause) {
+        case BadFrameException bad -> closeBecause(bad.getMessage());
+        case IOException _ -> close();
+        default -> loop.fail(cause);
+      }
+    }
+  }
+}

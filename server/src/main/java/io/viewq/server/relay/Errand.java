@@ -1,0 +1,133 @@
+package io.viewq.server.relay;
+
+import io.viewq.dispatch.Caller;
+import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.group.NodeId;
+import io.viewq.protocol.Replies;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import io.viewq.server.loop.Budget;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request that this node has taken on for a replica elsewhere, and how far it has got.
+ *
+ * <p>It is offered to each other replica in turn, and the first that is serving takes it. If none
+ * is, one has to take it regardless, and holds it through a view change or refuses it.
+ */
+final class Errand implements Caller {
+  /** Later than a dispatcher's own answer, and earlier than the API's limit. */
+  private static final int PATIENCE_MILLIS = 4_600;
+
+  private static final int OVERHEAD_BYTES = 1 << 10;
+
+  private final int group;
+  private final ValidRequest request;
+  private final Caller caller;
+  private final Budget budget;
+  private final long begunMillis;
+  private final AtomicBoolean isOver = new AtomicBoolean();
+  private List<NodeId> candidates = List.of();
+  private int tried;
+  private boolean insists;
+  private volatile boolean mayBeApplied;
+
+  /** Gives {@link #bytesOf} back to the budget when it is over. */
+  Errand(int group, ValidRequest request, Caller caller, Budget budget, long nowMillis) {
+    this.group = group;
+    this.request = request;
+    this.caller = caller;
+    this.budget = budget;
+    this.begunMillis = nowMillis;
+  }
+
+  static int bytesOf(ValidRequest request) {
+    return request.request().getSerializedSize() + OVERHEAD_BYTES;
+  }
+
+  int group() {
+    return group;
+  }
+
+  void offerTo(List<NodeId> nodes) {
+    candidates = nodes;
+  }
+
+  /** Returns the next node to try in this round, if there is one. */
+  @Nullable NodeId nextCandidate() {
+    return tried < candidates.size() ? candidates.get(tried++) : null;
+  }
+
+  boolean insists() {
+    return insists;
+  }
+
+  /** Begins the second round, in which a replica must take the request. */
+  void insist() {
+    insists = true;
+    tried = 0;
+  }
+
+  /** Returns the request as it should be sent now: a claim's wait does not start again. */
+  ValidRequest request(long nowMillis) {
+    if (!isWaitingClaim()) {
+      return request;
+    }
+    Request original = request.request();
+    int leftMillis = Math.clamp(begunMillis + waitMillis() - nowMillis + 1, 0, waitMillis());
+    return new ValidRequest(
+        original.toBuilder().setWrite(original.getWrite().toBuilder().setWaitMs(leftMillis)).build(),
+        request.fingerprint());
+  }
+
+  boolean isWaitingClaim() {
+    return waitMillis() > 0;
+  }
+
+  boolean isOverdue(long nowMillis) {
+    return nowMillis - begunMillis > waitMillis() + PATIENCE_MILLIS;
+  }
+
+  /**
+   * Notes that a copy was sent and that its answer will never come.
+   *
+   * @return whether it is safe to send another
+   */
+  boolean copyLost() {
+    Request sent = request.request();
+    mayBeApplied |= sent.hasWrite() || sent.hasResolve() || sent.hasOpenSession();
+    return !sent.hasOpenSession() || sent.getOpenSession().hasKey();
+  }
+
+  /**
+   * Answers the caller, unless that has been done. A refusal speaks only for the copy that it
+   * answers, so after a copy was lost it must not tell the caller that nothing was applied.
+   */
+  @Override
+  public void reply(Reply reply) {
+    if (end()) {
+      boolean isRefusal = reply.hasFailure() && Replies.asksForRetry(reply.getFailure().getCode());
+      caller.reply(isRefusal && mayBeApplied ? Refusals.OUTCOME_UNKNOWN : reply);
+    }
+  }
+
+  @Override
+  public boolean isGone() {
+    return isOver.get() || caller.isGone();
+  }
+
+  /** Ends the errand with no answer. Returns false if it was over already. */
+  boolean end() {
+    boolean isFirst = isOver.compareAndSet(false, true);
+    if (isFirst) {
+      budget.giveBack(bytesOf(request));
+    }
+    return isFirst;
+  }
+
+  private int waitMillis() {
+    return request.request().getWrite().getWaitMs();
+  }
+}

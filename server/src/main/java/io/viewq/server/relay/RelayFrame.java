@@ -1,0 +1,81 @@
+package io.viewq.server.relay;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.netty.buffer.ByteBuf;
+import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import io.viewq.server.peer.BadFrameException;
+import io.viewq.server.peer.Link;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+
+/** What a relay link carries: a one-byte kind, an id that the asking node chose, and the rest. */
+sealed interface RelayFrame {
+  int HEADER_BYTES = 1 + Long.BYTES;
+
+  /**
+   * Passes a request on.
+   *
+   * @param insists whether the replica should take it even though it is not serving
+   */
+  record Ask(long id, boolean insists, ValidRequest request) implements RelayFrame {}
+
+  /** Says that the caller of a waiting claim has left. */
+  record Cancel(long id) implements RelayFrame {}
+
+  /** Carries a reply back, with the number of the group's sequencer, or 0. */
+  record Answer(long id, int sequencer, Reply reply) implements RelayFrame {}
+
+  /** Says that the request was given to no replica, so that another node may be tried. */
+  record Decline(long id) implements RelayFrame {}
+
+  long id();
+
+  default void sendOn(Link link) {
+    switch (this) {
+      case Ask(_, boolean insists, ValidRequest request) -> {
+        byte[] body = request.request().toByteArray();
+        begin(link, 1, 1 + Long.BYTES + body.length)
+            .writeBoolean(insists)
+            .writeLong(request.fingerprint())
+            .writeBytes(body);
+      }
+      case Cancel _ -> begin(link, 2, 0);
+      case Answer(_, int sequencer, Reply reply) -> {
+        int room = link.maxFrameBytes() - HEADER_BYTES - Integer.BYTES;
+        byte[] body =
+            (reply.getSerializedSize() <= room ? reply : Refusals.REPLY_TOO_LARGE).toByteArray();
+        begin(link, 3, Integer.BYTES + body.length).writeInt(sequencer).writeBytes(body);
+      }
+      case Decline _ -> begin(link, 4, 0);
+    }
+  }
+
+  static RelayFrame decode(ByteBuffer frame) {
+    try {
+      byte kind = frame.get();
+      long id = frame.getLong();
+      return switch (kind) {
+        case 1 -> new Ask(id, frame.get() != 0, decodeRequest(frame));
+        case 2 -> new Cancel(id);
+        case 3 -> new Answer(id, frame.getInt(), Reply.parseFrom(frame));
+        case 4 -> new Decline(id);
+        default -> throw new BadFrameException("it sent a frame of the unknown kind " + kind);
+      };
+    } catch (BufferUnderflowException | InvalidProtocolBufferException e) {
+      throw new BadFrameException("it sent a malformed frame", e);
+    }
+  }
+
+  /** The asking node has validated the request, and is trusted as it is with groups' messages. */
+  private static ValidRequest decodeRequest(ByteBuffer frame)
+      throws InvalidProtocolBufferException {
+    long fingerprint = frame.getLong();
+    return new ValidRequest(Request.parseFrom(frame), fingerprint);
+  }
+
+  private ByteBuf begin(Link link, int kind, int restBytes) {
+    return link.send(HEADER_BYTES + restBytes).writeByte(kind).writeLong(id());
+  }
+}

@@ -1,0 +1,22 @@
+package io.viewq.server.relay;
+
+import io.viewq.dispatch.Caller;
+import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.group.NodeId;
+
+/** This node's own replicas, as routing sees them. Any thread may call it. */
+public interface Replicas {
+  boolean holds(int group);
+
+  /** Whether a request for the group can expect a prompt answer here. */
+  boolean serves(int group);
+
+  /** Returns the number of the group's sequencer as its replica here knows it, or 0. */
+  int sequencerOf(int group);
+
+  /** Whether the node is a neighbour that is known not to be working. */
+  boolean suspects(NodeId node);
+
+  /** Gives a request to the replica of a group that this node holds, serving or not. */
+  void submit(int group, ValidRequest request, Caller caller);
+}

@@ -1,0 +1,168 @@
+package io.viewq.server.relay;
+
+import io.viewq.dispatch.Caller;
+import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.group.Clock;
+import io.viewq.group.NodeId;
+import io.viewq.protocol.Zones;
+import io.viewq.server.config.Placement;
+import io.viewq.server.loop.Budget;
+import io.viewq.server.loop.IoLoop;
+import io.viewq.server.peer.Dialer;
+import io.viewq.server.peer.Identity;
+import io.viewq.server.peer.PeerPort;
+import io.viewq.server.peer.Purpose;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+
+/**
+ * Gives each request to this node's replica if that is serving, and otherwise passes it, in one
+ * hop, to a node whose replica is. Passing on has its own thread and links, so that clients' traffic
+ * never delays the ordering of messages. Any thread may use the public methods.
+ */
+public final class Router implements AutoCloseable {
+  /** Errands beyond this are refused as overload. */
+  private static final long ERRAND_BYTES = 64 << 20;
+
+  /** A claim whose caller has left stops waiting within this time, and a trip. */
+  private static final int SWEEP_MILLIS = 20;
+
+  private final NodeId self;
+  private final Placement placement;
+  private final Replicas replicas;
+  private final Clock clock;
+  private final IoLoop loop;
+  private final Dialer dialer;
+  private final Budget budget = new Budget(ERRAND_BYTES);
+  private final AtomicIntegerArray sequencersSeen;
+  private final LongAdder passedOn = new LongAdder();
+  private final Map<NodeId, Route> routes = new HashMap<>();
+  private final Set<Errand> returnedHere = new LinkedHashSet<>();
+  private final Route.Owner owner = new RouteOwner();
+
+  public Router(Identity identity, Replicas replicas, Clock clock, Consumer<Throwable> failed) {
+    this.self = identity.self();
+    this.placement = identity.config().cluster().placement();
+    this.replicas = replicas;
+    this.clock = clock;
+    this.loop = new IoLoop("relay", failed);
+    this.dialer = new Dialer(identity, Purpose.RELAY, loop);
+    this.sequencersSeen = new AtomicIntegerArray(placement.groups());
+    loop.every(SWEEP_MILLIS, this::sweep);
+  }
+
+  public void start() {
+    loop.start();
+  }
+
+  public PeerPort.Acceptor acceptor() {
+    return new PeerPort.Acceptor(
+        loop, connection -> connection.open(new Guest(loop, replicas, placement.groups())));
+  }
+
+  /** See {@link io.viewq.server.api.Backend#submit}. */
+  public void submit(ValidRequest request, Caller caller) {
+    int group = Zones.groupOf(request.request().getZone(), placement.groups());
+    if (replicas.serves(group)) {
+      replicas.submit(group, request, caller);
+    } else if (budget.tryTake(Errand.bytesOf(request))) {
+      Errand errand = new Errand(group, request, caller, budget, clock.monotonicMillis());
+      loop.execute(() -> begin(errand));
+    } else {
+      caller.reply(Refusals.OVERLOADED);
+    }
+  }
+
+  /** Returns the number of the group's sequencer, as far as it is known here, or 0. */
+  public int sequencerOf(int group) {
+    return replicas.holds(group) ? replicas.sequencerOf(group) : sequencersSeen.get(group);
+  }
+
+  /** Counts the requests for which another node was sought. */
+  public long passedOn() {
+    return passedOn.sum();
+  }
+
+  @Override
+  public void close() {
+    loop.close();
+  }
+
+  private void begin(Errand errand) {
+    List<NodeId> candidates = new ArrayList<>(placement.replicasOf(errand.group()));
+    candidates.remove(self);
+    NodeId sequencer = new NodeId(sequencersSeen.get(errand.group()));
+    if (candidates.remove(sequencer)) {
+      candidates.addFirst(sequencer);
+    }
+    errand.offerTo(candidates);
+    passedOn.increment();
+    advance(errand);
+  }
+
+  private void advance(Errand errand) {
+    for (NodeId node = errand.nextCandidate(); node != null; node = errand.nextCandidate()) {
+      if (!replicas.suspects(node) && routeTo(node).take(errand)) {
+        return;
+      }
+    }
+    if (replicas.holds(errand.group())) {
+      returnedHere.add(errand);
+      replicas.submit(errand.group(), errand.request(clock.monotonicMillis()), errand);
+    } else if (!errand.insists()) {
+      errand.insist();
+      advance(errand);
+    } else {
+      errand.reply(Refusals.NO_QUORUM);
+    }
+  }
+
+  private Route routeTo(NodeId node) {
+    return routes.computeIfAbsent(node, _ -> new Route(node, dialer, clock, owner));
+  }
+
+  private void sweep() {
+    routes.values().removeIf(this::sweep);
+    returnedHere.removeIf(this::endIfOver);
+  }
+
+  private boolean sweep(Route route) {
+    boolean isIdle = route.sweep();
+    if (isIdle || replicas.suspects(route.peer())) {
+      route.disconnect();
+    }
+    return isIdle;
+  }
+
+  /** The replica here keeps its own deadline, but knows nothing of the time spent elsewhere. */
+  private boolean endIfOver(Errand errand) {
+    if (errand.isOverdue(clock.monotonicMillis())) {
+      errand.copyLost();
+      errand.reply(Refusals.NO_QUORUM);
+    } else if (errand.isGone()) {
+      errand.end();
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  private final class RouteOwner implements Route.Owner {
+    @Override
+    public void tryNext(Errand errand) {
+      advance(errand);
+    }
+
+    @Override
+    public void sequencerSeen(int group, int sequencer) {
+      sequencersSeen.set(group, sequencer);
+    }
+  }
+}
