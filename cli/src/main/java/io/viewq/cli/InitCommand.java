@@ -11,9 +11,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -22,7 +20,7 @@ import picocli.CommandLine.Spec;
 /** {@code viewq init}. */
 @Command(name = "init", description = "Writes the configuration of a new cluster.")
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
-final class InitCommand implements Callable<Integer> {
+final class InitCommand implements Runnable {
   @Spec private CommandSpec spec;
 
   @Parameters(
@@ -71,18 +69,14 @@ final class InitCommand implements Callable<Integer> {
   private boolean insecure;
 
   @Override
-  public Integer call() {
-    PrintWriter err = spec.commandLine().getErr();
+  public void run() {
     try {
       ClusterConfig cluster = cluster();
       report(cluster, ClusterDirectory.create(directory, cluster));
-      return ExitCode.OK;
     } catch (ConfigException e) {
-      err.println("viewq: " + e.getMessage());
-      return ExitCode.USAGE;
+      throw new CommandException(ExitCode.USAGE, String.valueOf(e.getMessage()));
     } catch (IOException e) {
-      err.println("viewq: cannot write " + directory + ": " + e);
-      return ExitCode.SOFTWARE;
+      throw new CommandException(ExitCode.FAILED, "cannot write " + directory + ": " + e);
     }
   }
 

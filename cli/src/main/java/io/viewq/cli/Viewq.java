@@ -13,6 +13,7 @@ import picocli.CommandLine.Command;
     scope = CommandLine.ScopeType.INHERIT,
     subcommands = {
       InitCommand.class,
+      NodeCommand.class,
       UpCommand.class,
       DemoCommand.class,
       BenchCommand.class,

@@ -22,9 +22,7 @@ public final class Dialer {
   public interface Outcome {
     void connected(Connection connection);
 
-    /**
-     * @param refused whether the peer's host said that nothing listens there
-     */
+    /** {@code refused} means that the peer's host said that nothing listens there. */
     void failed(boolean refused);
   }
 

@@ -20,6 +20,8 @@ final class HelloReader extends ByteToMessageDecoder {
   private boolean isOver;
 
   /**
+   * Makes the reader for one connection.
+   *
    * @param greeted may refuse the hello by throwing {@link BadFrameException}
    * @param objected told what was wrong with the other end
    */

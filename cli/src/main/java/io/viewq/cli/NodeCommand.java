@@ -1,0 +1,81 @@
+package io.viewq.cli;
+
+import io.viewq.server.Node;
+import io.viewq.server.config.ConfigException;
+import io.viewq.server.config.NodeConfig;
+import io.viewq.server.config.NodeFile;
+import io.viewq.server.config.Sizing;
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code viewq node}. */
+@Command(
+    name = "node",
+    description = "Runs one node in the foreground. SIGTERM hands its work over, then exits.")
+@SuppressWarnings("NullAway.Init") // Picocli sets the fields.
+final class NodeCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "DIR", description = "A node's directory from init, such as cluster/n1.")
+  private Path directory;
+
+  @Option(
+      names = "--data",
+      paramLabel = "PATH",
+      description = "Holds all that the node stores (default: DIR/data).")
+  private Optional<Path> data;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    Thread.setDefaultUncaughtExceptionHandler((_, thrown) -> crash(thrown));
+    Node node = start();
+    Thread stopper =
+        new Thread(
+            () -> {
+              node.stop();
+              halt(ExitCode.OK); // The JVM's own status after a signal would say failure.
+            },
+            "stop");
+    Runtime.getRuntime().addShutdownHook(stopper);
+    Thread.sleep(Long.MAX_VALUE);
+    return ExitCode.OK.number();
+  }
+
+  private Node start() {
+    Path path = data.orElse(directory.resolve("data"));
+    try {
+      NodeConfig config = NodeFile.read(directory);
+      return Node.start(config, path, Sizing.ofThisMachine(), NodeCommand::crash);
+    } catch (ConfigException e) {
+      throw new CommandException(ExitCode.USAGE, String.valueOf(e.getMessage()));
+    } catch (FileSystemException e) {
+      // Its message may be no more than a path; its class says what is wrong.
+      throw new CommandException(ExitCode.FAILED, "cannot keep data in " + path + ": " + e);
+    } catch (IOException e) {
+      throw new CommandException(ExitCode.FAILED, String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Runs no shutdown hook: a node that has failed must not hand over or save anything. */
+  private static void crash(Throwable cause) {
+    try {
+      LoggerFactory.getLogger(NodeCommand.class)
+          .error("halting: thread {} failed", Thread.currentThread().getName(), cause);
+    } finally {
+      halt(ExitCode.FAILED);
+    }
+  }
+
+  private static synchronized void halt(ExitCode code) {
+    try {
+      Logging.flush();
+    } finally {
+      Runtime.getRuntime().halt(code.number());
+    }
+  }
+}

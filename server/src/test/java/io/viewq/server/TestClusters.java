@@ -1,0 +1,55 @@
+package io.viewq.server;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.group.NodeId;
+import io.viewq.server.config.Address;
+import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.config.NodeConfig;
+import io.viewq.server.peer.Identity;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/** Helps tests that use real sockets. Time limits here only keep a failing test from hanging. */
+public final class TestClusters {
+  public static final int LIMIT_SECONDS = 60;
+
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  private TestClusters() {}
+
+  /** Returns a cluster on loopback addresses of its own, so that test runs can overlap. */
+  public static ClusterConfig cluster(int nodes, int groups, int replicas) {
+    String subnet = "127.%d.%d.".formatted(1 + RANDOM.nextInt(250), RANDOM.nextInt(250));
+    List<Address> addresses =
+        IntStream.rangeClosed(1, nodes).mapToObj(n -> new Address(subnet + n, 17_400)).toList();
+    Duration window = Duration.ofMinutes(10);
+    return new ClusterConfig(RANDOM.nextLong(), addresses, groups, replicas, window, window, false);
+  }
+
+  /** Returns the identity of a process that has just started. */
+  public static Identity identity(ClusterConfig cluster, int node) {
+    return new Identity(new NodeConfig(new NodeId(node), cluster), RANDOM.nextLong());
+  }
+
+  public static <T> T next(BlockingQueue<T> queue) throws InterruptedException {
+    T next = queue.poll(LIMIT_SECONDS, SECONDS);
+    assertThat(next).as("the next event").isNotNull();
+    return next;
+  }
+
+  public static void await(String what, BooleanSupplier condition) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    while (!condition.getAsBoolean()) {
+      assertThat(System.nanoTime() - startNanos)
+          .as("waiting for " + what)
+          .isLessThan(SECONDS.toNanos(LIMIT_SECONDS));
+      Thread.sleep(5);
+    }
+  }
+}

@@ -1,0 +1,202 @@
+package io.viewq.server.peer;
+
+import static io.viewq.server.TestClusters.identity;
+import static io.viewq.server.TestClusters.next;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.viewq.group.NodeId;
+import io.viewq.server.TestClusters;
+import io.viewq.server.config.Address;
+import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.loop.IoLoop;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MeshTest {
+  private final ClusterConfig cluster = TestClusters.cluster(3, 1, 3);
+  private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+  private final List<Peer> peers = new ArrayList<>();
+
+  /** A node that has nothing but data links. */
+  private final class Peer implements Mesh.Listener {
+    final BlockingQueue<String> events = new LinkedBlockingQueue<>();
+    final IoLoop loop = new IoLoop("test", failures::add);
+    final Mesh mesh;
+    final PeerPort port;
+
+    Peer(int number) throws IOException {
+      Identity identity = identity(cluster, number);
+      List<NodeId> others = cluster.placement().neighboursOf(identity.self());
+      mesh = new Mesh(identity, Purpose.DATA, others, loop, this);
+      port = PeerPort.open(identity, _ -> mesh.acceptor(), failures::add);
+      loop.start();
+      peers.add(this);
+    }
+
+    void send(int to, String text) {
+      byte[] bytes = text.getBytes(UTF_8);
+      loop.execute(() -> mesh.linkTo(new NodeId(to)).send(bytes.length).writeBytes(bytes));
+    }
+
+    void close() {
+      port.close();
+      loop.close();
+    }
+
+    @Override
+    public void received(NodeId from, ByteBuffer frame) {
+      events.add(from + ": " + UTF_8.decode(frame));
+    }
+
+    @Override
+    public void connected(NodeId peer) {
+      events.add("connected " + peer);
+    }
+
+    @Override
+    public void disconnected(NodeId peer) {
+      events.add("disconnected " + peer);
+    }
+
+    @Override
+    public void refused(NodeId peer) {
+      events.add("refused " + peer);
+    }
+  }
+
+  @AfterEach
+  void noNodeFailed() {
+    peers.forEach(Peer::close);
+    assertThat(failures).isEmpty();
+  }
+
+  @Test
+  void framesOfAnySizeArriveInOrder() throws Exception {
+    Peer one = new Peer(1);
+    Peer two = new Peer(2);
+    assertThat(next(one.events)).isEqualTo("connected n2");
+    assertThat(next(two.events)).isEqualTo("connected n1");
+    List<String> texts = List.of("a", "b".repeat(32_764), "c".repeat(9 << 20), "d");
+    for (String text : texts) {
+      one.send(2, text);
+      two.send(1, text);
+    }
+    for (String text : texts) {
+      assertThat(next(one.events).equals("n2: " + text)).isTrue();
+      assertThat(next(two.events).equals("n1: " + text)).isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void bothEndsNoticeADeathAndAReturn(int victim) throws Exception {
+    Peer survivor = new Peer(2);
+    Peer doomed = new Peer(victim);
+    assertThat(next(survivor.events)).isEqualTo("connected n" + victim);
+    doomed.close();
+    assertThat(next(survivor.events)).isEqualTo("disconnected n" + victim);
+    assertThat(next(survivor.events)).isEqualTo("refused n" + victim);
+    assertThat(next(new Peer(victim).events)).isEqualTo("connected n2");
+    assertThat(next(survivor.events)).isEqualTo("connected n" + victim);
+  }
+
+  @Test
+  void aSilentLinkIsClosed() throws Exception {
+    Peer two = new Peer(2);
+    try (Socket _ = connect(2, hello(identity(cluster, 1), 2))) {
+      assertThat(next(two.events)).isEqualTo("connected n1");
+      assertThat(next(two.events)).isEqualTo("disconnected n1");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-1, (16 << 20) + 1})
+  void anImpossibleLengthClosesTheLink(int length) throws Exception {
+    Peer two = new Peer(2);
+    try (Socket socket = connect(2, hello(identity(cluster, 1), 2))) {
+      assertThat(next(two.events)).isEqualTo("connected n1");
+      new DataOutputStream(socket.getOutputStream()).writeInt(length);
+      assertThat(next(two.events)).isEqualTo("disconnected n1");
+    }
+  }
+
+  @Test
+  void strangersAreClosedAndDisturbNoLink() throws Exception {
+    Peer one = new Peer(1);
+    Peer two = new Peer(2);
+    assertThat(next(one.events)).isEqualTo("connected n2");
+    assertThat(next(two.events)).isEqualTo("connected n1");
+    byte[] nextVersion = hello(identity(cluster, 1), 2);
+    nextVersion[3]++;
+    byte[] unknownPurpose = hello(identity(cluster, 1), 2);
+    unknownPurpose[Hello.BYTES - 1] = 99;
+    for (byte[] opening :
+        List.of(
+            "GET / HTTP/1.1\r\n\r\n".getBytes(UTF_8),
+            "VW".getBytes(UTF_8),
+            nextVersion,
+            unknownPurpose,
+            hello(identity(TestClusters.cluster(3, 1, 3), 1), 2),
+            hello(identity(withAnotherWindow(), 1), 2),
+            hello(identity(cluster, 1), 3))) {
+      try (Socket socket = connect(2, opening)) {
+        assertThat(socket.getInputStream().readAllBytes().length).isIn(0, Hello.BYTES);
+      }
+    }
+    one.send(2, "still here");
+    assertThat(next(two.events)).isEqualTo("n1: still here");
+  }
+
+  @Test
+  void aRefusalNamesItsCause() {
+    Identity two = identity(cluster, 2);
+    Hello odd = identity(withAnotherWindow(), 1).hello(two.self(), Purpose.DATA);
+    assertThatThrownBy(() -> two.check(odd)).hasMessageContaining("retry window 10m");
+    assertThatThrownBy(() -> two.check(two.hello(two.self(), Purpose.DATA)))
+        .hasMessage("it calls itself n2");
+    assertThatThrownBy(() -> Hello.decode(Unpooled.copyInt(Hello.PREAMBLE + 1)))
+        .hasMessageContaining("version 2");
+  }
+
+  @Test
+  void aPortInUseIsNamed() throws IOException {
+    Peer one = new Peer(1);
+    assertThatThrownBy(
+            () -> PeerPort.open(identity(cluster, 1), _ -> one.mesh.acceptor(), failures::add))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("cannot listen for peers on port 17402");
+  }
+
+  private ClusterConfig withAnotherWindow() {
+    return new ClusterConfig(
+        cluster.id(), cluster.nodes(), 1, 3, Duration.ofSeconds(5), cluster.keepFinished(), false);
+  }
+
+  private static byte[] hello(Identity from, int to) {
+    return ByteBufUtil.getBytes(from.hello(new NodeId(to), Purpose.DATA).encode());
+  }
+
+  private Socket connect(int node, byte[] opening) throws IOException {
+    Address address = cluster.addressOf(new NodeId(node));
+    Socket socket = new Socket(address.host(), address.peerPort());
+    socket.setSoTimeout(TestClusters.LIMIT_SECONDS * 1000);
+    socket.getOutputStream().write(opening);
+    return socket;
+  }
+}

@@ -1,0 +1,209 @@
+package io.viewq.server.relay;
+
+import static io.viewq.server.TestClusters.await;
+import static io.viewq.server.TestClusters.next;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.dispatch.Caller;
+import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.group.NodeId;
+import io.viewq.protocol.Replies;
+import io.viewq.protocol.wire.Claim;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.ListQueues;
+import io.viewq.protocol.wire.OpenSession;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Write;
+import io.viewq.server.RecordingCaller;
+import io.viewq.server.SystemClock;
+import io.viewq.server.TestClusters;
+import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.peer.Identity;
+import io.viewq.server.peer.PeerPort;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** One group, on n1, n2 and n3, whose replicas the test plays. n4 has none. */
+class RouterTest {
+  private static final long FINGERPRINT = 77;
+  private static final Reply RESULT = Reply.newBuilder().setPosition(9).build();
+  private static final Reply NO_QUORUM = Replies.failure(ErrorCode.NO_QUORUM, "none");
+
+  private record Arrival(int node, ValidRequest request, Caller caller) {}
+
+  private final ClusterConfig cluster = TestClusters.cluster(4, 1, 3);
+  private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+  private final BlockingQueue<Arrival> arrivals = new LinkedBlockingQueue<>();
+  private final List<FakeNode> nodes = new ArrayList<>();
+
+  private final class FakeNode implements Replicas {
+    final int number;
+    final Router router;
+    final PeerPort port;
+    final Set<NodeId> suspected = ConcurrentHashMap.newKeySet();
+    volatile boolean isServing = true;
+
+    FakeNode(int number) throws IOException {
+      Identity identity = TestClusters.identity(cluster, number);
+      this.number = number;
+      router = new Router(identity, this, new SystemClock(), failures::add);
+      port = PeerPort.open(identity, _ -> router.acceptor(), failures::add);
+      router.start();
+    }
+
+    RecordingCaller ask(Request.Builder request) {
+      RecordingCaller caller = new RecordingCaller();
+      router.submit(new ValidRequest(request.setZone("z").build(), FINGERPRINT), caller);
+      return caller;
+    }
+
+    void close() {
+      port.close();
+      router.close();
+    }
+
+    @Override
+    public boolean holds(int group) {
+      return number <= 3;
+    }
+
+    @Override
+    public boolean serves(int group) {
+      return holds(group) && isServing;
+    }
+
+    @Override
+    public int sequencerOf(int group) {
+      return 3;
+    }
+
+    @Override
+    public boolean suspects(NodeId node) {
+      return suspected.contains(node);
+    }
+
+    @Override
+    public void submit(int group, ValidRequest request, Caller caller) {
+      arrivals.add(new Arrival(number, request, caller));
+    }
+  }
+
+  @BeforeEach
+  void start() throws IOException {
+    for (int number = 1; number <= 4; number++) {
+      nodes.add(new FakeNode(number));
+    }
+  }
+
+  @AfterEach
+  void nothingElseHappened() {
+    nodes.forEach(FakeNode::close);
+    assertThat(failures).isEmpty();
+    assertThat(arrivals).isEmpty();
+  }
+
+  @Test
+  void anOutsiderFindsAServingReplicaAndThenPrefersTheSequencer() throws Exception {
+    node(1).isServing = false;
+    RecordingCaller caller = node(4).ask(claim(0));
+    Arrival arrival = arrivalAt(2);
+    assertThat(arrival.request.fingerprint()).isEqualTo(FINGERPRINT);
+    arrival.caller.reply(RESULT);
+    assertThat(caller.await()).isEqualTo(RESULT);
+
+    node(4).ask(claim(0));
+    arrivalAt(3);
+  }
+
+  @Test
+  void whenNoReplicaServesOneHoldsTheRequest() throws Exception {
+    nodes.forEach(node -> node.isServing = false);
+    RecordingCaller caller = node(2).ask(claim(0));
+    arrivalAt(2).caller.reply(NO_QUORUM);
+    assertThat(caller.await()).isEqualTo(NO_QUORUM);
+
+    caller = node(4).ask(claim(0));
+    arrivalAt(1).caller.reply(RESULT);
+    assertThat(caller.await()).isEqualTo(RESULT);
+  }
+
+  @Test
+  void anOutsiderThatReachesNoReplicaRefuses() throws Exception {
+    nodes.subList(0, 3).forEach(FakeNode::close);
+    assertThat(codeOf(node(4).ask(claim(0)))).isEqualTo(ErrorCode.NO_QUORUM);
+  }
+
+  @Test
+  void afterALostCopyARefusalDoesNotClaimThatNothingWasApplied() throws Exception {
+    RecordingCaller writer = node(4).ask(claim(0));
+    RecordingCaller reader =
+        node(4).ask(Request.newBuilder().setListQueues(ListQueues.getDefaultInstance()));
+    arrivalAt(1);
+    arrivalAt(1);
+    node(1).close();
+    arrivalAt(2).caller.reply(NO_QUORUM);
+    arrivalAt(2).caller.reply(NO_QUORUM);
+    assertThat(codeOf(writer)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    assertThat(codeOf(reader)).isEqualTo(ErrorCode.NO_QUORUM);
+  }
+
+  @Test
+  void aSessionWithoutAKeyIsNeverOpenedTwice() throws Exception {
+    RecordingCaller caller =
+        node(4).ask(Request.newBuilder().setOpenSession(OpenSession.getDefaultInstance()));
+    arrivalAt(1);
+    node(1).close();
+    assertThat(codeOf(caller)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void aWaitingClaimLeavesASuspectedNodeWithWhatRemainsOfItsWait() throws Exception {
+    RecordingCaller caller = node(4).ask(claim(60_000));
+    Arrival first = arrivalAt(1);
+    Thread.sleep(50);
+    node(4).suspected.add(new NodeId(1));
+    Arrival second = arrivalAt(2);
+    assertThat(second.request.request().getWrite().getWaitMs()).isLessThan(59_960);
+    await("the first copy to stop waiting", first.caller::isGone);
+    second.caller.reply(RESULT);
+    assertThat(caller.await()).isEqualTo(RESULT);
+  }
+
+  @Test
+  void aWaitingClaimEndsWhenItsCallerLeaves() throws Exception {
+    RecordingCaller caller = node(4).ask(claim(60_000));
+    Arrival arrival = arrivalAt(1);
+    assertThat(arrival.caller.isGone()).isFalse();
+    caller.leave();
+    await("the claim to be cancelled", arrival.caller::isGone);
+  }
+
+  private FakeNode node(int number) {
+    return nodes.get(number - 1);
+  }
+
+  private Arrival arrivalAt(int node) throws InterruptedException {
+    Arrival arrival = next(arrivals);
+    assertThat(arrival.node).isEqualTo(node);
+    return arrival;
+  }
+
+  private static ErrorCode codeOf(RecordingCaller caller) throws InterruptedException {
+    return caller.await().getFailure().getCode();
+  }
+
+  private static Request.Builder claim(int waitMillis) {
+    return Request.newBuilder()
+        .setWrite(Write.newBuilder().setWaitMs(waitMillis).setClaim(Claim.getDefaultInstance()));
+  }
+}
