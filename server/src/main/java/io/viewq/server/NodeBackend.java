@@ -91,7 +91,8 @@ final class NodeBackend implements Backend {
     for (int group = 0; group < cluster.groups(); group++) {
       List<NodeId> replicas = cluster.placement().replicasOf(group);
       map.addGroups(
-          GroupPlacement.newBuilder().addAllReplicas(replicas.stream().map(NodeId::number).toList()));
+          GroupPlacement.newBuilder()
+              .addAllReplicas(replicas.stream().map(NodeId::number).toList()));
     }
     return map.build();
   }

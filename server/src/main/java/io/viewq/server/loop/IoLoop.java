@@ -36,7 +36,8 @@ public final class IoLoop implements Executor, AutoCloseable {
   public IoLoop(String name, Consumer<Throwable> failed) {
     this.failed = failed;
     // Netty gives a thread its own buffer cache only if the thread promises to clean up after it.
-    thread = Threads.create(name, () -> FastThreadLocalThread.runWithFastThreadLocal(this::run), failed);
+    thread =
+        Threads.create(name, () -> FastThreadLocalThread.runWithFastThreadLocal(this::run), failed);
     netty = new ManualIoEventLoop(thread, EpollIoHandler.newFactory());
   }
 

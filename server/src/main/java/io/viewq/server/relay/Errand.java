@@ -78,7 +78,9 @@ final class Errand implements Caller {
     Request original = request.request();
     int leftMillis = Math.clamp(begunMillis + waitMillis() - nowMillis + 1, 0, waitMillis());
     return new ValidRequest(
-        original.toBuilder().setWrite(original.getWrite().toBuilder().setWaitMs(leftMillis)).build(),
+        original.toBuilder()
+            .setWrite(original.getWrite().toBuilder().setWaitMs(leftMillis))
+            .build(),
         request.fingerprint());
   }
 

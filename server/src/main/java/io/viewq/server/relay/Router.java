@@ -24,8 +24,8 @@ import java.util.function.Consumer;
 
 /**
  * Gives each request to this node's replica if that is serving, and otherwise passes it, in one
- * hop, to a node whose replica is. Passing on has its own thread and links, so that clients' traffic
- * never delays the ordering of messages. Any thread may use the public methods.
+ * hop, to a node whose replica is. Passing on has its own thread and links, so that clients'
+ * traffic never delays the ordering of messages. Any thread may use the public methods.
  */
 public final class Router implements AutoCloseable {
   /** Errands beyond this are refused as overload. */
