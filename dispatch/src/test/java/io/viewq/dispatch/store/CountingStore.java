@@ -1,0 +1,91 @@
+package io.viewq.dispatch.store;
+
+import io.viewq.group.Checkpoint;
+import io.viewq.group.Restore;
+import io.viewq.group.Snapshot;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** A store in memory that counts how it is used. */
+public final class CountingStore implements Store {
+  public long gets;
+  public long scans;
+  public long puts;
+  public long deletes;
+  public long rangeDeletes;
+  public long bytesPut;
+
+  private final MemoryStore rows = new MemoryStore();
+
+  public void resetCounts() {
+    gets = scans = puts = deletes = rangeDeletes = bytesPut = 0;
+  }
+
+  /** Returns a table's rows in order, as hexadecimal {@code key=value}. */
+  public List<String> contents(Table table) {
+    List<String> lines = new ArrayList<>();
+    try (Cursor cursor = rows.scan(table, new byte[0], new byte[] {-1, -1})) {
+      while (cursor.next()) {
+        lines.add(Key.wrap(cursor.key()) + "=" + HexFormat.of().formatHex(cursor.value()));
+      }
+    }
+    return lines;
+  }
+
+  @Override
+  public Checkpoint checkpoint() {
+    return rows.checkpoint();
+  }
+
+  @Override
+  public byte[] get(Table table, byte[] key) {
+    gets++;
+    return rows.get(table, key);
+  }
+
+  @Override
+  public Cursor scan(Table table, byte[] from, byte[] to) {
+    scans++;
+    return rows.scan(table, from, to);
+  }
+
+  @Override
+  public void write(Checkpoint checkpoint, Consumer<Changes> writer) {
+    rows.write(checkpoint, changes -> writer.accept(counting(changes)));
+  }
+
+  @Override
+  public Snapshot snapshot() {
+    return rows.snapshot();
+  }
+
+  @Override
+  public Restore restore(Checkpoint checkpoint) {
+    return rows.restore(checkpoint);
+  }
+
+  private Changes counting(Changes changes) {
+    return new Changes() {
+      @Override
+      public void put(Table table, byte[] key, byte[] value) {
+        puts++;
+        bytesPut += key.length + value.length;
+        changes.put(table, key, value);
+      }
+
+      @Override
+      public void delete(Table table, byte[] key) {
+        deletes++;
+        changes.delete(table, key);
+      }
+
+      @Override
+      public void deleteRange(Table table, byte[] from, byte[] to) {
+        rangeDeletes++;
+        changes.deleteRange(table, from, to);
+      }
+    };
+  }
+}

@@ -1,0 +1,97 @@
+package io.viewq.dispatch.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.group.Checkpoint;
+import org.junit.jupiter.api.Test;
+
+class RowCacheTest {
+  private static final int ROW_BYTES = 10_000;
+
+  private final CountingStore store = new CountingStore();
+
+  /** Has room for three rows. */
+  private final RowCache cache = new RowCache(store, 7 * ROW_BYTES / 2);
+
+  private final RowCache.Rows<String> rows =
+      cache.rows(
+          Table.ROWS,
+          new RowCodec<>() {
+            @Override
+            public void write(String row, RowWriter out) {
+              out.text(row);
+            }
+
+            @Override
+            public String read(Key key, RowReader in) {
+              return in.text();
+            }
+
+            @Override
+            public int heapBytes(String row) {
+              return ROW_BYTES;
+            }
+          });
+
+  private static Key key(int number) {
+    return Key.tagged(1).number(number).build();
+  }
+
+  private void writeBack() {
+    store.write(Checkpoint.ORIGIN, cache::writeBack);
+  }
+
+  @Test
+  void aShortLivedRowNeverReachesTheStore() {
+    rows.create(key(1), "a");
+    rows.put(key(1), "b");
+    rows.delete(key(1));
+    rows.create(key(2), "a");
+    rows.discard(key(2));
+    writeBack();
+    assertThat(rows.get(key(1))).isNull();
+    assertThat(store.gets + store.puts + store.deletes).isZero();
+  }
+
+  @Test
+  void aStoredRowIsDeletedEvenIfItWasCreatedAgainMeanwhile() {
+    rows.create(key(1), "a");
+    writeBack();
+    rows.discard(key(1));
+    assertThat(rows.get(key(1))).isNull();
+    rows.create(key(1), "b");
+    rows.discard(key(1));
+    writeBack();
+    assertThat(store.contents(Table.ROWS)).isEmpty();
+  }
+
+  @Test
+  void unwrittenRowsStayAndAskForAWriteBack() {
+    for (int i = 0; i < 10; i++) {
+      rows.create(key(i), "row " + i);
+      cache.trim();
+      assertThat(cache.needsWriteBack()).isEqualTo(i >= 1);
+    }
+    assertThat(rows.get(key(0))).isEqualTo("row 0");
+    writeBack();
+    assertThat(cache.needsWriteBack()).isFalse();
+    assertThat(store.puts).isEqualTo(10);
+  }
+
+  @Test
+  void theLeastRecentlyUsedRowLeavesAndPeekingBringsNoneIn() {
+    for (int i = 0; i < 4; i++) {
+      rows.create(key(i), "row " + i);
+    }
+    writeBack();
+    rows.peek(key(0));
+    rows.get(key(1));
+    rows.get(key(0));
+    assertThat(store.gets).isEqualTo(2);
+    cache.trim();
+    rows.get(key(1));
+    assertThat(store.gets).isEqualTo(2);
+    assertThat(rows.get(key(2))).isEqualTo("row 2");
+    assertThat(store.gets).isEqualTo(3);
+  }
+}

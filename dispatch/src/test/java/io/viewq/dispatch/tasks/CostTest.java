@@ -1,0 +1,152 @@
+package io.viewq.dispatch.tasks;
+
+import static io.viewq.dispatch.tasks.TestBoard.claimOf;
+import static io.viewq.dispatch.tasks.TestBoard.completion;
+import static io.viewq.dispatch.tasks.TestBoard.jsonOfBytes;
+import static io.viewq.dispatch.tasks.TestBoard.requeueOf;
+import static io.viewq.dispatch.tasks.TestBoard.task;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.dispatch.store.CountingStore;
+import io.viewq.protocol.wire.ClaimedTask;
+import java.util.function.ObjIntConsumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Counts what operations ask of the store. {@code -Dviewq.backlog=N} sets the large backlog. */
+class CostTest {
+  private static final int SMALL_BACKLOG = 200;
+  private static final int LARGE_BACKLOG = Integer.getInteger("viewq.backlog", 20_000);
+
+  /** A large backlog makes an index up to two levels deeper, and a claim uses a few indexes. */
+  private static final int ACCESSES_FOR_DEPTH = 12;
+
+  private final TestBoard board = newBoard();
+  private final CountingStore store = board.store;
+
+  /** Ways to put a backlog in the way of claims on the queue "pick". */
+  enum Shape {
+    ONE_PRIORITY,
+    DISTINCT_PRIORITIES,
+    MANY_QUEUES,
+    DELAYED_AT_THE_HEAD,
+    CANCELLED_AT_THE_HEAD,
+    BEHIND_A_HELD_LOCK,
+    BEHIND_A_FREE_LOCK,
+    ONE_LOCK_ACROSS_QUEUES,
+    DISTINCT_HELD_LOCKS,
+    HELD_BY_THE_WORKER;
+
+    ObjIntConsumer<TestBoard> step() {
+      return switch (this) {
+        case ONE_PRIORITY -> (board, _) -> board.enqueue("pick", task());
+        case DISTINCT_PRIORITIES ->
+            (board, i) -> board.enqueue("pick", task().setPriority(-(i * 7_919L % 1_000_003)));
+        case MANY_QUEUES -> (board, i) -> board.enqueue("queue-" + i, task());
+        case DELAYED_AT_THE_HEAD -> (board, _) -> board.enqueue("pick", task().setDelayMs(9_000));
+        case CANCELLED_AT_THE_HEAD -> (board, i) -> board.enqueue("pick", task("doomed-" + i));
+        case BEHIND_A_HELD_LOCK -> (board, _) -> board.enqueue("pick", task().setLock("held"));
+        case BEHIND_A_FREE_LOCK -> (board, _) -> board.enqueue("pick", task().setLock("free"));
+        case ONE_LOCK_ACROSS_QUEUES ->
+            (board, i) -> board.enqueue(i < 3 ? "pick" : "queue-" + i, task().setLock("free"));
+        case DISTINCT_HELD_LOCKS ->
+            (board, i) -> {
+              board.enqueue("pick", task().setLock("lock-" + i));
+              board.enqueue("lift", task().setLock("lock-" + i));
+              board.take("lift");
+            };
+        case HELD_BY_THE_WORKER ->
+            (board, _) -> {
+              board.enqueue("pick", task());
+              board.take("pick");
+            };
+      };
+    }
+  }
+
+  private static TestBoard newBoard() {
+    return new TestBoard(86_400_000, 4 << 20);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aClaimCostsAboutTheSameWhateverTheBacklog(Shape shape) {
+    long small = accessesOfColdClaims(shape, SMALL_BACKLOG);
+    long large = accessesOfColdClaims(shape, LARGE_BACKLOG);
+    assertThat(large).isLessThanOrEqualTo(small + ACCESSES_FOR_DEPTH);
+  }
+
+  /** Counts for a claim and a completion that claims the next task, from an empty cache. */
+  private static long accessesOfColdClaims(Shape shape, int backlog) {
+    TestBoard board = newBoard();
+    board.enqueue("lift", task().setLock("held"));
+    board.take("lift");
+    repeat(board, backlog, shape.step());
+    if (shape == Shape.CANCELLED_AT_THE_HEAD) {
+      board.writeBack();
+      repeat(board, backlog, (same, i) -> same.cancel("doomed-" + i));
+    }
+    board.enqueue("pick", task().setPriority(1), task().setPriority(1));
+    board.restart();
+    board.store.resetCounts();
+
+    var done = board.apply(completion(board.take("pick")).setNext(claimOf("pick")));
+    assertThat(done.getCompleted().getNext().getTasksCount()).isEqualTo(1);
+    board.writeBack();
+    assertThat(board.store.scans).as("scans, which could meet tombstones").isZero();
+    return board.store.gets + board.store.puts + board.store.deletes;
+  }
+
+  private static void repeat(TestBoard board, int times, ObjIntConsumer<TestBoard> step) {
+    for (int i = 0; i < times; i++) {
+      step.accept(board, i);
+      if (board.board.needsWriteBack()) {
+        board.writeBack();
+      }
+    }
+  }
+
+  @Test
+  void aYoungTaskCostsTheStoreOnlyItsFinishedRow() {
+    Runnable life =
+        () -> {
+          board.enqueue("pick", task().setPayload(jsonOfBytes(64 << 10)));
+          board.apply(completion(board.take("pick")));
+        };
+    life.run();
+    board.writeBack();
+    store.resetCounts();
+    for (int i = 0; i < 100; i++) {
+      life.run();
+    }
+    board.writeBack();
+    assertThat(store.gets + store.deletes).isZero();
+    assertThat(store.puts).as("finished rows, the queue and the ledger").isEqualTo(102);
+    assertThat(store.bytesPut).isLessThan(100 * 64);
+  }
+
+  @Test
+  void aLargePayloadIsWrittenOnce() {
+    board.enqueue("pick", task().setPayload(jsonOfBytes(64 << 10)));
+    board.restart();
+    store.resetCounts();
+    ClaimedTask claim = board.take("pick");
+    board.restart();
+    board.apply(requeueOf(claim));
+    board.restart();
+    assertThat(claim.getPayload().size()).isEqualTo(64 << 10);
+    assertThat(store.bytesPut).isLessThan(1_000);
+  }
+
+  @Test
+  void aWaitingTaskTakesLittleMoreThanItsPayloadAndId() {
+    int tasks = 5_000;
+    for (int i = 0; i < tasks; i++) {
+      board.enqueue("pick", task("order-%06d".formatted(i)).setPayload(jsonOfBytes(200)));
+    }
+    board.writeBack();
+    assertThat(store.bytesPut / tasks).isLessThan(200 + "order-000000".length() + 40L);
+    assertThat(store.puts).isLessThan(tasks * 21L / 20);
+  }
+}

@@ -1,0 +1,88 @@
+package io.viewq.dispatch.tasks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.dispatch.store.CountingStore;
+import io.viewq.dispatch.store.Key;
+import io.viewq.dispatch.store.RowCache;
+import io.viewq.dispatch.store.Table;
+import io.viewq.group.Checkpoint;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class IndexesTest {
+  private static final Key INDEX = Keys.DELAYS;
+
+  /** Enough for three levels. */
+  private static final int ENTRIES = 3 * Indexes.PAGE_ENTRIES * Indexes.PAGE_ENTRIES;
+
+  enum Arrival {
+    ASCENDING,
+    DESCENDING,
+    RANDOM
+  }
+
+  private final Random random = new Random(1);
+  private final CountingStore store = new CountingStore();
+  private final RowCache cache = new RowCache(store, 200_000);
+  private final Indexes indexes = new Indexes(cache, new Ledger(store, 0));
+  private final TreeMap<Rank, IndexEntry> expected = new TreeMap<>();
+  private long ticket;
+
+  @ParameterizedTest
+  @EnumSource
+  void behavesLikeASortedMapAndLeavesNoPageBehind(Arrival arrival) {
+    while (expected.size() < ENTRIES) {
+      step(arrival, 80);
+    }
+    assertThat(indexes.all(INDEX)).isEqualTo(expected.values().stream().toList());
+    while (!expected.isEmpty()) {
+      step(arrival, 20);
+    }
+    store.write(Checkpoint.ORIGIN, cache::writeBack);
+    assertThat(store.contents(Table.INDEXES)).isEmpty();
+  }
+
+  private void step(Arrival arrival, int percentAdditions) {
+    if (expected.isEmpty() || random.nextInt(100) < percentAdditions) {
+      add(arrival);
+    } else {
+      Rank near = expected.ceilingKey(probe(arrival));
+      Rank victim = near == null || random.nextBoolean() ? expected.firstKey() : near;
+      indexes.remove(INDEX, victim);
+      expected.remove(victim);
+    }
+    Rank probe = probe(arrival);
+    assertThat(indexes.first(INDEX)).isEqualTo(valueOf(expected.firstEntry()));
+    assertThat(indexes.ceiling(INDEX, probe)).isEqualTo(valueOf(expected.ceilingEntry(probe)));
+    if (random.nextInt(500) == 0) {
+      store.write(Checkpoint.ORIGIN, cache::writeBack);
+    }
+  }
+
+  private void add(Arrival arrival) {
+    Rank rank = Rank.of(value(arrival, ++ticket), ticket);
+    Key target = Keys.task("zone", "task-" + random.nextInt(1_000));
+    indexes.add(INDEX, rank, target);
+    expected.put(rank, new IndexEntry(rank, target));
+  }
+
+  private Rank probe(Arrival arrival) {
+    return Rank.of(value(arrival, random.nextLong(ticket + 1)), 0);
+  }
+
+  private long value(Arrival arrival, long turn) {
+    return switch (arrival) {
+      case ASCENDING -> turn;
+      case DESCENDING -> -turn;
+      case RANDOM -> random.nextLong();
+    };
+  }
+
+  private static IndexEntry valueOf(Map.Entry<Rank, IndexEntry> entry) {
+    return entry == null ? null : entry.getValue();
+  }
+}

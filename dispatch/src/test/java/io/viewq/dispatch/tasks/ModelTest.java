@@ -1,0 +1,171 @@
+package io.viewq.dispatch.tasks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.MessageLite;
+import io.viewq.dispatch.store.Table;
+import io.viewq.dispatch.tasks.ReferenceZone.Item;
+import io.viewq.protocol.wire.Cancel;
+import io.viewq.protocol.wire.Claim;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.ListQueues;
+import io.viewq.protocol.wire.Release;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.TaskState;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Gives random commands to the reference and to two replicas. The calm one caches everything and is
+ * never read. The harried one has a small cache, and is read, written back and restarted at random.
+ * {@code -Dviewq.modelSeeds=N} runs more seeds.
+ */
+class ModelTest {
+  private static final int STEPS = 1_500;
+
+  private Random random;
+  private ReferenceZone reference;
+  private RandomCommands commands;
+  private TestBoard calm;
+  private TestBoard harried;
+
+  static LongStream seeds() {
+    // Neighbouring seeds would give Random nearly the same first draws.
+    return new Random(0).longs(Long.getLong("viewq.modelSeeds", 40));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void replicasAgreeWithTheReferenceAndStoreTheSameRows(long seed) {
+    random = new Random(seed);
+    long keepFinishedMillis = random.nextBoolean() ? random.nextInt(10) : random.nextInt(3_000);
+    calm = new TestBoard(keepFinishedMillis, Long.MAX_VALUE);
+    harried = new TestBoard(keepFinishedMillis, random.nextBoolean() ? 0 : random.nextInt(100_000));
+    reference = new ReferenceZone(calm.zone, keepFinishedMillis);
+    commands = new RandomCommands(random, reference);
+    for (int step = 0; step < STEPS; step++) {
+      changeAndCheckAnnouncement();
+      harry();
+    }
+    assertSameRows();
+    finishEverything();
+    assertSameRows();
+    assertThat(calm.store.contents(Table.FINISHED)).isEmpty();
+    assertThat(calm.store.contents(Table.INDEXES)).as("the list of queues").hasSize(1);
+    assertThat(calm.store.contents(Table.ROWS)).hasSize(reference.queues().size() + 1);
+  }
+
+  private void changeAndCheckAnnouncement() {
+    String queue = commands.queue();
+    boolean wasEmpty = claimable(queue) == 0;
+    harried.announced.clear();
+    if (commands.chance(20)) {
+      passTime(random.nextInt(commands.oneOf(3, 50)));
+    } else {
+      apply(commands.next());
+    }
+    if (reference.next(queue).isPresent()) {
+      assertThat(claimable(queue)).isPositive();
+    }
+    if (wasEmpty && claimable(queue) > 0) {
+      assertThat(harried.announced).contains(harried.zone + "/" + queue);
+    }
+  }
+
+  private void apply(MessageLite.Builder command) {
+    calm.worker = harried.worker = commands.worker();
+    Reply expected = reference.apply(calm.worker, command.build());
+    Reply.Builder actual = calm.apply(command).toBuilder();
+    assertThat(harried.apply(command)).isEqualTo(actual.build());
+    if (actual.hasFailure()) {
+      actual.setFailure(actual.getFailure().toBuilder().clearMessage());
+    }
+    assertThat(actual.build()).as(command.getClass().getName()).isEqualTo(expected);
+    if (command instanceof Claim.Builder claim && actual.getClaims().getTasksCount() == 0) {
+      assertThat(claimable(claim.getQueues(0))).isZero();
+    }
+  }
+
+  private void passTime(long millis) {
+    reference.pass(millis);
+    long nowMillis = calm.nowMillis + millis;
+    calm.nowMillis = harried.nowMillis = nowMillis;
+    if (commands.chance(2)) {
+      long until = nowMillis + random.nextInt(300);
+      reference.leasesHeldUntilMillis = Math.max(reference.leasesHeldUntilMillis, until);
+      calm.board.holdLeasesUntil(until);
+      harried.board.holdLeasesUntil(until);
+    }
+    if (reference.hasDueTimer()) {
+      assertThat(harried.board.nextTimerMillis()).isLessThanOrEqualTo(nowMillis);
+    }
+    if (commands.chance(70)) {
+      reference.runTimers();
+      calm.runTimers();
+      harried.runTimers();
+      assertThat(harried.board.nextTimerMillis()).isGreaterThan(nowMillis);
+    }
+  }
+
+  private void harry() {
+    switch (random.nextInt(24)) {
+      case 0 -> harried.restart();
+      case 1, 2, 3 -> harried.writeBack();
+      case 4, 5, 6, 7 -> checkTask(commands.anyId());
+      case 8, 9 -> checkListing(commands.queue(), TaskState.forNumber(1 + random.nextInt(5)));
+      case 10 -> checkWorker(commands.worker());
+      case 11 ->
+          assertThat(harried.read(ListQueues.newBuilder()).getQueues().getQueuesList())
+              .isEqualTo(reference.queues());
+      default -> {}
+    }
+  }
+
+  private void checkTask(String id) {
+    Item item = reference.items.get(id);
+    if (item == null) {
+      assertThat(harried.lookUp(id).getFailure().getCode()).isEqualTo(ErrorCode.TASK_NOT_FOUND);
+    } else {
+      assertThat(harried.lookUp(id).getTask()).isEqualTo(item.info.build());
+      assertThat(harried.board.isHeldWith(harried.zone, id, item.ticket))
+          .isEqualTo(item.info.hasHolder());
+    }
+  }
+
+  private void checkListing(String queue, TaskState state) {
+    assertThat(harried.list(queue, state, commands.oneOf(2, 30)))
+        .isEqualTo(reference.in(queue, state).map(item -> item.info.build()).toList());
+  }
+
+  private void checkWorker(String worker) {
+    assertThat(harried.board.held(harried.zone, worker, harried.nowMillis))
+        .isEqualTo(reference.held(worker));
+  }
+
+  private void finishEverything() {
+    // Each outcome may add a reply, which the next round cancels.
+    while (!reference.all().allMatch(Item::isFinished)) {
+      for (Item item : reference.all().filter(it -> !it.isFinished()).toList()) {
+        apply(Cancel.newBuilder().setTask(item.info.getId()));
+        apply(Release.newBuilder().setTask(item.info.getId()));
+      }
+    }
+    calm.pass(10_000);
+    harried.pass(10_000);
+    assertThat(harried.board.nextTimerMillis()).isEqualTo(Long.MAX_VALUE);
+  }
+
+  private void assertSameRows() {
+    calm.writeBack();
+    harried.writeBack();
+    for (Table table : Table.values()) {
+      assertThat(harried.store.contents(table)).isEqualTo(calm.store.contents(table));
+    }
+  }
+
+  private long claimable(String queue) {
+    return harried.board.claimable(harried.zone, queue);
+  }
+}

@@ -1,0 +1,434 @@
+package io.viewq.dispatch.tasks;
+
+import static io.viewq.protocol.wire.TaskState.CANCELLED;
+import static io.viewq.protocol.wire.TaskState.CLAIMED;
+import static io.viewq.protocol.wire.TaskState.COMPLETED;
+import static io.viewq.protocol.wire.TaskState.DEAD;
+import static io.viewq.protocol.wire.TaskState.DELAYED;
+import static io.viewq.protocol.wire.TaskState.OVERDUE;
+import static io.viewq.protocol.wire.TaskState.READY;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import io.viewq.protocol.wire.Cancel;
+import io.viewq.protocol.wire.Changed;
+import io.viewq.protocol.wire.Claim;
+import io.viewq.protocol.wire.ClaimTask;
+import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.Claims;
+import io.viewq.protocol.wire.Complete;
+import io.viewq.protocol.wire.Completed;
+import io.viewq.protocol.wire.Configure;
+import io.viewq.protocol.wire.Configured;
+import io.viewq.protocol.wire.Enqueue;
+import io.viewq.protocol.wire.Enqueued;
+import io.viewq.protocol.wire.EnqueuedTask;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Extend;
+import io.viewq.protocol.wire.Failure;
+import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.OnOverdue;
+import io.viewq.protocol.wire.QueueInfo;
+import io.viewq.protocol.wire.QueueSettings;
+import io.viewq.protocol.wire.Release;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Requeue;
+import io.viewq.protocol.wire.TaskInfo;
+import io.viewq.protocol.wire.TaskState;
+import io.viewq.protocol.wire.Update;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * One zone as the API describes it, with no index: it searches all tasks for every answer. It draws
+ * tickets at the same moments as the board, so that tokens and made-up ids can be compared as they
+ * are. Its refusals have no message.
+ */
+final class ReferenceZone {
+  static final class Item {
+    final TaskInfo.Builder info = TaskInfo.newBuilder();
+    String replyTo = "";
+    long ticket;
+    long dueMillis;
+
+    boolean is(TaskState state) {
+      return info.getState() == state;
+    }
+
+    boolean isFinished() {
+      return is(COMPLETED) || is(CANCELLED);
+    }
+  }
+
+  final Map<String, Item> items = new LinkedHashMap<>();
+  long leasesHeldUntilMillis;
+
+  private final Map<String, QueueInfo.Builder> queues = new TreeMap<>();
+  private final String zone;
+  private final long keepFinishedMillis;
+  private long nowMillis;
+  private long ticket;
+
+  ReferenceZone(String zone, long keepFinishedMillis) {
+    this.zone = zone;
+    this.keepFinishedMillis = keepFinishedMillis;
+  }
+
+  void pass(long millis) {
+    nowMillis += millis;
+    items.values().removeIf(item -> item.isFinished() && item.dueMillis <= nowMillis);
+  }
+
+  void runTimers() {
+    due(DELAYED).forEach(item -> becomeReady(item, 0));
+    for (Item item : nowMillis < leasesHeldUntilMillis ? List.<Item>of() : due(CLAIMED)) {
+      if (settings(item).getOnOverdue() == OnOverdue.REQUEUE) {
+        item.info.clearReason();
+        giveBack(item, 0);
+      } else {
+        item.info.setState(OVERDUE);
+      }
+    }
+  }
+
+  boolean hasDueTimer() {
+    return !due(DELAYED).isEmpty()
+        || (nowMillis >= leasesHeldUntilMillis && !due(CLAIMED).isEmpty());
+  }
+
+  private List<Item> due(TaskState state) {
+    return all()
+        .filter(item -> item.is(state) && item.dueMillis <= nowMillis)
+        .sorted(Comparator.<Item>comparingLong(i -> i.dueMillis).thenComparingLong(i -> i.ticket))
+        .toList();
+  }
+
+  Reply apply(String worker, MessageLite command) {
+    Reply.Builder reply = Reply.newBuilder();
+    try {
+      switch (command) {
+        case Enqueue it -> reply.setEnqueued(enqueue(it));
+        case Claim it -> reply.setClaims(claim(worker, it));
+        case ClaimTask it -> reply.setClaims(claimTask(worker, it));
+        case Complete it -> reply.setCompleted(complete(worker, it));
+        case Requeue it -> reply.setChanged(requeue(it));
+        case Extend it -> reply.setChanged(extend(it));
+        case Cancel it -> reply.setChanged(cancel(it));
+        case Release it -> reply.setChanged(release(it));
+        case Update it -> reply.setChanged(update(it));
+        case Configure it -> reply.setConfigured(configure(it));
+        default -> throw new IllegalArgumentException("not a command: " + command.getClass());
+      }
+    } catch (Refused refused) {
+      reply.setFailure(refused.failure);
+    }
+    return reply.build();
+  }
+
+  private static final class Refused extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    final transient Failure.Builder failure = Failure.newBuilder();
+
+    Refused(ErrorCode code) {
+      failure.setCode(code);
+    }
+  }
+
+  private Item known(String id) {
+    if (!items.containsKey(id)) {
+      throw new Refused(ErrorCode.TASK_NOT_FOUND);
+    }
+    return items.get(id);
+  }
+
+  private Item heldWith(String id, long token) {
+    Item item = known(id);
+    if (!item.info.hasHolder() || item.ticket != token) {
+      throw new Refused(ErrorCode.STALE_TOKEN);
+    }
+    return item;
+  }
+
+  private Item available(String id, Predicate<Item> allowed) {
+    Item item = known(id);
+    if (allowed.test(item)) {
+      return item;
+    }
+    Refused refused = new Refused(ErrorCode.TASK_UNAVAILABLE);
+    refused.failure.setState(item.info.getState());
+    all()
+        .filter(other -> other.info.hasHolder() && (other.equals(item) || sharesLock(other, item)))
+        .forEach(other -> refused.failure.setHolder(other.info.getHolder()));
+    throw refused;
+  }
+
+  private Claims.Builder claimTask(String worker, ClaimTask claim) {
+    Item item = available(claim.getTask(), it -> isClaimable(it, heldLocks()));
+    return Claims.newBuilder().addTasks(take(worker, item, claim.getLeaseMs()));
+  }
+
+  private Completed.Builder complete(String worker, Complete complete) {
+    Item item = heldWith(complete.getTask(), complete.getToken());
+    setIf(complete.hasResult(), item.info::setResult, complete.getResult());
+    end(item, COMPLETED);
+    Completed.Builder completed = Completed.newBuilder();
+    return complete.hasNext() ? completed.setNext(claim(worker, complete.getNext())) : completed;
+  }
+
+  private Changed.Builder requeue(Requeue requeue) {
+    Item item = heldWith(requeue.getTask(), requeue.getToken());
+    setIf(requeue.hasPriority(), item.info::setPriority, requeue.getPriority());
+    setIf(requeue.hasReason(), item.info.clearReason()::setReason, requeue.getReason());
+    giveBack(item, requeue.getDelayMs());
+    return changed(item);
+  }
+
+  private Changed.Builder extend(Extend extend) {
+    Item item = heldWith(extend.getTask(), extend.getToken());
+    lease(item, extend.getLeaseMs());
+    return changed(item).setCancelRequested(item.info.getCancelRequested());
+  }
+
+  private Changed.Builder cancel(Cancel cancel) {
+    Item item = available(cancel.getTask(), it -> !it.isFinished());
+    if (!item.info.setCancelRequested(true).hasHolder()) {
+      end(item, CANCELLED);
+    }
+    return changed(item).setCancelRequested(true);
+  }
+
+  private Changed.Builder release(Release release) {
+    Item item = available(release.getTask(), it -> it.info.hasHolder() || it.is(DEAD));
+    setIf(release.hasReason(), item.info.clearReason()::setReason, release.getReason());
+    if (item.info.getCancelRequested()) {
+      end(item, CANCELLED);
+    } else {
+      setIf(item.is(DEAD), item.info::setAttempt, 0);
+      becomeReady(item, 0);
+    }
+    return changed(item);
+  }
+
+  private Changed.Builder update(Update update) {
+    Item item = available(update.getTask(), it -> it.is(READY) || it.is(DELAYED));
+    setIf(update.hasPriority(), item.info::setPriority, update.getPriority());
+    setIf(update.hasQueue(), item.info::setQueue, update.getQueue());
+    queue(item.info.getQueue());
+    return changed(item);
+  }
+
+  private static Changed.Builder changed(Item item) {
+    return Changed.newBuilder().setState(item.info.getState());
+  }
+
+  private Enqueued.Builder enqueue(Enqueue enqueue) {
+    Enqueued.Builder enqueued = Enqueued.newBuilder();
+    for (NewTask task : enqueue.getTasksList()) {
+      String id = task.getId();
+      while (!task.hasId() && (id.isEmpty() || items.containsKey(id))) {
+        id = madeUpId(++ticket);
+      }
+      enqueued.addTasks(EnqueuedTask.newBuilder().setId(id).setCreated(!items.containsKey(id)));
+      if (!items.containsKey(id)) {
+        Item item = add(id, enqueue.getQueue(), task.getPayload(), task.getDelayMs());
+        setIf(task.hasLock(), item.info.setPriority(task.getPriority())::setLock, task.getLock());
+        item.replyTo = task.getReplyTo();
+      }
+    }
+    return enqueued;
+  }
+
+  /** Returns an id that may be made up soon. */
+  String comingId(int ticketsAhead) {
+    return madeUpId(ticket + ticketsAhead);
+  }
+
+  private String madeUpId(long number) {
+    return "vq-" + Integer.toUnsignedString(zone.hashCode(), 36) + "-" + Long.toString(number, 36);
+  }
+
+  private Item add(String id, String queue, ByteString payload, long delayMillis) {
+    Item item = new Item();
+    item.info.setId(id).setQueue(queue(queue).getQueue()).setPayload(payload);
+    items.put(id, item);
+    becomeReady(item, delayMillis);
+    return item;
+  }
+
+  private Claims.Builder claim(String worker, Claim claim) {
+    Claims.Builder claims = Claims.newBuilder();
+    for (String queue : claim.getQueuesList()) {
+      while (claims.getTasksCount() < Math.max(1, claim.getMax()) && next(queue).isPresent()) {
+        claims.addTasks(take(worker, next(queue).orElseThrow(), claim.getLeaseMs()));
+      }
+    }
+    return claims;
+  }
+
+  Optional<Item> next(String queue) {
+    Set<String> heldLocks = heldLocks();
+    return in(queue, READY).filter(item -> isClaimable(item, heldLocks)).findFirst();
+  }
+
+  private boolean isClaimable(Item item, Set<String> heldLocks) {
+    return item.is(READY)
+        && !settings(item).getPaused()
+        && !heldLocks.contains(item.info.getLock());
+  }
+
+  private Set<String> heldLocks() {
+    Set<String> locks = new HashSet<>();
+    all()
+        .filter(item -> item.info.hasHolder() && item.info.hasLock())
+        .forEach(item -> locks.add(item.info.getLock()));
+    return locks;
+  }
+
+  private ClaimedTask take(String worker, Item item, long leaseMillis) {
+    item.info.setHolder(worker).setAttempt(item.info.getAttempt() + 1);
+    item.ticket = ++ticket;
+    lease(item, leaseMillis);
+    return asClaim(item);
+  }
+
+  /** A lease of 0 stands for the queue's. */
+  private void lease(Item item, long millis) {
+    item.info.setState(CLAIMED);
+    item.dueMillis = nowMillis + (millis == 0 ? settings(item).getLeaseMs() : millis) + 1;
+  }
+
+  private void giveBack(Item item, long delayMillis) {
+    if (item.info.getCancelRequested()) {
+      end(item, CANCELLED);
+    } else if (item.info.getAttempt() >= settings(item).getMaxAttempts()) {
+      end(item, DEAD);
+    } else {
+      becomeReady(item, delayMillis);
+    }
+  }
+
+  private void becomeReady(Item item, long delayMillis) {
+    item.info.clearHolder().setState(delayMillis == 0 ? READY : DELAYED);
+    item.ticket = ++ticket;
+    item.dueMillis = nowMillis + delayMillis + 1;
+  }
+
+  private void end(Item item, TaskState state) {
+    item.info.setState(state);
+    if (!item.replyTo.isEmpty()) {
+      add("reply\u0001" + Long.toString(++ticket, 36), item.replyTo, outcome(item.info), 0);
+    }
+    item.info.clearHolder();
+    if (state == DEAD) {
+      item.ticket = ++ticket;
+      return;
+    }
+    item.info.clearPayload();
+    item.dueMillis = nowMillis + keepFinishedMillis + 1;
+    QueueInfo.Builder totals = queue(item.info.getQueue());
+    totals.setCompleted(totals.getCompleted() + (state == COMPLETED ? 1 : 0));
+    totals.setCancelled(totals.getCancelled() + (state == CANCELLED ? 1 : 0));
+  }
+
+  private static ByteString outcome(TaskInfo.Builder info) {
+    return ByteString.copyFromUtf8(
+        "{\"task\":\"%s\",\"state\":\"%s\"%s%s}"
+            .formatted(
+                info.getId(),
+                info.getState().name().toLowerCase(Locale.ROOT),
+                info.hasHolder() ? ",\"worker\":\"" + info.getHolder() + "\"" : "",
+                info.hasResult() ? ",\"result\":" + info.getResult().toStringUtf8() : ""));
+  }
+
+  private Configured.Builder configure(Configure given) {
+    QueueSettings.Builder settings = queue(given.getQueue()).getSettings().toBuilder();
+    setIf(given.hasPaused(), settings::setPaused, given.getPaused());
+    setIf(given.hasLeaseMs(), settings::setLeaseMs, given.getLeaseMs());
+    setIf(given.hasMaxAttempts(), settings::setMaxAttempts, given.getMaxAttempts());
+    setIf(given.hasOnOverdue(), settings::setOnOverdue, given.getOnOverdue());
+    queue(given.getQueue()).setSettings(settings);
+    return Configured.newBuilder().setQueue(given.getQueue()).setSettings(settings);
+  }
+
+  List<QueueInfo> queues() {
+    return queues.values().stream()
+        .map(
+            queue ->
+                queue
+                    .setReady(in(queue.getQueue(), READY).count())
+                    .setDelayed(in(queue.getQueue(), DELAYED).count())
+                    .setClaimed(in(queue.getQueue(), CLAIMED).count())
+                    .setOverdue(in(queue.getQueue(), OVERDUE).count())
+                    .setDead(in(queue.getQueue(), DEAD).count())
+                    .build())
+        .toList();
+  }
+
+  /** Returns the tasks in the order of a listing. */
+  Stream<Item> in(String queue, TaskState state) {
+    return all()
+        .filter(item -> item.is(state) && item.info.getQueue().equals(queue))
+        .sorted(
+            Comparator.<Item>comparingLong(item -> state == READY ? item.info.getPriority() : 0)
+                .thenComparingLong(item -> item.ticket));
+  }
+
+  List<ClaimedTask> held(String worker) {
+    return all()
+        .filter(item -> item.info.getHolder().equals(worker))
+        .sorted(Comparator.comparingLong(item -> item.ticket))
+        .map(this::asClaim)
+        .toList();
+  }
+
+  private ClaimedTask asClaim(Item item) {
+    ClaimedTask.Builder claim =
+        ClaimedTask.newBuilder()
+            .setId(item.info.getId())
+            .setQueue(item.info.getQueue())
+            .setPayload(item.info.getPayload())
+            .setPriority(item.info.getPriority())
+            .setAttempt(item.info.getAttempt())
+            .setToken(item.ticket);
+    setIf(item.info.hasLock(), claim::setLock, item.info.getLock());
+    return claim.setLeaseMs(Math.max(0, item.dueMillis - 1 - nowMillis)).build();
+  }
+
+  Stream<Item> all() {
+    return items.values().stream();
+  }
+
+  private QueueSettings settings(Item item) {
+    return queue(item.info.getQueue()).getSettings();
+  }
+
+  private QueueInfo.Builder queue(String name) {
+    return queues.computeIfAbsent(
+        name,
+        _ ->
+            QueueInfo.newBuilder()
+                .setQueue(name)
+                .setSettings(QueueSettings.newBuilder().setLeaseMs(300_000).setMaxAttempts(25)));
+  }
+
+  private static boolean sharesLock(Item one, Item other) {
+    return one.info.hasLock() && one.info.getLock().equals(other.info.getLock());
+  }
+
+  private static <T> void setIf(boolean given, Consumer<T> setter, T value) {
+    if (given) {
+      setter.accept(value);
+    }
+  }
+}

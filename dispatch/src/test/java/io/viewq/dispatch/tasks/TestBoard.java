@@ -1,0 +1,200 @@
+package io.viewq.dispatch.tasks;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import io.viewq.dispatch.store.CountingStore;
+import io.viewq.group.Checkpoint;
+import io.viewq.protocol.wire.Cancel;
+import io.viewq.protocol.wire.Claim;
+import io.viewq.protocol.wire.ClaimTask;
+import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.Complete;
+import io.viewq.protocol.wire.Configure;
+import io.viewq.protocol.wire.Enqueue;
+import io.viewq.protocol.wire.EnqueuedTask;
+import io.viewq.protocol.wire.Extend;
+import io.viewq.protocol.wire.GetQueue;
+import io.viewq.protocol.wire.GetTask;
+import io.viewq.protocol.wire.ListQueues;
+import io.viewq.protocol.wire.ListTasks;
+import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.QueueInfo;
+import io.viewq.protocol.wire.Release;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Requeue;
+import io.viewq.protocol.wire.TaskInfo;
+import io.viewq.protocol.wire.TaskPage;
+import io.viewq.protocol.wire.TaskState;
+import io.viewq.protocol.wire.Update;
+import io.viewq.protocol.wire.Write;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** A board with its store and its time, and short ways to call it. */
+final class TestBoard {
+  final CountingStore store = new CountingStore();
+
+  /** The queues that the listener has heard of, as {@code zone/queue}. */
+  final Set<String> announced = new HashSet<>();
+
+  TaskBoard board;
+  String zone = "zone";
+  String worker = "robot";
+  long nowMillis;
+
+  private final long keepFinishedMillis;
+  private final long cacheBytes;
+  private long position;
+
+  TestBoard(long keepFinishedMillis, long cacheBytes) {
+    this.keepFinishedMillis = keepFinishedMillis;
+    this.cacheBytes = cacheBytes;
+    open();
+  }
+
+  private void open() {
+    board =
+        new TaskBoard(
+            store,
+            keepFinishedMillis,
+            cacheBytes,
+            (inZone, queue) -> announced.add(inZone + "/" + queue));
+  }
+
+  void writeBack() {
+    store.write(Checkpoint.ORIGIN, board::writeBack);
+  }
+
+  /** Goes on with an empty cache. */
+  void restart() {
+    writeBack();
+    open();
+  }
+
+  void runTimers() {
+    board.runTimers(++position, nowMillis);
+  }
+
+  /** Moves time on and runs the timers until none is due. */
+  void pass(long millis) {
+    nowMillis += millis;
+    while (board.nextTimerMillis() <= nowMillis) {
+      runTimers();
+    }
+  }
+
+  Reply apply(MessageLite.Builder command) {
+    Write.Builder write = Write.newBuilder();
+    switch (command) {
+      case Enqueue.Builder it -> write.setEnqueue(it);
+      case Claim.Builder it -> write.setClaim(it);
+      case ClaimTask.Builder it -> write.setClaimTask(it);
+      case Complete.Builder it -> write.setComplete(it);
+      case Requeue.Builder it -> write.setRequeue(it);
+      case Extend.Builder it -> write.setExtend(it);
+      case Cancel.Builder it -> write.setCancel(it);
+      case Release.Builder it -> write.setRelease(it);
+      case Update.Builder it -> write.setUpdate(it);
+      case Configure.Builder it -> write.setConfigure(it);
+      default -> throw new IllegalArgumentException("not a command: " + command.getClass());
+    }
+    return board.apply(zone, worker, write.build(), ++position, nowMillis).build();
+  }
+
+  Reply read(MessageLite.Builder query) {
+    Request.Builder request = Request.newBuilder().setZone(zone);
+    switch (query) {
+      case GetTask.Builder it -> request.setGetTask(it);
+      case GetQueue.Builder it -> request.setGetQueue(it);
+      case ListQueues.Builder it -> request.setListQueues(it);
+      case ListTasks.Builder it -> request.setListTasks(it);
+      default -> throw new IllegalArgumentException("not a read: " + query.getClass());
+    }
+    return board.read(request.build(), nowMillis).build();
+  }
+
+  List<EnqueuedTask> enqueue(String queue, NewTask.Builder... tasks) {
+    Enqueue.Builder enqueue = Enqueue.newBuilder().setQueue(queue);
+    for (NewTask.Builder task : tasks) {
+      enqueue.addTasks(task);
+    }
+    return apply(enqueue).getEnqueued().getTasksList();
+  }
+
+  List<ClaimedTask> claim(int max, String... queues) {
+    return apply(claimOf(queues).setMax(max)).getClaims().getTasksList();
+  }
+
+  ClaimedTask take(String queue) {
+    return claim(1, queue).getFirst();
+  }
+
+  Reply cancel(String id) {
+    return apply(Cancel.newBuilder().setTask(id));
+  }
+
+  Reply lookUp(String id) {
+    return read(GetTask.newBuilder().setTask(id));
+  }
+
+  TaskState state(String id) {
+    return lookUp(id).getTask().getState();
+  }
+
+  QueueInfo queue(String name) {
+    return read(GetQueue.newBuilder().setQueue(name)).getQueue();
+  }
+
+  /** Follows the cursors to the end. */
+  List<TaskInfo> list(String queue, TaskState state, int pageTasks) {
+    List<TaskInfo> tasks = new ArrayList<>();
+    ListTasks.Builder request = listing(queue, state).setLimit(pageTasks);
+    while (true) {
+      TaskPage page = read(request).getTasks();
+      tasks.addAll(page.getTasksList());
+      if (!page.hasNext()) {
+        return tasks;
+      }
+      request.setAfter(page.getNext());
+    }
+  }
+
+  static NewTask.Builder task() {
+    return NewTask.newBuilder().setPayload(json("null"));
+  }
+
+  static NewTask.Builder task(String id) {
+    return task().setId(id);
+  }
+
+  static Claim.Builder claimOf(String... queues) {
+    return Claim.newBuilder().addAllQueues(List.of(queues));
+  }
+
+  static Complete.Builder completion(ClaimedTask claim) {
+    return Complete.newBuilder().setTask(claim.getId()).setToken(claim.getToken());
+  }
+
+  static Requeue.Builder requeueOf(ClaimedTask claim) {
+    return Requeue.newBuilder().setTask(claim.getId()).setToken(claim.getToken());
+  }
+
+  static ListTasks.Builder listing(String queue, TaskState state) {
+    return ListTasks.newBuilder().setQueue(queue).setState(state);
+  }
+
+  static ByteString json(String text) {
+    return ByteString.copyFromUtf8(text);
+  }
+
+  static ByteString jsonOfBytes(int size) {
+    return json("1".repeat(size));
+  }
+
+  static List<String> ids(List<ClaimedTask> claims) {
+    return claims.stream().map(ClaimedTask::getId).toList();
+  }
+}

@@ -1,0 +1,133 @@
+package io.viewq.dispatch.tasks;
+
+import static io.viewq.dispatch.tasks.TestBoard.claimOf;
+import static io.viewq.dispatch.tasks.TestBoard.completion;
+import static io.viewq.dispatch.tasks.TestBoard.ids;
+import static io.viewq.dispatch.tasks.TestBoard.task;
+import static io.viewq.protocol.wire.TaskState.CLAIMED;
+import static io.viewq.protocol.wire.TaskState.COMPLETED;
+import static io.viewq.protocol.wire.TaskState.DEAD;
+import static io.viewq.protocol.wire.TaskState.DELAYED;
+import static io.viewq.protocol.wire.TaskState.OVERDUE;
+import static io.viewq.protocol.wire.TaskState.READY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.dispatch.store.Table;
+import io.viewq.protocol.Limits;
+import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.Configure;
+import io.viewq.protocol.wire.Extend;
+import io.viewq.protocol.wire.OnOverdue;
+import org.junit.jupiter.api.Test;
+
+class TimersTest {
+  private static final long KEEP_FINISHED_MILLIS = 1_000;
+
+  private final TestBoard board = new TestBoard(KEEP_FINISHED_MILLIS, 1 << 20);
+
+  private ClaimedTask takeFor(long leaseMillis) {
+    return board.apply(claimOf("pick").setLeaseMs(leaseMillis)).getClaims().getTasks(0);
+  }
+
+  @Test
+  void aDelayEndsOnlyOnceItHasSurelyPassedAndTheTaskQueuesFromThen() {
+    board.enqueue("pick", task("delayed").setDelayMs(100));
+    board.pass(100);
+    assertThat(board.state("delayed")).isEqualTo(DELAYED);
+    board.enqueue("pick", task("before"));
+    board.pass(1);
+    board.enqueue("pick", task("after"));
+    assertThat(ids(board.claim(10, "pick"))).containsExactly("before", "delayed", "after");
+  }
+
+  @Test
+  void anOverdueTaskKeepsItsHolderLockAndToken() {
+    board.enqueue("pick", task("a").setLock("pallet"), task("b").setLock("pallet"));
+    ClaimedTask claim = takeFor(100);
+    board.pass(60);
+    assertThat(board.board.held("zone", "robot", 60).getFirst().getLeaseMs()).isEqualTo(40);
+    board.pass(40);
+    assertThat(board.state("a")).isEqualTo(CLAIMED);
+    board.pass(1);
+    assertThat(board.state("a")).isEqualTo(OVERDUE);
+    assertThat(board.claim(1, "pick")).isEmpty();
+    assertThat(board.board.nextTimerMillis()).isEqualTo(Long.MAX_VALUE);
+
+    board.apply(Extend.newBuilder().setTask("a").setToken(claim.getToken()).setLeaseMs(10));
+    assertThat(board.state("a")).isEqualTo(CLAIMED);
+    assertThat(board.board.nextTimerMillis()).isEqualTo(112);
+  }
+
+  @Test
+  void aLapsedLeaseActsAsARequeueWhereTheQueueSaysSo() {
+    board.apply(
+        Configure.newBuilder().setQueue("pick").setOnOverdue(OnOverdue.REQUEUE).setMaxAttempts(2));
+    board.enqueue("pick", task("a"));
+    takeFor(10);
+    board.pass(11);
+    assertThat(board.state("a")).isEqualTo(READY);
+    takeFor(10);
+    board.pass(11);
+    assertThat(board.state("a")).isEqualTo(DEAD);
+  }
+
+  @Test
+  void graceHoldsLeasesButNotDelaysAndSurvivesARestart() {
+    board.enqueue("pick", task("held"), task("delayed").setDelayMs(20));
+    takeFor(10);
+    board.board.holdLeasesUntil(30_000);
+    board.board.holdLeasesUntil(5);
+    board.restart();
+    board.pass(29_999);
+    assertThat(board.state("held")).isEqualTo(CLAIMED);
+    assertThat(board.state("delayed")).isEqualTo(READY);
+    board.pass(1);
+    assertThat(board.state("held")).isEqualTo(OVERDUE);
+  }
+
+  @Test
+  void theLongestDurationsDoNotOverflow() {
+    board.pass(Limits.EXACT_INTEGER);
+    board.enqueue("pick", task("held"), task("delayed").setDelayMs(Limits.EXACT_INTEGER));
+    assertThat(takeFor(Limits.EXACT_INTEGER).getLeaseMs()).isEqualTo(Limits.EXACT_INTEGER);
+    board.restart();
+    assertThat(board.board.nextTimerMillis()).isEqualTo(2 * Limits.EXACT_INTEGER + 1);
+  }
+
+  @Test
+  void aFloodOfDueTasksIsEndedInBoundedRuns() {
+    for (int i = 0; i <= Timers.TASKS_PER_RUN; i++) {
+      board.enqueue("pick", task().setDelayMs(1));
+    }
+    board.nowMillis = 2;
+    board.runTimers();
+    assertThat(board.queue("pick").getDelayed()).isEqualTo(1);
+    assertThat(board.board.nextTimerMillis()).isEqualTo(2);
+  }
+
+  @Test
+  void anIdIsTakenForExactlyTheKeepFinishedTimeWhetherOrNotTimersRun() {
+    board.pass(123);
+    board.enqueue("pick", task("a"));
+    board.apply(completion(board.take("pick")));
+    board.pass(KEEP_FINISHED_MILLIS);
+    assertThat(board.state("a")).isEqualTo(COMPLETED);
+    assertThat(board.enqueue("pick", task("a")).getFirst().getCreated()).isFalse();
+    board.nowMillis++;
+    assertThat(board.enqueue("pick", task("a")).getFirst().getCreated()).isTrue();
+  }
+
+  @Test
+  void finishedTasksAreDroppedByRange() {
+    for (int i = 0; i < 100; i++) {
+      board.cancel(board.enqueue("pick", task()).getFirst().getId());
+    }
+    board.writeBack();
+    assertThat(board.store.contents(Table.FINISHED)).hasSize(100);
+    board.pass(2 * KEEP_FINISHED_MILLIS);
+    board.writeBack();
+    assertThat(board.store.contents(Table.FINISHED)).isEmpty();
+    assertThat(board.store.deletes).isZero();
+    assertThat(board.store.rangeDeletes).isEqualTo(1);
+  }
+}
