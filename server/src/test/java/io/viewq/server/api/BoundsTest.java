@@ -1,0 +1,197 @@
+package io.viewq.server.api;
+
+import static io.viewq.server.api.HttpSocket.head;
+import static io.viewq.server.api.HttpSocket.write;
+import static io.viewq.server.api.NativeSocket.ping;
+import static io.viewq.server.api.NativeSocket.read;
+import static io.viewq.server.api.NativeSocket.waitingClaim;
+import static io.viewq.server.api.TestPorts.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.viewq.protocol.wire.Changed;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.TaskInfo;
+import io.viewq.server.api.FakeBackend.Call;
+import io.viewq.server.api.HttpSocket.Answer;
+import io.viewq.server.api.connection.PortLimits;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class BoundsTest {
+  private static final String BUFFERED = "viewq_client_buffered_bytes";
+  private static final int MANY = 1_000;
+  private static final long PLENTY = 1L << 30;
+  private static final Duration LONG = Duration.ofMinutes(10);
+  private static final Duration SHORT = Duration.ofMillis(300);
+
+  /** More than the kernel buffers for a socket. */
+  private static final Reply.Builder HUGE_REPLY =
+      Reply.newBuilder()
+          .setTask(TaskInfo.newBuilder().setPayload(ByteString.copyFrom(new byte[32 << 20])));
+
+  @AutoClose private TestPorts node;
+
+  @Test
+  void aConnectionIsNotReadWhileItHasTooManyRequestsInFlight() throws Exception {
+    node = new TestPorts(new PortLimits(MANY, PLENTY, LONG, 2, MANY));
+    node.greeted().send(read(1)).send(read(2)).send(read(3));
+    Call first = node.backend.nextCall();
+    node.backend.nextCall();
+    node.settle();
+    assertThat(node.backend.calls).isEmpty();
+
+    first.reply(Reply.newBuilder());
+
+    assertThat(node.backend.nextCall().request().getId()).isEqualTo(3);
+  }
+
+  @Test
+  void waitingClaimsHaveABoundOfTheirOwn() throws Exception {
+    node = new TestPorts(new PortLimits(MANY, PLENTY, LONG, 1, 2));
+    NativeSocket client = node.greeted();
+
+    client.send(waitingClaim(1)).send(waitingClaim(2)).send(waitingClaim(3)).send(ping(4));
+
+    assertThat(client.receive().getFailure().getCode()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(client.receive().hasCluster()).isTrue();
+    assertThat(node.backend.calls).hasSize(2);
+  }
+
+  @Test
+  void noRequestIsTakenBehindUnreadReplies() throws Exception {
+    node = new TestPorts(new PortLimits(MANY, PLENTY, LONG, MANY, MANY));
+    NativeSocket client = node.greeted().send(read(1));
+    node.backend.nextCall().reply(HUGE_REPLY);
+    eventually(() -> node.gauge(BUFFERED) > 0);
+
+    client.send(read(2));
+    node.settle();
+    assertThat(node.backend.calls).isEmpty();
+
+    assertThat(client.receive().getId()).isEqualTo(1);
+    assertThat(node.backend.nextCall().request().getId()).isEqualTo(2);
+  }
+
+  @Test
+  void aClientThatNeverReadsIsDropped() throws Exception {
+    node = new TestPorts(new PortLimits(MANY, PLENTY, SHORT, MANY, MANY));
+    node.greeted().send(read(1));
+    Call call = node.backend.nextCall();
+
+    call.reply(HUGE_REPLY);
+
+    eventually(call.caller()::isGone);
+  }
+
+  @Test
+  void unreadRepliesCountAgainstTheNodesBuffers() throws Exception {
+    node = new TestPorts(new PortLimits(MANY, 1 << 20, LONG, MANY, MANY));
+    node.greeted().send(read(1)).send(read(2));
+    Call first = node.backend.nextCall();
+    Call second = node.backend.nextCall();
+
+    first.reply(HUGE_REPLY);
+    eventually(() -> node.gauge(BUFFERED) > 0);
+    assertThat(second.caller().isGone()).isFalse();
+    second.reply(HUGE_REPLY);
+
+    eventually(second.caller()::isGone);
+  }
+
+  @Test
+  void slowRequestsAreCutOffButIdleAndWaitingConnectionsAreNot() throws Exception {
+    node = new TestPorts(new PortLimits(MANY, PLENTY, SHORT, MANY, MANY));
+    HttpSocket idle = node.http();
+    node.http().send(write("claim", "{\"queues\":[\"q\"],\"wait_ms\":9000}") + head("GET /live"));
+    Call waiting = node.backend.nextCall();
+    HttpSocket slowHead = node.http().send("GET /live HTTP/1.1\r\nHost: a\r\n");
+    HttpSocket slowBody = node.http().send(head("POST /live", "Content-Length: 9"));
+    NativeSocket slowFrame = node.greeted();
+    slowFrame.out.writeInt(9);
+
+    assertThat(slowHead.receive().error()).isEqualTo("408 request_timeout");
+    assertThat(slowBody.receive().error()).isEqualTo("408 request_timeout");
+    assertThat(slowFrame.receive().getFailure().getMessage()).contains("in time");
+    eventually(() -> node.gauge("viewq_client_connections") == 2);
+    assertThat(idle.get("/live").status()).isEqualTo(200);
+    assertThat(waiting.caller().isGone()).isFalse();
+  }
+
+  @Test
+  void whenBuffersAreFullLargeRequestsAreRefusedAndSmallOnesPass() throws Exception {
+    node = new TestPorts(new PortLimits(MANY, 1, LONG, MANY, MANY));
+    String unfinished = head("POST /live", "Content-Length: 999999") + " ".repeat(6_000);
+    HttpSocket hog = node.http().send(unfinished);
+    eventually(() -> node.gauge(BUFFERED) > 0);
+
+    Answer refusal = node.http().send(unfinished).receive();
+    assertThat(refusal.error()).isEqualTo("429 overloaded");
+    assertThat(refusal.headers()).containsEntry("Retry-After", "1");
+    HttpSocket small = node.http().send("GET /live HTTP/1.1\r\n");
+    node.settle();
+    assertThat(small.send("\r\n").receive().status()).isEqualTo(200);
+
+    hog.close();
+    eventually(() -> node.gauge(BUFFERED) == 0);
+  }
+
+  @Test
+  void aConnectionBeyondTheLimitIsClosed() throws Exception {
+    node = new TestPorts(new PortLimits(1, PLENTY, LONG, MANY, MANY));
+    NativeSocket first = node.greeted();
+
+    assertThat(node.http().isAtEnd()).isTrue();
+
+    first.close();
+    eventually(() -> node.gauge("viewq_client_connections") == 0);
+    assertThat(node.http().get("/live").status()).isEqualTo(200);
+  }
+
+  @Test
+  void closingSendsWhatIsOwedAndDoesNotWaitForWaitingClaims() throws Exception {
+    node = new TestPorts();
+    HttpSocket busy = node.http().send(write("cancel", "{\"task\":\"a\"}"));
+    Call owed = node.backend.nextCall();
+    NativeSocket waiting = node.greeted().send(waitingClaim(1));
+    node.backend.nextCall();
+
+    CompletableFuture<Void> closed = CompletableFuture.runAsync(node.ports::close);
+    assertThat(waiting.in.read()).isNegative();
+    owed.reply(Reply.newBuilder().setChanged(Changed.getDefaultInstance()));
+
+    assertThat(busy.receive().headers()).containsEntry("Connection", "close");
+    assertThat(busy.isAtEnd()).isTrue();
+    closed.join();
+  }
+
+  @Test
+  void openConnectionsAreServedAfterAcceptingHasStopped() throws Exception {
+    node = new TestPorts();
+    NativeSocket client = node.greeted();
+
+    node.ports.stopAccepting();
+
+    assertThat(client.send(ping(1)).receive().hasCluster()).isTrue();
+    ClientPorts.open("127.0.0.1", node.port, node.backend, new PrometheusRegistry(), node.loops)
+        .close();
+  }
+
+  @Test
+  void aPortThatIsTakenIsNamed() {
+    node = new TestPorts();
+
+    assertThatThrownBy(
+            () ->
+                ClientPorts.open(
+                    "127.0.0.1", node.port, node.backend, new PrometheusRegistry(), node.loops))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("127.0.0.1:" + node.port);
+  }
+}

@@ -1,0 +1,75 @@
+package io.viewq.server.api;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.dispatch.Caller;
+import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.protocol.wire.ClusterMap;
+import io.viewq.protocol.wire.GroupPlacement;
+import io.viewq.protocol.wire.NodeAddress;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+
+/** Hands each request to the test, which replies from its own thread. */
+final class FakeBackend implements Backend {
+  record Call(Request request, Caller caller) {
+    void reply(Reply.Builder reply) {
+      caller.reply(reply.build());
+    }
+  }
+
+  static final int SEQUENCER = 2;
+  static final ClusterMap MAP =
+      ClusterMap.newBuilder()
+          .setClusterId("c1")
+          .setNode(1)
+          .setRetryWindowMs(600_000)
+          .addNodes(NodeAddress.newBuilder().setNumber(1).setHost("127.0.0.1").setPort(7400))
+          .addGroups(GroupPlacement.newBuilder().addAllReplicas(List.of(2, 1)).setSequencer(2))
+          .build();
+
+  final BlockingQueue<Call> calls = new LinkedBlockingQueue<>();
+  volatile boolean ready = true;
+  volatile CompletableFuture<List<ReplicaState>> replicas = new CompletableFuture<>();
+
+  Call nextCall() throws InterruptedException {
+    Call call = calls.poll(TestPorts.PATIENCE_SECONDS, SECONDS);
+    assertThat(call).as("a request at the backend").isNotNull();
+    return call;
+  }
+
+  @Override
+  public void submit(ValidRequest request, Caller caller) {
+    calls.add(new Call(request.request(), caller));
+  }
+
+  @Override
+  public ClusterMap clusterMap() {
+    return MAP;
+  }
+
+  @Override
+  public int sequencerOf(String zone) {
+    return SEQUENCER;
+  }
+
+  @Override
+  public CompletableFuture<List<ReplicaState>> replicas() {
+    return replicas;
+  }
+
+  @Override
+  public boolean isReady() {
+    return ready;
+  }
+
+  @Override
+  public CompletableFuture<List<Integer>> recover() {
+    return CompletableFuture.completedFuture(List.of(3, 5));
+  }
+}

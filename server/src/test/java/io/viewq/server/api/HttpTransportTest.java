@@ -1,0 +1,181 @@
+package io.viewq.server.api;
+
+import static io.viewq.server.api.HttpSocket.head;
+import static io.viewq.server.api.HttpSocket.write;
+import static io.viewq.server.api.TestPorts.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.protocol.Limits;
+import io.viewq.protocol.wire.Claims;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.server.api.FakeBackend.Call;
+import io.viewq.server.api.HttpSocket.Answer;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class HttpTransportTest {
+  private static final String CLAIM = "{\"queues\":[\"pick\"]}";
+  private static final String POST_CLAIM = "POST /v1/zones/z/claim";
+
+  @AutoClose private final TestPorts node = new TestPorts();
+
+  @Test
+  void pipelinedRequestsAreAnsweredInOrder() throws Exception {
+    HttpSocket client = node.http();
+    client.send(
+        write("claim", CLAIM) + head("GET /live") + write("claim", "{") + write("claim", CLAIM));
+
+    node.backend.nextCall().reply(nothingClaimed(7));
+    node.backend.nextCall().reply(nothingClaimed(8));
+
+    assertThat(client.receive().body()).isEqualTo("{\"tasks\":[],\"position\":7}\n");
+    assertThat(client.receive().body()).contains("live");
+    assertThat(client.receive().error()).isEqualTo("400 invalid_request");
+    assertThat(client.receive().body()).contains("\"position\":8");
+  }
+
+  @Test
+  void aChunkedBodyMayArriveByteByByte() throws Exception {
+    HttpSocket client = node.http();
+    String request =
+        head(POST_CLAIM, "Idempotency-Key: s:1", "Transfer-Encoding: chunked")
+            + "a\r\n{\"queues\":\r\n9\r\n[\"pick\"]}\r\n0\r\n\r\n";
+    for (int i = 0; i < request.length(); i++) {
+      client.send(request.substring(i, i + 1));
+      node.settle();
+    }
+
+    assertThat(node.backend.nextCall().request().getWrite().getClaim().getQueuesList())
+        .containsExactly("pick");
+  }
+
+  @Test
+  void aClientThatAsksIsInvitedToSendItsBody() throws Exception {
+    HttpSocket client = node.http();
+    String length = "Content-Length: " + CLAIM.length();
+    client.send(head(POST_CLAIM, "Idempotency-Key: s:1", "Expect: 100-continue", length));
+
+    assertThat(client.receive().status()).isEqualTo(100);
+    client.send(CLAIM);
+    node.backend.nextCall().reply(nothingClaimed(1));
+    assertThat(client.receive().status()).isEqualTo(200);
+  }
+
+  @Test
+  void anOversizedBodyIsNotInvited() throws Exception {
+    HttpSocket client = node.http();
+    client.send(head(POST_CLAIM, "Expect: 100-continue", "Content-Length: 99999999999"));
+
+    assertThat(client.receive().error()).isEqualTo("413 too_large");
+    assertThat(client.isAtEnd()).isTrue();
+  }
+
+  @Test
+  void aClientThatSendsAllOfAnOversizedBodyStillReadsTheRefusal() throws Exception {
+    String body = " ".repeat(Limits.REQUEST_BYTES + 1);
+    String chunked =
+        head(POST_CLAIM, "Transfer-Encoding: chunked")
+            + (Integer.toHexString(body.length()) + "\r\n" + body + "\r\n0\r\n\r\n");
+
+    assertThat(node.http().send(write("claim", body)).receive().error()).isEqualTo("413 too_large");
+    assertThat(node.http().send(chunked).receive().error()).isEqualTo("413 too_large");
+    assertThat(node.backend.calls).isEmpty();
+  }
+
+  @Test
+  void theLargestBodyIsAccepted() throws Exception {
+    node.http().send(write("claim", CLAIM + " ".repeat(Limits.REQUEST_BYTES - CLAIM.length())));
+
+    assertThat(node.backend.nextCall().request().getWrite().hasClaim()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "hello\r\n\r\n",
+        "GET /live HTTP/1.1\r\nno colon\r\n\r\n",
+        "POST /live HTTP/1.1\r\nContent-Length: -1\r\n\r\n",
+        "POST /live HTTP/1.1\r\nContent-Length: 1\r\nContent-Length: 2\r\n\r\n",
+        "POST /live HTTP/1.1\r\nContent-Length: 5\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n",
+        "POST /live HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\nzz\r\n",
+      })
+  void brokenFramingIsRefusedAndEndsTheConnection(String request) throws Exception {
+    HttpSocket client = node.http().send(request + head("GET /live"));
+
+    Answer answer = client.receive();
+    assertThat(answer.error()).isEqualTo("400 invalid_request");
+    assertThat(answer.headers()).containsEntry("Connection", "close");
+    assertThat(client.isAtEnd()).isTrue();
+  }
+
+  @Test
+  void oversizedHeadsAreRefused() throws Exception {
+    String filler = "x".repeat(20_000);
+
+    assertThat(node.http().get("/" + filler).error()).isEqualTo("413 too_large");
+    assertThat(node.http().get("/live", "A: " + filler).error()).isEqualTo("413 too_large");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"GET /live HTTP/1.0\r\n\r\n", "GET /live HTTP/1.1\r\nConnection: close\r\n\r\n"})
+  void aClientMayDoWithoutKeepAlive(String request) throws Exception {
+    HttpSocket client = node.http().send(request);
+
+    assertThat(client.receive().status()).isEqualTo(200);
+    assertThat(client.isAtEnd()).isTrue();
+  }
+
+  @Test
+  void headHasNoBody() throws Exception {
+    HttpSocket client = node.http().send(head("HEAD /ready"));
+
+    assertThat(client.receiveHead().status()).isEqualTo(200);
+    assertThat(client.get("/live").status()).isEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "GET /live HTTP/1.1\r\n\r\n"})
+  void aWaitingClaimsCallerIsGoneWithItsConnection(String pipelined) throws Exception {
+    HttpSocket client = node.http();
+    client.send(write("claim", "{\"queues\":[\"pick\"],\"wait_ms\":60000}") + pipelined);
+    Call claim = node.backend.nextCall();
+    node.settle();
+    assertThat(claim.caller().isGone()).isFalse();
+
+    client.close();
+
+    eventually(claim.caller()::isGone);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "127.0.0.1:PORT,,200",
+    "localhost:PORT,,200",
+    "[::1]:PORT,,200",
+    "localhost:PORT,http://localhost:PORT,200",
+    "upstream,,200",
+    "queue.example:1,,200",
+    "127.0.0.1:PORT,https://evil.example,403",
+    "127.0.0.1:PORT,http://127.0.0.1:1,403",
+    "127.0.0.1:PORT,null,403",
+    "evil.example:PORT,,403",
+    "127.0.0.1.evil.example:PORT,,403",
+    "evil.example:1,http://evil.example:1,403",
+  })
+  void webPagesAreKeptOutButNotLoadBalancers(String host, String origin, int status)
+      throws Exception {
+    String headers = "Host: " + host + (origin == null ? "" : "\r\nOrigin: " + origin);
+
+    Answer answer = node.http().get("/v1/cluster", headers.replace("PORT", "" + node.port));
+
+    assertThat(answer.status()).isEqualTo(status);
+  }
+
+  private static Reply.Builder nothingClaimed(long position) {
+    return Reply.newBuilder().setPosition(position).setClaims(Claims.getDefaultInstance());
+  }
+}

@@ -1,0 +1,145 @@
+package io.viewq.server.api;
+
+import static io.viewq.server.api.HttpSocket.head;
+import static io.viewq.server.api.HttpSocket.write;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.group.Checkpoint;
+import io.viewq.group.Checkpoint.DeliveredView;
+import io.viewq.group.Epoch;
+import io.viewq.group.NodeId;
+import io.viewq.group.Roster;
+import io.viewq.group.Status;
+import io.viewq.group.View;
+import io.viewq.protocol.Replies;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.server.api.Backend.ReplicaState;
+import io.viewq.server.api.HttpSocket.Answer;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class NodePagesTest {
+  @AutoClose private final TestPorts node = new TestPorts();
+
+  @Test
+  void readinessFollowsTheBackend() throws Exception {
+    HttpSocket client = node.http();
+    assertThat(client.get("/ready").status()).isEqualTo(200);
+
+    node.backend.ready = false;
+
+    Answer answer = client.get("/ready");
+    assertThat(answer.error()).isEqualTo("503 not_ready");
+    assertThat(answer.headers()).containsKey("Retry-After");
+    assertThat(client.get("/live").status()).isEqualTo(200);
+  }
+
+  @Test
+  void placementComesFromTheClusterMap() throws Exception {
+    HttpSocket client = node.http();
+
+    assertThat(client.get("/v1/zones/a%2Fb").body())
+        .isEqualToIgnoringWhitespace(
+            """
+            {"zone":"a/b","group":0,"replicas":["n2","n1"],"sequencer":"n2"}""");
+    assertThat(client.get("/v1/zones/a%0Ab").error()).isEqualTo("400 invalid_request");
+    assertThat(client.get("/v1/cluster").body())
+        .isEqualToIgnoringWhitespace(
+            """
+            {"cluster_id":"c1","node":"n1","retry_window_ms":600000,
+             "nodes":[{"node":"n1","host":"127.0.0.1","port":7400}],
+             "groups":[{"group":0,"replicas":["n2","n1"],"sequencer":"n2"}]}""");
+  }
+
+  @Test
+  void replicasShowTheirViewsAndWhatTheyWaitFor() throws Exception {
+    node.backend.replicas.complete(
+        List.of(new ReplicaState(0, Status.STARTING, Checkpoint.ORIGIN), follower(4)));
+    HttpSocket client = node.http();
+    String follower =
+        """
+        "group":4,"role":"follower","view":{"id":2,"members":["n1","n2"],"sequencer":"n2"},
+        "delivered":9,"digest":"ffffffffffffffff","ready":true""";
+
+    assertThat(client.get("/v1/node").body())
+        .isEqualToIgnoringWhitespace(
+            """
+            {"node":"n1","groups":[
+              {"group":0,"role":"joining","view":null,"delivered":0,"digest":"0000000000000000",
+               "ready":false,"waiting_for":"start-up"}, {%s}]}"""
+                .formatted(follower));
+    assertThat(client.get("/v1/node/groups/4").body())
+        .isEqualToIgnoringWhitespace(
+            """
+            {%s,"views":[{"id":2,"members":["n1","n2"],"sequencer":"n2","position":7,
+                          "reason":"founded","digest":"00000000000000ab"}]}"""
+                .formatted(follower));
+    assertThat(client.get("/v1/node/groups/5").error()).isEqualTo("404 not_found");
+  }
+
+  @Test
+  void replicasThatFailToAnswerAreReported() throws Exception {
+    node.backend.replicas.completeExceptionally(new IllegalStateException());
+
+    assertThat(node.http().get("/v1/node").error()).isEqualTo("503 not_ready");
+  }
+
+  @Test
+  void recoveryTakesAPlainPost() throws Exception {
+    HttpSocket client = node.http();
+
+    assertThat(client.get("/v1/node/recover").headers()).containsEntry("Allow", "POST");
+    assertThat(client.send(head("POST /v1/node/recover?group=3")).receive().status())
+        .isEqualTo(400);
+    assertThat(client.send(head("POST /v1/node/recover")).receive().body())
+        .isEqualTo("{\"node\":\"n1\",\"groups\":[3,5]}\n");
+  }
+
+  @Test
+  void unknownPathsAndMethodsGetErrorsInTheUsualForm() throws Exception {
+    HttpSocket client = node.http();
+
+    for (String path : List.of("/", "*", "/v1/zones", "/v1/zones/z/", "/v1/zones/z/tasks/a/b")) {
+      assertThat(client.get(path).error()).as(path).isEqualTo("404 not_found");
+    }
+    assertThat(client.get("/v1/zones/z/claim").error()).isEqualTo("405 method_not_allowed");
+  }
+
+  @Test
+  void metricsCountRequestsByInterfaceVerbAndOutcome() throws Exception {
+    HttpSocket client = node.http().send(write("cancel", "{\"task\":\"a\"}"));
+    node.backend.nextCall().caller().reply(Replies.failure(ErrorCode.TASK_NOT_FOUND, "No."));
+    client.receive();
+    client.send(write("cancel", "{}")).receive();
+    node.greeted().send(NativeSocket.ping(1)).receive();
+
+    String count = "viewq_request_duration_seconds_count";
+    assertThat(client.get("/metrics").body())
+        .contains(count + "{interface=\"http\",outcome=\"task_not_found\",verb=\"cancel\"} 1")
+        .contains(count + "{interface=\"http\",outcome=\"invalid_request\",verb=\"unknown\"} 1")
+        .contains(count + "{interface=\"native\",outcome=\"ok\",verb=\"describe_cluster\"} 1")
+        .contains("viewq_client_connections 2");
+  }
+
+  private static ReplicaState follower(int group) {
+    List<NodeId> members = List.of(new NodeId(1), new NodeId(2));
+    View view =
+        new View(
+            2,
+            7,
+            Epoch.NONE,
+            members.getLast(),
+            members,
+            Roster.vacant(members),
+            View.Cause.FOUNDED,
+            "founded",
+            true,
+            0,
+            0);
+    return new ReplicaState(
+        group,
+        new Status(Status.Role.FOLLOWER, members.getLast(), true, true, 0, ""),
+        new Checkpoint(9, 9, 0, -1, List.of(new DeliveredView(view, 7, 0xab))));
+  }
+}
