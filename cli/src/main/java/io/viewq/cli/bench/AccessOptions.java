@@ -6,7 +6,7 @@ import picocli.CommandLine.Option;
 /** The options that choose the interface and its connections. */
 final class AccessOptions {
   private static final int MAX_DEFAULT_HTTP_CONNECTIONS = 4_096;
-  private static final int CORES_PER_THREAD = 8;
+  private static final int CORES_PER_THREAD = 4;
 
   @Option(names = "--http", description = "Use HTTP, not the Java client.")
   private boolean http;
@@ -29,7 +29,7 @@ final class AccessOptions {
   @Option(
       names = "--threads",
       paramLabel = "N",
-      description = "The driver's I/O threads (default: one for every eight cores).")
+      description = "The driver's I/O threads (default: one for every four cores).")
   private int threads = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_THREAD);
 
   Access access(int devices) {

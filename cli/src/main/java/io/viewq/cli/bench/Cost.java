@@ -12,7 +12,7 @@ record Cost(double cpuSecondsPerMillion, double cores, long peakResidentBytes) {
   static Cost between(Usage before, Usage after, Figures figures) {
     double cpuSeconds = after.cpu().minus(before.cpu()).toMillis() / 1e3;
     return new Cost(
-        cpuSeconds * 1e6 / figures.operations(),
+        cpuSeconds * 1e6 / Math.max(1, figures.operations()),
         cpuSeconds / figures.seconds(),
         after.peakResidentBytes());
   }

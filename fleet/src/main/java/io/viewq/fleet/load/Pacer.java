@@ -6,7 +6,7 @@ import java.util.stream.IntStream;
 
 /** Makes operations due at an even rate, going round the devices and never waiting for one. */
 final class Pacer {
-  private static final double OPERATIONS_PER_SECOND_PER_THREAD = 100_000;
+  private static final double OPERATIONS_PER_SECOND_PER_THREAD = 150_000;
 
   private final List<Device> devices;
   private final Shift shift;
