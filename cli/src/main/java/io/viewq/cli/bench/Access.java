@@ -32,9 +32,9 @@ record Access(boolean http, int connections, int threads) {
     }
   }
 
-  Connector connect(List<Address> nodes) {
+  Connector connect(List<Address> nodes, int devices) {
     return http
         ? new HttpConnector(nodes, connections, threads)
-        : new NativeConnector(nodes, connections, threads);
+        : new NativeConnector(nodes, devices, connections, threads);
   }
 }

@@ -28,7 +28,7 @@ record Run(Plan plan, List<Address> nodes, @Nullable LocalCluster local, PrintWr
   private record Reading(Usage servers, Usage driver) {}
 
   Report execute() throws IOException, InterruptedException {
-    try (Connector connector = plan.access().connect(nodes)) {
+    try (Connector connector = plan.access().connect(nodes, plan.workload().devices())) {
       progress.printf(
           "Opening %,d sessions and enqueueing %,d tasks%n",
           plan.workload().devices(), plan.workload().backlog());

@@ -51,7 +51,9 @@ public final class DemoCommand implements Callable<Integer> {
     Verdict verdict;
     try (LocalCluster cluster = LocalCluster.temporary(LocalCluster.SCRATCH, SHAPE)) {
       cluster.start();
-      try (Connector connector = new NativeConnector(cluster.config().nodes(), 1, 1)) {
+      try (Connector connector =
+          new NativeConnector(
+              cluster.config().nodes(), WORKLOAD.devices(), /* clients= */ 1, /* threads= */ 1)) {
         verdict = play(cluster, new Fleet(WORKLOAD, connector, PATIENCE), narrator);
       }
       cluster.requireRunning();

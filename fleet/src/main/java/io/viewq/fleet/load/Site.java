@@ -65,10 +65,8 @@ final class Site {
 
   void connect(Connector connector) throws IOException, InterruptedException {
     SplittableRandom random = new SplittableRandom(0);
-    // Shuffled, or the pacer would send each zone's operations in a burst.
     List<Zone> homes = new ArrayList<>();
     zones.forEach(zone -> homes.addAll(Collections.nCopies(zone.devices(), zone)));
-    Collections.shuffle(homes, random);
 
     List<CompletableFuture<Link>> links = new ArrayList<>();
     Window window = new Window("open sessions", REQUESTS_IN_FLIGHT, patience);
@@ -87,6 +85,8 @@ final class Site {
       linksByZone.putIfAbsent(zone.name(), link);
       devices.add(new Device(devices.size(), zone, link, routine));
     }
+    // Or the pacer would send each zone's operations in a burst.
+    Collections.shuffle(devices, random);
   }
 
   void preload() throws IOException, InterruptedException {
