@@ -1,15 +1,50 @@
 package io.viewq.cli;
 
+import static io.viewq.protocol.wire.TaskState.CLAIMED;
+import static io.viewq.protocol.wire.TaskState.DEAD;
+import static io.viewq.protocol.wire.TaskState.DELAYED;
+import static io.viewq.protocol.wire.TaskState.OVERDUE;
+import static io.viewq.protocol.wire.TaskState.READY;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.viewq.cli.admin.RecoverCommand;
+import io.viewq.cli.admin.StatusCommand;
 import io.viewq.cli.bench.BenchCommand;
 import io.viewq.cli.demo.DemoCommand;
+import io.viewq.cli.text.Terminal;
+import io.viewq.cli.zone.DeviceCommands;
+import io.viewq.cli.zone.EnqueueCommand;
+import io.viewq.cli.zone.QueryCommands;
+import io.viewq.cli.zone.SupervisorCommands;
+import io.viewq.client.OperationId;
+import io.viewq.protocol.wire.OnOverdue;
+import io.viewq.protocol.wire.TaskState;
+import io.viewq.server.config.ConfigException;
+import io.viewq.server.config.Durations;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.TypeConversionException;
+import picocli.CommandLine.UnmatchedArgumentException;
 
 /** The {@code viewq} command. */
 @Command(
     name = "viewq",
     description = "A replicated task-dispatch service.",
     mixinStandardHelpOptions = true,
+    versionProvider = Viewq.Version.class,
     scope = CommandLine.ScopeType.INHERIT,
     subcommands = {
       InitCommand.class,
@@ -17,12 +52,121 @@ import picocli.CommandLine.Command;
       UpCommand.class,
       DemoCommand.class,
       BenchCommand.class,
+      StatusCommand.class,
+      RecoverCommand.class,
+      EnqueueCommand.class,
+      DeviceCommands.ClaimCommand.class,
+      DeviceCommands.CompleteCommand.class,
+      DeviceCommands.RequeueCommand.class,
+      DeviceCommands.ExtendCommand.class,
+      SupervisorCommands.CancelCommand.class,
+      SupervisorCommands.ReleaseCommand.class,
+      SupervisorCommands.UpdateCommand.class,
+      SupervisorCommands.ConfigureCommand.class,
+      QueryCommands.ResolveCommand.class,
+      QueryCommands.TaskCommand.class,
+      QueryCommands.TasksCommand.class,
+      QueryCommands.QueuesCommand.class,
+      QueryCommands.WorkerCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Viewq {
+  // What the JVM makes of the bytes of an argument that the locale cannot decode.
+  private static final char UNDECODABLE = '\uFFFD';
+
   private Viewq() {}
 
   public static void main(String[] args) {
-    System.exit(new CommandLine(new Viewq()).execute(args));
+    System.exit(
+        run(
+            new PrintWriter(System.out, true, UTF_8),
+            new PrintWriter(System.err, true, UTF_8),
+            args));
+  }
+
+  /** Runs a command, and returns its exit code. */
+  static int run(PrintWriter out, PrintWriter err, String... args) {
+    if (Stream.of(args).anyMatch(arg -> arg.indexOf(UNDECODABLE) >= 0)) {
+      return fail(
+          err, ExitCode.USAGE, "an argument is not text in this locale; try LC_ALL=C.UTF-8");
+    }
+    int exitCode =
+        new CommandLine(new Viewq())
+            .setOut(out)
+            .setErr(err)
+            // A name that starts with @ is a name, not a file to read arguments from.
+            .setExpandAtFiles(false)
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .registerConverter(TaskState.class, oneOf(READY, DELAYED, CLAIMED, OVERDUE, DEAD))
+            .registerConverter(OnOverdue.class, oneOf(OnOverdue.HOLD, OnOverdue.REQUEUE))
+            .registerConverter(Duration.class, converter(Durations::parse))
+            .registerConverter(OperationId.class, converter(OperationId::parse))
+            .setParameterExceptionHandler((e, _) -> onBadUsage(err, e))
+            .setExecutionExceptionHandler((e, _, _) -> onFailure(err, e))
+            .execute(args);
+    // This also flushes. A script must not take a claim whose token it never saw for a success.
+    return out.checkError() && exitCode == ExitCode.OK.number()
+        ? fail(err, ExitCode.FAILED, "the command succeeded, but its output could not be written")
+        : exitCode;
+  }
+
+  private static int onBadUsage(PrintWriter err, ParameterException e) {
+    if (e.getCommandLine().getParent() == null && !(e instanceof UnmatchedArgumentException)) {
+      e.getCommandLine().usage(err);
+      return ExitCode.USAGE.number();
+    }
+    int exitCode = fail(err, ExitCode.USAGE, String.valueOf(e.getMessage()));
+    UnmatchedArgumentException.printSuggestions(e, err);
+    err.println("See '" + e.getCommandLine().getCommandSpec().qualifiedName() + " --help'.");
+    return exitCode;
+  }
+
+  private static int onFailure(PrintWriter err, Exception failure) {
+    String message = String.valueOf(failure.getMessage());
+    return switch (failure) {
+      case CommandException e -> fail(err, e.exitCode(), message);
+      case ConfigException _ -> fail(err, ExitCode.USAGE, message);
+      case IOException _, UncheckedIOException _ -> fail(err, ExitCode.FAILED, failure.toString());
+      default -> {
+        failure.printStackTrace(err);
+        yield ExitCode.FAILED.number();
+      }
+    };
+  }
+
+  private static int fail(PrintWriter err, ExitCode exitCode, String message) {
+    err.println("viewq: " + Terminal.escape(message));
+    return exitCode.number();
+  }
+
+  private static <T> ITypeConverter<T> converter(Function<String, T> parse) {
+    return text -> {
+      try {
+        return parse.apply(text);
+      } catch (IllegalArgumentException e) {
+        throw new TypeConversionException(e.getMessage());
+      }
+    };
+  }
+
+  // Picocli's own converter would also take the constants that protobuf adds for its own use.
+  @SafeVarargs
+  private static <E extends Enum<E>> ITypeConverter<E> oneOf(E... choices) {
+    Map<String, E> byWord = new LinkedHashMap<>();
+    for (E choice : choices) {
+      byWord.put(Terminal.word(choice), choice);
+    }
+    return text ->
+        Optional.ofNullable(byWord.get(text))
+            .orElseThrow(() -> new TypeConversionException("expected one of " + byWord.keySet()));
+  }
+
+  /** Reads the version from the jar's manifest. */
+  static final class Version implements IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      String version = Viewq.class.getPackage().getImplementationVersion();
+      return new String[] {"viewq " + Objects.requireNonNullElse(version, "(not packaged)")};
+    }
   }
 }

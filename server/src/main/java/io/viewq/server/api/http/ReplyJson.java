@@ -13,10 +13,15 @@ import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskState;
 
 /** Turns replies into HTTP responses. */
-final class ReplyJson {
+public final class ReplyJson {
   private static final long MILLIS_PER_SECOND = 1_000;
 
   private ReplyJson() {}
+
+  /** Returns the JSON that the HTTP API gives for a reply. */
+  public static byte[] bodyOf(Reply reply) {
+    return responseTo(reply).body();
+  }
 
   static Response responseTo(Reply reply) {
     HttpResponseStatus status = statusOf(reply);

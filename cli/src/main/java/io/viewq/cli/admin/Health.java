@@ -1,0 +1,105 @@
+package io.viewq.cli.admin;
+
+import static java.util.stream.Collectors.toMap;
+
+import io.viewq.cli.admin.NodeReport.Replica;
+import io.viewq.protocol.wire.ClusterMap;
+import io.viewq.protocol.wire.NodeAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A cluster's condition, put together from its nodes' reports. It is also what --json prints. */
+record Health(String clusterId, List<Node> nodes, List<Group> groups) {
+  /**
+   * One node.
+   *
+   * @param state {@code ready}, {@code not ready}, or why it did not answer
+   */
+  record Node(
+      String node, String address, String state, long replicas, long ready, long sequences) {}
+
+  /**
+   * One group.
+   *
+   * @param sequencer null while the group does not serve
+   * @param canLose how many more of its ready replicas may fail with the group still serving
+   */
+  record Group(
+      int group,
+      @Nullable String sequencer,
+      List<String> ready,
+      List<Unready> notReady,
+      int canLose) {
+    boolean serves() {
+      return sequencer != null;
+    }
+  }
+
+  /** A replica that is not ready, and why. */
+  record Unready(String node, String reason) {}
+
+  static Health of(ClusterMap map, List<NodeReport> reports) {
+    Map<Integer, NodeReport> byNumber =
+        reports.stream().collect(toMap(report -> report.address().getNumber(), report -> report));
+    return new Health(
+        map.getClusterId(),
+        reports.stream().map(report -> node(map, report)).toList(),
+        IntStream.range(0, map.getGroupsCount())
+            .mapToObj(
+                group ->
+                    group(
+                        group,
+                        map.getGroups(group).getReplicasList().stream()
+                            .sorted()
+                            .map(number -> Objects.requireNonNull(byNumber.get(number)))
+                            .toList()))
+            .toList());
+  }
+
+  List<Group> waiting() {
+    return groups.stream().filter(group -> !group.serves()).toList();
+  }
+
+  private static Node node(ClusterMap map, NodeReport report) {
+    NodeAddress address = report.address();
+    long placed =
+        map.getGroupsList().stream()
+            .filter(group -> group.getReplicasList().contains(address.getNumber()))
+            .count();
+    long ready = report.replicas().stream().filter(Replica::ready).count();
+    String readiness = ready == placed ? "ready" : "not ready";
+    return new Node(
+        report.name(),
+        address.getHost() + ":" + address.getPort(),
+        report.answered() ? readiness : report.problem(),
+        placed,
+        ready,
+        report.replicas().stream().filter(Replica::sequences).count());
+  }
+
+  private static Group group(int group, List<NodeReport> roster) {
+    String sequencer = null;
+    List<String> ready = new ArrayList<>();
+    List<Unready> notReady = new ArrayList<>();
+    for (NodeReport node : roster) {
+      Replica replica =
+          node.replicas().stream().filter(found -> found.group() == group).findAny().orElse(null);
+      if (replica == null) {
+        notReady.add(new Unready(node.name(), node.answered() ? "no replica" : node.problem()));
+      } else if (!replica.ready()) {
+        notReady.add(new Unready(node.name(), "waiting for " + replica.waitingFor()));
+      } else {
+        ready.add(node.name());
+        sequencer = replica.sequences() ? node.name() : sequencer;
+      }
+    }
+    // Ready replicas are members of the view, which is part of the roster, so a majority of the
+    // roster among them is one of the view as well.
+    int spare = ready.size() - (roster.size() / 2 + 1);
+    return new Group(group, sequencer, ready, notReady, sequencer == null ? 0 : Math.max(0, spare));
+  }
+}

@@ -1,0 +1,101 @@
+package io.viewq.cli.admin;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+
+import io.viewq.cli.admin.Health.Group;
+import io.viewq.cli.admin.Health.Unready;
+import io.viewq.cli.text.Table;
+import io.viewq.cli.text.Terminal;
+import java.io.PrintWriter;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.StringJoiner;
+
+/** Prints a cluster's condition for people. */
+final class HealthText {
+  private HealthText() {}
+
+  static void summary(PrintWriter out, Health health) {
+    int groups = health.groups().size();
+    int canLose = health.groups().stream().mapToInt(Group::canLose).min().orElse(0);
+    String verdict =
+        health.waiting().isEmpty()
+            ? "all %d groups serve, and each can take %d more %s"
+                .formatted(groups, canLose, canLose == 1 ? "failure" : "failures")
+            : "%d of %d groups are not serving".formatted(health.waiting().size(), groups);
+    out.println(Terminal.escape("Cluster " + health.clusterId() + ": " + verdict + "."));
+  }
+
+  static void nodes(PrintWriter out, Health health) {
+    Table table = new Table("NODE", "ADDRESS", "STATE", "READY", "SEQUENCES");
+    for (Health.Node node : health.nodes()) {
+      table.row(
+          node.node(),
+          node.address(),
+          node.state(),
+          node.ready() + "/" + node.replicas(),
+          node.sequences());
+    }
+    table.print(out);
+  }
+
+  static void eachGroup(PrintWriter out, List<Group> groups) {
+    Table table = new Table("GROUP", "SEQUENCER", "READY", "CAN-LOSE", "NOT-READY");
+    for (Group group : groups) {
+      table.row(
+          group.group(),
+          Objects.requireNonNullElse(group.sequencer(), ""),
+          String.join(",", group.ready()),
+          group.canLose(),
+          reasons(group));
+    }
+    table.print(out);
+  }
+
+  /** Prints one row for all the groups that are in the same condition. */
+  static void likeGroups(PrintWriter out, List<Group> groups) {
+    record Condition(boolean serves, int canLose, String reasons) {}
+    Table table = new Table("GROUPS", "STATE", "CAN-LOSE", "NOT-READY");
+    groups.stream()
+        .collect(
+            groupingBy(
+                group -> new Condition(group.serves(), group.canLose(), reasons(group)),
+                LinkedHashMap::new,
+                mapping(Group::group, toList())))
+        .forEach(
+            (condition, numbers) ->
+                table.row(
+                    ranges(numbers),
+                    condition.serves() ? "serving" : "waiting",
+                    condition.canLose(),
+                    condition.reasons()));
+    table.print(out);
+  }
+
+  /** Writes ascending numbers like {@code 0-3,7}. */
+  static String ranges(List<Integer> numbers) {
+    StringJoiner text = new StringJoiner(",");
+    int start = 0;
+    for (int end = 1; end <= numbers.size(); end++) {
+      if (end == numbers.size() || numbers.get(end) != numbers.get(end - 1) + 1) {
+        text.add(numbers.get(start) + (end - 1 > start ? "-" + numbers.get(end - 1) : ""));
+        start = end;
+      }
+    }
+    return text.toString();
+  }
+
+  private static String reasons(Group group) {
+    return group.notReady().stream()
+        .collect(
+            groupingBy(Unready::reason, LinkedHashMap::new, mapping(Unready::node, joining(","))))
+        .entrySet()
+        .stream()
+        .map(reason -> reason.getValue() + ": " + reason.getKey())
+        .collect(joining(" | "));
+  }
+}

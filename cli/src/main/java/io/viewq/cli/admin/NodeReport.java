@@ -1,0 +1,27 @@
+package io.viewq.cli.admin;
+
+import io.viewq.protocol.wire.NodeAddress;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one node said about its replicas.
+ *
+ * @param problem why it said nothing; empty if it answered
+ */
+record NodeReport(NodeAddress address, String problem, List<Replica> replicas) {
+  /** One entry of {@code GET /v1/node}. */
+  record Replica(int group, String role, boolean ready, @Nullable String waitingFor) {
+    boolean sequences() {
+      return ready && role.equals("sequencer");
+    }
+  }
+
+  String name() {
+    return "n" + address.getNumber();
+  }
+
+  boolean answered() {
+    return problem.isEmpty();
+  }
+}

@@ -1,0 +1,111 @@
+package io.viewq.cli.admin;
+
+import io.viewq.cli.ClusterOptions;
+import io.viewq.client.ViewqClient;
+import io.viewq.protocol.wire.ClusterMap;
+import io.viewq.protocol.wire.NodeAddress;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpTimeoutException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Asks a cluster's nodes, over HTTP, what each of them knows by itself. */
+final class Nodes implements AutoCloseable {
+  static final JsonMapper JSON =
+      JsonMapper.builder()
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .build();
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  private record NodePage(List<NodeReport.Replica> groups) {}
+
+  private record RecoverPage(List<Integer> groups) {}
+
+  private final ClusterMap map;
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  private Nodes(ClusterMap map) {
+    this.map = map;
+  }
+
+  static Nodes of(ClusterOptions cluster) {
+    try (ViewqClient client = cluster.client()) {
+      return new Nodes(ClusterOptions.reach(client));
+    }
+  }
+
+  Health survey() {
+    return Health.of(map, reports());
+  }
+
+  /** Asks all nodes at once about their replicas. */
+  List<NodeReport> reports() {
+    List<CompletableFuture<NodeReport>> reports =
+        map.getNodesList().stream().map(this::report).toList();
+    return reports.stream().map(CompletableFuture::join).toList();
+  }
+
+  /** Vouches for the disks of the groups that wait at a node, and returns those groups. */
+  CompletableFuture<List<Integer>> recover(NodeAddress node) {
+    HttpRequest.Builder post =
+        request(node, "/v1/node/recover")
+            .header("Content-Type", "application/json")
+            .POST(BodyPublishers.ofString("{}"));
+    return fetch(post, RecoverPage.class).thenApply(RecoverPage::groups);
+  }
+
+  /** Says in a few words why a node gave no answer. */
+  static String describe(Throwable failure) {
+    return switch (failure) {
+      case CompletionException e when e.getCause() != null -> describe(e.getCause());
+      case HttpTimeoutException _ -> "silent";
+      case ConnectException _ -> "unreachable";
+      default -> String.valueOf(failure.getMessage());
+    };
+  }
+
+  @Override
+  public void close() {
+    http.shutdownNow();
+  }
+
+  private CompletableFuture<NodeReport> report(NodeAddress node) {
+    return fetch(request(node, "/v1/node"), NodePage.class)
+        .thenApply(page -> new NodeReport(node, "", page.groups()))
+        .exceptionally(failure -> new NodeReport(node, describe(failure), List.of()));
+  }
+
+  private <T> CompletableFuture<T> fetch(HttpRequest.Builder request, Class<T> page) {
+    return http.sendAsync(request.timeout(TIMEOUT).build(), BodyHandlers.ofByteArray())
+        .thenApply(
+            response -> {
+              if (response.statusCode() != 200) {
+                throw new IllegalStateException("HTTP status " + response.statusCode());
+              }
+              return JSON.readValue(response.body(), page);
+            });
+  }
+
+  private static HttpRequest.Builder request(NodeAddress node, String path) {
+    try {
+      return HttpRequest.newBuilder(
+          new URI("http", null, node.getHost(), node.getPort(), path, null, null));
+    } catch (URISyntaxException e) {
+      throw new IllegalArgumentException(e);
+    }
+  }
+}

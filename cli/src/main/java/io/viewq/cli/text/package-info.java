@@ -1,0 +1,5 @@
+/** Text for terminals. */
+@NullMarked
+package io.viewq.cli.text;
+
+import org.jspecify.annotations.NullMarked;

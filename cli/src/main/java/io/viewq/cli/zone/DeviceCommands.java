@@ -1,0 +1,145 @@
+package io.viewq.cli.zone;
+
+import com.google.protobuf.ByteString;
+import io.viewq.cli.CommandException;
+import io.viewq.cli.ExitCode;
+import io.viewq.protocol.Limits;
+import io.viewq.protocol.wire.Claim;
+import io.viewq.protocol.wire.ClaimTask;
+import io.viewq.protocol.wire.Complete;
+import io.viewq.protocol.wire.Extend;
+import io.viewq.protocol.wire.Requeue;
+import io.viewq.protocol.wire.Write;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands with which a worker takes tasks and gives them up. */
+@SuppressWarnings("NullAway.Init") // Picocli sets the fields.
+public final class DeviceCommands {
+  private static final String LEASE = "How long to hold it (default: the queue's setting).";
+
+  private DeviceCommands() {}
+
+  /** {@code viewq claim}. */
+  @Command(name = "claim", description = "Takes tasks from queues, or one named task.")
+  public static final class ClaimCommand extends WriteCommand {
+    @Parameters(index = "1..*", paramLabel = "QUEUE", description = "In order of preference.")
+    private List<String> queues = new ArrayList<>();
+
+    @Option(names = "--task", paramLabel = "TASK", description = "Take this task instead.")
+    private Optional<String> task;
+
+    @Option(names = "--max", paramLabel = "N", description = "Take up to this many (default: 1).")
+    private Optional<Integer> max;
+
+    @Option(names = "--lease", paramLabel = "DURATION", description = LEASE)
+    private Optional<Duration> lease;
+
+    @Option(
+        names = "--wait",
+        paramLabel = "DURATION",
+        description = "Wait this long for the first task, a minute at most.")
+    private Duration wait = Duration.ZERO;
+
+    @Override
+    Write.Builder write() {
+      return task.isPresent() ? byName(task.get()) : fromQueues();
+    }
+
+    private Write.Builder byName(String name) {
+      require(
+          queues.isEmpty() && max.isEmpty() && wait.isZero(),
+          "--task goes with no QUEUE, --max or --wait");
+      ClaimTask.Builder claim = ClaimTask.newBuilder().setTask(name);
+      lease.map(Duration::toMillis).ifPresent(claim::setLeaseMs);
+      return Write.newBuilder().setClaimTask(claim);
+    }
+
+    private Write.Builder fromQueues() {
+      require(!queues.isEmpty(), "name a QUEUE to claim from, or a --task");
+      require(wait.toMillis() <= Limits.WAIT_MILLIS, "--wait is a minute at most");
+      Claim.Builder claim = Claim.newBuilder().addAllQueues(queues);
+      max.ifPresent(claim::setMax);
+      lease.map(Duration::toMillis).ifPresent(claim::setLeaseMs);
+      return Write.newBuilder().setClaim(claim).setWaitMs((int) wait.toMillis());
+    }
+
+    private static void require(boolean condition, String message) {
+      if (!condition) {
+        throw new CommandException(ExitCode.USAGE, message);
+      }
+    }
+  }
+
+  abstract static class HolderCommand extends WriteCommand {
+    @Parameters(index = "1", paramLabel = "TASK")
+    String task;
+
+    @Parameters(index = "2", paramLabel = "TOKEN", description = "As the claim gave it.")
+    long token;
+  }
+
+  /** {@code viewq complete}. */
+  @Command(name = "complete", description = "Finishes a claimed task.")
+  public static final class CompleteCommand extends HolderCommand {
+    @Option(names = "--result", paramLabel = "JSON", description = "Kept with the task.")
+    private Optional<String> result;
+
+    @Option(
+        names = "--next",
+        paramLabel = "QUEUE",
+        description = "Claim the next task from there in the same step. May be repeated.")
+    private List<String> next = new ArrayList<>();
+
+    @Override
+    Write.Builder write() {
+      Complete.Builder complete = Complete.newBuilder().setTask(task).setToken(token);
+      result.map(ByteString::copyFromUtf8).ifPresent(complete::setResult);
+      if (!next.isEmpty()) {
+        complete.setNext(Claim.newBuilder().addAllQueues(next));
+      }
+      return Write.newBuilder().setComplete(complete);
+    }
+  }
+
+  /** {@code viewq requeue}. */
+  @Command(name = "requeue", description = "Gives a claimed task back.")
+  public static final class RequeueCommand extends HolderCommand {
+    @Option(names = "--delay", paramLabel = "DURATION", description = "Be ready only after this.")
+    private Duration delay = Duration.ZERO;
+
+    @Option(names = "--priority", paramLabel = "N", description = "A new priority.")
+    private Optional<Long> priority;
+
+    @Option(names = "--reason", paramLabel = "TEXT", description = "Kept with the task.")
+    private Optional<String> reason;
+
+    @Override
+    Write.Builder write() {
+      Requeue.Builder requeue =
+          Requeue.newBuilder().setTask(task).setToken(token).setDelayMs(delay.toMillis());
+      priority.ifPresent(requeue::setPriority);
+      reason.ifPresent(requeue::setReason);
+      return Write.newBuilder().setRequeue(requeue);
+    }
+  }
+
+  /** {@code viewq extend}. */
+  @Command(name = "extend", description = "Renews a claimed task's lease, from now.")
+  public static final class ExtendCommand extends HolderCommand {
+    @Option(names = "--lease", paramLabel = "DURATION", description = LEASE)
+    private Optional<Duration> lease;
+
+    @Override
+    Write.Builder write() {
+      Extend.Builder extend = Extend.newBuilder().setTask(task).setToken(token);
+      lease.map(Duration::toMillis).ifPresent(extend::setLeaseMs);
+      return Write.newBuilder().setExtend(extend);
+    }
+  }
+}

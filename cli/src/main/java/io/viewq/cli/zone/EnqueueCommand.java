@@ -1,0 +1,82 @@
+package io.viewq.cli.zone;
+
+import com.google.protobuf.ByteString;
+import io.viewq.cli.CommandException;
+import io.viewq.cli.ExitCode;
+import io.viewq.protocol.Limits;
+import io.viewq.protocol.wire.Enqueue;
+import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.Write;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code viewq enqueue}. */
+@Command(name = "enqueue", description = "Adds tasks to a queue, all in one step.")
+@SuppressWarnings("NullAway.Init") // Picocli sets the fields.
+public final class EnqueueCommand extends WriteCommand {
+  @Parameters(index = "1", paramLabel = "QUEUE")
+  private String queue;
+
+  @Parameters(
+      index = "2..*",
+      arity = "1..*",
+      paramLabel = "PAYLOAD",
+      description = "Each task's JSON, or - to read one from each line of standard input.")
+  private List<String> payloads;
+
+  @Option(
+      names = "--id",
+      paramLabel = "TASK",
+      description = "The one task's ID. An ID that is in use adds nothing.")
+  private Optional<String> id;
+
+  @Option(names = "--priority", paramLabel = "N", description = "Lowest first (default: 0).")
+  private long priority;
+
+  @Option(names = "--delay", paramLabel = "DURATION", description = "Become ready only after this.")
+  private Duration delay = Duration.ZERO;
+
+  @Option(
+      names = "--lock",
+      paramLabel = "NAME",
+      description = "Of the zone's tasks with this lock, one is held at a time.")
+  private Optional<String> lock;
+
+  @Option(names = "--reply-to", paramLabel = "QUEUE", description = "Enqueue the outcome there.")
+  private Optional<String> replyTo;
+
+  @Override
+  Write.Builder write() {
+    List<String> texts = payloads.equals(List.of("-")) ? linesOfInput() : payloads;
+    if (id.isPresent() && texts.size() > 1) {
+      throw new CommandException(ExitCode.USAGE, "--id names one task, so give one payload");
+    }
+    NewTask.Builder task = NewTask.newBuilder().setPriority(priority).setDelayMs(delay.toMillis());
+    id.ifPresent(task::setId);
+    lock.ifPresent(task::setLock);
+    replyTo.ifPresent(task::setReplyTo);
+    Enqueue.Builder enqueue = Enqueue.newBuilder().setQueue(queue);
+    texts.forEach(text -> enqueue.addTasks(task.setPayload(ByteString.copyFromUtf8(text))));
+    return Write.newBuilder().setEnqueue(enqueue);
+  }
+
+  private static List<String> linesOfInput() {
+    try {
+      ByteString input = ByteString.copyFrom(System.in.readNBytes(Limits.REQUEST_BYTES + 1));
+      if (input.size() > Limits.REQUEST_BYTES || !input.isValidUtf8()) {
+        throw new CommandException(
+            ExitCode.USAGE,
+            "standard input must be UTF-8, and " + Limits.REQUEST_BYTES + " bytes at most");
+      }
+      return input.toStringUtf8().lines().filter(line -> !line.isBlank()).toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

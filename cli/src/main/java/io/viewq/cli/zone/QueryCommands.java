@@ -1,0 +1,94 @@
+package io.viewq.cli.zone;
+
+import io.viewq.client.OperationId;
+import io.viewq.client.Zone;
+import io.viewq.protocol.wire.ListTasks;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.TaskState;
+import java.util.Optional;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands that answer questions, and need no session. */
+@SuppressWarnings("NullAway.Init") // Picocli sets the fields.
+public final class QueryCommands {
+  private QueryCommands() {}
+
+  /** {@code viewq task}. */
+  @Command(name = "task", description = "Shows a task.")
+  public static final class TaskCommand extends ZoneCommand {
+    @Parameters(index = "1", paramLabel = "TASK")
+    private String task;
+
+    @Override
+    Reply replyFrom(Zone zone) {
+      return ask(zone.task(task));
+    }
+  }
+
+  /** {@code viewq tasks}. */
+  @Command(name = "tasks", description = "Lists a queue's tasks in one state.")
+  public static final class TasksCommand extends ZoneCommand {
+    @Parameters(index = "1", paramLabel = "QUEUE")
+    private String queue;
+
+    @Option(
+        names = "--state",
+        paramLabel = "STATE",
+        description = "ready (the default), delayed, claimed, overdue or dead.")
+    private TaskState state = TaskState.READY;
+
+    @Option(names = "--limit", paramLabel = "N", description = "Up to 1,000 (default: 100).")
+    private Optional<Integer> limit;
+
+    @Option(names = "--after", paramLabel = "CURSOR", description = "Where the last page ended.")
+    private Optional<String> after;
+
+    @Override
+    Reply replyFrom(Zone zone) {
+      ListTasks.Builder page = ListTasks.newBuilder().setQueue(queue).setState(state);
+      limit.ifPresent(page::setLimit);
+      after.ifPresent(page::setAfter);
+      return ask(zone.tasks(page.build()));
+    }
+  }
+
+  /** {@code viewq queues}. */
+  @Command(name = "queues", description = "Shows the counts and settings of a zone's queues.")
+  public static final class QueuesCommand extends ZoneCommand {
+    @Parameters(index = "1", arity = "0..1", paramLabel = "QUEUE", description = "Only this one.")
+    private Optional<String> queue;
+
+    @Override
+    Reply replyFrom(Zone zone) {
+      return queue.isPresent() ? ask(zone.queue(queue.get())) : ask(zone.queues());
+    }
+  }
+
+  /** {@code viewq worker}. */
+  @Command(name = "worker", description = "Lists the tasks that a worker holds.")
+  public static final class WorkerCommand extends ZoneCommand {
+    @Parameters(index = "1", paramLabel = "WORKER")
+    private String worker;
+
+    @Override
+    Reply replyFrom(Zone zone) {
+      return ask(zone.heldBy(worker));
+    }
+  }
+
+  /** {@code viewq resolve}. */
+  @Command(
+      name = "resolve",
+      description = "Tells whether an operation happened, and rules it out if it has not.")
+  public static final class ResolveCommand extends ZoneCommand {
+    @Parameters(index = "1", paramLabel = "SESSION:SEQ", description = "The operation's ID.")
+    private OperationId id;
+
+    @Override
+    Reply replyFrom(Zone zone) {
+      return ask(zone.resolve(id));
+    }
+  }
+}

@@ -1,0 +1,203 @@
+package io.viewq.cli.zone;
+
+import io.viewq.cli.text.Table;
+import io.viewq.cli.text.Terminal;
+import io.viewq.protocol.wire.Changed;
+import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.Completed;
+import io.viewq.protocol.wire.Configured;
+import io.viewq.protocol.wire.Enqueued;
+import io.viewq.protocol.wire.EnqueuedTask;
+import io.viewq.protocol.wire.Failure;
+import io.viewq.protocol.wire.QueueInfo;
+import io.viewq.protocol.wire.QueueSettings;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Resolved;
+import io.viewq.protocol.wire.TaskInfo;
+import io.viewq.protocol.wire.TaskPage;
+import io.viewq.server.config.Durations;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.List;
+
+/** Prints replies for people. */
+final class ReplyText {
+  private static final int LISTED_PAYLOAD_CHARACTERS = 60;
+
+  private final PrintWriter out;
+
+  ReplyText(PrintWriter out) {
+    this.out = out;
+  }
+
+  static String describe(Failure failure) {
+    return Terminal.word(failure.getCode()) + ": " + failure.getMessage();
+  }
+
+  void print(Reply reply) {
+    switch (reply.getKindCase()) {
+      case FAILURE -> line(describe(reply.getFailure()));
+      case ENQUEUED -> enqueued(reply.getEnqueued());
+      case CLAIMS -> claims(reply.getClaims().getTasksList());
+      case COMPLETED -> completed(reply.getCompleted());
+      case CHANGED -> changed(reply.getChanged());
+      case CONFIGURED -> configured(reply.getConfigured());
+      case RESOLVED -> resolved(reply.getResolved());
+      case TASK -> task(reply.getTask());
+      case TASKS -> tasks(reply.getTasks());
+      case QUEUE -> queues(List.of(reply.getQueue()));
+      case QUEUES -> queues(reply.getQueues().getQueuesList());
+      case WORKER -> claims(reply.getWorker().getHeldList());
+      case SESSION_OPENED, CLUSTER, KIND_NOT_SET ->
+          throw new IllegalArgumentException("no command prints " + reply.getKindCase().name());
+    }
+    if (reply.getRevokedCount() > 0) {
+      line("No longer held: " + String.join(", ", reply.getRevokedList()));
+    }
+  }
+
+  private void enqueued(Enqueued enqueued) {
+    Table table = new Table("TASK", "CREATED");
+    for (EnqueuedTask task : enqueued.getTasksList()) {
+      table.row(task.getId(), task.getCreated());
+    }
+    table.print(out);
+  }
+
+  private void claims(List<ClaimedTask> tasks) {
+    if (tasks.isEmpty()) {
+      line("No tasks.");
+      return;
+    }
+    Table table =
+        new Table("TASK", "TOKEN", "QUEUE", "PRIORITY", "ATTEMPT", "LEASE", "LOCK", "PAYLOAD");
+    for (ClaimedTask task : tasks) {
+      table.row(
+          task.getId(),
+          task.getToken(),
+          task.getQueue(),
+          task.getPriority(),
+          task.getAttempt(),
+          duration(task.getLeaseMs()),
+          task.getLock(),
+          task.getPayload().toStringUtf8());
+    }
+    table.print(out);
+  }
+
+  private void completed(Completed completed) {
+    line("completed");
+    if (completed.hasNext()) {
+      claims(completed.getNext().getTasksList());
+    }
+  }
+
+  private void changed(Changed changed) {
+    line(
+        Terminal.word(changed.getState())
+            + (changed.getCancelRequested() ? ", cancel requested" : ""));
+  }
+
+  private void configured(Configured configured) {
+    QueueSettings settings = configured.getSettings();
+    new Table("QUEUE", "PAUSED", "LEASE", "MAX-ATTEMPTS", "ON-OVERDUE")
+        .row(
+            configured.getQueue(),
+            settings.getPaused(),
+            duration(settings.getLeaseMs()),
+            settings.getMaxAttempts(),
+            settings.getOnOverdue())
+        .print(out);
+  }
+
+  private void resolved(Resolved resolved) {
+    if (resolved.hasOriginal()) {
+      line("done, with this result:");
+      print(resolved.getOriginal());
+    } else {
+      line("aborted: it did not happen, and now never will");
+    }
+  }
+
+  private void task(TaskInfo task) {
+    new Table()
+        .row("task", task.getId())
+        .row("queue", task.getQueue())
+        .row("state", task.getState())
+        .row("priority", task.getPriority())
+        .row("attempt", task.getAttempt())
+        .row("holder", task.getHolder())
+        .row("lock", task.getLock())
+        .row("cancel requested", task.getCancelRequested())
+        .row("reason", task.getReason())
+        .row("payload", task.getPayload().toStringUtf8())
+        .row("result", task.getResult().toStringUtf8())
+        .print(out);
+  }
+
+  private void tasks(TaskPage page) {
+    Table table = new Table("TASK", "STATE", "PRIORITY", "ATTEMPT", "HOLDER", "LOCK", "PAYLOAD");
+    for (TaskInfo task : page.getTasksList()) {
+      table.row(
+          task.getId(),
+          task.getState(),
+          task.getPriority(),
+          task.getAttempt(),
+          task.getHolder(),
+          task.getLock(),
+          shortened(task.getPayload().toStringUtf8()));
+    }
+    table.print(out);
+    if (page.hasNext()) {
+      line("For more, add --after=" + page.getNext());
+    }
+  }
+
+  private void queues(List<QueueInfo> queues) {
+    Table table =
+        new Table(
+            "QUEUE",
+            "READY",
+            "DELAYED",
+            "CLAIMED",
+            "OVERDUE",
+            "DEAD",
+            "COMPLETED",
+            "CANCELLED",
+            "PAUSED",
+            "LEASE",
+            "MAX-ATTEMPTS",
+            "ON-OVERDUE");
+    for (QueueInfo queue : queues) {
+      QueueSettings settings = queue.getSettings();
+      table.row(
+          queue.getQueue(),
+          queue.getReady(),
+          queue.getDelayed(),
+          queue.getClaimed(),
+          queue.getOverdue(),
+          queue.getDead(),
+          queue.getCompleted(),
+          queue.getCancelled(),
+          settings.getPaused(),
+          duration(settings.getLeaseMs()),
+          settings.getMaxAttempts(),
+          settings.getOnOverdue());
+    }
+    table.print(out);
+  }
+
+  private void line(String text) {
+    out.println(Terminal.escape(text));
+  }
+
+  private static String duration(long millis) {
+    return millis == 0 ? "0s" : Durations.format(Duration.ofMillis(millis));
+  }
+
+  private static String shortened(String text) {
+    return text.codePointCount(0, text.length()) <= LISTED_PAYLOAD_CHARACTERS
+        ? text
+        : text.substring(0, text.offsetByCodePoints(0, LISTED_PAYLOAD_CHARACTERS)) + "...";
+  }
+}

@@ -1,0 +1,108 @@
+package io.viewq.cli.zone;
+
+import io.viewq.protocol.wire.Cancel;
+import io.viewq.protocol.wire.Configure;
+import io.viewq.protocol.wire.OnOverdue;
+import io.viewq.protocol.wire.Release;
+import io.viewq.protocol.wire.Update;
+import io.viewq.protocol.wire.Write;
+import java.time.Duration;
+import java.util.Optional;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands that change tasks and queues without holding them. */
+@SuppressWarnings("NullAway.Init") // Picocli sets the fields.
+public final class SupervisorCommands {
+  private SupervisorCommands() {}
+
+  /** {@code viewq cancel}. */
+  @Command(name = "cancel", description = "Cancels a task, or asks its holder to stop.")
+  public static final class CancelCommand extends WriteCommand {
+    @Parameters(index = "1", paramLabel = "TASK")
+    private String task;
+
+    @Override
+    Write.Builder write() {
+      return Write.newBuilder().setCancel(Cancel.newBuilder().setTask(task));
+    }
+  }
+
+  /** {@code viewq release}. */
+  @Command(name = "release", description = "Takes a task from its holder, or revives a dead one.")
+  public static final class ReleaseCommand extends WriteCommand {
+    @Parameters(index = "1", paramLabel = "TASK")
+    private String task;
+
+    @Option(names = "--reason", paramLabel = "TEXT", description = "Kept with the task.")
+    private Optional<String> reason;
+
+    @Override
+    Write.Builder write() {
+      Release.Builder release = Release.newBuilder().setTask(task);
+      reason.ifPresent(release::setReason);
+      return Write.newBuilder().setRelease(release);
+    }
+  }
+
+  /** {@code viewq update}. */
+  @Command(name = "update", description = "Changes a ready or delayed task's priority or queue.")
+  public static final class UpdateCommand extends WriteCommand {
+    @Parameters(index = "1", paramLabel = "TASK")
+    private String task;
+
+    @Option(names = "--priority", paramLabel = "N", description = "A new priority.")
+    private Optional<Long> priority;
+
+    @Option(names = "--queue", paramLabel = "QUEUE", description = "Move it there.")
+    private Optional<String> queue;
+
+    @Override
+    Write.Builder write() {
+      Update.Builder update = Update.newBuilder().setTask(task);
+      priority.ifPresent(update::setPriority);
+      queue.ifPresent(update::setQueue);
+      return Write.newBuilder().setUpdate(update);
+    }
+  }
+
+  /** {@code viewq configure}. */
+  @Command(name = "configure", description = "Changes the named settings of a queue.")
+  public static final class ConfigureCommand extends WriteCommand {
+    @Parameters(index = "1", paramLabel = "QUEUE")
+    private String queue;
+
+    @Option(
+        names = "--paused",
+        arity = "1",
+        paramLabel = "true|false",
+        description = "A paused queue gives out nothing.")
+    private Optional<Boolean> paused;
+
+    @Option(names = "--lease", paramLabel = "DURATION", description = "A claim's usual lease.")
+    private Optional<Duration> lease;
+
+    @Option(
+        names = "--max-attempts",
+        paramLabel = "N",
+        description = "A task that is requeued after this many claims is dead.")
+    private Optional<Integer> maxAttempts;
+
+    @Option(
+        names = "--on-overdue",
+        paramLabel = "hold|requeue",
+        description = "Whether a task whose lease ran out stays with its holder.")
+    private Optional<OnOverdue> onOverdue;
+
+    @Override
+    Write.Builder write() {
+      Configure.Builder configure = Configure.newBuilder().setQueue(queue);
+      paused.ifPresent(configure::setPaused);
+      lease.map(Duration::toMillis).ifPresent(configure::setLeaseMs);
+      maxAttempts.ifPresent(configure::setMaxAttempts);
+      onOverdue.ifPresent(configure::setOnOverdue);
+      return Write.newBuilder().setConfigure(configure);
+    }
+  }
+}

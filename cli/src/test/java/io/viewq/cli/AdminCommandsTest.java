@@ -1,0 +1,70 @@
+package io.viewq.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.group.Status;
+import io.viewq.group.Status.Role;
+import java.io.IOException;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class AdminCommandsTest extends CommandTest {
+  private final AtomicInteger recoveries = new AtomicInteger();
+
+  @BeforeEach
+  void start() throws IOException {
+    startNodes(3);
+    for (ScriptedNode node : nodes) {
+      node.status = new Status(Role.JOINING, null, false, false, 0, "more disks");
+      node.onRecover =
+          () -> {
+            recoveries.incrementAndGet();
+            serve();
+          };
+    }
+  }
+
+  @Test
+  void statusCountsTheFailuresThatAreLeft() {
+    serve();
+    assertThat(viewq("status").out()).contains("each can take 1 more failure.");
+
+    nodes.getLast().close();
+    Outcome outcome = viewq("status --groups");
+    assertThat(outcome.exitCode()).isZero();
+    assertThat(outcome.out()).containsPattern("0 +n1 +n1,n2 +0 +n3: unreachable");
+    assertThat(viewq("status --json").out()).contains("\"sequencer\":\"n1\"", "\"can_lose\":0");
+  }
+
+  @Test
+  void statusSaysWhatAGroupWaitsFor() {
+    Outcome outcome = viewq("status");
+    assertThat(outcome.exitCode()).isEqualTo(4);
+    assertThat(outcome.out()).contains("n1,n2,n3: waiting for more disks");
+  }
+
+  @Test
+  void recoverChangesNothingWithoutConfirmation() {
+    type("");
+    Outcome outcome = viewq("recover");
+    assertThat(outcome.exitCode()).isEqualTo(2);
+    assertThat(outcome.out()).contains("lost for good");
+    assertThat(recoveries).hasValue(0);
+  }
+
+  @Test
+  void recoverStopsOnceNoGroupWaits() {
+    type("recover\n");
+    assertThat(viewq("recover").exitCode()).isZero();
+    assertThat(viewq("recover --yes").out()).contains("nothing to recover");
+    assertThat(recoveries).hasValue(1);
+  }
+
+  private void serve() {
+    for (ScriptedNode node : nodes) {
+      Role role = node.equals(nodes.getFirst()) ? Role.SEQUENCER : Role.FOLLOWER;
+      node.status = new Status(role, null, true, true, 0, "");
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package io.viewq.cli;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.viewq.dispatch.Caller;
+import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.group.Checkpoint;
+import io.viewq.group.Status;
+import io.viewq.protocol.wire.ClusterMap;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.SessionOpened;
+import io.viewq.server.api.Backend;
+import io.viewq.server.api.ClientPorts;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** A node's real client ports, in front of answers that a test sets. */
+final class ScriptedNode implements Backend, AutoCloseable {
+  private final EventLoopGroup loops =
+      new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
+  private ClientPorts ports;
+
+  int port;
+  volatile ClusterMap map;
+  volatile Status status = Status.STARTING;
+  volatile Runnable onRecover = () -> {};
+  volatile Request lastRequest;
+
+  /** The answer to all but the opening of a session; null for none. */
+  volatile Reply reply;
+
+  ScriptedNode() throws IOException {
+    while (ports == null) {
+      try (var probe = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+        port = probe.getLocalPort();
+      }
+      try {
+        ports = ClientPorts.open("127.0.0.1", port, this, new PrometheusRegistry(), loops);
+      } catch (IOException nextPortTaken) {
+        // Try another pair.
+      }
+    }
+  }
+
+  @Override
+  public void submit(ValidRequest request, Caller caller) {
+    if (request.request().hasOpenSession()) {
+      caller.reply(
+          Reply.newBuilder().setSessionOpened(SessionOpened.newBuilder().setSession("s")).build());
+    } else if (reply != null) {
+      lastRequest = request.request();
+      caller.reply(reply);
+    }
+  }
+
+  @Override
+  public ClusterMap clusterMap() {
+    return map;
+  }
+
+  @Override
+  public int sequencerOf(String zone) {
+    return 0;
+  }
+
+  @Override
+  public CompletableFuture<List<ReplicaState>> replicas() {
+    return CompletableFuture.completedFuture(
+        List.of(new ReplicaState(0, status, Checkpoint.ORIGIN)));
+  }
+
+  @Override
+  public boolean isReady() {
+    return status.ready();
+  }
+
+  @Override
+  public CompletableFuture<List<Integer>> recover() {
+    onRecover.run();
+    return CompletableFuture.completedFuture(List.of(0));
+  }
+
+  @Override
+  public void close() {
+    if (!loops.isShuttingDown()) {
+      ports.close();
+      loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+  }
+}

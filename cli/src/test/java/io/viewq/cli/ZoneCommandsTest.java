@@ -1,0 +1,145 @@
+package io.viewq.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.viewq.protocol.Replies;
+import io.viewq.protocol.wire.Changed;
+import io.viewq.protocol.wire.Claim;
+import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.Claims;
+import io.viewq.protocol.wire.Configure;
+import io.viewq.protocol.wire.Enqueued;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.OnOverdue;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Requeue;
+import io.viewq.protocol.wire.TaskState;
+import io.viewq.protocol.wire.Write;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ZoneCommandsTest extends CommandTest {
+  private ScriptedNode node;
+
+  @BeforeEach
+  void start() throws IOException {
+    startNodes(1);
+    node = nodes.getFirst();
+    node.reply =
+        Reply.newBuilder().setChanged(Changed.newBuilder().setState(TaskState.READY)).build();
+  }
+
+  @Test
+  void optionsBecomeTheRequestsFieldsAndAbsentOnesStayAbsent() {
+    assertThat(sentBy("claim dock a b --max 3 --lease 2m").getClaim())
+        .isEqualTo(
+            Claim.newBuilder().addQueues("a").addQueues("b").setMax(3).setLeaseMs(120_000).build());
+    assertThat(sentBy("claim dock --task @t").getClaimTask().getTask()).isEqualTo("@t");
+    assertThat(sentBy("requeue dock t 7 --priority -1").getRequeue())
+        .isEqualTo(Requeue.newBuilder().setTask("t").setToken(7).setPriority(-1).build());
+    assertThat(sentBy("configure dock q --paused false --on-overdue requeue").getConfigure())
+        .isEqualTo(
+            Configure.newBuilder()
+                .setQueue("q")
+                .setPaused(false)
+                .setOnOverdue(OnOverdue.REQUEUE)
+                .build());
+  }
+
+  @Test
+  void payloadsAreReadFromStandardInput() {
+    node.reply = Reply.newBuilder().setEnqueued(Enqueued.getDefaultInstance()).build();
+    type("1.10\n\n{\"a\": \"é\"}\n");
+    assertThat(sentBy("enqueue dock pick -").getEnqueue().getTasksList())
+        .extracting(task -> task.getPayload().toStringUtf8())
+        .containsExactly("1.10", "{\"a\": \"é\"}");
+  }
+
+  @Test
+  void tablesEscapeUsersTextAndJsonKeepsIt() {
+    ClaimedTask.Builder task =
+        ClaimedTask.newBuilder()
+            .setId("t\u202e")
+            .setQueue("pick")
+            .setToken(7)
+            .setAttempt(1)
+            .setLeaseMs(300_000)
+            .setPayload(ByteString.copyFromUtf8("[1.10,\n2]"));
+    node.reply = Reply.newBuilder().setClaims(Claims.newBuilder().addTasks(task)).build();
+    assertThat(viewq("claim dock pick").out())
+        .isEqualTo(
+            """
+            TASK     TOKEN  QUEUE  PRIORITY  ATTEMPT  LEASE  LOCK  PAYLOAD
+            t\\u202e  7      pick   0         1        5m     -     [1.10,\\u000a2]
+            """);
+    assertThat(viewq("claim dock pick --json").out()).contains("\"payload\":[1.10,\n2]");
+  }
+
+  @Test
+  void aRefusalExitsWith3() {
+    node.reply = Replies.failure(ErrorCode.STALE_TOKEN, "Too old.");
+    assertThat(viewq("complete dock t 7 --json"))
+        .isEqualTo(
+            new Outcome(
+                3,
+                "{\"error\":{\"code\":\"stale_token\",\"message\":\"Too old.\"}}\n",
+                "viewq: stale_token: Too old.\n"));
+  }
+
+  @Test
+  void badInputExitsWith2() {
+    for (String line :
+        new String[] {
+          "enqueue dock pick {broken",
+          "enqueue dock pick 1 2 --id t",
+          "claim dock",
+          "claim dock pick --wait 5",
+          "resolve dock nonsense",
+          "task dock \uFFFD"
+        }) {
+      Outcome outcome = viewq(line);
+      assertThat(outcome.exitCode()).as(line).isEqualTo(2);
+      assertThat(outcome.err()).as(line).startsWith("viewq: ").doesNotContain("Exception");
+    }
+  }
+
+  @Test
+  void anUnansweredOperationExitsWith5AndItsId() {
+    node.reply = Replies.failure(ErrorCode.OUTCOME_UNKNOWN, "Cut off.");
+    Outcome outcome = viewq("cancel dock t --timeout 2s");
+    assertThat(outcome.exitCode()).isEqualTo(5);
+    assertThat(outcome.err()).contains("viewq resolve 'dock' s:1");
+  }
+
+  @Test
+  void anUnansweredReadExitsWith4() {
+    node.reply = null;
+    assertThat(viewq("queues dock --timeout 10ms").exitCode()).isEqualTo(4);
+  }
+
+  @Test
+  void withNoNodeTheErrorNamesWhatWasTried() {
+    node.close();
+    Outcome outcome = viewq("queues dock");
+    assertThat(outcome.exitCode()).isEqualTo(4);
+    assertThat(outcome.err()).contains("127.0.0.1:" + node.port, "viewq up");
+  }
+
+  @Test
+  void theClusterIsFoundThroughItsDirectory(@TempDir Path directory) throws IOException {
+    String[] args = {"cancel", "dock", "t", "--cluster", directory.toString()};
+    assertThat(run(args).err()).contains("cannot read");
+    Files.writeString(directory.resolve("client.toml"), "nodes = ['127.0.0.1:" + node.port + "']");
+    assertThat(run(args)).isEqualTo(new Outcome(0, "ready\n", ""));
+  }
+
+  private Write sentBy(String line) {
+    assertThat(viewq(line).err()).isEmpty();
+    return node.lastRequest.getWrite();
+  }
+}
