@@ -35,6 +35,6 @@ public record DataDirectory(
    * @throws RefusedException if the directory is another node's, or in an unknown format
    */
   public static DataDirectory open(Setup setup) throws IOException {
-    throw new UnsupportedOperationException();
+    return new Startup(setup).run();
   }
 }

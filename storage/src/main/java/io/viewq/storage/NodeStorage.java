@@ -2,59 +2,146 @@ package io.viewq.storage;
 
 import io.viewq.dispatch.store.Store;
 import io.viewq.group.Clock;
-import io.viewq.storage.identity.RefusedException;
+import io.viewq.storage.disk.IoThreads;
+import io.viewq.storage.disk.RealDisk;
+import io.viewq.storage.identity.MappedWitness;
+import io.viewq.storage.identity.ProcessLock;
+import io.viewq.storage.identity.Witness;
+import io.viewq.storage.log.LogHost;
+import io.viewq.storage.log.LogLimits;
+import io.viewq.storage.store.RocksStores;
+import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /** A real node's log, store and witness, with the threads that do their I/O. */
 public final class NodeStorage implements AutoCloseable {
-  private NodeStorage() {}
+  private static final int LOG_READERS = 2;
+
+  /** What is open, newest first, which is the order in which to close it. */
+  private final Deque<Closeable> resources;
+
+  private final RocksState state;
+  private final DataDirectory directory;
+  private final SpaceWatch space;
+
+  private NodeStorage(
+      StorageConfig config,
+      Clock clock,
+      Executor ordering,
+      Consumer<Throwable> failed,
+      Deque<Closeable> resources)
+      throws IOException {
+    this.resources = resources;
+    RealDisk disk = new RealDisk(config.directory());
+    Layout.identify(disk, config.owner()); // Before the lock file is made in someone else's.
+    own(
+        ProcessLock.acquire(
+            config.directory(), Layout.LOCK, disk + " is in use by another process"));
+    Witness witness = own(MappedWitness.open(config.owner()));
+    own(disk);
+    state =
+        own(
+            new RocksState(
+                new RocksStores.Setup(
+                    config.directory().resolve(Layout.STORE),
+                    config.memoryBytes(),
+                    config.transferBytesPerSecond(),
+                    Layout.markingDamage(disk, failed))));
+    IoThreads threads = own(new IoThreads(failed));
+    LogHost host =
+        new LogHost(
+            ordering,
+            threads.start("log-writer", 1),
+            threads.start("log-reader", LOG_READERS),
+            threads.start("log-janitor", 1),
+            clock,
+            failed);
+    directory =
+        DataDirectory.open(
+            new DataDirectory.Setup(
+                config.owner(),
+                disk,
+                witness,
+                state,
+                new SecureRandom(),
+                LogLimits.forDisk(disk.totalBytes()),
+                host));
+    space = own(new SpaceWatch(disk, directory.log()));
+    threads.start("space-watch", 1).execute(space::run);
+  }
 
   /**
    * Locks, judges and recovers the data directory, creating it if need be. It blocks.
    *
-   * @param ordering see {@link io.viewq.storage.log.LogHost#ordering}; unused before the first
-   *     commit
+   * @param ordering see {@link LogHost#ordering}; unused before the first commit
    * @param failed told, on any thread, that the disk has failed or is damaged. It must stop the
-   *     node
+   *     node, but not call {@link #close} itself
    * @throws RefusedException if the directory is in use, another node's, or in an unknown format
    */
   public static NodeStorage open(
       StorageConfig config, Clock clock, Executor ordering, Consumer<Throwable> failed)
       throws IOException {
-    throw new UnsupportedOperationException();
+    Deque<Closeable> resources = new ArrayDeque<>();
+    try {
+      return new NodeStorage(config, clock, ordering, failed, resources);
+    } catch (IOException | RuntimeException e) {
+      closeAll(resources);
+      throw e;
+    }
+  }
+
+  private <T extends Closeable> T own(T resource) {
+    resources.push(resource);
+    return resource;
   }
 
   /** Returns the node's incarnation, standing and log. */
   public DataDirectory directory() {
-    throw new UnsupportedOperationException();
+    return directory;
   }
 
   /** Returns a group's store, the same one each time. For any thread. */
   public Store store(int group) {
-    throw new UnsupportedOperationException();
+    return state.stores().store(group);
   }
 
   /** Makes all writes so far to every store durable. It waits out a full disk. For any thread. */
   public CompletableFuture<Void> flushStores() {
-    throw new UnsupportedOperationException();
+    return state.stores().flush();
   }
 
   /** Returns whether space is so short that enqueues should be refused. Cheap, for any thread. */
   public boolean isDiskLow() {
-    return false;
+    return space.isLow() || directory.log().isOutOfSpace();
   }
 
   /** Returns the disk's free space, as of a moment ago. Cheap, for any thread. */
   public long freeBytes() {
-    return 0;
+    return space.freeBytes();
   }
 
   /**
    * Call it once no thread uses a journal or a store. What was not synced or flushed may be lost.
    */
   @Override
-  public void close() {}
+  public void close() {
+    try {
+      closeAll(resources);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void closeAll(Deque<Closeable> resources) throws IOException {
+    while (!resources.isEmpty()) {
+      resources.pop().close();
+    }
+  }
 }

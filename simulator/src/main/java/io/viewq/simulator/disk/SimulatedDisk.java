@@ -6,6 +6,7 @@ import io.viewq.storage.disk.DiskFile;
 import io.viewq.storage.disk.DiskFullException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
@@ -246,6 +247,7 @@ public final class SimulatedDisk implements Disk {
   private final class Handle implements DiskFile {
     private final String path;
     private final SimulatedFile file;
+    private boolean closed;
 
     Handle(String path, SimulatedFile file) {
       this.path = path;
@@ -259,11 +261,13 @@ public final class SimulatedDisk implements Disk {
 
     @Override
     public void read(ByteBuffer into, long offset) throws IOException {
+      checkOpen();
       file.read(into, offset);
     }
 
     @Override
     public void write(ByteBuffer from, long offset) throws IOException {
+      checkOpen();
       long growthBytes = offset + from.remaining() - file.size();
       if (growthBytes > 0 && growthBytes > freeBytes()) {
         throw new DiskFullException(path);
@@ -277,6 +281,7 @@ public final class SimulatedDisk implements Disk {
 
     @Override
     public void sync() throws IOException {
+      checkOpen();
       maybeCrash();
       if (failingSyncs) {
         throw new IOException("simulated failure to sync " + path);
@@ -285,6 +290,14 @@ public final class SimulatedDisk implements Disk {
     }
 
     @Override
-    public void close() {}
+    public void close() {
+      closed = true;
+    }
+
+    private void checkOpen() throws ClosedChannelException {
+      if (closed) {
+        throw new ClosedChannelException();
+      }
+    }
   }
 }

@@ -15,6 +15,12 @@ public interface DiskFile extends Closeable {
    */
   void read(ByteBuffer into, long offset) throws IOException;
 
+  default byte[] readAll() throws IOException {
+    ByteBuffer all = ByteBuffer.allocate(Math.toIntExact(size()));
+    read(all, 0);
+    return all.array();
+  }
+
   /** Writes all that remains of the buffer. If it throws, any part may have been written. */
   void write(ByteBuffer from, long offset) throws IOException;
 

@@ -9,4 +9,10 @@ public final class RefusedException extends IOException {
   public RefusedException(String message) {
     super(message);
   }
+
+  public static RefusedException unknownFormat(String what, long found, int known) {
+    return new RefusedException(
+        "%s is in format %d, but this version of viewq knows only format %d"
+            .formatted(what, found, known));
+  }
 }

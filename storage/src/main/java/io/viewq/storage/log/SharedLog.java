@@ -1,52 +1,214 @@
 package io.viewq.storage.log;
 
 import io.viewq.group.Journal;
+import io.viewq.storage.disk.DiskFullException;
+import io.viewq.storage.identity.Witness;
+import java.io.IOException;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
-/** The node's log. Unless it says otherwise, a method is for the ordering thread alone. */
+/**
+ * The node's log. One batch at a time is written and synced, while the next gathers all that the
+ * groups write meanwhile: an idle disk syncs at once, a busy one serves more with each sync, and no
+ * timer is involved.
+ *
+ * <p>Unless it says otherwise, a method is for the ordering thread alone.
+ */
 public final class SharedLog {
+  /** Where in the data directory the log lives. */
+  public static final String DIRECTORY = "log";
+
+  /** How often to look for segments to trim, and to try a full disk again. */
+  private static final int CHORES_MILLIS = 20;
+
+  private static final long NOT_WAITING = Long.MAX_VALUE;
+
+  private final LogHost host;
+  private final Witness witness;
+  private final LogLimits limits;
+  private final SegmentChain chain;
+  private final LogIndex index;
+  private final Trimmer trimmer;
+  private final WriteQueue queue = new WriteQueue();
+  private final BatchWriter writer = new BatchWriter();
+  private final NavigableMap<Integer, GroupJournal> journals = new TreeMap<>();
+
+  private boolean writing;
+  private boolean callingBack;
+  private long choresMillis = Long.MIN_VALUE;
+  private long bytesSinceCheckpoint;
+
+  /** The mark up to which records have been handed to the writer. */
+  private long handedMark;
+
+  /** When the first record after {@link #handedMark} was noticed. */
+  private long gatheringSinceMillis = NOT_WAITING;
+
+  private volatile long waitingSinceMillis = NOT_WAITING;
+  private volatile long pendingBytes;
+  private volatile long sizeBytes;
+  private volatile long syncs;
+  private volatile boolean outOfSpace;
+  private volatile boolean diskLow;
+
+  SharedLog(LogSetup setup, SegmentChain chain, LogIndex index, long syncs) {
+    this.host = setup.host();
+    this.witness = setup.witness();
+    this.limits = setup.limits();
+    this.chain = chain;
+    this.index = index;
+    this.syncs = syncs;
+    this.trimmer = new Trimmer(chain, journals.values(), limits);
+    this.sizeBytes = chain.sizeBytes();
+    // Otherwise a node that restarts often would never reach a checkpoint.
+    this.bytesSinceCheckpoint = chain.sizeBytes() - chain.newest().sizeBytes();
+    index
+        .groups()
+        .forEach(group -> journals.put(group.group(), new GroupJournal(group, queue, host)));
+  }
+
   /** Returns a group's journal, the same one each time. */
   public Journal journal(int group) {
-    throw new UnsupportedOperationException();
+    return journals.computeIfAbsent(group, _ -> new GroupJournal(index.of(group), queue, host));
   }
 
   /**
    * Starts to write what the journals have gathered, unless a write is under way. The host calls it
    * at the end of each turn of its loop, ticks included; it is cheap when there is nothing to do.
    */
-  public void commit() {}
+  public void commit() {
+    long nowMillis = host.clock().monotonicMillis();
+    boolean choresDue = nowMillis >= choresMillis;
+    if (queue.mark() > handedMark) {
+      gatheringSinceMillis = Math.min(gatheringSinceMillis, nowMillis);
+      waitingSinceMillis = Math.min(waitingSinceMillis, nowMillis);
+    }
+    pendingBytes = queue.sizeBytes();
+    if (!writing && queue.sizeBytes() > 0 && (!outOfSpace || choresDue)) {
+      chain.placeFor(BatchHeader.batchBytes(queue.sizeBytes())).ifPresent(this::startBatch);
+    }
+    if (!callingBack && queue.canCallBack()) {
+      callingBack = true;
+      host.ordering()
+          .execute(
+              () -> {
+                callingBack = false;
+                queue.callBack();
+              });
+    }
+    if (choresDue) {
+      choresMillis = nowMillis + CHORES_MILLIS;
+      trimmer.trim(isSpaceShort());
+      chain.maintain();
+      sizeBytes = chain.sizeBytes();
+    }
+  }
+
+  private void startBatch(Segment segment) {
+    List<LogRecord> records = queue.records();
+    if (segment.isEmpty()) {
+      records = Stream.concat(index.summary().stream(), records.stream()).toList();
+    }
+    Batch batch = new Batch(syncs + 1, segment, segment.end(), records);
+    writing = true;
+    handedMark = queue.mark();
+    gatheringSinceMillis = NOT_WAITING;
+    host.writer().execute(() -> write(batch));
+  }
+
+  /** On the writer. The sync is a task of its own so that a simulated crash can come between. */
+  private void write(Batch batch) {
+    try {
+      List<PlacedRecord> placed = writer.write(batch);
+      host.writer().execute(() -> sync(batch, placed));
+    } catch (DiskFullException _) {
+      host.ordering().execute(this::foundDiskFull);
+    } catch (IOException e) {
+      host.failed().accept(e);
+    }
+  }
+
+  /** On the writer. A failed sync is never retried: the kernel may have dropped the pages. */
+  private void sync(Batch batch, List<PlacedRecord> placed) {
+    try {
+      batch.segment().file().sync();
+      witness.advance(batch.number());
+      host.ordering().execute(() -> synced(batch, placed));
+    } catch (IOException e) {
+      host.failed().accept(e);
+    }
+  }
+
+  /** The records are still in the queue, so a later batch takes them again. */
+  private void foundDiskFull() {
+    writing = false;
+    outOfSpace = true;
+  }
+
+  private void synced(Batch batch, List<PlacedRecord> placed) {
+    for (PlacedRecord record : placed) {
+      index.apply(batch.segment(), record);
+    }
+    int batchBytes = BatchHeader.batchBytes(batch.bodyBytes());
+    chain.batchSynced(batch.segment(), batchBytes);
+    bytesSinceCheckpoint += batchBytes;
+    syncs = batch.number();
+    writing = false;
+    outOfSpace = false;
+    waitingSinceMillis = gatheringSinceMillis;
+    queue.syncedTo(handedMark);
+    queue.callBack();
+  }
 
   /**
    * Returns whether enough has been written since {@link #checkpointBegun} that the host should
    * write back every group's state, make the store durable and tell the replicas.
    */
   public boolean isCheckpointDue() {
-    return false;
+    return bytesSinceCheckpoint
+        >= (isSpaceShort()
+            ? Math.min(limits.segmentBytes(), limits.checkpointBytes())
+            : limits.checkpointBytes());
   }
 
-  public void checkpointBegun() {}
+  public void checkpointBegun() {
+    bytesSinceCheckpoint = 0;
+  }
+
+  /** Sets whether the log should give back all the space that it can. For any thread. */
+  public void setDiskLow(boolean low) {
+    diskLow = low;
+  }
+
+  private boolean isSpaceShort() {
+    return diskLow || outOfSpace;
+  }
 
   /** Returns how long the oldest write that is not synced has waited, or 0. For any thread. */
   public long oldestWaitMillis() {
-    return 0;
+    long sinceMillis = waitingSinceMillis;
+    return sinceMillis == NOT_WAITING ? 0 : host.clock().monotonicMillis() - sinceMillis;
   }
 
   /** Returns how much is written but not synced, as of the last commit. For any thread. */
   public long pendingBytes() {
-    return 0;
+    return pendingBytes;
   }
 
   /** Returns the size of the log's files. For any thread. */
   public long sizeBytes() {
-    return 0;
+    return sizeBytes;
   }
 
   /** Returns how many batches have ever been synced. For any thread. */
   public long syncs() {
-    return 0;
+    return syncs;
   }
 
   /** Returns whether writes are waiting for disk space. For any thread. */
   public boolean isOutOfSpace() {
-    return false;
+    return outOfSpace;
   }
 }

@@ -1,0 +1,174 @@
+package io.viewq.simulator.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.group.Journal;
+import io.viewq.storage.log.LogLimits;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class SharedLogTest {
+  private static final LogLimits LIMITS = LogLimits.TINY;
+  private static final int BUSY = 0;
+  private static final int QUIET = 1;
+
+  private final Machine machine = new Machine(7);
+
+  @BeforeEach
+  void start() throws IOException {
+    machine.start();
+  }
+
+  private Journal journal(int group) {
+    return machine.log().journal(group);
+  }
+
+  private void churn(long wantedIndex) {
+    for (int i = 0; i < 300; i++) {
+      machine.append(BUSY, 2000);
+      machine.checkpoint(BUSY, wantedIndex);
+    }
+    machine.settle();
+  }
+
+  @Test
+  void oneSyncServesAllGroups() {
+    long before = machine.log().syncs();
+    List<Integer> synced = new ArrayList<>();
+    for (int group : List.of(3, 1, 2)) {
+      journal(group).append(1, new byte[10]);
+      journal(group).sync(() -> synced.add(group));
+    }
+    machine.settle();
+
+    assertThat(synced).containsExactly(3, 1, 2);
+    assertThat(machine.log().syncs()).isEqualTo(before + 1);
+  }
+
+  @Test
+  void anIdleLogCallsBackWithoutWriting() {
+    long before = machine.log().syncs();
+    AtomicBoolean synced = new AtomicBoolean();
+    journal(BUSY).sync(() -> synced.set(true));
+    machine.settle();
+
+    assertThat(synced).isTrue();
+    assertThat(machine.log().syncs()).isEqualTo(before);
+  }
+
+  @Test
+  void aReadEndsAtItsIndexOrItsBytes() {
+    for (int index = 1; index <= 3000; index++) {
+      journal(BUSY).append(index, new byte[10]);
+    }
+    machine.settle();
+
+    assertThat(machine.read(BUSY, 500, 2500, 1 << 20)).hasSize(2001);
+    assertThat(machine.read(BUSY, 500, 2500, 15_000)).hasSize(1500);
+    assertThat(machine.read(BUSY, 500, 2500, 1)).hasSize(1);
+  }
+
+  @Test
+  void savedEntriesAreTrimmedToTheSoftBudget() {
+    churn(Long.MAX_VALUE);
+
+    assertThat(machine.log().sizeBytes()).isBetween(LIMITS.softBytes() / 2, LIMITS.softBytes());
+    assertThat(machine.read(BUSY, 1, 300, 1)).isEmpty();
+    assertThat(machine.read(BUSY, journal(BUSY).firstIndex(), 300, 1)).hasSize(1);
+  }
+
+  @Test
+  void wantedEntriesAreKeptUpToTheHardCap() {
+    churn(0);
+
+    assertThat(machine.log().sizeBytes())
+        .isBetween(LIMITS.hardBytes() - LIMITS.segmentBytes(), LIMITS.hardBytes());
+  }
+
+  @Test
+  void entriesThatAreNotSavedAreNeverTrimmed() {
+    for (int i = 0; i < 300; i++) {
+      machine.append(BUSY, 2000);
+    }
+
+    assertThat(machine.log().sizeBytes()).isGreaterThan(LIMITS.hardBytes());
+    assertThat(journal(BUSY).firstIndex()).isEqualTo(1);
+  }
+
+  @Test
+  void aQuietGroupKeepsItsStateAndPositionWithoutPinningTheLog() throws IOException {
+    journal(QUIET).saveState(new byte[] {42});
+    machine.append(QUIET, 100);
+    machine.checkpoint(QUIET, 1);
+    churn(Long.MAX_VALUE);
+    machine.start();
+
+    assertThat(machine.log().sizeBytes()).isLessThanOrEqualTo(LIMITS.softBytes());
+    assertThat(journal(QUIET).recoveredState().orElseThrow()).containsExactly(42);
+    assertThat(journal(QUIET).lastIndex()).isEqualTo(1);
+  }
+
+  @Test
+  void aGroupThatCannotSaveKeepsItsEntriesWithoutPinningTheLog() throws IOException {
+    journal(QUIET).append(1, new byte[] {1});
+    journal(QUIET).append(2, new byte[] {2});
+    churn(Long.MAX_VALUE);
+    machine.start();
+
+    assertThat(machine.log().sizeBytes()).isLessThanOrEqualTo(LIMITS.softBytes());
+    assertThat(journal(QUIET).replay(1))
+        .toIterable()
+        .containsExactly(new byte[] {1}, new byte[] {2});
+  }
+
+  @Test
+  void aCheckpointIsDueByBytes() {
+    machine.append(BUSY, (int) LIMITS.checkpointBytes() / 2);
+    assertThat(machine.log().isCheckpointDue()).isFalse();
+    machine.append(BUSY, (int) LIMITS.checkpointBytes() / 2);
+    assertThat(machine.log().isCheckpointDue()).isTrue();
+    machine.log().checkpointBegun();
+    assertThat(machine.log().isCheckpointDue()).isFalse();
+  }
+
+  @Test
+  void aFullDiskStallsWritesUntilSpaceIsFreed() {
+    AtomicBoolean synced = new AtomicBoolean();
+    machine.disk.setFull(true);
+    journal(BUSY).append(1, new byte[100_000]);
+    journal(BUSY).sync(() -> synced.set(true));
+    for (int i = 0; i < 1000; i++) {
+      machine.step();
+    }
+    assertThat(synced).isFalse();
+    assertThat(machine.log().isOutOfSpace()).isTrue();
+    assertThat(machine.log().pendingBytes()).isGreaterThan(100_000);
+    assertThat(machine.log().oldestWaitMillis()).isGreaterThan(1000);
+
+    machine.disk.setFull(false);
+    machine.settle();
+    assertThat(synced).isTrue();
+    assertThat(machine.log().isOutOfSpace()).isFalse();
+    assertThat(machine.log().oldestWaitMillis()).isZero();
+    assertThat(machine.failures).isEmpty();
+  }
+
+  @Test
+  void aFailedSyncIsReportedAndNeverAcknowledged() {
+    machine.settle();
+    AtomicBoolean synced = new AtomicBoolean();
+    machine.disk.setFailingSyncs(true);
+    journal(BUSY).append(1, new byte[1]);
+    journal(BUSY).sync(() -> synced.set(true));
+    machine.settle();
+    machine.disk.setFailingSyncs(false);
+    machine.settle();
+
+    assertThat(machine.failures).hasSize(1);
+    assertThat(synced).isFalse();
+  }
+}

@@ -1,0 +1,217 @@
+package io.viewq.simulator.disk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.viewq.group.Incarnation;
+import io.viewq.group.NodeId;
+import io.viewq.storage.DataDirectory;
+import io.viewq.storage.disk.Checksums;
+import io.viewq.storage.disk.DamageException;
+import io.viewq.storage.disk.DiskFile;
+import io.viewq.storage.identity.Owner;
+import io.viewq.storage.identity.RefusedException;
+import io.viewq.storage.identity.Standing;
+import java.io.IOException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class StartupTest {
+  /** Lies within the entry that each test begins with. */
+  private static final int IN_FIRST_ENTRY = 1000;
+
+  private final Machine machine = new Machine(3);
+  private Incarnation first;
+
+  @BeforeEach
+  void startAndWrite() throws IOException {
+    DataDirectory directory = machine.start();
+    assertThat(directory.standing()).isEqualTo(Standing.BLANK);
+    first = directory.incarnation();
+    machine.append(0, 2000);
+  }
+
+  private void assertStartsBlank(String reason) throws IOException {
+    DataDirectory directory = machine.start();
+    assertThat(directory.standing()).isEqualTo(Standing.BLANK);
+    assertThat(directory.reason()).contains(reason);
+    assertThat(directory.incarnation().disk()).isNotEqualTo(first.disk());
+    assertThat(directory.log().journal(0).lastIndex()).isZero();
+  }
+
+  @Test
+  void aCrashedProcessKeepsItsIncarnation() throws IOException {
+    DataDirectory directory = machine.start();
+
+    assertThat(directory.standing()).isEqualTo(Standing.PROVEN);
+    assertThat(directory.incarnation()).isEqualTo(first);
+  }
+
+  @Test
+  void aRebootKeepsTheLogAndTheDiskIdButNotTheStartId() throws IOException {
+    machine.losePower();
+    DataDirectory directory = machine.start();
+
+    assertThat(directory.standing()).isEqualTo(Standing.UNPROVEN);
+    assertThat(directory.incarnation().disk()).isEqualTo(first.disk());
+    assertThat(directory.incarnation().start()).isNotEqualTo(first.start());
+    assertThat(directory.log().journal(0).lastIndex()).isEqualTo(1);
+    assertThat(machine.start().incarnation()).isEqualTo(directory.incarnation());
+  }
+
+  @Test
+  void aWipedDiskIsBlank() throws IOException {
+    machine.disk.wipe();
+
+    assertStartsBlank("empty");
+  }
+
+  @Test
+  void anOldDiskIsBlank() throws IOException {
+    SimulatedDisk.Image image = machine.disk.image();
+    machine.append(0, 1);
+    machine.disk.restore(image);
+
+    assertStartsBlank("old");
+  }
+
+  @Test
+  void oneImageRestoredTwiceIsNotProvenTheSecondTime() throws IOException {
+    SimulatedDisk.Image image = machine.disk.image();
+    machine.disk.restore(image);
+    assertThat(machine.start().standing()).isEqualTo(Standing.PROVEN);
+    machine.disk.restore(image);
+
+    assertStartsBlank("old");
+  }
+
+  @Test
+  void anImageFromBeforeARebootIsBlank() throws IOException {
+    SimulatedDisk.Image image = machine.disk.image();
+    machine.losePower();
+    machine.start();
+    machine.disk.restore(image);
+
+    assertStartsBlank("another incarnation");
+  }
+
+  @Test
+  void theWitnessShowsThatABadLastBatchIsNotTorn() throws IOException {
+    machine.flipBit(machine.segments().getFirst(), IN_FIRST_ENTRY);
+
+    assertStartsBlank("was synced");
+  }
+
+  @Test
+  void aLaterBatchShowsThatABadOneIsNotTorn() throws IOException {
+    machine.append(0, 1);
+    machine.flipBit(machine.segments().getFirst(), IN_FIRST_ENTRY);
+    machine.losePower();
+
+    assertStartsBlank("damaged before batch");
+  }
+
+  @Test
+  void aMissingSegmentIsDamage() throws IOException {
+    for (int i = 0; i < 10; i++) {
+      machine.append(0, 10_000);
+    }
+    machine.disk.delete(machine.segments().get(1));
+    machine.witness.reboot();
+
+    assertStartsBlank("is missing");
+  }
+
+  @Test
+  void aStoreOlderThanTheTrimmedLogIsDamage() throws IOException {
+    for (int i = 0; i < 20; i++) {
+      machine.append(0, 10_000);
+      machine.checkpoint(0, Long.MAX_VALUE);
+    }
+    machine.savedIndexes.put(0, 1L);
+
+    assertStartsBlank("the store is old");
+  }
+
+  @Test
+  void damageFoundWhileRunningIsNeverServedAndMakesTheNextStartBlank() throws IOException {
+    machine.flipBit(machine.segments().getFirst(), IN_FIRST_ENTRY);
+    assertThat(machine.read(0, 1, 1, 1)).isEmpty();
+    assertThat(machine.failures).singleElement().isInstanceOf(DamageException.class);
+    machine.flipBit(machine.segments().getFirst(), IN_FIRST_ENTRY);
+    machine.losePower();
+
+    assertStartsBlank("the last run found damage");
+    assertThat(machine.start().standing()).isEqualTo(Standing.PROVEN);
+  }
+
+  @Test
+  void aBlankStartThatCrashesAtAnyStepStillSetsTheOldLogAside() throws IOException {
+    String segment = machine.segments().getFirst();
+    machine.flipBit(segment, IN_FIRST_ENTRY);
+    machine.disk.create("damaged").close();
+    byte[] oldLog = machine.contents(segment);
+    SimulatedDisk.Image damaged = machine.disk.image();
+    for (int trial = 0; trial < 500; trial++) {
+      machine.disk.restore(damaged);
+      startThroughCrashes();
+
+      DataDirectory directory = machine.start();
+      assertThat(directory.incarnation().disk()).isNotEqualTo(first.disk());
+      assertThat(directory.log().journal(0).lastIndex()).isZero();
+      assertThat(machine.contents("set-aside/" + segment)).isEqualTo(oldLog);
+    }
+  }
+
+  private void startThroughCrashes() throws IOException {
+    for (int crash = 0; crash < 3; crash++) {
+      machine.disk.crashAfter(machine.random.nextInt(40));
+      try {
+        machine.start();
+      } catch (SimulatedDisk.Crash _) {
+        if (machine.random.nextBoolean()) {
+          machine.losePower();
+        }
+      }
+    }
+    machine.disk.cancelCrash();
+  }
+
+  @Test
+  void onlyTheLastContentsAreKeptAside() throws IOException {
+    machine.flipBit("identity", 3);
+    assertStartsBlank("identity");
+    machine.flipBit("identity", 3);
+    byte[] second = machine.contents("identity");
+    assertStartsBlank("identity");
+
+    assertThat(machine.disk.list("set-aside")).containsExactly("identity", "log");
+    assertThat(machine.contents("set-aside/identity")).isEqualTo(second);
+  }
+
+  @Test
+  void anotherNodesDirectoryIsRefusedUntouched() {
+    machine.disk.crashAfter(0);
+
+    assertThatThrownBy(() -> machine.start(new Owner("test", new NodeId(2))))
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContaining("belongs to node n1 of cluster test");
+    assertThatThrownBy(() -> machine.start(new Owner("other", new NodeId(1))))
+        .isInstanceOf(RefusedException.class);
+  }
+
+  @Test
+  void anUnknownFormatIsRefusedUntouched() throws IOException {
+    String text = "viewq data format 2\nanything\n";
+    int crc = Checksums.crc(text.getBytes(UTF_8), 0, text.length());
+    try (DiskFile file = machine.disk.create("identity")) {
+      file.write(UTF_8.encode(text + "checksum %08x\n".formatted(crc)), 0);
+    }
+    machine.disk.crashAfter(0);
+
+    assertThatThrownBy(machine::start)
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContaining("format 2");
+  }
+}

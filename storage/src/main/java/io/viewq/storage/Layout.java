@@ -1,0 +1,100 @@
+package io.viewq.storage;
+
+import io.viewq.storage.disk.DamageException;
+import io.viewq.storage.disk.Disk;
+import io.viewq.storage.identity.Identity;
+import io.viewq.storage.identity.Owner;
+import io.viewq.storage.identity.RefusedException;
+import io.viewq.storage.log.SharedLog;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** What a data directory holds, and the steps that move whole parts of it. */
+final class Layout {
+  static final String LOCK = "lock";
+  static final String STORE = "store";
+  static final String SET_ASIDE = "set-aside";
+
+  /** An empty file, left when damage is found while the node runs. */
+  static final String DAMAGE_MARK = "damaged";
+
+  /** The identity comes first: without it, what remains is never trusted. */
+  private static final List<String> CONTENTS = List.of(Identity.FILE, SharedLog.DIRECTORY, STORE);
+
+  private static final Set<String> OTHER_NAMES =
+      Set.of(LOCK, SET_ASIDE, DAMAGE_MARK, Identity.DRAFT_FILE, "lost+found");
+
+  private Layout() {}
+
+  /**
+   * Returns the directory's identity, unless that is missing or damaged. It changes nothing.
+   *
+   * @throws RefusedException if the directory is not the owner's to use
+   */
+  static Optional<Identity> identify(Disk disk, Owner owner) throws IOException {
+    Optional<Identity> identity = Identity.read(disk);
+    if (identity.isPresent() && !identity.get().owner().equals(owner)) {
+      throw new RefusedException(
+          "%s belongs to %s, not to %s".formatted(disk, identity.get().owner(), owner));
+    }
+    if (!disk.exists(Identity.FILE)) {
+      // A mistyped path must not get someone's own "log" directory set aside.
+      for (String name : disk.list(Disk.ROOT)) {
+        if (!CONTENTS.contains(name) && !OTHER_NAMES.contains(name)) {
+          throw new RefusedException(
+              "%s is neither empty nor a viewq data directory: it holds '%s'"
+                  .formatted(disk, name));
+        }
+      }
+    }
+    return identity;
+  }
+
+  static boolean hasContents(Disk disk) {
+    return CONTENTS.stream().anyMatch(disk::exists);
+  }
+
+  /** Moves each part over its last copy, so that doing it again after a crash loses nothing. */
+  static void setAside(Disk disk) throws IOException {
+    for (String name : CONTENTS) {
+      if (disk.exists(name)) {
+        if (!disk.exists(SET_ASIDE)) {
+          disk.createDirectory(SET_ASIDE);
+          disk.syncDirectory(Disk.ROOT);
+        }
+        disk.delete(SET_ASIDE + "/" + name);
+        disk.rename(name, SET_ASIDE + "/" + name);
+        disk.syncDirectory(SET_ASIDE);
+        disk.syncDirectory(Disk.ROOT);
+      }
+    }
+  }
+
+  /**
+   * Deletes what an interrupted blank start had made, and any mark of the damage that led to it.
+   */
+  static void clear(Disk disk) throws IOException {
+    disk.delete(SharedLog.DIRECTORY);
+    disk.delete(STORE);
+    disk.delete(DAMAGE_MARK);
+    disk.syncDirectory(Disk.ROOT);
+  }
+
+  /** Returns a handler that, for damage, first makes sure that the next start is blank. */
+  static Consumer<Throwable> markingDamage(Disk disk, Consumer<Throwable> failed) {
+    return failure -> {
+      if (failure instanceof DamageException) {
+        try {
+          disk.create(DAMAGE_MARK).close();
+          disk.syncDirectory(Disk.ROOT);
+        } catch (IOException e) {
+          failure.addSuppressed(e); // The damage will be found again when it is next read.
+        }
+      }
+      failed.accept(failure);
+    };
+  }
+}

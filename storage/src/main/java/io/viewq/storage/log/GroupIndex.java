@@ -1,0 +1,126 @@
+package io.viewq.storage.log;
+
+import io.viewq.group.Invariant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * What the synced part of the log holds for one group. Recovery and the running log build it from
+ * the same records in the same way, so it is always what a restart would find.
+ */
+final class GroupIndex {
+  private final int group;
+  private final List<Span> spans = new ArrayList<>();
+  private long lastIndex;
+  private Optional<byte[]> state = Optional.empty();
+
+  GroupIndex(int group) {
+    this.group = group;
+  }
+
+  int group() {
+    return group;
+  }
+
+  long firstIndex() {
+    return spans.isEmpty() ? lastIndex + 1 : spans.getFirst().firstIndex();
+  }
+
+  long lastIndex() {
+    return lastIndex;
+  }
+
+  Optional<byte[]> state() {
+    return state;
+  }
+
+  void apply(Segment segment, PlacedRecord placed) {
+    LogRecord record = placed.record();
+    switch (record.kind()) {
+      case ENTRY -> append(segment, placed);
+      case STATE -> state = Optional.of(record.payload());
+      case RESTART -> {
+        spans.clear();
+        lastIndex = record.index() - 1;
+      }
+      case POSITION -> {
+        Invariant.check(
+            spans.isEmpty() || lastIndex == record.index(), "a segment misplaces a group");
+        lastIndex = record.index();
+      }
+    }
+  }
+
+  private void append(Segment segment, PlacedRecord entry) {
+    long index = entry.record().index();
+    Invariant.check(index <= lastIndex + 1, "the log has a gap");
+    while (!spans.isEmpty() && spans.getLast().firstIndex() >= index) {
+      spans.removeLast();
+    }
+    if (!spans.isEmpty() && spans.getLast().lastIndex() >= index) {
+      spans.add(spans.removeLast().endingAt(index - 1));
+    }
+    boolean continues = !spans.isEmpty() && spans.getLast().canAdd(segment, entry);
+    spans.add(continues ? spans.removeLast().add(entry.extent()) : Span.of(segment, entry));
+    lastIndex = index;
+  }
+
+  /** Adds what a new segment must repeat to stand without the ones before it. */
+  void summarize(List<LogRecord> into) {
+    into.add(LogRecord.position(group, lastIndex));
+    state.ifPresent(bytes -> into.add(LogRecord.state(group, bytes)));
+  }
+
+  /** Returns whether an entry from that index on lies in that segment or an older one. */
+  boolean needs(Segment segment, long fromIndex) {
+    return !spans.isEmpty()
+        && fromIndex <= lastIndex
+        && spans.get(find(fromIndex)).segment().number() <= segment.number();
+  }
+
+  /** Forgets the entries in the log's oldest segment. */
+  void trim(Segment oldest) {
+    spans.removeIf(span -> span.segment().equals(oldest));
+  }
+
+  /**
+   * Returns spans that hold the entries from an index on, to {@code toIndex} or for that many
+   * bytes.
+   */
+  List<Span> locate(long fromIndex, long toIndex, long bytes) {
+    int first = find(fromIndex);
+    int end = first + 1;
+    // The first span may lie mostly before the index, so it is not counted.
+    for (long found = 0;
+        found < bytes && end < spans.size() && spans.get(end).firstIndex() <= toIndex;
+        end++) {
+      found += spans.get(end).payloadBytes();
+    }
+    return List.copyOf(spans.subList(first, end));
+  }
+
+  /** Returns whether the entries from an index on surely take no more than that. */
+  boolean fits(long fromIndex, long bytes) {
+    long left = bytes;
+    for (int i = find(fromIndex); i < spans.size() && left >= 0; i++) {
+      left -= spans.get(i).sizeBytes();
+    }
+    return left >= 0;
+  }
+
+  /** Returns the position of the first span that ends at that index or later. */
+  private int find(long index) {
+    int low = 0;
+    int high = spans.size() - 1;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (spans.get(middle).lastIndex() < index) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+}

@@ -1,0 +1,154 @@
+package io.viewq.storage.log;
+
+import io.viewq.group.Invariant;
+import io.viewq.group.Journal;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** One group's share of the log: its synced part, plus the writes that are on their way. */
+final class GroupJournal implements Journal {
+  /** A write, not yet synced, after which the synced entries from that index on no longer count. */
+  private record Discard(long mark, long fromIndex) {}
+
+  private final GroupIndex synced;
+  private final WriteQueue queue;
+  private final JournalReader reader;
+  private final Optional<byte[]> recoveredState;
+  private final Deque<Discard> discards = new ArrayDeque<>();
+
+  private long lastIndex;
+  private long lastEntryMark;
+  private long restartMark;
+  private long restartIndex;
+  private long savedIndex;
+  private long wantedIndex;
+  private boolean carrying;
+
+  GroupJournal(GroupIndex synced, WriteQueue queue, LogHost host) {
+    this.synced = synced;
+    this.queue = queue;
+    this.reader = new JournalReader(synced, host);
+    this.recoveredState = synced.state();
+    this.lastIndex = synced.lastIndex();
+  }
+
+  @Override
+  public long firstIndex() {
+    return queue.isSynced(restartMark)
+        ? Math.min(synced.firstIndex(), lastIndex + 1)
+        : restartIndex;
+  }
+
+  @Override
+  public long lastIndex() {
+    return lastIndex;
+  }
+
+  @Override
+  public Optional<byte[]> recoveredState() {
+    return recoveredState;
+  }
+
+  @Override
+  public Iterator<byte[]> replay(long fromIndex) {
+    return reader.replay(fromIndex);
+  }
+
+  @Override
+  public void append(long index, byte[] entry) {
+    Invariant.check(index >= firstIndex() && index <= lastIndex + 1, "an entry is out of place");
+    lastEntryMark = queue.add(LogRecord.entry(synced.group(), index, entry));
+    if (index <= lastIndex) {
+      discard(index);
+    }
+    lastIndex = index;
+  }
+
+  @Override
+  public void restartAt(long nextIndex) {
+    Invariant.check(nextIndex >= 1, "indexes begin at 1");
+    lastEntryMark = queue.add(LogRecord.restart(synced.group(), nextIndex));
+    discard(1);
+    restartMark = lastEntryMark;
+    restartIndex = nextIndex;
+    lastIndex = nextIndex - 1;
+  }
+
+  private void discard(long fromIndex) {
+    forgetSyncedDiscards();
+    discards.add(new Discard(lastEntryMark, fromIndex));
+    reader.discarded(fromIndex);
+  }
+
+  private void forgetSyncedDiscards() {
+    discards.removeIf(discard -> queue.isSynced(discard.mark()));
+  }
+
+  @Override
+  public void saveState(byte[] state) {
+    queue.add(LogRecord.state(synced.group(), state));
+  }
+
+  @Override
+  public void sync(Runnable done) {
+    queue.await(done);
+  }
+
+  @Override
+  public void read(long fromIndex, long toIndex, int maxBytes, Consumer<List<byte[]>> entries) {
+    forgetSyncedDiscards();
+    long readableIndex = Math.min(toIndex, synced.lastIndex());
+    for (Discard discard : discards) {
+      readableIndex = Math.min(readableIndex, discard.fromIndex() - 1);
+    }
+    reader.read(fromIndex, readableIndex, maxBytes, entries);
+  }
+
+  @Override
+  public void release(long savedIndex, long wantedIndex) {
+    this.savedIndex = savedIndex;
+    this.wantedIndex = wantedIndex;
+  }
+
+  GroupIndex synced() {
+    return synced;
+  }
+
+  /** Returns the oldest index that trimming must spare. */
+  long keptIndex(boolean sparingWanted) {
+    return 1 + (sparingWanted ? Math.min(savedIndex, wantedIndex) : savedIndex);
+  }
+
+  /**
+   * Writes the entries from an index on again, at the log's end, unless the group writes meanwhile.
+   * Writing the first discards the old copies of all, which is safe only because they go into one
+   * batch.
+   */
+  void carryForward(long keptIndex) {
+    if (carrying || !queue.isSynced(lastEntryMark)) {
+      return;
+    }
+    carrying = true;
+    long mark = lastEntryMark;
+    long fromIndex = Math.max(keptIndex, synced.firstIndex());
+    reader.read(
+        fromIndex,
+        lastIndex,
+        Long.MAX_VALUE,
+        entries -> {
+          carrying = false;
+          if (mark == lastEntryMark && fromIndex >= synced.firstIndex()) {
+            Invariant.check(
+                fromIndex + entries.size() == lastIndex + 1, "entries were left behind");
+            for (int i = 0; i < entries.size(); i++) {
+              lastEntryMark =
+                  queue.add(LogRecord.entry(synced.group(), fromIndex + i, entries.get(i)));
+            }
+          }
+        });
+  }
+}

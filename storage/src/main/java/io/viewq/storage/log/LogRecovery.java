@@ -1,0 +1,144 @@
+package io.viewq.storage.log;
+
+import io.viewq.storage.disk.DamageException;
+import io.viewq.storage.disk.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Reads the log that an earlier run left. It changes nothing until {@link #resume}, so the caller
+ * can first decide whether to trust what was found.
+ *
+ * <p>A batch is written only after the one before it has been synced. So the only batch that a
+ * crash can tear is the last, and a bad batch with any later header behind it is damage. A bad last
+ * batch is taken for torn; the caller's witness knows whether it had been synced.
+ */
+public final class LogRecovery {
+  private final LogSetup setup;
+  private final SegmentFiles files;
+  private final LogIndex index = new LogIndex();
+  private final List<Segment> segments = new ArrayList<>();
+  private long lastBatch;
+  private Extent lastBatchExtent = Extent.NONE;
+
+  public LogRecovery(LogSetup setup) {
+    this.setup = setup;
+    this.files = new SegmentFiles(setup.disk(), setup.limits());
+  }
+
+  /** Makes an empty log where there is none. */
+  public static SharedLog create(LogSetup setup) throws IOException {
+    setup.disk().createDirectory(SharedLog.DIRECTORY);
+    LogRecovery empty = new LogRecovery(setup);
+    empty.segments.add(
+        empty.files.prepare(1, setup.random().nextLong(), setup.limits().firstSegmentBytes()));
+    return empty.begin();
+  }
+
+  /**
+   * Checks and indexes every batch.
+   *
+   * @throws DamageException if the log is missing, or anything but its last batch is bad
+   */
+  public void scan() throws IOException {
+    for (long number : files.list()) {
+      if (!segments.isEmpty() && number != segments.getLast().number() + 1) {
+        throw new DamageException("the log segment before " + number + " is missing");
+      }
+      scan(files.open(number));
+    }
+    if (segments.isEmpty() || segments.getFirst().isEmpty()) {
+      throw new DamageException("the log's first batch is missing");
+    }
+  }
+
+  private void scan(Segment segment) throws IOException {
+    segments.add(segment);
+    ByteBuffer bytes = ByteBuffer.wrap(segment.file().readAll());
+    BatchHeader header = BatchHeader.find(bytes, segment.end(), segment.salt());
+    while (header != null && header.hasIntactBody(bytes, segment.end())) {
+      if (lastBatch != 0 && header.number() != lastBatch + 1) {
+        throw damagedBefore(header, segment);
+      }
+      apply(segment, header, bytes);
+      header = BatchHeader.find(bytes, segment.end(), segment.salt());
+    }
+    checkNothingFollows(segment, bytes);
+  }
+
+  private void apply(Segment segment, BatchHeader header, ByteBuffer bytes) {
+    int bodyEnd = segment.end() + BatchHeader.BYTES + header.bodyBytes();
+    bytes.position(segment.end() + BatchHeader.BYTES);
+    while (bytes.position() < bodyEnd) {
+      index.apply(segment, PlacedRecord.decode(bytes, bytes.position()));
+    }
+    lastBatch = header.number();
+    lastBatchExtent = new Extent(segment.end(), BatchHeader.batchBytes(header.bodyBytes()));
+    segment.addBatch(lastBatchExtent.sizeBytes());
+  }
+
+  private void checkNothingFollows(Segment segment, ByteBuffer bytes) throws DamageException {
+    for (int offset = segment.end(); offset < bytes.limit(); offset += BatchHeader.ALIGNMENT) {
+      BatchHeader header = BatchHeader.find(bytes, offset, segment.salt());
+      if (header != null && header.number() > lastBatch + 1) {
+        throw damagedBefore(header, segment);
+      }
+    }
+  }
+
+  private static DamageException damagedBefore(BatchHeader later, Segment segment) {
+    return new DamageException(
+        "the log is damaged before batch %d in segment %d"
+            .formatted(later.number(), segment.number()));
+  }
+
+  /** Returns the number of the last intact batch. */
+  public long lastBatch() {
+    return lastBatch;
+  }
+
+  /** Returns the oldest index that the log still holds, by group. */
+  public SortedMap<Integer, Long> firstIndexes() {
+    SortedMap<Integer, Long> firstIndexes = new TreeMap<>();
+    index.groups().forEach(group -> firstIndexes.put(group.group(), group.firstIndex()));
+    return firstIndexes;
+  }
+
+  /** Makes what was found durable, and opens the log for writing. */
+  public SharedLog resume() throws IOException {
+    files.tidy();
+    while (segments.getLast().isEmpty()) {
+      files.retire(segments.removeLast()); // It may hold a torn batch, so it needs a new salt.
+    }
+    // After a failed sync the kernel may show pages that it will never write, unless they change.
+    DiskFile file = segments.getLast().file();
+    ByteBuffer batch = ByteBuffer.allocate(lastBatchExtent.sizeBytes());
+    file.read(batch, lastBatchExtent.offset());
+    file.write(batch.flip(), lastBatchExtent.offset());
+    file.sync();
+    return begin();
+  }
+
+  /** Closes the files, instead of resuming. */
+  public void abandon() throws IOException {
+    for (Segment segment : segments) {
+      segment.file().close();
+    }
+  }
+
+  /**
+   * Syncs an empty batch. It buries any torn one for good, and it puts the log ahead of every image
+   * taken before this start, even if nothing else is ever written.
+   */
+  private SharedLog begin() throws IOException {
+    Segment newest = segments.getLast();
+    new BatchWriter().write(new Batch(lastBatch + 1, newest, newest.end(), List.of()));
+    newest.file().sync();
+    newest.addBatch(BatchHeader.batchBytes(0));
+    return new SharedLog(setup, new SegmentChain(segments, files, setup), index, lastBatch + 1);
+  }
+}

@@ -1,0 +1,44 @@
+package io.viewq.storage.log;
+
+import io.viewq.storage.disk.Checksums;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * A record as a segment holds it. It has a checksum of its own, so that one entry can be read
+ * without its batch.
+ *
+ * @param previous the group's entry written before this one, in the same segment, if it is known
+ */
+record PlacedRecord(LogRecord record, Extent extent, Extent previous) {
+  static final int HEADER_BYTES = 29;
+
+  private static final List<LogRecord.Kind> KINDS = List.of(LogRecord.Kind.values());
+
+  void encode(ByteBuffer into) {
+    int start = into.position();
+    into.putInt(0).putInt(extent.sizeBytes());
+    into.put((byte) KINDS.indexOf(record.kind())).putInt(record.group()).putLong(record.index());
+    into.putInt(previous.offset()).putInt(previous.sizeBytes()).put(record.payload());
+    ByteBuffer checked = into.slice(start + Integer.BYTES, extent.sizeBytes() - Integer.BYTES);
+    into.putInt(start, Checksums.crc(checked));
+  }
+
+  /** Returns whether the bytes are one whole record. */
+  static boolean isIntact(byte[] bytes) {
+    return ByteBuffer.wrap(bytes).getInt() == Checksums.crc(bytes, Integer.BYTES, bytes.length);
+  }
+
+  /** Reads a record that is known to be intact, and that lies at that offset in its segment. */
+  static PlacedRecord decode(ByteBuffer from, int offset) {
+    from.position(from.position() + Integer.BYTES);
+    Extent extent = new Extent(offset, from.getInt());
+    LogRecord.Kind kind = KINDS.get(from.get());
+    int group = from.getInt();
+    long index = from.getLong();
+    Extent previous = new Extent(from.getInt(), from.getInt());
+    byte[] payload = new byte[extent.sizeBytes() - HEADER_BYTES];
+    from.get(payload);
+    return new PlacedRecord(new LogRecord(kind, group, index, payload), extent, previous);
+  }
+}

@@ -1,0 +1,65 @@
+package io.viewq.storage.log;
+
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * Decides when the oldest segment may go. It looks only at what is synced, so a crash never finds
+ * that a segment was dropped on the strength of a write that was lost.
+ */
+final class Trimmer {
+  /** The most that one group may hold in memory to carry forward. */
+  private static final long MAX_CARRIED_BYTES = 16 << 20;
+
+  /** All groups together carry forward at most this part of a budget, so that trimming gains. */
+  private static final int CARRIED_SHARE = 4;
+
+  private final SegmentChain chain;
+  private final Collection<GroupJournal> journals;
+  private final LogLimits limits;
+
+  /** The collection is a live view of all the log's groups. */
+  Trimmer(SegmentChain chain, Collection<GroupJournal> journals, LogLimits limits) {
+    this.chain = chain;
+    this.journals = journals;
+    this.limits = limits;
+  }
+
+  /** When space is short, nothing is kept on the mere chance that a replica will miss it. */
+  void trim(boolean spaceShort) {
+    long softBytes = spaceShort ? 0 : limits.softBytes();
+    long hardBytes = spaceShort ? limits.softBytes() : limits.hardBytes();
+    boolean trimmed = true;
+    while (trimmed && chain.sizeBytes() > softBytes) {
+      boolean sparingWanted = chain.sizeBytes() <= hardBytes;
+      trimmed = chain.oldestSealed().map(oldest -> tryToTrim(oldest, sparingWanted)).orElse(false);
+    }
+  }
+
+  private boolean tryToTrim(Segment oldest, boolean sparingWanted) {
+    List<GroupJournal> pinning =
+        journals.stream()
+            .filter(journal -> journal.synced().needs(oldest, journal.keptIndex(sparingWanted)))
+            .toList();
+    if (!pinning.isEmpty()) {
+      carryForwardIfSmall(pinning, sparingWanted);
+      return false;
+    }
+    journals.forEach(journal -> journal.synced().trim(oldest));
+    chain.trimOldest();
+    return true;
+  }
+
+  /** A group without a majority can save nothing, and its few last entries would pin the log. */
+  private void carryForwardIfSmall(List<GroupJournal> pinning, boolean sparingWanted) {
+    if (chain.sizeBytes() <= limits.softBytes()) {
+      return; // Space is short, and copying would only take more.
+    }
+    long budgetBytes = sparingWanted ? limits.softBytes() : limits.hardBytes();
+    long maxBytes = Math.min(MAX_CARRIED_BYTES, budgetBytes / CARRIED_SHARE / journals.size());
+    if (pinning.stream()
+        .allMatch(journal -> journal.synced().fits(journal.keptIndex(sparingWanted), maxBytes))) {
+      pinning.forEach(journal -> journal.carryForward(journal.keptIndex(sparingWanted)));
+    }
+  }
+}

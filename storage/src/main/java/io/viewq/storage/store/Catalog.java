@@ -1,0 +1,105 @@
+package io.viewq.storage.store;
+
+import io.viewq.group.Checkpoint;
+import io.viewq.storage.disk.DamageException;
+import io.viewq.storage.identity.RefusedException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+
+/**
+ * The store's own rows: its format, each group's generation and checkpoint, and the generations
+ * that are being received. They are written in the same batches as the rows that they describe.
+ */
+final class Catalog {
+  private static final int VERSION = 1;
+  private static final byte FORMAT = 'F';
+  private static final byte GROUP = 'G';
+  private static final byte RESTORING = 'R';
+  private static final byte[] NOTHING = new byte[0];
+
+  /** Where a group's rows are, and how far they go. */
+  record Head(KeySpace space, Checkpoint checkpoint) {}
+
+  private final Map<Integer, Head> heads = new HashMap<>();
+  private final List<KeySpace> unfinished = new ArrayList<>();
+  private int version;
+
+  private Catalog() {}
+
+  /** Reads the catalog as it stands at start-up. */
+  static Catalog read(Database database) throws IOException {
+    Catalog catalog = new Catalog();
+    try (RocksIterator rows = database.rocks().newIterator()) {
+      for (rows.seekToFirst(); rows.isValid(); rows.next()) {
+        catalog.add(ByteBuffer.wrap(rows.key()), rows.value());
+      }
+      rows.status();
+    } catch (RocksDBException e) {
+      throw RocksErrors.translate(e);
+    }
+    if (catalog.version != VERSION) {
+      throw new DamageException("the store has lost its catalog");
+    }
+    return catalog;
+  }
+
+  /** The format's row sorts first, so no row of an unknown format is looked at. */
+  private void add(ByteBuffer key, byte[] value) throws IOException {
+    byte kind = key.get();
+    switch (kind) {
+      case FORMAT -> {
+        version = ByteBuffer.wrap(value).getInt();
+        if (version != VERSION) {
+          throw RefusedException.unknownFormat("the store", version, VERSION);
+        }
+      }
+      case GROUP -> {
+        KeySpace space = KeySpace.fromPrefix(ByteBuffer.wrap(value));
+        byte[] checkpoint = Arrays.copyOfRange(value, KeySpace.PREFIX_BYTES, value.length);
+        heads.put(space.group(), new Head(space, Checkpoint.decode(checkpoint)));
+      }
+      case RESTORING -> unfinished.add(KeySpace.fromPrefix(key));
+      default -> throw new DamageException("the store's catalog has a row of kind " + kind);
+    }
+  }
+
+  Head head(int group) {
+    return heads.getOrDefault(group, new Head(new KeySpace(group, 0), Checkpoint.ORIGIN));
+  }
+
+  /** Returns the generations that were being received when the last run ended. */
+  List<KeySpace> unfinished() {
+    return unfinished;
+  }
+
+  static void putFormat(BatchBuilder batch) {
+    batch.put(Database.CATALOG_FAMILY_ID, new byte[] {FORMAT}, NOTHING, bytesOf(VERSION));
+  }
+
+  static void putHead(BatchBuilder batch, Head head) {
+    batch.put(
+        Database.CATALOG_FAMILY_ID,
+        new byte[] {GROUP},
+        bytesOf(head.space().group()),
+        head.space().qualify(head.checkpoint().encode()));
+  }
+
+  static void putRestoring(BatchBuilder batch, KeySpace space) {
+    batch.put(Database.CATALOG_FAMILY_ID, new byte[] {RESTORING}, space.prefix(), NOTHING);
+  }
+
+  static void deleteRestoring(BatchBuilder batch, KeySpace space) {
+    batch.delete(Database.CATALOG_FAMILY_ID, new byte[] {RESTORING}, space.prefix());
+  }
+
+  private static byte[] bytesOf(int value) {
+    return ByteBuffer.allocate(Integer.BYTES).putInt(value).array();
+  }
+}

@@ -1,0 +1,164 @@
+package io.viewq.storage.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.viewq.dispatch.store.Table;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.DBOptions;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/**
+ * The open RocksDB. Its failures go to the node, which stops, and are then thrown to the caller.
+ */
+final class Database implements AutoCloseable {
+  /** The family that holds the {@link Catalog}. */
+  static final int CATALOG_FAMILY_ID = 0;
+
+  private static final Duration DISK_FULL_PAUSE = Duration.ofMillis(100);
+
+  /** A call into RocksDB. */
+  private interface Call {
+    void run() throws RocksDBException;
+  }
+
+  private record Family(ColumnFamilyHandle handle, int id) {}
+
+  private final RocksTuning tuning;
+  private final RocksDB rocks;
+  private final List<ColumnFamilyHandle> handles = new ArrayList<>();
+  private final Map<Table, Family> families = new EnumMap<>(Table.class);
+  private final WriteOptions writeOptions;
+  private final FlushOptions flushOptions;
+  private final Consumer<Throwable> failed;
+  private volatile boolean closing;
+
+  Database(Path directory, boolean create, long memoryBytes, Consumer<Throwable> failed)
+      throws IOException {
+    NativeLibrary.load();
+    this.failed = failed;
+    tuning = new RocksTuning(memoryBytes);
+    writeOptions = tuning.writes();
+    flushOptions = tuning.own(new FlushOptions()).setWaitForFlush(true);
+    DBOptions options =
+        tuning
+            .database()
+            .setCreateIfMissing(create)
+            .setCreateMissingColumnFamilies(create)
+            .setListeners(List.of(tuning.own(new RocksErrors.Listener(failed))));
+    options.setLogger(tuning.own(new RocksLogger()));
+    try {
+      rocks = RocksDB.open(options, directory.toString(), descriptors(tuning), handles);
+    } catch (RocksDBException e) {
+      tuning.close();
+      throw RocksErrors.translate(e);
+    }
+    Iterator<ColumnFamilyHandle> opened = handles.listIterator(1);
+    for (Table table : Table.values()) {
+      ColumnFamilyHandle handle = opened.next();
+      families.put(table, new Family(handle, handle.getID()));
+    }
+  }
+
+  private static List<ColumnFamilyDescriptor> descriptors(RocksTuning tuning) {
+    List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
+    descriptors.add(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, tuning.catalog()));
+    for (Table table : Table.values()) {
+      descriptors.add(
+          new ColumnFamilyDescriptor(table.name().getBytes(UTF_8), tuning.table(table)));
+    }
+    return descriptors;
+  }
+
+  RocksDB rocks() {
+    return rocks;
+  }
+
+  ColumnFamilyHandle family(Table table) {
+    return requireNonNull(families.get(table)).handle();
+  }
+
+  int familyId(Table table) {
+    return requireNonNull(families.get(table)).id();
+  }
+
+  byte @Nullable [] get(Table table, byte[] key) {
+    try {
+      return rocks.get(family(table), key);
+    } catch (RocksDBException e) {
+      throw fail(e);
+    }
+  }
+
+  /** Applies a batch, waiting for as long as the disk is full. */
+  void write(BatchBuilder changes) {
+    try (WriteBatch batch = changes.build()) {
+      outwaitFullDisk(() -> rocks.write(writeOptions, batch));
+    }
+  }
+
+  /** Makes all writes so far durable, waiting for as long as the disk is full. */
+  void flush() {
+    outwaitFullDisk(() -> rocks.flush(flushOptions, handles));
+  }
+
+  private void outwaitFullDisk(Call call) {
+    while (true) {
+      try {
+        call.run();
+        return;
+      } catch (RocksDBException e) {
+        if (!RocksErrors.isDiskFull(e.getStatus())
+            || closing
+            || Thread.currentThread().isInterrupted()) {
+          throw fail(e);
+        }
+        LockSupport.parkNanos(DISK_FULL_PAUSE.toNanos());
+      }
+    }
+  }
+
+  /** Adds the deletion of all of a key space's rows to a batch. */
+  void drop(KeySpace space, BatchBuilder batch) {
+    families
+        .values()
+        .forEach(family -> batch.deleteRange(family.id(), space.prefix(), space.end()));
+  }
+
+  /** Tells the node of a failure, and returns it to be thrown. */
+  UncheckedIOException fail(RocksDBException cause) {
+    IOException failure = RocksErrors.translate(cause);
+    if (!closing) {
+      failed.accept(failure);
+    }
+    return new UncheckedIOException(failure);
+  }
+
+  /** Makes the calls that wait for disk space give up. */
+  void beginClosing() {
+    closing = true;
+  }
+
+  @Override
+  public void close() {
+    rocks.close();
+    tuning.close();
+  }
+}

@@ -1,0 +1,97 @@
+package io.viewq.storage.store;
+
+import io.viewq.dispatch.store.Store;
+import io.viewq.storage.disk.DamageException;
+import io.viewq.storage.disk.IoThreads;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+
+/** The node's RocksDB, as one {@link Store} for each group. Any thread may call it. */
+public final class RocksStores implements AutoCloseable {
+  /**
+   * What the store is given.
+   *
+   * @param memoryBytes the budget for memtables, indexes, filters and cached blocks together
+   * @param failed told, on any thread, that the store has failed or is damaged
+   */
+  public record Setup(
+      Path directory, long memoryBytes, long transferBytesPerSecond, Consumer<Throwable> failed) {}
+
+  private final Database database;
+  private final Catalog catalog;
+  private final IoThreads pools;
+  private final StoreThreads threads;
+  private final Map<Integer, Store> stores = new ConcurrentHashMap<>();
+
+  private RocksStores(Database database, Catalog catalog, Setup setup) {
+    this.database = database;
+    this.catalog = catalog;
+    this.pools = new IoThreads(setup.failed());
+    this.threads =
+        new StoreThreads(
+            pools.start("snapshot-sender", 1),
+            new Throttle(setup.transferBytesPerSecond()),
+            pools.start("snapshot-receiver", 1),
+            new Flusher(database, pools.start("store-flusher", 1)));
+  }
+
+  /** Makes an empty store, durably, in a directory that does not exist yet. */
+  public static RocksStores create(Setup setup) throws IOException {
+    return open(setup, true);
+  }
+
+  /**
+   * Opens the store as its last flush left it.
+   *
+   * @throws DamageException if it is missing or damaged. Rows are checked only as they are read
+   */
+  public static RocksStores open(Setup setup) throws IOException {
+    if (Files.notExists(setup.directory().resolve("CURRENT"))) {
+      throw new DamageException("the store is missing");
+    }
+    return open(setup, false);
+  }
+
+  private static RocksStores open(Setup setup, boolean create) throws IOException {
+    Database database =
+        new Database(setup.directory(), create, setup.memoryBytes(), setup.failed());
+    try {
+      if (create) {
+        BatchBuilder batch = new BatchBuilder();
+        Catalog.putFormat(batch);
+        database.write(batch);
+        database.flush();
+      }
+      Catalog catalog = Catalog.read(database);
+      catalog.unfinished().forEach(space -> RocksRestore.discard(database, space));
+      return new RocksStores(database, catalog, setup);
+    } catch (IOException | RuntimeException e) {
+      database.close();
+      throw e;
+    }
+  }
+
+  /** Returns a group's store, the same one each time. */
+  public Store store(int group) {
+    return stores.computeIfAbsent(
+        group, _ -> new RocksStore(database, threads, catalog.head(group)));
+  }
+
+  /** Makes all writes so far to every store durable. It waits out a full disk. */
+  public CompletableFuture<Void> flush() {
+    return threads.flusher().flush();
+  }
+
+  /** Call it once no thread uses a store. */
+  @Override
+  public void close() {
+    database.beginClosing();
+    pools.close();
+    database.close();
+  }
+}

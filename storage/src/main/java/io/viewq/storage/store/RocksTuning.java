@@ -1,0 +1,125 @@
+package io.viewq.storage.store;
+
+import io.viewq.dispatch.store.Table;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.rocksdb.AbstractNativeReference;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.IndexType;
+import org.rocksdb.LRUCache;
+import org.rocksdb.WriteBufferManager;
+import org.rocksdb.WriteOptions;
+
+/** RocksDB's options, and the native objects behind them, which must outlive the database. */
+final class RocksTuning implements AutoCloseable {
+  private static final long MIB = 1 << 20;
+  private static final int BLOOM_BITS_PER_KEY = 10;
+  private static final double MEMTABLE_BLOOM_RATIO = 0.02;
+  private static final double INDEX_SHARE_OF_CACHE = 0.5;
+  private static final int MAX_OPEN_FILES = 4096;
+  private static final int MIN_BLOB_BYTES = 512;
+
+  /** Each read after a range delete sorts all of the memtable's range deletes again. */
+  private static final int MAX_MEMTABLE_RANGE_DELETES = 2048;
+
+  /** On a quiet node, deletes reach the rows that they cover after about this long. */
+  private static final long MAX_FILE_AGE_SECONDS = 3600;
+
+  private final Deque<AbstractNativeReference> owned = new ArrayDeque<>();
+  private final long memoryBytes;
+  private final Cache cache;
+
+  /** Memtables, indexes, filters and blocks are all charged to one cache of this size. */
+  RocksTuning(long memoryBytes) {
+    this.memoryBytes = memoryBytes;
+    this.cache = own(new LRUCache(memoryBytes, -1, false, INDEX_SHARE_OF_CACHE));
+  }
+
+  <T extends AbstractNativeReference> T own(T object) {
+    owned.push(object);
+    return object;
+  }
+
+  DBOptions database() {
+    return own(new DBOptions())
+        // There is no write-ahead log, so only this keeps the tables and the checkpoints in step.
+        .setAtomicFlush(true)
+        .setWriteBufferManager(own(new WriteBufferManager(memoryBytes / 2, cache)))
+        .setMaxBackgroundJobs(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 6))
+        .setMaxOpenFiles(MAX_OPEN_FILES)
+        // A flush that wrote all its pages at once would hold up the log's syncs.
+        .setBytesPerSync(MIB)
+        .setAvoidUnnecessaryBlockingIO(true)
+        .setStatsDumpPeriodSec(0)
+        .setStatsPersistPeriodSec(0);
+  }
+
+  /** The log makes writes durable. The hint speeds up batches that are sorted. */
+  WriteOptions writes() {
+    return own(new WriteOptions()).setDisableWAL(true).setMemtableInsertHintPerBatch(true);
+  }
+
+  ColumnFamilyOptions catalog() {
+    return family(blocks(4));
+  }
+
+  ColumnFamilyOptions table(Table table) {
+    return switch (table) {
+      case ROWS -> filtered(blocks(4));
+      case FINISHED -> filtered(blocks(16));
+      case INDEXES -> family(blocks(8)).setCompressionType(CompressionType.NO_COMPRESSION);
+      // Blobs are written once. They expire in the order of their writing, so whole files die
+      // together, and compaction only ever moves the keys.
+      case RESULTS ->
+          family(blocks(4))
+              .setEnableBlobFiles(true)
+              .setMinBlobSize(MIN_BLOB_BYTES)
+              .setBlobCompressionType(CompressionType.LZ4_COMPRESSION)
+              .setLevel0FileNumCompactionTrigger(2);
+    };
+  }
+
+  /** Indexes and filters are partitioned, so only the parts in use take memory. */
+  private BlockBasedTableConfig blocks(int kibibytes) {
+    return new BlockBasedTableConfig()
+        .setBlockCache(cache)
+        .setBlockSize(kibibytes * 1024L)
+        .setIndexType(IndexType.kTwoLevelIndexSearch)
+        .setCacheIndexAndFilterBlocks(true)
+        .setCacheIndexAndFilterBlocksWithHighPriority(true)
+        .setPinTopLevelIndexAndFilter(true)
+        .setPinL0FilterAndIndexBlocksInCache(true);
+  }
+
+  /** For tables in which many look-ups miss. */
+  private ColumnFamilyOptions filtered(BlockBasedTableConfig blocks) {
+    return family(
+            blocks
+                .setFilterPolicy(own(new BloomFilter(BLOOM_BITS_PER_KEY)))
+                .setPartitionFilters(true))
+        .setMemtableWholeKeyFiltering(true)
+        .setMemtablePrefixBloomSizeRatio(MEMTABLE_BLOOM_RATIO);
+  }
+
+  private ColumnFamilyOptions family(BlockBasedTableConfig blocks) {
+    return own(new ColumnFamilyOptions())
+        .setTableFormatConfig(blocks)
+        .setCompressionType(CompressionType.LZ4_COMPRESSION)
+        .setWriteBufferSize(Math.min(memoryBytes / 4, 256 * MIB))
+        .setMaxWriteBufferNumber(4)
+        .setMemtableMaxRangeDeletions(MAX_MEMTABLE_RANGE_DELETES)
+        .setTtl(MAX_FILE_AGE_SECONDS);
+  }
+
+  @Override
+  public void close() {
+    while (!owned.isEmpty()) {
+      owned.pop().close();
+    }
+  }
+}

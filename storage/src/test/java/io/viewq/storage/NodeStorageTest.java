@@ -1,0 +1,167 @@
+package io.viewq.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.viewq.dispatch.store.Table;
+import io.viewq.group.Checkpoint;
+import io.viewq.group.NodeId;
+import io.viewq.group.Snapshot;
+import io.viewq.storage.disk.DamageException;
+import io.viewq.storage.identity.MappedWitness;
+import io.viewq.storage.identity.Owner;
+import io.viewq.storage.identity.RefusedException;
+import io.viewq.storage.identity.Standing;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class NodeStorageTest {
+  private static final byte[] KEY = {1};
+
+  private final Owner owner = new Owner("test-" + UUID.randomUUID(), new NodeId(1));
+  @TempDir Path root;
+
+  @AfterEach
+  void deleteWitness() throws IOException {
+    MappedWitness.delete(owner);
+  }
+
+  private Path data() {
+    return root.resolve("n1/data");
+  }
+
+  private RealNode start() throws IOException {
+    return new RealNode(data(), owner);
+  }
+
+  private static byte[] randomBytes(int length) {
+    byte[] bytes = new byte[length];
+    new SplittableRandom(length).nextBytes(bytes);
+    return bytes;
+  }
+
+  private static void save(RealNode node, byte[] value) {
+    node.storage
+        .store(0)
+        .write(RealNode.checkpointAt(1), changes -> changes.put(Table.ROWS, KEY, value));
+    node.storage.flushStores().join();
+  }
+
+  @Test
+  void entriesOfAnySizeAndRowsSurviveARestart() throws Exception {
+    List<byte[]> entries =
+        Stream.of(0, 200, 6 << 20, 9 << 20, 1).map(NodeStorageTest::randomBytes).toList();
+    try (RealNode node = start()) {
+      assertThat(node.standing()).isEqualTo(Standing.BLANK);
+      assertThat(node.storage.freeBytes()).isPositive();
+      for (byte[] entry : entries) {
+        node.journal(5).append(node.journal(5).lastIndex() + 1, entry);
+        node.sync();
+      }
+      save(node, KEY);
+    }
+    try (RealNode node = start()) {
+      assertThat(node.standing()).isEqualTo(Standing.PROVEN);
+      List<byte[]> read = new ArrayList<>();
+      node.journal(5).read(1, 5, Integer.MAX_VALUE, read::addAll);
+      node.runUntil(() -> !read.isEmpty());
+      assertThat(Arrays.deepEquals(read.toArray(), entries.toArray())).isTrue();
+      assertThat(node.storage.store(0).get(Table.ROWS, KEY)).isEqualTo(KEY);
+    }
+    MappedWitness.delete(owner);
+    try (RealNode node = start()) {
+      assertThat(node.standing()).isEqualTo(Standing.UNPROVEN);
+      assertThat(node.journal(5).lastIndex()).isEqualTo(5);
+    }
+  }
+
+  @Test
+  void aMissingStoreMakesTheNodeBlank() throws IOException {
+    start().close();
+    Files.move(data().resolve("store"), root.resolve("elsewhere"));
+
+    try (RealNode node = start()) {
+      assertThat(node.standing()).isEqualTo(Standing.BLANK);
+      assertThat(node.storage.directory().reason()).contains("the store is missing");
+      assertThat(data().resolve("set-aside/log")).isNotEmptyDirectory();
+    }
+  }
+
+  @Test
+  void aMissingTableFileMakesTheNodeBlank() throws IOException {
+    try (RealNode node = start()) {
+      save(node, randomBytes(100_000));
+    }
+    Files.delete(largestTableFile());
+
+    try (RealNode node = start()) {
+      assertThat(node.standing()).isEqualTo(Standing.BLANK);
+    }
+  }
+
+  @Test
+  void aFlippedBitInTheStoreIsNeverServedOrCopiedAndMakesTheNextStartBlank() throws IOException {
+    try (RealNode node = start()) {
+      save(node, randomBytes(100_000));
+    }
+    byte[] file = Files.readAllBytes(largestTableFile());
+    file[50_000] ^= 1;
+    Files.write(largestTableFile(), file);
+
+    try (RealNode node = start();
+        Snapshot snapshot = node.storage.store(0).snapshot()) {
+      assertThatThrownBy(() -> node.storage.store(0).get(Table.ROWS, KEY))
+          .hasCauseInstanceOf(DamageException.class);
+      assertThatThrownBy(() -> snapshot.next().join())
+          .hasStackTraceContaining("the store is damaged");
+      assertThat(node.failures).isNotEmpty().hasOnlyElementsOfType(DamageException.class);
+    }
+    try (RealNode node = start()) {
+      assertThat(node.standing()).isEqualTo(Standing.BLANK);
+      assertThat(node.storage.store(0).checkpoint()).isEqualTo(Checkpoint.ORIGIN);
+    }
+  }
+
+  private Path largestTableFile() throws IOException {
+    try (Stream<Path> files = Files.list(data().resolve("store"))) {
+      return files
+          .filter(path -> path.toString().endsWith(".sst"))
+          .max(Comparator.comparingLong(path -> path.toFile().length()))
+          .orElseThrow();
+    }
+  }
+
+  @Test
+  void aNodeThatIsRunningIsRefusedWhicheverDirectoryItIsGiven() throws IOException {
+    try (RealNode _ = start()) {
+      assertThatThrownBy(this::start)
+          .isInstanceOf(RefusedException.class)
+          .hasMessageContaining("in use");
+      assertThatThrownBy(() -> new RealNode(root.resolve("other"), owner))
+          .isInstanceOf(RefusedException.class)
+          .hasMessageContaining("already running");
+    }
+  }
+
+  @Test
+  void aDirectoryWithOtherFilesIsRefusedUntouched() throws IOException {
+    Files.createDirectories(data().resolve("log"));
+    Files.createDirectories(data().resolve("mail"));
+
+    assertThatThrownBy(this::start)
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContaining("'mail'");
+    assertThat(data().toFile().list()).containsExactlyInAnyOrder("log", "mail");
+  }
+}

@@ -1,0 +1,74 @@
+package io.viewq.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.group.Checkpoint;
+import io.viewq.group.Clock;
+import io.viewq.group.Journal;
+import io.viewq.storage.identity.Owner;
+import io.viewq.storage.identity.Standing;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+
+/** A node's real storage, with the test's own thread as the ordering thread. */
+final class RealNode implements Clock, AutoCloseable {
+  final List<Throwable> failures = new CopyOnWriteArrayList<>();
+  final NodeStorage storage;
+  private final BlockingQueue<Runnable> ordering = new LinkedBlockingQueue<>();
+
+  RealNode(Path directory, Owner owner) throws IOException {
+    storage =
+        NodeStorage.open(new StorageConfig(directory, owner), this, ordering::add, failures::add);
+  }
+
+  static Checkpoint checkpointAt(long index) {
+    return new Checkpoint(index, index, 0, 0, List.of());
+  }
+
+  Standing standing() {
+    return storage.directory().standing();
+  }
+
+  Journal journal(int group) {
+    return storage.directory().log().journal(group);
+  }
+
+  void sync() throws InterruptedException {
+    AtomicBoolean synced = new AtomicBoolean();
+    journal(0).sync(() -> synced.set(true));
+    runUntil(synced::get);
+  }
+
+  void runUntil(BooleanSupplier done) throws InterruptedException {
+    while (!done.getAsBoolean()) {
+      assertThat(failures).isEmpty();
+      storage.directory().log().commit();
+      Runnable task = ordering.poll(10, TimeUnit.MILLISECONDS);
+      if (task != null) {
+        task.run();
+      }
+    }
+  }
+
+  @Override
+  public long monotonicMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  }
+
+  @Override
+  public long wallMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public void close() {
+    storage.close();
+  }
+}

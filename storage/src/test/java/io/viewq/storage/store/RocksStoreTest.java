@@ -1,0 +1,289 @@
+package io.viewq.storage.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.viewq.dispatch.store.Changes;
+import io.viewq.dispatch.store.Cursor;
+import io.viewq.dispatch.store.MemoryStore;
+import io.viewq.dispatch.store.Store;
+import io.viewq.dispatch.store.Table;
+import io.viewq.group.Checkpoint;
+import io.viewq.group.Restore;
+import io.viewq.group.Snapshot;
+import java.io.File;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.RocksIterator;
+
+class RocksStoreTest {
+  private static final byte[] LOWEST = {};
+  private static final byte[] HIGHEST = {-1, -1, -1, -1, -1};
+
+  private final RandomGenerator random = new SplittableRandom(1);
+  private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+  @TempDir Path root;
+  private RocksStores donor;
+  private RocksStores stores;
+
+  @BeforeEach
+  void create() throws IOException {
+    donor = RocksStores.create(setup("donor"));
+    stores = RocksStores.create(setup("stores"));
+  }
+
+  @AfterEach
+  void close() {
+    donor.close();
+    stores.close();
+    assertThat(failures).isEmpty();
+  }
+
+  private RocksStores.Setup setup(String name) {
+    return new RocksStores.Setup(root.resolve(name), 64 << 20, 1 << 30, failures::add);
+  }
+
+  private void reopen() throws IOException {
+    stores.close();
+    stores = RocksStores.open(setup("stores"));
+  }
+
+  /** Returns how many rows the database has, in all groups and generations. */
+  private int reopenAndCountRows() throws IOException {
+    stores.close();
+    int count = 0;
+    try (Database database = new Database(root.resolve("stores"), false, 64 << 20, failures::add)) {
+      for (Table table : Table.values()) {
+        try (RocksIterator rows = database.rocks().newIterator(database.family(table))) {
+          for (rows.seekToFirst(); rows.isValid(); rows.next()) {
+            count++;
+          }
+        }
+      }
+    }
+    stores = RocksStores.open(setup("stores"));
+    return count;
+  }
+
+  private static Checkpoint at(long index) {
+    return new Checkpoint(index, index, 0, 0, List.of());
+  }
+
+  private static List<String> rows(Store store, Table table, byte[] from, byte[] to) {
+    List<String> rows = new ArrayList<>();
+    try (Cursor cursor = store.scan(table, from, to)) {
+      while (cursor.next()) {
+        rows.add(
+            table + HexFormat.of().formatHex(cursor.key()) + "=" + Arrays.hashCode(cursor.value()));
+      }
+    }
+    return rows;
+  }
+
+  private static List<String> rows(Store store) {
+    return Stream.of(Table.values())
+        .flatMap(table -> rows(store, table, LOWEST, HIGHEST).stream())
+        .toList();
+  }
+
+  /** Keys are short and use few bytes, so that they collide and are each other's prefixes. */
+  private byte[] someKey() {
+    byte[] key = new byte[random.nextInt(4)];
+    for (int i = 0; i < key.length; i++) {
+      key[i] = (byte) (85 * random.nextInt(4));
+    }
+    return key;
+  }
+
+  private byte[] bytes(int length) {
+    byte[] bytes = new byte[length];
+    random.nextBytes(bytes);
+    return bytes;
+  }
+
+  private Consumer<Changes> someChange() {
+    Table table = Chunk.TABLES.get(random.nextInt(Chunk.TABLES.size()));
+    byte[] key = someKey();
+    byte[] otherKey = someKey();
+    byte[] value = bytes(random.nextInt(1000));
+    int dice = random.nextInt(40);
+    if (dice == 0 && Arrays.compareUnsigned(key, otherKey) <= 0) {
+      return changes -> changes.deleteRange(table, key, otherKey);
+    }
+    return dice < 10
+        ? changes -> changes.delete(table, key)
+        : changes -> changes.put(table, key, value);
+  }
+
+  /** Writes 1,000 rows of a kibibyte to each table. */
+  private void fill(Store store, long index) {
+    store.write(
+        at(index),
+        changes -> {
+          for (Table table : Table.values()) {
+            for (int i = 0; i < 1000; i++) {
+              changes.put(
+                  table,
+                  ByteBuffer.allocate(4).putInt((int) index * 1000 + i).array(),
+                  bytes(1024));
+            }
+          }
+        });
+  }
+
+  private static List<byte[]> chunks(Snapshot snapshot) {
+    try (snapshot) {
+      return Stream.generate(() -> snapshot.next().join())
+          .takeWhile(Optional::isPresent)
+          .map(Optional::orElseThrow)
+          .toList();
+    }
+  }
+
+  private List<byte[]> donorChunks() {
+    fill(donor.store(1), 7);
+    return chunks(donor.store(1).snapshot());
+  }
+
+  @Test
+  void eachGroupBehavesLikeItsOwnSortedMap() throws IOException {
+    List<Store> models = List.of(new MemoryStore(), new MemoryStore());
+    for (int index = 1; index <= 300; index++) {
+      int group = random.nextInt(models.size());
+      List<Consumer<Changes>> changes =
+          Stream.generate(this::someChange).limit(random.nextInt(100)).toList();
+      for (Store store : List.of(models.get(group), stores.store(group))) {
+        store.write(at(index), into -> changes.forEach(change -> change.accept(into)));
+      }
+      if (index % 100 == 0) {
+        reopen();
+      } else if (index % 20 == 0) {
+        stores.flush().join();
+      }
+      for (int checked = 0; checked < models.size(); checked++) {
+        assertSame(stores.store(checked), models.get(checked));
+      }
+    }
+  }
+
+  private void assertSame(Store store, Store model) {
+    assertThat(store.checkpoint()).isEqualTo(model.checkpoint());
+    assertThat(rows(store)).isEqualTo(rows(model));
+    for (Table table : Table.values()) {
+      byte[] key = someKey();
+      assertThat(store.get(table, key)).isEqualTo(model.get(table, key));
+      assertThat(rows(store, table, LOWEST, key)).isEqualTo(rows(model, table, LOWEST, key));
+      assertThat(rows(store, table, key, HIGHEST)).isEqualTo(rows(model, table, key, HIGHEST));
+    }
+  }
+
+  @Test
+  void aSnapshotIsFrozenAndReplacesOneGroupInOneStep() throws IOException {
+    fill(donor.store(1), 7);
+    fill(donor.store(2), 8);
+    List<String> frozen = rows(donor.store(1));
+    Snapshot snapshot = donor.store(1).snapshot();
+    donor.store(1).write(at(9), changes -> changes.deleteRange(Table.RESULTS, LOWEST, HIGHEST));
+    fill(stores.store(1), 2);
+    fill(stores.store(2), 3);
+    List<String> before = rows(stores.store(1));
+    List<String> neighbour = rows(stores.store(2));
+
+    Restore restore = stores.store(1).restore(snapshot.checkpoint());
+    for (byte[] chunk : chunks(snapshot)) {
+      assertThat(chunk.length).isLessThan((1 << 20) + 100);
+      restore.write(chunk).join();
+    }
+    assertThat(rows(stores.store(1))).isEqualTo(before);
+    restore.commit().join();
+
+    assertThat(rows(stores.store(1))).isEqualTo(frozen);
+    assertThat(reopenAndCountRows()).isEqualTo(frozen.size() + neighbour.size());
+    assertThat(stores.store(1).checkpoint()).isEqualTo(at(7));
+    assertThat(rows(stores.store(1))).isEqualTo(frozen);
+    assertThat(rows(stores.store(2))).isEqualTo(neighbour);
+  }
+
+  @Test
+  void aDamagedSkippedOrForeignChunkIsRefused() {
+    List<byte[]> chunks = donorChunks();
+    byte[] damaged = chunks.getFirst().clone();
+    damaged[damaged.length / 2] ^= 1;
+    Store store = stores.store(1);
+
+    assertThatThrownBy(() -> store.restore(at(7)).write(damaged).join())
+        .hasMessageContaining("damaged");
+    assertThatThrownBy(() -> store.restore(at(7)).write(chunks.get(1)).join())
+        .hasMessageContaining("next");
+    assertThatThrownBy(() -> store.restore(at(8)).write(chunks.getFirst()).join())
+        .hasMessageContaining("next");
+  }
+
+  @Test
+  void halfASnapshotCannotBeCommitted() throws IOException {
+    Restore restore = stores.store(1).restore(at(7));
+    restore.write(donorChunks().getFirst()).join();
+
+    assertThatThrownBy(() -> restore.commit().join()).hasMessageContaining("not whole");
+    assertThat(stores.store(1).checkpoint()).isEqualTo(Checkpoint.ORIGIN);
+    assertThat(reopenAndCountRows()).isZero();
+  }
+
+  @Test
+  void anAbandonedRestoreLeavesNothing() throws IOException {
+    Restore restore = stores.store(1).restore(at(7));
+    restore.write(donorChunks().getFirst()).join();
+    restore.abandon();
+
+    assertThat(reopenAndCountRows()).isZero();
+  }
+
+  @Test
+  void anInterruptedRestoreIsCleanedUpAtTheNextStart() throws IOException {
+    stores.store(1).restore(at(7)).write(donorChunks().getFirst()).join();
+    stores.flush().join();
+
+    assertThat(reopenAndCountRows()).isPositive();
+    assertThat(reopenAndCountRows()).isZero();
+  }
+
+  @Test
+  void expiredResultsGiveTheirSpaceBack() throws Exception {
+    for (int index = 1; index <= 30; index++) {
+      byte[] key = {(byte) index};
+      stores
+          .store(1)
+          .write(
+              at(index),
+              changes -> {
+                changes.deleteRange(Table.RESULTS, LOWEST, key);
+                changes.put(Table.RESULTS, key, bytes(1 << 20));
+              });
+      stores.flush().join();
+    }
+
+    for (int waits = 0; waits < 300 && sizeBytes() > 5 << 20; waits++) {
+      Thread.sleep(100);
+    }
+    assertThat(sizeBytes()).isLessThanOrEqualTo(5 << 20);
+  }
+
+  private long sizeBytes() {
+    return Stream.of(root.resolve("stores").toFile().listFiles()).mapToLong(File::length).sum();
+  }
+}
