@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One node of a {@link LocalCluster}, through all its processes, and what can befall it. */
 public final class LocalNode {
-  private static final int LOG_LINES_SHOWN = 15;
+  private static final int LOG_LINES_SHOWN = 5;
 
   private final Launcher launcher;
   private final Path home;
@@ -147,8 +147,9 @@ public final class LocalNode {
     }
   }
 
+  /** Quotes the log, less its stack frames, since a temporary cluster is about to delete it. */
   IOException failure(String what) throws IOException {
-    List<String> lines = new String(Files.readAllBytes(log()), UTF_8).lines().toList();
+    List<String> lines = new String(Files.readAllBytes(log()), UTF_8).lines().filter(line -> !line.startsWith("\t")).toList();
     List<String> last = lines.subList(Math.max(0, lines.size() - LOG_LINES_SHOWN), lines.size());
     return new IOException(name() + " " + what + ". Its log ends:\n" + String.join("\n", last));
   }
