@@ -125,6 +125,19 @@ class BoundsTest {
   }
 
   @Test
+  void aWaitingClaimEndsAsSoonAsItsReplyCouldNotBeSent() throws Exception {
+    node = new TestPorts(new PortLimits(MANY, PLENTY, SHORT, MANY, MANY));
+    NativeSocket client = node.greeted().send(waitingClaim(1));
+    Call claim = node.backend.nextCall();
+    client.out.writeInt(9);
+
+    assertThat(client.receive().hasFailure()).isTrue();
+    assertThat(client.in.read()).isNegative();
+
+    assertThat(claim.caller().isGone()).isTrue();
+  }
+
+  @Test
   void whenBuffersAreFullLargeRequestsAreRefusedAndSmallOnesPass() throws Exception {
     node = new TestPorts(new PortLimits(MANY, 1, LONG, MANY, MANY));
     String unfinished = head("POST /live", "Content-Length: 999999") + " ".repeat(6_000);

@@ -6,6 +6,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.viewq.group.Invariant;
 import io.viewq.protocol.wire.Reply;
 import java.io.IOException;
 import org.slf4j.Logger;
@@ -50,7 +51,10 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
   private int sweepsAwaitingInput;
   private int sweepsAwaitingReader;
   private boolean hasNewReplies;
-  private volatile boolean closed;
+  private boolean closed;
+
+  /** Set once no reply can reach the client any more, which may be before it is closed. */
+  private volatile boolean unreachable;
 
   protected Connection(SocketChannel channel, Loop loop, Port port) {
     this.channel = channel;
@@ -124,13 +128,8 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
   }
 
   @Override
-  public final void channelInactive(ChannelHandlerContext context) {
-    closed = true;
-  }
-
-  @Override
   public final void handlerRemoved(ChannelHandlerContext context) {
-    closed = true;
+    close();
     discardInput();
     outbox.discard();
     loop.buffers().giveBack(countedBytes);
@@ -142,8 +141,8 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     fail(cause);
   }
 
-  final boolean isClosed() {
-    return closed;
+  final boolean isUnreachable() {
+    return unreachable;
   }
 
   /** Writes a reply. Returns true for the first since {@link #proceed}, which is then due. */
@@ -195,6 +194,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
 
   final void close() {
     closed = true;
+    unreachable = true;
     var _ = channel.close();
   }
 
@@ -249,6 +249,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
       close();
     } else if (phase == Phase.FINISHING) {
       phase = Phase.LINGERING;
+      unreachable = true;
       sweepsAwaitingInput = 0;
       var _ = channel.shutdownOutput();
     }
@@ -277,7 +278,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     }
     try {
       step.run();
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | Error e) {
       fail(e);
     }
   }
@@ -285,6 +286,11 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
   private void fail(Throwable cause) {
     if (cause instanceof IOException) {
       close();
+    } else if (cause instanceof Invariant.Violation) {
+      // Netty would only log it, and the node must stop.
+      Thread thread = Thread.currentThread();
+      thread.getUncaughtExceptionHandler().uncaughtException(thread, cause);
+      drop(Drop.INTERNAL_ERROR);
     } else {
       LOG.error("Closing the connection from {}", channel.remoteAddress(), cause);
       drop(Drop.INTERNAL_ERROR);

@@ -35,7 +35,7 @@ public final class Exchange implements Caller {
 
   @Override
   public boolean isGone() {
-    return abandoned || connection.isClosed();
+    return abandoned || connection.isUnreachable();
   }
 
   public void abandon() {

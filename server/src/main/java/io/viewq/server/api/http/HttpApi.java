@@ -7,6 +7,7 @@ import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.server.api.Backend;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -50,14 +51,14 @@ public final class HttpApi {
           : ZoneRoutes.find(zone, rest);
     }
     if (isBelow(GROUPS, path) && path.size() == GROUPS.size() + 1) {
-      return new Endpoint(HttpMethod.GET, (_, _) -> new Route.Pending(pages.group(path.getLast())));
+      return slowPage(() -> pages.group(path.getLast()));
     }
     return switch (String.join("/", path)) {
       case "live" -> page(pages::live);
       case "ready" -> page(pages::ready);
-      case "metrics" -> page(pages::metrics);
+      case "metrics" -> slowPage(pages::metrics);
       case "v1/cluster" -> page(pages::cluster);
-      case "v1/node" -> new Endpoint(HttpMethod.GET, (_, _) -> new Route.Pending(pages.node()));
+      case "v1/node" -> slowPage(pages::node);
       case "v1/node/recover" -> new Endpoint(HttpMethod.POST, this::recover);
       default -> null;
     };
@@ -66,11 +67,16 @@ public final class HttpApi {
   /** Recovery can lose data, so an option that it would ignore must stop it. */
   private Route recover(Received received, Target target) throws InvalidRequestException {
     target.allowOnly(List.of());
-    return new Route.Pending(JsonBody.read(received.body(), Shape.empty(), pages).recover());
+    JsonBody.read(received.body(), Shape.empty(), this);
+    return new Route.Pending(pages.recover());
   }
 
   private static Endpoint page(Supplier<Response> page) {
     return new Endpoint(HttpMethod.GET, (_, _) -> new Route.Done(page.get()));
+  }
+
+  private static Endpoint slowPage(Supplier<CompletableFuture<Response>> page) {
+    return new Endpoint(HttpMethod.GET, (_, _) -> new Route.Pending(page.get()));
   }
 
   private static boolean isBelow(List<String> prefix, List<String> path) {

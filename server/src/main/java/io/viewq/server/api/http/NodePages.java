@@ -24,9 +24,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** What a node answers by itself, also without a quorum. */
 final class NodePages {
+  private static final Logger LOG = LoggerFactory.getLogger(NodePages.class);
   private static final int ANSWER_WITHIN_SECONDS = 4;
 
   private final Backend backend;
@@ -50,10 +53,14 @@ final class NodePages {
                 + " GET /v1/node says what each group is waiting for.");
   }
 
-  Response metrics() {
+  CompletableFuture<Response> metrics() {
+    return inTime(CompletableFuture.completedFuture(registry), this::scrape);
+  }
+
+  private Response scrape(PrometheusRegistry metrics) {
     ByteArrayOutputStream text = new ByteArrayOutputStream();
     try {
-      metricsWriter.write(text, registry.scrape());
+      metricsWriter.write(text, metrics.scrape());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -106,14 +113,18 @@ final class NodePages {
         backend.recover(), groups -> Response.ok(json -> ownName(json).numbers("groups", groups)));
   }
 
-  /** Renders on the common pool, since the thread that completes the facts orders messages. */
+  /** Renders on the common pool, so that a long page delays neither messages nor clients. */
   private static <T> CompletableFuture<Response> inTime(
       CompletableFuture<T> facts, Function<T, Response> page) {
     return facts
         .thenApplyAsync(page)
         .orTimeout(ANSWER_WITHIN_SECONDS, SECONDS)
-        .exceptionally(
-            _ -> Errors.notReady("The node's replicas did not answer. Try again, or see its log."));
+        .exceptionally(NodePages::failed);
+  }
+
+  private static Response failed(Throwable cause) {
+    LOG.warn("Could not report on this node: {}", cause.toString());
+    return Errors.notReady("The node could not gather the answer. Try again, or see its log.");
   }
 
   private JsonWriter ownName(JsonWriter json) {
