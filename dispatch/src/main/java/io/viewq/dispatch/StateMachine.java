@@ -162,10 +162,9 @@ final class StateMachine {
 
   private void load() {
     String namePrefix = Long.toUnsignedString(config.clusterId(), 36) + "-" + config.group() + "-";
-    long sessionBytes = config.cacheBytes() / 3;
-    long taskBytes = config.cacheBytes() - sessionBytes;
-    sessions = new SessionTable(store, namePrefix, config.retryWindowMillis(), sessionBytes);
-    board = new TaskBoard(store, config.keepFinishedMillis(), taskBytes, listener);
+    long cacheBytes = config.cacheBytes() / 2;
+    sessions = new SessionTable(store, namePrefix, config.retryWindowMillis(), cacheBytes);
+    board = new TaskBoard(store, config.keepFinishedMillis(), cacheBytes, listener);
     checkpoint = store.checkpoint();
     writtenBack = checkpoint;
   }

@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import io.viewq.dispatch.store.Changes;
 import io.viewq.dispatch.store.Key;
+import io.viewq.dispatch.store.RowCache;
+import io.viewq.dispatch.store.RowCodec;
+import io.viewq.dispatch.store.RowReader;
+import io.viewq.dispatch.store.RowWriter;
 import io.viewq.dispatch.store.Store;
 import io.viewq.dispatch.store.Table;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.zip.CRC32C;
 
 /**
@@ -29,11 +31,16 @@ final class ResultLog {
   private static final long DIGEST_MULTIPLIER = 0x9E3779B97F4A7C15L;
   private static final Key TAIL = Key.tagged(Tags.RESULT_TAIL).build();
 
-  private final Store store;
   private final RetryWindow window;
   private final CRC32C checksum = new CRC32C();
-  private final Map<Key, byte[]> unwritten = new LinkedHashMap<>();
-  private long unwrittenBytes;
+
+  /**
+   * Holds the unwritten blocks, and those last used: a client that resends a long pipeline searches
+   * the same few again and again. Apart from the sessions' cache, so that it cannot crowd them out.
+   */
+  private final RowCache cache;
+
+  private final RowCache.Rows<byte[]> blocks;
 
   private long digest;
   private long tailNumber;
@@ -42,9 +49,10 @@ final class ResultLog {
   /** The unfinished block: records, each after its length. */
   private ByteBuffer tail = ByteBuffer.allocate(BLOCK_BYTES);
 
-  ResultLog(Store store, RetryWindow window) {
-    this.store = store;
+  ResultLog(Store store, RetryWindow window, long cacheBytes) {
     this.window = window;
+    this.cache = new RowCache(store, cacheBytes);
+    this.blocks = cache.rows(Table.RESULTS, new BlockCodec());
     byte[] row = store.get(Table.ROWS, TAIL.bytes());
     if (row != null) {
       ByteBuffer in = ByteBuffer.wrap(row);
@@ -86,17 +94,15 @@ final class ResultLog {
     return digest;
   }
 
-  long unwrittenBytes() {
-    return unwrittenBytes;
+  boolean needsWriteBack() {
+    return cache.needsWriteBack();
   }
 
   /** Hands over new blocks, and drops those that have left the window since the last call. */
   void writeBack(Changes changes, long lastMillis, long nowMillis) {
     // Otherwise a quiet group's last block would be written after its slice had been dropped.
     advanceTo(nowMillis);
-    unwritten.forEach((key, block) -> changes.put(Table.RESULTS, key.bytes(), block));
-    unwritten.clear();
-    unwrittenBytes = 0;
+    cache.writeBack(changes);
     changes.put(Table.ROWS, TAIL.bytes(), tailRow());
 
     long from = sliceOf(window.startMillis(lastMillis));
@@ -115,8 +121,8 @@ final class ResultLog {
   }
 
   private void endBlock(byte[] block) {
-    unwritten.put(key(tailSlice, tailNumber++), block);
-    unwrittenBytes += block.length;
+    blocks.create(key(tailSlice, tailNumber++), block);
+    cache.trim();
     tail = ByteBuffer.allocate(BLOCK_BYTES);
   }
 
@@ -124,11 +130,9 @@ final class ResultLog {
     if (number == tailNumber) {
       return tail.array();
     }
-    Key key = key(slice, number);
-    byte[] block = unwritten.get(key);
-    return block != null
-        ? block
-        : requireNonNull(store.get(Table.RESULTS, key.bytes()), "a block of results is missing");
+    byte[] block = blocks.get(key(slice, number));
+    cache.trim();
+    return requireNonNull(block, "a block of results is missing");
   }
 
   private byte[] tailRow() {
@@ -146,5 +150,24 @@ final class ResultLog {
 
   private static Key key(long slice, long number) {
     return Key.tagged(Tags.RESULT_BLOCK).number(slice).number(number).build();
+  }
+
+  private static final class BlockCodec implements RowCodec<byte[]> {
+    @Override
+    public void write(byte[] block, RowWriter out) {
+      out.unsigned(block.length).raw(block, 0, block.length);
+    }
+
+    @Override
+    public byte[] read(Key key, RowReader in) {
+      byte[] block = new byte[in.unsignedInt()];
+      in.raw(block, 0, block.length);
+      return block;
+    }
+
+    @Override
+    public int heapBytes(byte[] block) {
+      return block.length;
+    }
   }
 }

@@ -21,7 +21,6 @@ public final class SessionTable {
 
   private final Store store;
   private final RetryWindow window;
-  private final long maxUnwrittenResultBytes;
   private final RowCache cache;
   private final ResultLog log;
   private final Results results;
@@ -39,9 +38,8 @@ public final class SessionTable {
     this.store = store;
     this.window = RetryWindow.promising(retryWindowMillis);
     checkFormat(store, window);
-    this.maxUnwrittenResultBytes = cacheBytes / 2;
-    this.cache = new RowCache(store, cacheBytes / 2);
-    this.log = new ResultLog(store, window);
+    this.cache = new RowCache(store, cacheBytes / 3);
+    this.log = new ResultLog(store, window, cacheBytes - cacheBytes / 3);
     this.results = new Results(window, log, cache);
     this.sessions = new Sessions(namePrefix, window, cache);
     this.writtenBackMillis = store.checkpoint().elapsedMillis();
@@ -95,7 +93,7 @@ public final class SessionTable {
 
   /** Whether unwritten changes have outgrown the cache, so that it is time to write back. */
   public boolean needsWriteBack() {
-    return cache.needsWriteBack() || log.unwrittenBytes() > maxUnwrittenResultBytes;
+    return cache.needsWriteBack() || log.needsWriteBack();
   }
 
   /** Looks for a few expired sessions, for the next write-back to delete. */

@@ -41,15 +41,32 @@ class SessionTableTest {
       stored.decide(session, seq, RESULT);
     }
     assertThat(stored.store.calls).as("look-ups of new SEQs").isEqualTo(calls);
-    stored.reload(CACHE_BYTES);
+    stored.reload(0);
     assertThat(stored.store.contents.size(Table.RESULTS)).isLessThan(results / 100);
 
     for (long seq = 1; seq <= results; seq += 97) {
       calls = stored.store.calls;
       assertThat(stored.check(session, seq))
           .isEqualTo(new Verdict.Done(seq, RESULT.toByteString()));
-      assertThat(stored.store.calls - calls).isLessThanOrEqualTo(2 * 17);
+      assertThat(stored.store.calls - calls).isLessThanOrEqualTo(1 + 2 * 17);
     }
+  }
+
+  @Test
+  void aResentPipelineReadsEachBlockAboutOnce() {
+    int results = 50_000;
+    for (long seq = 1; seq <= results; seq++) {
+      stored.decide(session, seq, RESULT);
+    }
+    stored.reload(CACHE_BYTES);
+    int calls = stored.store.calls;
+
+    for (long seq = 1; seq <= results; seq++) {
+      assertThat(stored.check(session, seq)).isInstanceOf(Verdict.Done.class);
+    }
+
+    assertThat(stored.store.calls - calls)
+        .isLessThan(2 * stored.store.contents.size(Table.RESULTS));
   }
 
   @Test
