@@ -1,9 +1,6 @@
 package io.viewq.dispatch.store;
 
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -51,14 +48,8 @@ public final class RowCache {
 
   /** Hands over all unwritten changes. The store must have them before the next call. */
   public void writeBack(Changes changes) {
-    List<Slot<?>> slots = new ArrayList<>();
-    for (Link link = dirty.next; link instanceof Slot<?> slot; link = link.next) {
-      slots.add(slot);
-    }
-    // A sorted store takes neighbouring keys faster.
-    slots.sort(Comparator.comparing(slot -> slot.key));
     RowWriter out = new RowWriter();
-    for (Slot<?> slot : slots) {
+    while (dirty.next instanceof Slot<?> slot) {
       slot.write(changes, out);
       slot.moveTo(clean);
     }
