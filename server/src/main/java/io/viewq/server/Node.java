@@ -6,6 +6,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.viewq.group.Clock;
 import io.viewq.server.api.Backend;
 import io.viewq.server.api.ClientPorts;
@@ -100,9 +101,9 @@ public final class Node implements AutoCloseable {
     EventLoopGroup loops = clientLoops(sizing);
     closers.push(() -> loops.shutdownGracefully(0, 0, MILLISECONDS).awaitUninterruptibly());
     Address address = config.address();
-    clientPorts =
-        ClientPorts.open(
-            address.host(), address.port(), backend, NodeMetrics.of(host, router, storage), loops);
+    String listenHost = config.local(address.port()).getHostString();
+    PrometheusRegistry metrics = NodeMetrics.of(host, router, storage);
+    clientPorts = ClientPorts.open(listenHost, address.port(), backend, metrics, loops);
 
     host.start();
     router.start();
