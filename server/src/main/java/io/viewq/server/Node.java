@@ -122,10 +122,10 @@ public final class Node implements AutoCloseable {
   /** Hands this node's groups over, lets its requests finish, saves its state and closes it. */
   public void stop() {
     LOG.info("stopping");
-    host.retire();
+    BooleanSupplier handedOver = host.retire();
     clientPorts.stopAccepting();
     boolean hasSuccessors = config.cluster().replicas() > 1;
-    if (hasSuccessors && !await(() -> !host.sequencesAnyGroup(), HANDOVER_MILLIS)) {
+    if (hasSuccessors && !await(handedOver, HANDOVER_MILLIS)) {
       LOG.warn("some groups found no other sequencer in time");
     }
     clientPorts.close();

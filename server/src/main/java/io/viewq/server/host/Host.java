@@ -12,6 +12,7 @@ import io.viewq.storage.log.SharedLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -87,10 +88,6 @@ public final class Host implements AutoCloseable {
     return !isRetiring && !isStuck() && groups.stream().allMatch(group -> group.status().ready());
   }
 
-  public boolean sequencesAnyGroup() {
-    return groups.stream().anyMatch(group -> group.status().role() == Status.Role.SEQUENCER);
-  }
-
   public CompletableFuture<List<ReplicaState>> replicas() {
     return ask(() -> groups.stream().map(Host::stateOf).toList());
   }
@@ -109,10 +106,20 @@ public final class Host implements AutoCloseable {
         });
   }
 
-  /** Begins to hand over every group that this node sequences. */
-  public void retire() {
+  /**
+   * Begins to hand over every group that this node sequences.
+   *
+   * @return tells whether the groups that were serving do so again, under other sequencers. Until
+   *     then a successor may need this node's log
+   */
+  public BooleanSupplier retire() {
     isRetiring = true;
+    List<HostedGroup> serving = groups.stream().filter(group -> group.status().serving()).toList();
     groups.forEach(group -> group.replica().execute(Replica::retire));
+    return () ->
+        serving.stream()
+            .map(HostedGroup::status)
+            .allMatch(status -> status.serving() && status.role() != Status.Role.SEQUENCER);
   }
 
   /** Makes the state that the groups have reached durable in the store. */
