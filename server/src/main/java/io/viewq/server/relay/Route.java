@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The errands that are with one other node, and the link to it, which is opened on demand. */
 final class Route implements Dialer.Outcome, Link.Listener {
-  /** For so long after a failure, errands go elsewhere without waiting for a connection. */
-  private static final int SHUN_MILLIS = 5_000;
+  /** A peer that is down is dialled for so long after it was last wanted, and then forgotten. */
+  private static final int WATCH_MILLIS = 5_000;
 
   private static final int REDIAL_MILLIS = 100;
 
@@ -39,7 +39,9 @@ final class Route implements Dialer.Outcome, Link.Listener {
   private boolean isDialling;
   private long lastId;
   private long usedMillis;
-  private long failedMillis = Long.MIN_VALUE;
+  private long failedMillis;
+  // While this is set, errands go elsewhere at once, and redials find out when to clear it.
+  private boolean isDown;
 
   Route(NodeId peer, Dialer dialer, Clock clock, Owner owner) {
     this.peer = peer;
@@ -52,46 +54,48 @@ final class Route implements Dialer.Outcome, Link.Listener {
     return peer;
   }
 
-  /** Takes an errand, or returns false if the peer could not be reached a moment ago. */
+  /** Takes an errand, or returns false if the peer is known to be out of reach. */
   boolean take(Errand errand) {
     usedMillis = clock.monotonicMillis();
-    if (link == null) {
-      if (!isDialling && failedMillis < usedMillis - REDIAL_MILLIS) {
-        isDialling = true;
-        dialer.dial(peer, this);
-      }
-      if (failedMillis > usedMillis - SHUN_MILLIS) {
-        return false;
-      }
-    } else if (!link.hasRoom()) {
-      errand.reply(Refusals.OVERLOADED);
-      return true;
+    if (isDown) {
+      return false;
     }
-    errands.put(++lastId, errand);
-    if (link != null) {
+    if (link == null) {
+      errands.put(++lastId, errand);
+      dial();
+    } else if (link.hasRoom()) {
+      errands.put(++lastId, errand);
       send(link, lastId, errand);
+    } else {
+      errand.reply(Refusals.OVERLOADED);
     }
     return true;
   }
 
-  /** Drops the errands that are overdue or no longer wanted. Returns whether the route is idle. */
-  boolean sweep() {
+  /**
+   * Drops the errands that are overdue or no longer wanted, and looks after the link.
+   *
+   * @param isSuspected whether the failure detector has given the peer up, for now
+   * @return whether the route is of no further use
+   */
+  boolean sweep(boolean isSuspected) {
     long nowMillis = clock.monotonicMillis();
     errands.entrySet().removeIf(entry -> dropIfOver(entry.getKey(), entry.getValue(), nowMillis));
-    return errands.isEmpty() && !isDialling && nowMillis - usedMillis > IDLE_MILLIS;
-  }
-
-  /** Closes the link, if there is one. Its errands go elsewhere. */
-  void disconnect() {
-    if (link != null) {
+    boolean isIdle = errands.isEmpty() && !isDialling && nowMillis - usedMillis > IDLE_MILLIS;
+    if (link != null && (isSuspected || isIdle)) {
       link.close();
+    } else if (isSuspected || nowMillis - usedMillis > WATCH_MILLIS) {
+      isDown = false;
+    } else if (isDown && nowMillis - failedMillis >= REDIAL_MILLIS) {
+      dial();
     }
+    return isIdle;
   }
 
   @Override
   public void connected(Connection connection) {
     isDialling = false;
-    failedMillis = Long.MIN_VALUE;
+    isDown = false;
     Link opened = connection.open(this);
     link = opened;
     errands.forEach((id, errand) -> send(opened, id, errand));
@@ -133,6 +137,13 @@ final class Route implements Dialer.Outcome, Link.Listener {
     }
   }
 
+  private void dial() {
+    if (!isDialling) {
+      isDialling = true;
+      dialer.dial(peer, this);
+    }
+  }
+
   private void send(Link to, long id, Errand errand) {
     new RelayFrame.Ask(id, errand.insists(), errand.request(clock.monotonicMillis())).sendOn(to);
   }
@@ -155,6 +166,7 @@ final class Route implements Dialer.Outcome, Link.Listener {
   }
 
   private List<Errand> giveUp() {
+    isDown = true;
     failedMillis = clock.monotonicMillis();
     List<Errand> left = List.copyOf(errands.values());
     errands.clear();

@@ -129,16 +129,8 @@ public final class Router implements AutoCloseable {
   }
 
   private void sweep() {
-    routes.values().removeIf(this::sweep);
+    routes.values().removeIf(route -> route.sweep(replicas.suspects(route.peer())));
     returnedHere.removeIf(this::endIfOver);
-  }
-
-  private boolean sweep(Route route) {
-    boolean isIdle = route.sweep();
-    if (isIdle || replicas.suspects(route.peer())) {
-      route.disconnect();
-    }
-    return isIdle;
   }
 
   /** The replica here keeps its own deadline, but knows nothing of the time spent elsewhere. */

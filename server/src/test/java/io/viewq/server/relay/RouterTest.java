@@ -138,9 +138,20 @@ class RouterTest {
   }
 
   @Test
-  void anOutsiderThatReachesNoReplicaRefuses() throws Exception {
+  void anOutsiderRefusesWhileItReachesNoReplica() throws Exception {
     nodes.subList(0, 3).forEach(FakeNode::close);
     assertThat(codeOf(node(4).ask(claim(0)))).isEqualTo(ErrorCode.NO_QUORUM);
+
+    nodes.set(1, new FakeNode(2));
+    await(
+        "n4 to find n2 again",
+        () -> {
+          node(4).ask(claim(0));
+          return !arrivals.isEmpty();
+        });
+    node(2).close();
+    assertThat(arrivals).allMatch(arrival -> arrival.node == 2);
+    arrivals.clear();
   }
 
   @Test

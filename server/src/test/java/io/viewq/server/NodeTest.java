@@ -1,0 +1,140 @@
+package io.viewq.server;
+
+import static io.viewq.server.TestClusters.await;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.group.NodeId;
+import io.viewq.protocol.Replies;
+import io.viewq.protocol.Zones;
+import io.viewq.protocol.wire.Enqueue;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.GetQueue;
+import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.OpenSession;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Write;
+import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.config.NodeConfig;
+import io.viewq.server.config.Sizing;
+import io.viewq.storage.identity.MappedWitness;
+import io.viewq.storage.identity.Owner;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Four whole nodes in one process. The zone's group is on n1, n2 and n3. */
+@Timeout(TestClusters.LIMIT_SECONDS * 2)
+class NodeTest {
+  private static final String ZONE = "bay";
+
+  private final ClusterConfig cluster = TestClusters.cluster(4, 2, 3);
+  private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+  private final Map<Integer, Node> nodes = new TreeMap<>();
+
+  @TempDir Path disks;
+
+  @AfterEach
+  void noNodeFailed() throws IOException {
+    nodes.values().forEach(Node::close);
+    for (int number = 1; number <= 4; number++) {
+      MappedWitness.delete(new Owner(cluster.name(), new NodeId(number)));
+    }
+    assertThat(failures).isEmpty();
+  }
+
+  @Test
+  void workSurvivesAStopACrashAndAnEmptyDisk() throws Exception {
+    assertThat(Zones.groupOf(ZONE, cluster.groups())).isZero();
+    for (int number = 1; number <= 4; number++) {
+      start(number, "first");
+    }
+    awaitReady();
+    OpenSession open = OpenSession.newBuilder().setWorker("w").setKey("k").build();
+    String session =
+        decide(4, Request.newBuilder().setOpenSession(open)).getSessionOpened().getSession();
+    Reply first = decide(4, enqueue(session, 1));
+    assertThat(first.hasEnqueued()).isTrue();
+
+    nodes.remove(1).stop();
+    assertThat(decide(4, enqueue(session, 2)).hasEnqueued()).isTrue();
+
+    start(1, "second");
+    awaitReady();
+    nodes.remove(2).close();
+    assertThat(decide(1, enqueue(session, 1)))
+        .isEqualTo(first.toBuilder().setReplayed(true).build());
+    assertThat(decide(3, countTasks()).getQueue().getReady()).isEqualTo(2);
+
+    nodes.remove(3).close();
+    while (send(4, countTasks()).getFailure().getCode() != ErrorCode.NO_QUORUM) {
+      Thread.sleep(20);
+    }
+    assertThat(nodes.get(1).backend().isReady()).isFalse();
+
+    start(2, "first");
+    start(3, "first");
+    awaitReady();
+    assertThat(decide(2, countTasks()).getQueue().getReady()).isEqualTo(2);
+  }
+
+  @Test
+  void aNodeThatCannotHaveItsPortSaysSoAndLetsGoOfTheRest() throws Exception {
+    NodeConfig config = new NodeConfig(new NodeId(1), cluster);
+    try (ServerSocket squatter = new ServerSocket()) {
+      squatter.bind(config.local(config.address().port()));
+      assertThatThrownBy(() -> start(1, "first"))
+          .isInstanceOf(IOException.class)
+          .hasMessageContaining("17400");
+    }
+    start(1, "first");
+  }
+
+  private void start(int number, String disk) throws IOException {
+    NodeConfig config = new NodeConfig(new NodeId(number), cluster);
+    Path data = disks.resolve(disk + number);
+    nodes.put(number, Node.start(config, data, new Sizing(2, 1, 4 << 20), failures::add));
+  }
+
+  private void awaitReady() throws InterruptedException {
+    await("ready", () -> nodes.values().stream().allMatch(node -> node.backend().isReady()));
+  }
+
+  /** Repeats a request, as a client would, until it has a final answer. */
+  private Reply decide(int node, Request.Builder request) throws Exception {
+    Reply reply = send(node, request);
+    while (Replies.asksForRetry(reply.getFailure().getCode())) {
+      Thread.sleep(20);
+      reply = send(node, request);
+    }
+    return reply;
+  }
+
+  private Reply send(int node, Request.Builder request) throws Exception {
+    RecordingCaller caller = new RecordingCaller();
+    nodes.get(node).backend().submit(ValidRequest.of(request.setZone(ZONE).build()), caller);
+    return caller.await();
+  }
+
+  private static Request.Builder enqueue(String session, long seq) {
+    NewTask task = NewTask.newBuilder().setPayload(ByteString.copyFromUtf8("1")).build();
+    Enqueue enqueue = Enqueue.newBuilder().setQueue("pick").addTasks(task).build();
+    return Request.newBuilder()
+        .setWrite(Write.newBuilder().setSession(session).setSeq(seq).setEnqueue(enqueue));
+  }
+
+  private static Request.Builder countTasks() {
+    return Request.newBuilder().setGetQueue(GetQueue.newBuilder().setQueue("pick"));
+  }
+}
