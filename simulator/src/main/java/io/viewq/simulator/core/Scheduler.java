@@ -27,11 +27,6 @@ public final class Scheduler {
     return nowMicros / MICROS_PER_MILLI;
   }
 
-  /** Returns how many events there have been, those still to run included. */
-  public long events() {
-    return added;
-  }
-
   public void afterMicros(long micros, Runnable action) {
     events.add(new Event(nowMicros + micros, added++, action));
   }

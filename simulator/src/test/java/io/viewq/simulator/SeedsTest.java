@@ -1,0 +1,42 @@
+package io.viewq.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.api.Test;
+import io.viewq.simulator.core.Trace;
+import org.junit.jupiter.params.provider.ValueSource;
+final class SeedsTest {
+  static LongStream seeds() {
+    return LongStream.rangeClosed(1, 100);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void everyPromiseHolds(long seed) {
+    Outcome outcome = Outcome.of(seed, Trace.Printing.NONE);
+    if (outcome.failure() != null) {
+      throw new AssertionError("replay with: " + outcome.replayCommand(), outcome.failure());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void aSeedRunsTheSameWayAgainAlsoWhenTraced(long seed) {
+    List<String> lines = new ArrayList<>();
+    Outcome silent = Outcome.of(seed, Trace.Printing.NONE);
+    Outcome traced = Outcome.of(seed, new Trace.Printing(0, lines::add));
+
+    assertThat(traced).isEqualTo(silent);
+    assertThat(lines).anyMatch(line -> line.contains("VIEW"));
+  }
+
+  @Test
+  void seedsDiffer() {
+    assertThat(Outcome.of(1, Trace.Printing.NONE).traceHash())
+        .isNotEqualTo(Outcome.of(2, Trace.Printing.NONE).traceHash());
+  }
+}

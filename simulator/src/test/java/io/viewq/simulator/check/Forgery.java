@@ -1,0 +1,133 @@
+package io.viewq.simulator.check;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.viewq.simulator.observe.Observation.Answered;
+import io.viewq.simulator.observe.Attempt;
+import io.viewq.group.Checkpoint;
+import io.viewq.simulator.observe.Observation.Delivered;
+import io.viewq.group.Epoch;
+import io.viewq.protocol.wire.ErrorCode;
+import java.util.function.Function;
+import java.util.HashMap;
+import io.viewq.group.Incarnation;
+import java.util.List;
+import io.viewq.simulator.observe.Observation.Logged;
+import java.util.Map;
+import io.viewq.simulator.observe.MessageId;
+import io.viewq.simulator.observe.Observation.Multicast;
+import io.viewq.group.NodeId;
+import io.viewq.simulator.observe.Observation;
+import io.viewq.simulator.observe.Operation;
+import io.viewq.simulator.observe.ReplicaId;
+import io.viewq.protocol.Replies;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import io.viewq.simulator.observe.Observation.Requested;
+import io.viewq.group.Roster;
+import io.viewq.simulator.observe.Observation.Started;
+import java.util.stream.Stream;
+import io.viewq.simulator.observe.Observation.Synced;
+import io.viewq.group.View;
+import io.viewq.simulator.observe.Observation.ViewDelivered;
+import io.viewq.protocol.wire.Write;
+/** Feeds one checker a made-up history of three replicas, which begins with a founded view. */
+final class Forgery {
+  static final ReplicaId A = new ReplicaId(new NodeId(1), 0);
+  static final ReplicaId B = new ReplicaId(new NodeId(2), 0);
+  static final ReplicaId C = new ReplicaId(new NodeId(3), 0);
+  static final Incarnation SEATED = new Incarnation(1, 1);
+
+  long nowMillis;
+  private final History history = new History(() -> nowMillis);
+  private final Checker checker;
+  private final Map<ReplicaId, Integer> multicasts = new HashMap<>();
+  private int operations;
+  private int attempts;
+
+  Forgery(Function<History, Checker> checker) {
+    this.checker = checker.apply(history);
+    for (ReplicaId replica : List.of(A, B, C)) {
+      see(new Started(replica, replica.node().number(), SEATED, Checkpoint.ORIGIN));
+      sync(replica, 1);
+    }
+    List.of(A, B, C).forEach(replica -> deliverView(replica, 1, A, B, C));
+  }
+
+  void see(Observation observation) {
+    checker.observe(observation);
+    history.observe(observation);
+  }
+
+  void finish() {
+    checker.finish();
+  }
+
+  /** Asserts that the step, and nothing before it, breaks the rule. */
+  void assertBreaks(String rule, Runnable step) {
+    assertThatThrownBy(step::run).isInstanceOf(CheckFailure.class).hasMessageContaining(rule);
+  }
+
+  void sync(ReplicaId replica, long index) {
+    Logged entry = new Logged(replica, index, 0);
+    see(entry);
+    see(new Synced(entry));
+  }
+
+  MessageId multicast(ReplicaId sender) {
+    MessageId id = new MessageId(sender.node().number(), multicasts.merge(sender, 1, Integer::sum));
+    see(new Multicast(sender, id));
+    return id;
+  }
+
+  void deliver(ReplicaId replica, MessageId message) {
+    deliverStamped(replica, message, nowMillis);
+  }
+
+  void deliverStamped(ReplicaId replica, MessageId message, long timeMillis) {
+    Checkpoint before = history.reachedBy(replica);
+    long next = before.position() + 1;
+    Checkpoint after = new Checkpoint(next, next, timeMillis, 0, before.views());
+    see(new Delivered(replica, new NodeId(message.life()), List.of(message), after));
+  }
+
+  void deliverView(ReplicaId replica, long id, ReplicaId... members) {
+    long next = history.reachedBy(replica).position() + 1;
+    List<NodeId> nodes = Stream.of(members).map(ReplicaId::node).toList();
+    Roster roster = new Roster(nodes.stream().map(node -> new Roster.Seat(node, SEATED)).toList());
+    View view =
+        new View(id, next, Epoch.NONE, nodes.getFirst(), nodes, roster, View.Cause.FAILOVER, "", true, 0, 0);
+    var views = List.of(new Checkpoint.DeliveredView(view, next, 0));
+    see(new ViewDelivered(replica, view, new Checkpoint(next, next, nowMillis, 0, views)));
+  }
+
+  Attempt ask(Request.Builder request) {
+    return askAgain(new Operation(operations++, 0, request.setZone("zone").build()));
+  }
+
+  Attempt ask(Write.Builder write) {
+    return ask(Request.newBuilder().setWrite(write));
+  }
+
+  Attempt askAgain(Operation operation) {
+    Attempt attempt = new Attempt(attempts++, operation, A.node(), false);
+    see(new Requested(attempt));
+    return attempt;
+  }
+
+  /** Answers from A's present position. */
+  void answer(Attempt attempt, Reply.Builder reply) {
+    see(new Answered(attempt, reply.setPosition(history.reachedBy(A).position()).build()));
+  }
+
+  void refuse(Attempt attempt, ErrorCode code) {
+    see(new Answered(attempt, Replies.failure(code, "refused")));
+  }
+
+  /** Has a write ordered, delivered at A and answered. */
+  Operation apply(Write.Builder write, Reply.Builder reply) {
+    Attempt attempt = ask(write);
+    deliver(A, multicast(A));
+    answer(attempt, reply);
+    return attempt.operation();
+  }
+}

@@ -1,0 +1,151 @@
+package io.viewq.simulator.check;
+
+import io.viewq.simulator.observe.Observation.BarrierAsked;
+import io.viewq.simulator.observe.Observation.BarrierPassed;
+import io.viewq.group.Checkpoint;
+import io.viewq.group.Incarnation;
+import io.viewq.simulator.observe.Observation.Installed;
+import io.viewq.simulator.observe.Observation.Installing;
+import java.util.List;
+import io.viewq.simulator.observe.Observation.Logged;
+import io.viewq.simulator.observe.MessageId;
+import io.viewq.simulator.observe.Observation.ProofLost;
+import io.viewq.simulator.observe.Observation.Started;
+import io.viewq.group.Status;
+import io.viewq.simulator.observe.Observation.StatusChanged;
+import io.viewq.simulator.observe.Observation.Stopped;
+import io.viewq.simulator.observe.Observation.Synced;
+import org.junit.jupiter.api.Test;
+import static io.viewq.simulator.check.Forgery.A;
+import static io.viewq.simulator.check.Forgery.B;
+import static io.viewq.simulator.check.Forgery.C;
+
+/** Each checker of the group layer accepts a history up to its one wrong step. */
+final class GroupCheckersTest {
+  private static final Status READY = new Status(Status.Role.FOLLOWER, A.node(), true, true, 0, "");
+
+  @Test
+  void twoOrders() {
+    Forgery run = new Forgery(TotalOrderChecker::new);
+    MessageId x = run.multicast(A);
+    MessageId y = run.multicast(B);
+    run.deliver(A, x);
+    run.deliver(B, x);
+    run.assertBreaks("disagree on a position", () -> run.deliver(C, y));
+  }
+
+  @Test
+  void aViewWhereAnotherReplicaHadAMessage() {
+    Forgery run = new Forgery(TotalOrderChecker::new);
+    run.deliver(A, run.multicast(C));
+    run.assertBreaks("disagree on a position", () -> run.deliverView(B, 2, A, B));
+  }
+
+  @Test
+  void aSnapshotOfAStateThatNeverWas() {
+    Forgery run = new Forgery(TotalOrderChecker::new);
+    Checkpoint unheardOf = new Checkpoint(9, 9, 0, 0, List.of());
+    run.assertBreaks("never delivered", () -> run.see(new Installing(B, unheardOf)));
+  }
+
+  @Test
+  void deliveryBeforeAMajorityHasSynced() {
+    Forgery run = new Forgery(history -> new DurabilityChecker(history, 2));
+    run.sync(A, 2);
+    run.see(new Logged(B, 2, 0));
+    run.see(new Synced(new Logged(C, 2, 77)));
+    run.assertBreaks("before a majority had synced", () -> run.deliver(A, run.multicast(A)));
+  }
+
+  @Test
+  void aViewWithoutAMajorityOfTheOneBefore() {
+    Forgery run = new Forgery(history -> new PrimaryViewChecker(history, 2));
+    run.deliverView(B, 2, A, B);
+    run.assertBreaks("lacks a majority of the one before", () -> run.deliverView(B, 3, B, C));
+  }
+
+  @Test
+  void aMessageFromARemovedMember() {
+    Forgery run = new Forgery(history -> new PrimaryViewChecker(history, 2));
+    MessageId ghost = run.multicast(C);
+    run.deliverView(A, 2, A, B);
+    run.assertBreaks("from outside the view", () -> run.deliver(A, ghost));
+  }
+
+  @Test
+  void aWriteWhileMostMembersAreDown() {
+    Forgery run = new Forgery(history -> new PrimaryViewChecker(history, 2));
+    MessageId inTime = run.multicast(A);
+    run.see(new Stopped(B));
+    run.see(new Stopped(C));
+    run.nowMillis++;
+    run.deliver(A, inTime);
+    run.assertBreaks("most of the view was down", () -> run.deliver(A, run.multicast(A)));
+  }
+
+  @Test
+  void anIncarnationThatOutlivesItsProof() {
+    Forgery run = new Forgery(CatchUpChecker::new);
+    Started restart = new Started(B, 4, Forgery.SEATED, Checkpoint.ORIGIN);
+    run.see(restart);
+    run.see(new ProofLost(B.node()));
+    run.assertBreaks("without proof", () -> run.see(restart));
+  }
+
+  @Test
+  void aBlankReplicaThatIsReadyUnadmitted() {
+    Forgery run = new Forgery(CatchUpChecker::new);
+    run.see(new StatusChanged(B, READY));
+    run.see(new Started(B, 4, new Incarnation(2, 2), Checkpoint.ORIGIN));
+    run.deliverView(B, 1, A, B, C);
+    run.assertBreaks("its admission", () -> run.see(new StatusChanged(B, READY)));
+  }
+
+  @Test
+  void aSendersMessagesOutOfOrder() {
+    Forgery run = new Forgery(SenderOrderChecker::new);
+    run.multicast(B);
+    MessageId second = run.multicast(B);
+    run.assertBreaks("overtook", () -> run.deliver(A, second));
+  }
+
+  @Test
+  void aMessageDeliveredTwice() {
+    Forgery run = new Forgery(SenderOrderChecker::new);
+    MessageId x = run.multicast(B);
+    run.deliver(A, x);
+    run.assertBreaks("twice", () -> run.deliver(A, x));
+  }
+
+  @Test
+  void aMessageDroppedWithoutASnapshotToExcuseIt() {
+    Forgery run = new Forgery(SenderOrderChecker::new);
+    run.multicast(B);
+    run.see(new Installed(B));
+    run.nowMillis += 10_000;
+    run.finish();
+    run.multicast(B);
+    run.nowMillis += 10_000;
+    run.assertBreaks("dropped", run::finish);
+  }
+
+  @Test
+  void aBarrierThatPassesOnALaggingReplica() {
+    Forgery run = new Forgery(BarrierChecker::new);
+    run.see(new BarrierAsked(B, 1));
+    run.deliver(A, run.multicast(A));
+    run.see(new BarrierAsked(B, 2));
+    run.see(new BarrierPassed(B, 1));
+    run.assertBreaks("too soon", () -> run.see(new BarrierPassed(B, 2)));
+  }
+
+  @Test
+  void groupTimeThatGainsOrRunsBackwards() {
+    Forgery run = new Forgery(GroupTimeChecker::new);
+    run.nowMillis = 1_000;
+    run.deliverStamped(A, run.multicast(A), 500);
+    run.nowMillis = 2_000;
+    run.assertBreaks("faster", () -> run.deliverStamped(A, run.multicast(A), 1_600));
+    run.assertBreaks("backwards", () -> run.deliverStamped(A, run.multicast(A), 499));
+  }
+}
