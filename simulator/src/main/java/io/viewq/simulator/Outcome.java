@@ -55,7 +55,7 @@ public record Outcome(
       simulation.await("the groups are founded", 30_000, cluster::isWhole);
     }
     nemesis.start();
-    world.scheduler().runFor(dice.between(5_000, 40_000));
+    world.scheduler().runFor(nemesis.campaignMillis());
     nemesis.stop();
     workload.stop();
     simulation.finish();

@@ -188,6 +188,9 @@ public final class Node {
     setDiskFull(false);
     setDiskStalled(false);
     setPaused(false);
+    if (process != null && process.isRetiring()) {
+      crash();
+    }
     start();
   }
 

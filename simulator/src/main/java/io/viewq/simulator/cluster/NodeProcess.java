@@ -34,6 +34,7 @@ final class NodeProcess {
   private final List<Lane> lanes = new ArrayList<>();
   private final List<GroupHost> hosts = new ArrayList<>();
   private boolean alive;
+  private boolean retiring;
   private int savesUnderWay;
 
   NodeProcess(Node node) throws IOException {
@@ -115,7 +116,12 @@ final class NodeProcess {
     node.stores.close();
   }
 
+  boolean isRetiring() {
+    return retiring;
+  }
+
   void retire() {
+    retiring = true;
     tellReplicas(Replica::retire);
   }
 

@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 /** Injects one seed's mix of faults, ends each after a while, and restarts what has stopped. */
 public final class Nemesis {
   private static final int IMAGE_INTERVAL_MILLIS = 8_000;
+  private static final int LONGEST_MILLIS = 25_000;
   private static final int HOUR_MILLIS = 3_600_000;
 
   private final World world;
@@ -43,8 +44,10 @@ public final class Nemesis {
     partitions = new Partitions(dice, cluster.setup().nodes());
     mix = dice.pick(dice.spread(2, Fault.values().length + 1), List.of(Fault.values()));
     climate = dice.chance(0.4) ? Weather.FAIR : Weather.draw(dice, 0.1);
-    gapMillis = dice.spread(200, 4_000);
-    longestMillis = Math.min(gapMillis * dice.spread(1, 20), 15_000);
+    // Members are removed only after seconds, which takes faults that are long and so must be few.
+    boolean slow = dice.chance(0.3);
+    gapMillis = slow ? dice.between(2_000, 6_000) : dice.spread(200, 4_000);
+    longestMillis = slow ? LONGEST_MILLIS : Math.min(gapMillis * dice.spread(1, 20), LONGEST_MILLIS);
     badClocks = dice.pick(cluster.setup().size() / 2, cluster.nodes());
   }
 
@@ -57,6 +60,11 @@ public final class Nemesis {
     cluster.nodes().forEach(node -> node.onExit(() -> afterAWhile(node::start)));
     takeImage();
     injectNext();
+  }
+
+  /** Returns how long it should run to get through a fair number of faults. */
+  public int campaignMillis() {
+    return Math.min(5_000 + gapMillis * dice.between(5, 20), 60_000);
   }
 
   /** Injects nothing more, and leaves the healing to its caller. */
@@ -181,7 +189,7 @@ public final class Nemesis {
 
   private void afterAWhile(Runnable action) {
     after(
-        dice.chance(0.5) ? dice.spread(1, longestMillis) : dice.between(0, longestMillis), action);
+        dice.chance(0.4) ? dice.spread(1, longestMillis) : dice.between(0, longestMillis), action);
   }
 
   private void after(int millis, Runnable action) {
