@@ -68,7 +68,7 @@ public final class Clients {
     Connection connection = new Connection(this, attempt, listener);
     world.report(new Requested(attempt));
     ValidRequest request = validate(attempt.request());
-    Runnable arrive = () -> cluster.node(node).submit(operation.group(), request, connection);
+    Runnable arrive = () -> connection.arrive(request);
     if (dice.chance(habits.strayRate())) {
       world.scheduler().afterMillis(dice.spread(10, STRAY_MILLIS), arrive);
     } else {

@@ -1,5 +1,8 @@
 package io.viewq.simulator.clients;
 
+import io.viewq.simulator.cluster.Node;
+import io.viewq.simulator.core.Scheduler;
+import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.dispatch.Caller;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.simulator.check.CheckFailure;
@@ -9,6 +12,9 @@ import java.util.function.Consumer;
 
 /** The way back for the reply to one attempt. */
 public final class Connection implements Caller {
+  /** The API promises some answer this long after a request's {@code wait_ms}. */
+  private static final long ANSWER_MILLIS = 5_000;
+
   private final Clients clients;
   private final Attempt attempt;
   private final Consumer<Answered> listener;
@@ -19,6 +25,21 @@ public final class Connection implements Caller {
     this.clients = clients;
     this.attempt = attempt;
     this.listener = listener;
+  }
+
+  /** Hands the request to its node, which must answer in time unless it or the caller stops. */
+  void arrive(ValidRequest request) {
+    Scheduler scheduler = clients.world.scheduler();
+    long arrivalMillis = scheduler.nowMillis();
+    Node node = clients.cluster.node(attempt.node());
+    node.submit(attempt.operation().group(), request, this);
+    scheduler.afterMillis(
+        request.request().getWrite().getWaitMs() + ANSWER_MILLIS,
+        () -> {
+          if (!answered && !closed && node.hasRunSince(arrivalMillis)) {
+            throw new CheckFailure("a request got no reply", attempt.toString());
+          }
+        });
   }
 
   @Override

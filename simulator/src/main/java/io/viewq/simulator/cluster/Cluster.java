@@ -51,17 +51,17 @@ public final class Cluster {
   /** Whether every replica is ready, in one view of its group that holds them all. */
   public boolean isWhole() {
     for (int group = 0; group < setup.groups(); group++) {
-      Optional<View> first = nodes.getFirst().view(group);
-      for (Node node : nodes) {
-        if (!node.status(group).ready() || !node.view(group).equals(first)) {
-          return false;
-        }
-      }
-      if (first.isEmpty() || first.get().members().size() < setup.size()) {
+      if (!isWhole(group)) {
         return false;
       }
     }
     return true;
+  }
+
+  private boolean isWhole(int group) {
+    Optional<View> view = nodes.getFirst().view(group);
+    return view.filter(it -> it.members().size() == setup.size()).isPresent()
+        && nodes.stream().allMatch(it -> it.status(group).ready() && it.view(group).equals(view));
   }
 
   /** Returns a line for each replica, saying where it stands. */

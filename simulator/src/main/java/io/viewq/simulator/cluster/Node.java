@@ -35,6 +35,7 @@ public final class Node {
   private @Nullable NodeProcess process;
   private Runnable onExit = () -> {};
   private Runnable onDiskCrash = this::crash;
+  private long runningSinceMillis;
   private boolean paused;
   private boolean stalled;
   private boolean full;
@@ -75,9 +76,12 @@ public final class Node {
 
   /** Takes a client's request, which is lost if the node is down. */
   public void submit(int group, ValidRequest request, Caller caller) {
-    if (process != null) {
-      process.host(group).submit(request, caller);
-    }
+    withProcess(running -> running.host(group).submit(request, caller));
+  }
+
+  /** Whether one process has run, and never been paused, since that simulated time. */
+  public boolean hasRunSince(long millis) {
+    return process != null && !paused && runningSinceMillis < millis;
   }
 
   /** Starts the process, unless it is running. */
@@ -92,6 +96,7 @@ public final class Node {
       onExit.run();
       return;
     }
+    runningSinceMillis = world.scheduler().nowMillis();
     cluster.network().connect(id);
   }
 
@@ -128,6 +133,9 @@ public final class Node {
   }
 
   public void setPaused(boolean pause) {
+    if (paused) {
+      runningSinceMillis = world.scheduler().nowMillis();
+    }
     paused = pause && process != null;
     announce(pause, "pause");
   }

@@ -1,5 +1,6 @@
 package io.viewq.simulator.cluster;
 
+import io.viewq.simulator.observe.Narrator;
 import io.viewq.group.NodeId;
 import io.viewq.simulator.core.Trace;
 import io.viewq.simulator.observe.ReplicaId;
@@ -10,8 +11,9 @@ import java.util.regex.Pattern;
 /** Prints packets, leaving out those that say nothing new on their link. */
 final class PacketPrinter {
   private static final int WIDTH = 400;
-  private static final Pattern TIMES = Pattern.compile("Millis=-?\\d+");
-  private static final Pattern ARRAYS = Pattern.compile("\\[B@\\p{XDigit}+");
+  private static final Pattern CHATTER = Pattern.compile("(Millis|round)=-?\\d+");
+  private static final Pattern BYTES = Pattern.compile("\\[B@\\w+|java\\.nio\\.\\w+\\[.*?]");
+  private static final Pattern RANDOM_ID = Pattern.compile("-?\\d{14,}");
 
   private record Topic(NodeId from, NodeId to, int group, Class<?> type) {}
 
@@ -26,8 +28,8 @@ final class PacketPrinter {
     if (!trace.isPrinting()) {
       return;
     }
-    String text = ARRAYS.matcher(packet.message().toString()).replaceAll("bytes");
-    String gist = TIMES.matcher(text).replaceAll("") + fate;
+    String text = shorten(packet.message().toString());
+    String gist = CHATTER.matcher(text).replaceAll("") + fate;
     Topic topic =
         new Topic(packet.from(), packet.to(), packet.group(), packet.message().getClass());
     if (!gist.equals(lastSaid.put(topic, gist))) {
@@ -36,5 +38,11 @@ final class PacketPrinter {
           new ReplicaId(packet.from(), packet.group()),
           () -> "  -> " + packet.to() + fate + " " + brief);
     }
+  }
+
+  private static String shorten(String text) {
+    return RANDOM_ID
+        .matcher(BYTES.matcher(text).replaceAll("..."))
+        .replaceAll(id -> Narrator.abbreviate(Long.parseLong(id.group())));
   }
 }

@@ -96,7 +96,12 @@ public final class Narrator implements Observer {
   }
 
   public static String describe(Incarnation incarnation) {
-    return "%04x.%04x".formatted(incarnation.disk() >>> 48, incarnation.start() >>> 48);
+    return abbreviate(incarnation.disk()) + "." + abbreviate(incarnation.start());
+  }
+
+  /** Returns enough of a random number to recognise it by. */
+  public static String abbreviate(long randomId) {
+    return "%04x".formatted(randomId >>> 48);
   }
 
   /** Returns a request or reply on one line. */
