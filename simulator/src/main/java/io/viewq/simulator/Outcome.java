@@ -48,7 +48,7 @@ public record Outcome(
     Simulation simulation = new Simulation(world, Setup.draw(dice), Habits.draw(dice));
     Cluster cluster = simulation.cluster();
     Workload workload = new Workload(simulation.clients());
-    Nemesis nemesis = new Nemesis(world, cluster);
+    Nemesis nemesis = new Nemesis(world, cluster, workload::feed);
     cluster.nodes().forEach(Node::start);
     workload.start();
     if (dice.chance(0.8)) {

@@ -1,14 +1,16 @@
 package io.viewq.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.simulator.core.Trace;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.api.Test;
-import io.viewq.simulator.core.Trace;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+
 final class SeedsTest {
   static LongStream seeds() {
     return LongStream.rangeClosed(1, 100);

@@ -1,11 +1,11 @@
 package io.viewq.simulator.clients;
 
-import io.viewq.simulator.cluster.Node;
-import io.viewq.simulator.core.Scheduler;
-import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.dispatch.Caller;
+import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.simulator.check.CheckFailure;
+import io.viewq.simulator.cluster.Node;
+import io.viewq.simulator.core.Scheduler;
 import io.viewq.simulator.observe.Attempt;
 import io.viewq.simulator.observe.Observation.Answered;
 import java.util.function.Consumer;

@@ -1,6 +1,8 @@
 package io.viewq.simulator.clients;
 
+import io.viewq.group.NodeId;
 import io.viewq.simulator.core.Dice;
+import java.util.ArrayList;
 import java.util.List;
 
 /** A seed's devices, and their pace. */
@@ -13,6 +15,7 @@ public final class Workload {
   private final int devices;
   private final int longestThinkMicros;
   private final double idleRate;
+  private final List<Feeder> feeders = new ArrayList<>();
   private boolean stopped;
 
   public Workload(Clients clients) {
@@ -27,9 +30,26 @@ public final class Workload {
   public void start() {
     List<String> zones = clients.cluster.setup().zones();
     List<Commands> commands = zones.stream().map(_ -> new Commands(dice.fork())).toList();
+    for (int i = 0; i < zones.size(); i++) {
+      feeders.add(new Feeder(clients, zones.get(i), commands.get(i)));
+    }
     for (int i = 0; i < devices; i++) {
       int zone = i % zones.size();
       new Device(this, zones.get(zone), "device" + i, commands.get(zone)).act();
+    }
+  }
+
+  /** Sends a few writes to a node, over the next moments. */
+  public void feed(NodeId node) {
+    Feeder feeder = dice.pick(feeders);
+    Runnable write =
+        () -> {
+          if (!stopped) {
+            feeder.feed(node);
+          }
+        };
+    for (int count = dice.spread(1, 8); count > 0; count--) {
+      clients.world.scheduler().afterMicros(dice.spread(100, 100_000), write);
     }
   }
 

@@ -63,6 +63,10 @@ public final class Network {
     interceptors.add(interceptor);
   }
 
+  void stopIntercepting(Interceptor interceptor) {
+    interceptors.remove(interceptor);
+  }
+
   /** Loses all that one node sends to another, until each such cut has been mended. */
   public void cut(NodeId from, NodeId to) {
     link(from, to).cuts++;
@@ -76,9 +80,14 @@ public final class Network {
     }
   }
 
-  /** Mends every cut and brings fair weather. What is already on its way may still be late. */
+  /** Ends every fault. What is already on its way may still be late. */
   public void heal() {
     setWeather(Weather.FAIR);
+    interceptors.clear();
+    mendAll();
+  }
+
+  public void mendAll() {
     for (NodeId from : cluster.setup().nodes()) {
       for (NodeId to : cluster.setup().nodes()) {
         while (link(from, to).cuts > 0) {
@@ -89,7 +98,8 @@ public final class Network {
   }
 
   /** Hands a packet to whichever process runs at its destination now. */
-  public void deliver(Packet packet) {
+  void deliver(Packet packet) {
+    printer.print(packet, " (released)");
     arrive(packet, packet.message().encode());
   }
 

@@ -1,8 +1,8 @@
 package io.viewq.simulator.cluster;
 
-import io.viewq.simulator.observe.Narrator;
 import io.viewq.group.NodeId;
 import io.viewq.simulator.core.Trace;
+import io.viewq.simulator.observe.Narrator;
 import io.viewq.simulator.observe.ReplicaId;
 import java.util.HashMap;
 import java.util.Map;

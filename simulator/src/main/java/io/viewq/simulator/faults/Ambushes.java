@@ -1,22 +1,17 @@
 package io.viewq.simulator.faults;
 
-import io.viewq.group.Message;
 import io.viewq.group.NodeId;
 import io.viewq.simulator.cluster.Network;
 import io.viewq.simulator.cluster.Packet;
 import io.viewq.simulator.core.Dice;
 import io.viewq.simulator.core.World;
 import java.util.ArrayDeque;
-import java.util.Comparator;
 import java.util.Deque;
-import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /** Strikes at a chosen step of the protocol: when a message of some type is next sent. */
 final class Ambushes implements Network.Interceptor {
   private static final int MOST_ARMED = 6;
-  private static final List<Class<?>> TYPES = typesOf(Message.class).toList();
 
   private final World world;
   private final Dice dice;
@@ -29,16 +24,8 @@ final class Ambushes implements Network.Interceptor {
     this.strike = strike;
   }
 
-  private static Stream<Class<?>> typesOf(Class<?> type) {
-    return type.isSealed()
-        ? Stream.of(type.getPermittedSubclasses())
-            .sorted(Comparator.comparing(Class::getName))
-            .flatMap(Ambushes::typesOf)
-        : Stream.of(type);
-  }
-
   void arm() {
-    armed.add(dice.pick(TYPES));
+    armed.add(dice.pick(MessageTypes.ALL));
     if (armed.size() > MOST_ARMED) {
       armed.remove();
     }

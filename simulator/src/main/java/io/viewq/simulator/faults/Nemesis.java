@@ -2,7 +2,9 @@ package io.viewq.simulator.faults;
 
 import io.viewq.group.NodeId;
 import io.viewq.simulator.cluster.Cluster;
+import io.viewq.simulator.cluster.Interception;
 import io.viewq.simulator.cluster.Node;
+import io.viewq.simulator.cluster.Packet;
 import io.viewq.simulator.cluster.Weather;
 import io.viewq.simulator.core.Dice;
 import io.viewq.simulator.core.World;
@@ -11,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Injects one seed's mix of faults, ends each after a while, and restarts what has stopped. */
 public final class Nemesis {
@@ -24,6 +27,8 @@ public final class Nemesis {
   private final DiskBudget budget;
   private final Ambushes ambushes;
   private final Partitions partitions;
+  private final Churn churn;
+  private final Consumer<NodeId> feed;
   private final List<Fault> mix;
   private final Weather climate;
   private final int gapMillis;
@@ -35,19 +40,23 @@ public final class Nemesis {
 
   private boolean active;
 
-  public Nemesis(World world, Cluster cluster) {
+  /** {@code feed} sends a few writes to a node. */
+  public Nemesis(World world, Cluster cluster, Consumer<NodeId> feed) {
+    this.feed = feed;
     this.world = world;
     this.cluster = cluster;
     dice = world.newDice();
     budget = new DiskBudget(cluster);
     ambushes = new Ambushes(world, this::strike);
     partitions = new Partitions(dice, cluster.setup().nodes());
+    churn = new Churn(world, cluster.network(), partitions, feed);
     mix = dice.pick(dice.spread(2, Fault.values().length + 1), List.of(Fault.values()));
     climate = dice.chance(0.4) ? Weather.FAIR : Weather.draw(dice, 0.1);
     // Members are removed only after seconds, which takes faults that are long and so must be few.
     boolean slow = dice.chance(0.3);
     gapMillis = slow ? dice.between(2_000, 6_000) : dice.spread(200, 4_000);
-    longestMillis = slow ? LONGEST_MILLIS : Math.min(gapMillis * dice.spread(1, 20), LONGEST_MILLIS);
+    longestMillis =
+        slow ? LONGEST_MILLIS : Math.min(gapMillis * dice.spread(1, 20), LONGEST_MILLIS);
     badClocks = dice.pick(cluster.setup().size() / 2, cluster.nodes());
   }
 
@@ -56,6 +65,7 @@ public final class Nemesis {
     active = true;
     world.watch(budget);
     cluster.network().intercept(ambushes);
+    cluster.network().intercept(churn);
     cluster.network().setWeather(climate);
     cluster.nodes().forEach(node -> node.onExit(() -> afterAWhile(node::start)));
     takeImage();
@@ -70,6 +80,7 @@ public final class Nemesis {
   /** Injects nothing more, and leaves the healing to its caller. */
   public void stop() {
     active = false;
+    churn.stop();
   }
 
   private void injectNext() {
@@ -78,7 +89,11 @@ public final class Nemesis {
     after(
         millis,
         () -> {
-          inject(dice.pick(mix), victim());
+          Node victim = victim();
+          if (dice.chance(0.5)) {
+            feed.accept(victim.id());
+          }
+          after(dice.spread(1, 30), () -> inject(dice.pick(mix), victim));
           injectNext();
         });
   }
@@ -101,10 +116,12 @@ public final class Nemesis {
               dice.pick(List.of(node::crash, node::reboot, this::cutPower)));
       case AMBUSH -> ambush(node);
       case PAUSE -> forAWhile(node::setPaused);
-      case SPLIT -> partition("split", partitions.split());
+      case SPLIT -> partition("split", partitions.split(node.id()));
       case ISOLATION -> partition("isolation", partitions.isolate(node.id()));
       case ONE_WAY_PARTITION -> partition("one-way partition", partitions.oneWay(node.id()));
       case BROKEN_LINKS -> partition("broken links", partitions.partial(node.id()));
+      case CHURN -> churn.begin(cluster.sequencer(0).orElse(node).id());
+      case CENSORSHIP -> censor(node.id());
       case STORM -> storm();
       case STALLED_DISK -> forAWhile(node::setDiskStalled);
       case FULL_DISK -> forAWhile(node::setDiskFull);
@@ -144,6 +161,20 @@ public final class Nemesis {
           world.trace().print("net", () -> "mends " + cuts);
           cuts.forEach(cut -> cluster.network().mend(cut.from(), cut.to()));
         });
+  }
+
+  /** Holds back some types of a node's messages, while its heartbeats say that all is well. */
+  private void censor(NodeId node) {
+    List<Class<?>> types = dice.pick(dice.between(1, MessageTypes.ALL.size()), MessageTypes.ALL);
+    Function<Packet, NodeId> end = dice.chance(0.5) ? Packet::from : Packet::to;
+    Interception held =
+        new Interception(
+            cluster.network(),
+            packet ->
+                end.apply(packet).equals(node) && types.contains(packet.message().getClass()));
+    world.trace().fault(node, "censorship");
+    afterAWhile(held::lift);
+    afterAWhile(held::release);
   }
 
   private void storm() {

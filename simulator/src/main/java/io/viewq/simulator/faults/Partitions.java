@@ -28,8 +28,10 @@ final class Partitions {
     }
   }
 
-  List<Cut> split() {
-    List<NodeId> side = dice.pick(nodes.size() / 2, nodes);
+  /** Leaves the node in a minority, usually the largest possible. */
+  List<Cut> split(NodeId node) {
+    List<NodeId> side = new ArrayList<>(dice.pick(Math.max(0, nodes.size() / 2 - 1), nodes));
+    side.add(node);
     return where(cut -> side.contains(cut.from) != side.contains(cut.to));
   }
 

@@ -11,6 +11,7 @@ import io.viewq.simulator.Simulation;
 import io.viewq.simulator.clients.Call;
 import io.viewq.simulator.clients.Habits;
 import io.viewq.simulator.cluster.Cluster;
+import io.viewq.simulator.cluster.Interception;
 import io.viewq.simulator.cluster.Node;
 import io.viewq.simulator.cluster.Packet;
 import io.viewq.simulator.cluster.Setup;
@@ -45,7 +46,6 @@ public final class Scenario {
   private final Simulation simulation;
   private final Cluster cluster;
   private final List<Observation> observed = new ArrayList<>();
-  private final List<Interception> interceptions = new ArrayList<>();
 
   /** Prepares a cluster with no node running. {@code -Dviewq.trace} prints the timeline. */
   public Scenario(Setup setup) {
@@ -115,15 +115,12 @@ public final class Scenario {
 
   /** Mends every cut. */
   public void mend() {
-    cluster.network().heal();
+    cluster.network().mendAll();
   }
 
   /** Catches the group's matching packets, to be lost or released later. Heartbeats still pass. */
   public Interception intercept(Predicate<Packet> matches) {
-    Interception interception = new Interception(cluster.network(), matches);
-    cluster.network().intercept(interception);
-    interceptions.add(interception);
-    return interception;
+    return new Interception(cluster.network(), matches);
   }
 
   /** Sends a request for the group's zone, and retries it, anywhere, until it is decided. */
@@ -207,7 +204,6 @@ public final class Scenario {
 
   /** Heals everything, demands a full recovery and has the checkers judge the whole story. */
   public void finish() {
-    interceptions.forEach(Interception::lift);
     simulation.finish();
   }
 }

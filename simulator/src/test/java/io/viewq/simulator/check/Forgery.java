@@ -1,35 +1,37 @@
 package io.viewq.simulator.check;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.viewq.simulator.observe.Observation.Answered;
-import io.viewq.simulator.observe.Attempt;
+
 import io.viewq.group.Checkpoint;
-import io.viewq.simulator.observe.Observation.Delivered;
 import io.viewq.group.Epoch;
-import io.viewq.protocol.wire.ErrorCode;
-import java.util.function.Function;
-import java.util.HashMap;
 import io.viewq.group.Incarnation;
-import java.util.List;
-import io.viewq.simulator.observe.Observation.Logged;
-import java.util.Map;
-import io.viewq.simulator.observe.MessageId;
-import io.viewq.simulator.observe.Observation.Multicast;
 import io.viewq.group.NodeId;
-import io.viewq.simulator.observe.Observation;
-import io.viewq.simulator.observe.Operation;
-import io.viewq.simulator.observe.ReplicaId;
+import io.viewq.group.Roster;
+import io.viewq.group.View;
 import io.viewq.protocol.Replies;
+import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
-import io.viewq.simulator.observe.Observation.Requested;
-import io.viewq.group.Roster;
-import io.viewq.simulator.observe.Observation.Started;
-import java.util.stream.Stream;
-import io.viewq.simulator.observe.Observation.Synced;
-import io.viewq.group.View;
-import io.viewq.simulator.observe.Observation.ViewDelivered;
 import io.viewq.protocol.wire.Write;
+import io.viewq.simulator.observe.Attempt;
+import io.viewq.simulator.observe.MessageId;
+import io.viewq.simulator.observe.Observation;
+import io.viewq.simulator.observe.Observation.Answered;
+import io.viewq.simulator.observe.Observation.Delivered;
+import io.viewq.simulator.observe.Observation.Logged;
+import io.viewq.simulator.observe.Observation.Multicast;
+import io.viewq.simulator.observe.Observation.Requested;
+import io.viewq.simulator.observe.Observation.Started;
+import io.viewq.simulator.observe.Observation.Synced;
+import io.viewq.simulator.observe.Observation.ViewDelivered;
+import io.viewq.simulator.observe.Operation;
+import io.viewq.simulator.observe.ReplicaId;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
 /** Feeds one checker a made-up history of three replicas, which begins with a founded view. */
 final class Forgery {
   static final ReplicaId A = new ReplicaId(new NodeId(1), 0);
@@ -95,7 +97,18 @@ final class Forgery {
     List<NodeId> nodes = Stream.of(members).map(ReplicaId::node).toList();
     Roster roster = new Roster(nodes.stream().map(node -> new Roster.Seat(node, SEATED)).toList());
     View view =
-        new View(id, next, Epoch.NONE, nodes.getFirst(), nodes, roster, View.Cause.FAILOVER, "", true, 0, 0);
+        new View(
+            id,
+            next,
+            Epoch.NONE,
+            nodes.getFirst(),
+            nodes,
+            roster,
+            View.Cause.FAILOVER,
+            "",
+            true,
+            0,
+            0);
     var views = List.of(new Checkpoint.DeliveredView(view, next, 0));
     see(new ViewDelivered(replica, view, new Checkpoint(next, next, nowMillis, 0, views)));
   }

@@ -1,24 +1,25 @@
 package io.viewq.simulator.check;
 
-import io.viewq.simulator.observe.Observation.BarrierAsked;
-import io.viewq.simulator.observe.Observation.BarrierPassed;
-import io.viewq.group.Checkpoint;
-import io.viewq.group.Incarnation;
-import io.viewq.simulator.observe.Observation.Installed;
-import io.viewq.simulator.observe.Observation.Installing;
-import java.util.List;
-import io.viewq.simulator.observe.Observation.Logged;
-import io.viewq.simulator.observe.MessageId;
-import io.viewq.simulator.observe.Observation.ProofLost;
-import io.viewq.simulator.observe.Observation.Started;
-import io.viewq.group.Status;
-import io.viewq.simulator.observe.Observation.StatusChanged;
-import io.viewq.simulator.observe.Observation.Stopped;
-import io.viewq.simulator.observe.Observation.Synced;
-import org.junit.jupiter.api.Test;
 import static io.viewq.simulator.check.Forgery.A;
 import static io.viewq.simulator.check.Forgery.B;
 import static io.viewq.simulator.check.Forgery.C;
+
+import io.viewq.group.Checkpoint;
+import io.viewq.group.Incarnation;
+import io.viewq.group.Status;
+import io.viewq.simulator.observe.MessageId;
+import io.viewq.simulator.observe.Observation.BarrierAsked;
+import io.viewq.simulator.observe.Observation.BarrierPassed;
+import io.viewq.simulator.observe.Observation.Installed;
+import io.viewq.simulator.observe.Observation.Installing;
+import io.viewq.simulator.observe.Observation.Logged;
+import io.viewq.simulator.observe.Observation.ProofLost;
+import io.viewq.simulator.observe.Observation.Started;
+import io.viewq.simulator.observe.Observation.StatusChanged;
+import io.viewq.simulator.observe.Observation.Stopped;
+import io.viewq.simulator.observe.Observation.Synced;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 /** Each checker of the group layer accepts a history up to its one wrong step. */
 final class GroupCheckersTest {

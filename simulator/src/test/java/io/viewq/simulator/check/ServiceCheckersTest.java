@@ -1,7 +1,8 @@
 package io.viewq.simulator.check;
 
-import io.viewq.simulator.observe.Observation.Answered;
-import io.viewq.simulator.observe.Attempt;
+import static io.viewq.simulator.check.Forgery.A;
+
+import io.viewq.protocol.Replies;
 import io.viewq.protocol.wire.Changed;
 import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.ClaimedTask;
@@ -13,19 +14,19 @@ import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.GetTask;
 import io.viewq.protocol.wire.ListQueues;
 import io.viewq.protocol.wire.NewTask;
-import io.viewq.simulator.observe.Operation;
 import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.QueueList;
-import io.viewq.simulator.clients.Queues;
 import io.viewq.protocol.wire.Release;
-import io.viewq.protocol.Replies;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskState;
-import org.junit.jupiter.api.Test;
 import io.viewq.protocol.wire.Write;
-import static io.viewq.simulator.check.Forgery.A;
+import io.viewq.simulator.clients.Queues;
+import io.viewq.simulator.observe.Attempt;
+import io.viewq.simulator.observe.Observation.Answered;
+import io.viewq.simulator.observe.Operation;
+import org.junit.jupiter.api.Test;
 
 /** Each checker of what clients see accepts a history up to its one wrong step. */
 final class ServiceCheckersTest {
@@ -169,7 +170,8 @@ final class ServiceCheckersTest {
     Forgery run = new Forgery(ConvergenceChecker::new);
     run.answer(run.ask(getTask()), task(TaskState.READY));
     run.answer(run.ask(getTask()), task(TaskState.READY));
-    run.assertBreaks("different states", () -> run.answer(run.ask(getTask()), task(TaskState.DEAD)));
+    run.assertBreaks(
+        "different states", () -> run.answer(run.ask(getTask()), task(TaskState.DEAD)));
   }
 
   private static void countReady(Forgery run, int ready) {
@@ -199,7 +201,11 @@ final class ServiceCheckersTest {
 
   private static Reply.Builder claimed(String id, long token) {
     ClaimedTask.Builder task =
-        ClaimedTask.newBuilder().setId(id).setToken(token).setLeaseMs(LEASE_MILLIS).setLock("pallet");
+        ClaimedTask.newBuilder()
+            .setId(id)
+            .setToken(token)
+            .setLeaseMs(LEASE_MILLIS)
+            .setLock("pallet");
     return Reply.newBuilder().setClaims(Claims.newBuilder().addTasks(task));
   }
 

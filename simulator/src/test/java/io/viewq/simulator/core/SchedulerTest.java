@@ -1,9 +1,11 @@
 package io.viewq.simulator.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+
 final class SchedulerTest {
   private final Scheduler scheduler = new Scheduler();
   private final List<String> ran = new ArrayList<>();

@@ -1,14 +1,16 @@
 package io.viewq.simulator.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import io.viewq.simulator.cluster.Cluster;
+
 import io.viewq.group.NodeId;
-import org.junit.jupiter.params.ParameterizedTest;
+import io.viewq.simulator.cluster.Cluster;
 import io.viewq.simulator.cluster.Setup;
-import org.junit.jupiter.api.Test;
 import io.viewq.simulator.core.Trace;
-import org.junit.jupiter.params.provider.ValueSource;
 import io.viewq.simulator.core.World;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 final class DiskBudgetTest {
   private static DiskBudget budgetOf(int size) {
     return new DiskBudget(new Cluster(new World(1, Trace.Printing.NONE), Setup.plain(size)));

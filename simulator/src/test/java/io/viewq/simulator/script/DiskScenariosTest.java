@@ -1,18 +1,20 @@
 package io.viewq.simulator.script;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import io.viewq.simulator.clients.Call;
-import java.time.Duration;
-import java.util.List;
-import io.viewq.protocol.wire.Reply;
-import io.viewq.protocol.wire.TaskState;
-import org.junit.jupiter.api.Test;
-import io.viewq.group.View;
 import static io.viewq.simulator.script.Scenario.A;
 import static io.viewq.simulator.script.Scenario.B;
 import static io.viewq.simulator.script.Scenario.C;
 import static io.viewq.simulator.script.Scenario.D;
 import static io.viewq.simulator.script.Scenario.E;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.group.View;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.TaskState;
+import io.viewq.simulator.clients.Call;
+import io.viewq.simulator.cluster.Interception;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 final class DiskScenariosTest {
   private final Scenario story = Scenario.ofFive();
@@ -65,7 +67,10 @@ final class DiskScenariosTest {
     story.start(A, B, C);
     story.awaitView(A, B, C, D, E);
 
-    assertThat(story.views()).filteredOn(View::founded).extracting(View::cause).contains(View.Cause.FULL_ROSTER);
+    assertThat(story.views())
+        .filteredOn(View::founded)
+        .extracting(View::cause)
+        .contains(View.Cause.FULL_ROSTER);
     assertThat(story.stateOf("x", A)).isEqualTo(TaskState.READY);
     story.finish();
   }

@@ -1,17 +1,19 @@
 package io.viewq.simulator.script;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import io.viewq.simulator.clients.Call;
-import java.time.Duration;
-import io.viewq.protocol.wire.ErrorCode;
-import java.util.List;
-import io.viewq.protocol.wire.TaskState;
-import org.junit.jupiter.api.Test;
 import static io.viewq.simulator.script.Scenario.A;
 import static io.viewq.simulator.script.Scenario.B;
 import static io.viewq.simulator.script.Scenario.C;
 import static io.viewq.simulator.script.Scenario.D;
 import static io.viewq.simulator.script.Scenario.E;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.TaskState;
+import io.viewq.simulator.clients.Call;
+import io.viewq.simulator.cluster.Interception;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 final class ViewScenariosTest {
   private final Scenario story = Scenario.ofFive();
@@ -25,7 +27,8 @@ final class ViewScenariosTest {
 
     Interception toC = story.intercept(packet -> packet.to().equals(C));
     Call x = device.enqueue(A, "x");
-    story.runUntil("A and B hold x", () -> story.syncedIndex(A) > before && story.syncedIndex(B) > before);
+    story.runUntil(
+        "A and B hold x", () -> story.syncedIndex(A) > before && story.syncedIndex(B) > before);
     story.runFor(Duration.ofSeconds(2));
     assertThat(x.isDecided()).isFalse();
 
@@ -57,7 +60,8 @@ final class ViewScenariosTest {
   void theCutKeepsWhatOnlyOneSurvivorHolds() {
     Interception toDAndE = story.intercept(packet -> List.of(D, E).contains(packet.to()));
     story.await(device.enqueue(A, "x"));
-    assertThat(story.syncedIndex(C)).isGreaterThan(Math.max(story.syncedIndex(D), story.syncedIndex(E)));
+    assertThat(story.syncedIndex(C))
+        .isGreaterThan(Math.max(story.syncedIndex(D), story.syncedIndex(E)));
 
     story.crash(A, B);
     toDAndE.lift();

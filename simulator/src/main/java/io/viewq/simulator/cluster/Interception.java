@@ -1,7 +1,5 @@
-package io.viewq.simulator.script;
+package io.viewq.simulator.cluster;
 
-import io.viewq.simulator.cluster.Network;
-import io.viewq.simulator.cluster.Packet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -11,16 +9,17 @@ public final class Interception implements Network.Interceptor {
   private final Network network;
   private final Predicate<Packet> matches;
   private final List<Packet> taken = new ArrayList<>();
-  private boolean active = true;
 
-  Interception(Network network, Predicate<Packet> matches) {
+  /** Begins at once. */
+  public Interception(Network network, Predicate<Packet> matches) {
     this.network = network;
     this.matches = matches;
+    network.intercept(this);
   }
 
   @Override
   public boolean take(Packet packet) {
-    return active && matches.test(packet) && taken.add(packet);
+    return matches.test(packet) && taken.add(packet);
   }
 
   /** Returns whether it has caught anything. */
@@ -30,7 +29,7 @@ public final class Interception implements Network.Interceptor {
 
   /** Lets later packets pass. Those already caught stay lost, unless they are released. */
   public void lift() {
-    active = false;
+    network.stopIntercepting(this);
   }
 
   /** Lifts it, and delivers what it caught, in order and through any partition. */
