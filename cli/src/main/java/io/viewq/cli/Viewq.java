@@ -17,6 +17,7 @@ import io.viewq.cli.zone.EnqueueCommand;
 import io.viewq.cli.zone.QueryCommands;
 import io.viewq.cli.zone.SupervisorCommands;
 import io.viewq.client.OperationId;
+import io.viewq.fleet.FleetException;
 import io.viewq.protocol.wire.OnOverdue;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.server.config.ConfigException;
@@ -126,6 +127,7 @@ public final class Viewq {
     return switch (failure) {
       case CommandException e -> fail(err, e.exitCode(), message);
       case ConfigException _ -> fail(err, ExitCode.USAGE, message);
+      case FleetException _ -> fail(err, ExitCode.FAILED, message);
       case IOException _, UncheckedIOException _ -> fail(err, ExitCode.FAILED, failure.toString());
       default -> {
         failure.printStackTrace(err);

@@ -7,11 +7,11 @@ import io.viewq.client.ViewqClient;
 import io.viewq.fleet.cluster.LocalCluster;
 import io.viewq.fleet.load.Workload;
 import io.viewq.server.config.Address;
-import io.viewq.server.config.Durations;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
@@ -46,14 +46,16 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--duration",
       paramLabel = "DURATION",
-      description = "How long to measure (default: ${DEFAULT-VALUE}).")
-  private String duration = "10s";
+      description = "How long to measure (default: ${DEFAULT-VALUE}).",
+      defaultValue = "10s")
+  private Duration duration;
 
   @Option(
       names = "--warmup",
       paramLabel = "DURATION",
-      description = "How long to run first, checked but not measured (default: ${DEFAULT-VALUE}).")
-  private String warmup = "10s";
+      description = "How long to run first, checked but not measured (default: ${DEFAULT-VALUE}).",
+      defaultValue = "10s")
+  private Duration warmup;
 
   @Option(names = "--json", description = "Print the report, with its timeline, as JSON.")
   private boolean json;
@@ -88,10 +90,14 @@ public final class BenchCommand implements Callable<Integer> {
       throw usage("--servers, --groups and --data do not apply to a running cluster");
     }
     Plan plan = checked(this::plan);
-    Report report =
-        running == null
-            ? onTemporary(plan, temporary == null ? new Temporary() : temporary)
-            : new Run(plan, nodesOf(running), null, progress()).execute();
+    return running == null
+        ? onTemporary(plan, temporary == null ? new Temporary() : temporary)
+        : run(plan, nodesOf(running), null);
+  }
+
+  private int run(Plan plan, List<Address> nodes, @Nullable LocalCluster local)
+      throws IOException, InterruptedException {
+    Report report = new Run(plan, nodes, local, progress()).execute();
     PrintWriter out = spec.commandLine().getOut();
     if (json) {
       out.println(new JsonMapper().writeValueAsString(report));
@@ -103,16 +109,10 @@ public final class BenchCommand implements Callable<Integer> {
 
   private Plan plan() {
     Workload workload = workloadOptions.workload();
-    return new Plan(
-        workload,
-        accessOptions.access(workload.devices()),
-        rate,
-        Durations.parse(warmup),
-        Durations.parse(duration));
+    return new Plan(workload, accessOptions.access(workload.devices()), rate, warmup, duration);
   }
 
-  private Report onTemporary(Plan plan, Temporary options)
-      throws IOException, InterruptedException {
+  private int onTemporary(Plan plan, Temporary options) throws IOException, InterruptedException {
     if (!Files.isDirectory(options.parent)) {
       throw usage(options.parent + " is not a directory; name one with --data");
     }
@@ -120,9 +120,9 @@ public final class BenchCommand implements Callable<Integer> {
     try (LocalCluster cluster = LocalCluster.temporary(options.parent, shape)) {
       progress().printf("Starting %d nodes with %d groups%n", shape.nodes(), shape.groups());
       cluster.start();
-      Report report = new Run(plan, cluster.config().nodes(), cluster, progress()).execute();
+      int exitCode = run(plan, cluster.config().nodes(), cluster);
       cluster.requireRunning();
-      return report;
+      return exitCode;
     }
   }
 

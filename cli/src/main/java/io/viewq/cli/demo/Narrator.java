@@ -22,7 +22,7 @@ final class Narrator {
   /** Tells a step, whose text may have several lines. */
   void step(String text) {
     double seconds = (System.nanoTime() - startNanos) / 1e9;
-    out.printf("%5.1f s  %s%n", seconds, text.strip().replace("\n", "\n         "));
+    out.printf("%5.1f s  %s%n", seconds, text.strip().replaceAll("\n(?=.)", "\n         "));
   }
 
   void failover(String victim, Failover failover) {

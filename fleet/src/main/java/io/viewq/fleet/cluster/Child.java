@@ -1,5 +1,6 @@
 package io.viewq.fleet.cluster;
 
+import io.viewq.fleet.FleetException;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.time.Duration;
@@ -46,7 +47,7 @@ final class Child {
 
   void signal(String name) throws IOException, InterruptedException {
     if (!isAlive() || shell("kill -" + name + " \"$0\"").waitFor() != 0) {
-      throw new IOException("could not send SIG" + name + " to process " + pid());
+      throw new FleetException("could not send SIG" + name + " to process " + pid());
     }
   }
 

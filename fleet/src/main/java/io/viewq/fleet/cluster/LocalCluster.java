@@ -1,5 +1,6 @@
 package io.viewq.fleet.cluster;
 
+import io.viewq.fleet.FleetException;
 import io.viewq.protocol.Zones;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterConfig;
@@ -142,7 +143,7 @@ public final class LocalCluster implements AutoCloseable {
     for (Map.Entry<String, Integer> zone : loadByZone.entrySet()) {
       Inspector.View view = views.get(groupOf(zone.getKey()));
       if (view == null) {
-        throw new IOException("no node knows a sequencer for the zone " + zone.getKey());
+        throw new FleetException("no node knows a sequencer for the zone " + zone.getKey());
       }
       loadByNode.merge(view.sequencer(), zone.getValue(), Integer::sum);
     }

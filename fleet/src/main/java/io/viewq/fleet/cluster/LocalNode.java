@@ -2,6 +2,7 @@ package io.viewq.fleet.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.viewq.fleet.FleetException;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.NodeConfig;
 import io.viewq.server.config.NodeFile;
@@ -9,7 +10,6 @@ import io.viewq.storage.identity.MappedWitness;
 import io.viewq.storage.identity.Owner;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
-import java.net.BindException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -57,10 +57,10 @@ public final class LocalNode {
   public synchronized void start() throws IOException {
     requireStopped();
     if (retired) {
-      throw new IOException("the cluster is shutting down");
+      throw new FleetException("the cluster is shutting down");
     }
     if (!Ports.isFree(address())) {
-      throw new BindException(
+      throw new FleetException(
           "%s needs ports %d to %d, and one is in use; is the cluster running already?"
               .formatted(name(), address().port(), address().peerPort()));
     }
@@ -149,8 +149,12 @@ public final class LocalNode {
 
   /** Quotes the log, less its stack frames, since a temporary cluster is about to delete it. */
   IOException failure(String what) throws IOException {
-    List<String> lines = new String(Files.readAllBytes(log()), UTF_8).lines().filter(line -> !line.startsWith("\t")).toList();
+    List<String> lines =
+        new String(Files.readAllBytes(log()), UTF_8)
+            .lines()
+            .filter(line -> !line.startsWith("\t"))
+            .toList();
     List<String> last = lines.subList(Math.max(0, lines.size() - LOG_LINES_SHOWN), lines.size());
-    return new IOException(name() + " " + what + ". Its log ends:\n" + String.join("\n", last));
+    return new FleetException(name() + " " + what + ". Its log ends: " + String.join(" | ", last));
   }
 }

@@ -1,8 +1,8 @@
 package io.viewq.fleet.cluster;
 
+import io.viewq.fleet.FleetException;
 import io.viewq.server.config.Address;
 import java.io.IOException;
-import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.List;
@@ -33,7 +33,7 @@ final class Ports {
         return ports;
       }
     }
-    throw new BindException("found no free ports between " + LOWEST + " and " + HIGHEST);
+    throw new FleetException("found no free ports between " + LOWEST + " and " + HIGHEST);
   }
 
   /** Whether a node could listen on all its ports. */

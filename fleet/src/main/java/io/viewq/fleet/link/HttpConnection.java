@@ -23,8 +23,8 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.util.NetUtil;
+import io.viewq.fleet.FleetException;
 import io.viewq.protocol.Limits;
-import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -147,7 +147,8 @@ final class HttpConnection {
     if (status == 200) {
       call.result().complete(body);
     } else {
-      call.result().completeExceptionally(new IOException(status + " " + new String(body, UTF_8)));
+      call.result()
+          .completeExceptionally(new FleetException(status + " " + new String(body, UTF_8)));
     }
   }
 

@@ -2,6 +2,7 @@ package io.viewq.fleet.load;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.viewq.fleet.FleetException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -44,13 +45,13 @@ final class Window {
 
   private void acquire(int permits) throws IOException, InterruptedException {
     if (!free.tryAcquire(permits, patience.toNanos(), NANOSECONDS)) {
-      throw new IOException(
+      throw new FleetException(
           "could not %s: the cluster gave no answer in %d s"
               .formatted(purpose, patience.toSeconds()));
     }
     Throwable thrown = failure;
     if (thrown != null) {
-      throw new IOException("could not " + purpose + ": " + thrown.getMessage(), thrown);
+      throw new FleetException("could not " + purpose + ": " + thrown.getMessage(), thrown);
     }
   }
 }

@@ -1,0 +1,88 @@
+package io.viewq.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.fleet.cluster.LocalCluster;
+import io.viewq.fleet.cluster.LocalNode;
+import io.viewq.fleet.link.Connector;
+import io.viewq.fleet.link.HttpConnector;
+import io.viewq.fleet.load.Fleet;
+import io.viewq.fleet.load.Workload;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Runs the whole system: node processes, sockets and disks, under a fleet that checks it. */
+@Timeout(180)
+class RealProcessesTest {
+  @TempDir private Path scratch;
+
+  @Test
+  void theDemoSurvivesTheDeathOfASequencer() {
+    assertThat(viewq("demo"))
+        .contains("kill -9", "has caught up", "No task was lost or given out twice")
+        .doesNotContain(" 0 groups have a new sequencer");
+  }
+
+  @Test
+  void theBenchReportsAndCleansUp() {
+    String options = "--servers 1 --groups 2 --devices 20 --rate 200 --warmup 1s --duration 1s";
+
+    JsonNode report =
+        new JsonMapper()
+            .readTree(viewq(("bench --json --data " + scratch + " " + options).split(" ", -1)));
+
+    assertThat(report.at("/passed").booleanValue()).isTrue();
+    assertThat(report.at("/figures/waits/count").intValue()).isBetween(1, 200);
+    assertThat(report.at("/figures/timeline").size()).isEqualTo(10);
+    assertThat(scratch).isEmptyDirectory();
+  }
+
+  @Test
+  void httpDevicesSurviveASilentSequencerThatReturnsWithAnOldDisk() throws Exception {
+    Workload workload = new Workload(12, 2, 2, 1, 50, 100, new Workload.Mix(0.3, 0.2, 0.5));
+    Semaphore answers = new Semaphore(0);
+    try (LocalCluster cluster = LocalCluster.temporary(scratch, new LocalCluster.Shape(3, 2));
+        Connector connector = new HttpConnector(cluster.config().nodes(), workload.devices(), 1)) {
+      cluster.start();
+      Fleet fleet = new Fleet(workload, connector, Duration.ofSeconds(60));
+      Fleet.Load load = fleet.saturate(_ -> answers.release());
+      LocalNode victim = cluster.busiestSequencer(fleet.devicesByZone());
+
+      victim.pause();
+      awaitMore(answers);
+      victim.kill();
+      victim.copyDisk(scratch.resolve("image"));
+      cluster.start();
+      awaitMore(answers);
+      victim.kill();
+      victim.restoreDisk(scratch.resolve("image"));
+      cluster.start();
+      awaitMore(answers);
+
+      load.stop();
+      fleet.drain();
+      assertThat(fleet.audit().complaints()).isEmpty();
+    }
+  }
+
+  private static void awaitMore(Semaphore answers) throws InterruptedException {
+    answers.drainPermits();
+    answers.acquire(200);
+  }
+
+  private static String viewq(String... arguments) {
+    StringWriter out = new StringWriter();
+    StringWriter err = new StringWriter();
+    int exitCode = Viewq.run(new PrintWriter(out), new PrintWriter(err), arguments);
+    assertThat(exitCode).as("%s%s", out, err).isZero();
+    return out.toString();
+  }
+}
