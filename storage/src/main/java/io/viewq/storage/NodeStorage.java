@@ -24,6 +24,12 @@ import java.util.function.Consumer;
 public final class NodeStorage implements AutoCloseable {
   private static final int LOG_READERS = 2;
 
+  /**
+   * After a full disk RocksDB waits for room for a whole memtable, so a small disk needs small
+   * ones.
+   */
+  private static final int DISK_BYTES_PER_MEMORY_BYTE = 8;
+
   /** What is open, newest first, which is the order in which to close it. */
   private final Deque<Closeable> resources;
 
@@ -51,7 +57,7 @@ public final class NodeStorage implements AutoCloseable {
             new RocksState(
                 new RocksStores.Setup(
                     config.directory().resolve(Layout.STORE),
-                    config.memoryBytes(),
+                    Math.min(config.memoryBytes(), disk.totalBytes() / DISK_BYTES_PER_MEMORY_BYTE),
                     config.transferBytesPerSecond(),
                     Layout.markingDamage(disk, failed))));
     IoThreads threads = own(new IoThreads(failed));

@@ -96,15 +96,7 @@ class KillTest {
 
   private Reported runAndKill(int flushes) throws Exception {
     Process child =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "--enable-native-access=ALL-UNNAMED",
-                "-Djava.io.tmpdir=" + temporaryFiles,
-                "-cp",
-                System.getProperty("java.class.path"),
-                Child.class.getName(),
-                data.toString(),
-                owner.clusterId())
+        new ProcessBuilder(ChildJvm.command(temporaryFiles, Child.class, data, owner))
             .redirectError(ProcessBuilder.Redirect.DISCARD)
             .start();
     try (BufferedReader lines = child.inputReader(UTF_8)) {

@@ -9,11 +9,15 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Runs the real log against a model through seeded faults. {@code -Dseeds=N} runs more of them. */
 class LogCrashTest {
   private static final int SEEDS = Integer.getInteger("seeds", 150);
+
+  /** In 7688, an entry was trimmed while it was being carried forward, and then came back. */
+  private static final long[] SEEDS_THAT_FAILED = {7688};
 
   private interface Scenario {
     void run(Trial trial) throws IOException;
@@ -79,7 +83,8 @@ class LogCrashTest {
   }
 
   private static void forEachSeed(Scenario scenario) {
-    for (long seed = 0; seed < SEEDS; seed++) {
+    for (long seed :
+        LongStream.concat(LongStream.of(SEEDS_THAT_FAILED), LongStream.range(0, SEEDS)).toArray()) {
       try {
         scenario.run(new Trial(seed));
       } catch (IOException | RuntimeException | AssertionError | Invariant.Violation e) {

@@ -20,10 +20,10 @@ final class GroupJournal implements Journal {
   private final Optional<byte[]> recoveredState;
   private final Deque<Discard> discards = new ArrayDeque<>();
 
+  private long firstIndex;
   private long lastIndex;
   private long lastEntryMark;
   private long restartMark;
-  private long restartIndex;
   private long savedIndex;
   private long wantedIndex;
   private boolean carrying;
@@ -33,14 +33,13 @@ final class GroupJournal implements Journal {
     this.queue = queue;
     this.reader = new JournalReader(synced, host);
     this.recoveredState = synced.state();
+    this.firstIndex = synced.firstIndex();
     this.lastIndex = synced.lastIndex();
   }
 
   @Override
   public long firstIndex() {
-    return queue.isSynced(restartMark)
-        ? Math.min(synced.firstIndex(), lastIndex + 1)
-        : restartIndex;
+    return firstIndex;
   }
 
   @Override
@@ -60,7 +59,7 @@ final class GroupJournal implements Journal {
 
   @Override
   public void append(long index, byte[] entry) {
-    Invariant.check(index >= firstIndex() && index <= lastIndex + 1, "an entry is out of place");
+    Invariant.check(index >= firstIndex && index <= lastIndex + 1, "an entry is out of place");
     lastEntryMark = queue.add(LogRecord.entry(synced.group(), index, entry));
     if (index <= lastIndex) {
       discard(index);
@@ -74,7 +73,7 @@ final class GroupJournal implements Journal {
     lastEntryMark = queue.add(LogRecord.restart(synced.group(), nextIndex));
     discard(1);
     restartMark = lastEntryMark;
-    restartIndex = nextIndex;
+    firstIndex = nextIndex;
     lastIndex = nextIndex - 1;
   }
 
@@ -101,7 +100,7 @@ final class GroupJournal implements Journal {
   @Override
   public void read(long fromIndex, long toIndex, int maxBytes, Consumer<List<byte[]>> entries) {
     forgetSyncedDiscards();
-    long readableIndex = Math.min(toIndex, synced.lastIndex());
+    long readableIndex = fromIndex < firstIndex ? 0 : Math.min(toIndex, synced.lastIndex());
     for (Discard discard : discards) {
       readableIndex = Math.min(readableIndex, discard.fromIndex() - 1);
     }
@@ -116,6 +115,14 @@ final class GroupJournal implements Journal {
 
   GroupIndex synced() {
     return synced;
+  }
+
+  /** Forgets the oldest segment's entries, even any that a write on its way will put back. */
+  void trim(Segment oldest) {
+    synced.trim(oldest);
+    if (queue.isSynced(restartMark)) {
+      firstIndex = Math.clamp(synced.firstIndex(), firstIndex, lastIndex + 1);
+    }
   }
 
   /** Returns the oldest index that trimming must spare. */

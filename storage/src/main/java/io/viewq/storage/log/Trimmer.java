@@ -45,7 +45,7 @@ final class Trimmer {
       carryForwardIfSmall(pinning, sparingWanted);
       return false;
     }
-    journals.forEach(journal -> journal.synced().trim(oldest));
+    journals.forEach(journal -> journal.trim(oldest));
     chain.trimOldest();
     return true;
   }

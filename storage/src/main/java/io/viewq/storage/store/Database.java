@@ -26,7 +26,8 @@ import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
 /**
- * The open RocksDB. Its failures go to the node, which stops, and are then thrown to the caller.
+ * The open RocksDB. Its failures go to the node, which stops, and are then thrown to the caller. A
+ * failure in a background flush or compaction is thrown by the next write or flush.
  */
 final class Database implements AutoCloseable {
   /** The family that holds the {@link Catalog}. */
@@ -58,11 +59,7 @@ final class Database implements AutoCloseable {
     writeOptions = tuning.writes();
     flushOptions = tuning.own(new FlushOptions()).setWaitForFlush(true);
     DBOptions options =
-        tuning
-            .database()
-            .setCreateIfMissing(create)
-            .setCreateMissingColumnFamilies(create)
-            .setListeners(List.of(tuning.own(new RocksErrors.Listener(failed))));
+        tuning.database().setCreateIfMissing(create).setCreateMissingColumnFamilies(create);
     options.setLogger(tuning.own(new RocksLogger()));
     try {
       rocks = RocksDB.open(options, directory.toString(), descriptors(tuning), handles);
@@ -116,7 +113,16 @@ final class Database implements AutoCloseable {
 
   /** Makes all writes so far durable, waiting for as long as the disk is full. */
   void flush() {
-    outwaitFullDisk(() -> rocks.flush(flushOptions, handles));
+    try (WriteBatch nothing = new WriteBatch()) {
+      outwaitFullDisk(
+          () -> {
+            // An empty write fails until RocksDB has resumed. Asking for flushes instead would keep
+            // it
+            // from resuming: each is queued, and it first waits a second for every one of them.
+            rocks.write(writeOptions, nothing);
+            rocks.flush(flushOptions, handles);
+          });
+    }
   }
 
   private void outwaitFullDisk(Call call) {

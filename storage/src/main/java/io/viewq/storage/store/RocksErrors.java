@@ -3,10 +3,7 @@ package io.viewq.storage.store;
 import io.viewq.storage.disk.DamageException;
 import io.viewq.storage.disk.DiskFullException;
 import java.io.IOException;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.AbstractEventListener;
-import org.rocksdb.BackgroundErrorReason;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 
@@ -32,22 +29,5 @@ final class RocksErrors {
       return new DamageException("the store is damaged: " + message, failure);
     }
     return new IOException("the store failed: " + message, failure);
-  }
-
-  /** Hears of failures in flushes and compactions. RocksDB itself resumes after a full disk. */
-  static final class Listener extends AbstractEventListener {
-    private final Consumer<Throwable> failed;
-
-    Listener(Consumer<Throwable> failed) {
-      super(EnabledEventCallback.ON_BACKGROUND_ERROR);
-      this.failed = failed;
-    }
-
-    @Override
-    public void onBackgroundError(BackgroundErrorReason reason, Status status) {
-      if (!isDiskFull(status)) {
-        failed.accept(translate(new RocksDBException(status)));
-      }
-    }
   }
 }
