@@ -79,7 +79,7 @@ abstract class ZoneCommand implements Runnable {
   private String explain(ViewqException failure) {
     return switch (failure) {
       case OutcomeUnknownException e -> e.getMessage() + ". " + howToResolve(e.id());
-      case NoAnswerException e -> e.getMessage() + ". Nothing changed; see 'viewq status'.";
+      case NoAnswerException e -> e.getMessage() + ". No task changed; see 'viewq status'.";
       default -> ReplyText.describe(failure.reply().getFailure());
     };
   }

@@ -1,0 +1,45 @@
+# The Java client: order, hedging and giving up
+
+## The problem
+
+A device must leave a silent server about as fast as the cluster does, its pipelined operations must
+stay in order while it does, and one process must be able to carry tens of thousands of devices. The
+options below were weighed by reasoning; only the chosen design was built and measured.
+
+## Keeping a session's order
+
+| option | verdict |
+|---|---|
+| One operation in flight for each session | Simple, but a producer gets one operation a round trip. |
+| Resend in order, and trust the connection | A refusal of one operation lets the next overtake it, and so does a hedge. |
+| Each copy names its undecided predecessor in `after` | Chosen. The cluster enforces the order, so any copy may go anywhere. |
+
+`after` is worked out anew for each copy, because an invalid predecessor is never decided by the
+cluster. A copy that is refused as out of order waits for its predecessor to be resent or answered,
+not for a timer, so one refusal cannot start a storm.
+
+## Deadlines
+
+Dropping an operation at its deadline breaks the order: a copy on its way can be applied after its
+successors. Retrying it for ever lets a claim take a task long after the caller has gone, and leaves a
+session stuck behind an enqueue that a full disk refuses. So the client turns it into a `resolve`.
+That, like an application's own `resolve`, must wait until all earlier operations are decided:
+aborting B while A is undecided would let C, which names only B, overtake A.
+
+## Telling silent from slow
+
+Hedging every late answer doubles the load on a cluster that is already behind, and during a view
+change, when every replica is late, sends each device round all five. So lateness is judged twice. A
+node that has sent nothing at all is left after one hedge delay, outside the retry budget. A node that
+still talks gets four, within it. Each resend carries a ping, which is what shows the standby to be
+alive while it waits out the flush.
+
+## Timers and cost
+
+No request has a timer. A client has one alarm, which rings at most every 10 ms and reviews all that is
+pending. Connections share their thread's buffer, and write once a turn.
+
+Against a stub server on loopback, two clients on two I/O threads ran 4,000 sessions, each repeating
+`complete` with `next` and receiving a 128-byte task. Five 2-second rounds after one to warm up gave
+540,000 to 850,000 operations a second, at 2.3 to 3.7 µs of I/O-thread CPU each. The 32-core machine
+was overloaded by other work (load average 69).
