@@ -79,24 +79,26 @@ final class Catalog {
     return unfinished;
   }
 
-  static void putFormat(BatchBuilder batch) {
-    batch.put(Database.CATALOG_FAMILY_ID, new byte[] {FORMAT}, NOTHING, bytesOf(VERSION));
+  static void putFormat(AtomicWrite batch) {
+    batch.putInCatalog(key(FORMAT, NOTHING), bytesOf(VERSION));
   }
 
-  static void putHead(BatchBuilder batch, Head head) {
-    batch.put(
-        Database.CATALOG_FAMILY_ID,
-        new byte[] {GROUP},
-        bytesOf(head.space().group()),
+  static void putHead(AtomicWrite batch, Head head) {
+    batch.putInCatalog(
+        key(GROUP, bytesOf(head.space().group())),
         head.space().qualify(head.checkpoint().encode()));
   }
 
-  static void putRestoring(BatchBuilder batch, KeySpace space) {
-    batch.put(Database.CATALOG_FAMILY_ID, new byte[] {RESTORING}, space.prefix(), NOTHING);
+  static void putRestoring(AtomicWrite batch, KeySpace space) {
+    batch.putInCatalog(key(RESTORING, space.prefix()), NOTHING);
   }
 
-  static void deleteRestoring(BatchBuilder batch, KeySpace space) {
-    batch.delete(Database.CATALOG_FAMILY_ID, new byte[] {RESTORING}, space.prefix());
+  static void deleteRestoring(AtomicWrite batch, KeySpace space) {
+    batch.deleteFromCatalog(key(RESTORING, space.prefix()));
+  }
+
+  private static byte[] key(byte kind, byte[] rest) {
+    return ByteBuffer.allocate(1 + rest.length).put(kind).put(rest).array();
   }
 
   private static byte[] bytesOf(int value) {

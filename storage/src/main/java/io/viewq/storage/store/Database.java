@@ -30,22 +30,17 @@ import org.rocksdb.WriteOptions;
  * failure in a background flush or compaction is thrown by the next write or flush.
  */
 final class Database implements AutoCloseable {
-  /** The family that holds the {@link Catalog}. */
-  static final int CATALOG_FAMILY_ID = 0;
-
   private static final Duration DISK_FULL_PAUSE = Duration.ofMillis(100);
 
   /** A call into RocksDB. */
-  private interface Call {
+  interface Call {
     void run() throws RocksDBException;
   }
-
-  private record Family(ColumnFamilyHandle handle, int id) {}
 
   private final RocksTuning tuning;
   private final RocksDB rocks;
   private final List<ColumnFamilyHandle> handles = new ArrayList<>();
-  private final Map<Table, Family> families = new EnumMap<>(Table.class);
+  private final Map<Table, ColumnFamilyHandle> families = new EnumMap<>(Table.class);
   private final WriteOptions writeOptions;
   private final FlushOptions flushOptions;
   private final Consumer<Throwable> failed;
@@ -69,8 +64,7 @@ final class Database implements AutoCloseable {
     }
     Iterator<ColumnFamilyHandle> opened = handles.listIterator(1);
     for (Table table : Table.values()) {
-      ColumnFamilyHandle handle = opened.next();
-      families.put(table, new Family(handle, handle.getID()));
+      families.put(table, opened.next());
     }
   }
 
@@ -89,11 +83,7 @@ final class Database implements AutoCloseable {
   }
 
   ColumnFamilyHandle family(Table table) {
-    return requireNonNull(families.get(table)).handle();
-  }
-
-  int familyId(Table table) {
-    return requireNonNull(families.get(table)).id();
+    return requireNonNull(families.get(table));
   }
 
   byte @Nullable [] get(Table table, byte[] key) {
@@ -104,9 +94,10 @@ final class Database implements AutoCloseable {
     }
   }
 
-  /** Applies a batch, waiting for as long as the disk is full. */
-  void write(BatchBuilder changes) {
-    try (WriteBatch batch = changes.build()) {
+  /** Applies what the writer adds, waiting for as long as the disk is full. */
+  void write(Consumer<AtomicWrite> writer) {
+    try (WriteBatch batch = new WriteBatch()) {
+      writer.accept(new AtomicWrite(this, batch));
       outwaitFullDisk(() -> rocks.write(writeOptions, batch));
     }
   }
@@ -139,13 +130,6 @@ final class Database implements AutoCloseable {
         LockSupport.parkNanos(DISK_FULL_PAUSE.toNanos());
       }
     }
-  }
-
-  /** Adds the deletion of all of a key space's rows to a batch. */
-  void drop(KeySpace space, BatchBuilder batch) {
-    families
-        .values()
-        .forEach(family -> batch.deleteRange(family.id(), space.prefix(), space.end()));
   }
 
   /** Tells the node of a failure, and returns it to be thrown. */

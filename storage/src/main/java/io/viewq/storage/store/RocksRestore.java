@@ -40,13 +40,13 @@ final class RocksRestore implements Restore {
       throw new IllegalArgumentException(
           "chunk " + chunk.number() + " is not this snapshot's next");
     }
-    BatchBuilder batch = new BatchBuilder();
-    Catalog.putRestoring(batch, head.space());
-    byte[] prefix = head.space().prefix();
-    for (Chunk.Row row : chunk.rows()) {
-      batch.put(database.familyId(row.table()), prefix, row.key(), row.value());
-    }
-    database.write(batch);
+    database.write(
+        batch -> {
+          Catalog.putRestoring(batch, head.space());
+          for (Chunk.Row row : chunk.rows()) {
+            batch.put(row.table(), head.space().qualify(row.key()), row.value());
+          }
+        });
     chunks++;
     complete = chunk.last();
   }
@@ -79,9 +79,10 @@ final class RocksRestore implements Restore {
 
   /** Deletes a generation that was never committed. */
   static void discard(Database database, KeySpace space) {
-    BatchBuilder batch = new BatchBuilder();
-    database.drop(space, batch);
-    Catalog.deleteRestoring(batch, space);
-    database.write(batch);
+    database.write(
+        batch -> {
+          batch.drop(space);
+          Catalog.deleteRestoring(batch, space);
+        });
   }
 }

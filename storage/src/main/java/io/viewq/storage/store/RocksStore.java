@@ -44,9 +44,13 @@ final class RocksStore implements Store {
 
   @Override
   public void write(Checkpoint checkpoint, Consumer<Changes> writer) {
-    SortedChanges changes = new SortedChanges(database, head.space());
-    writer.accept(changes);
-    advance(changes.finish(), new Catalog.Head(head.space(), checkpoint));
+    advance(
+        new Catalog.Head(head.space(), checkpoint),
+        batch -> {
+          SortedChanges changes = new SortedChanges(batch, head.space());
+          writer.accept(changes);
+          changes.finish();
+        });
   }
 
   @Override
@@ -62,15 +66,16 @@ final class RocksStore implements Store {
 
   /** Switches to a generation that has been received, and deletes the old one, in one step. */
   void replace(Catalog.Head received) {
-    BatchBuilder batch = new BatchBuilder();
-    database.drop(head.space(), batch);
-    Catalog.deleteRestoring(batch, received.space());
-    advance(batch, received);
+    advance(
+        received,
+        batch -> {
+          batch.drop(head.space());
+          Catalog.deleteRestoring(batch, received.space());
+        });
   }
 
-  private void advance(BatchBuilder batch, Catalog.Head next) {
-    Catalog.putHead(batch, next);
-    database.write(batch);
+  private void advance(Catalog.Head next, Consumer<AtomicWrite> rows) {
+    database.write(rows.andThen(batch -> Catalog.putHead(batch, next)));
     head = next;
   }
 }

@@ -62,9 +62,7 @@ public final class RocksStores implements AutoCloseable {
         new Database(setup.directory(), create, setup.memoryBytes(), setup.failed());
     try {
       if (create) {
-        BatchBuilder batch = new BatchBuilder();
-        Catalog.putFormat(batch);
-        database.write(batch);
+        database.write(Catalog::putFormat);
         database.flush();
       }
       Catalog catalog = Catalog.read(database);

@@ -19,13 +19,12 @@ final class SortedChanges implements Changes {
 
   private static final Comparator<Row> BY_KEY = (a, b) -> Arrays.compareUnsigned(a.key(), b.key());
 
-  private final Database database;
   private final KeySpace space;
-  private final BatchBuilder batch = new BatchBuilder();
+  private final AtomicWrite batch;
   private final Map<Table, List<Row>> unsorted = new EnumMap<>(Table.class);
 
-  SortedChanges(Database database, KeySpace space) {
-    this.database = database;
+  SortedChanges(AtomicWrite batch, KeySpace space) {
+    this.batch = batch;
     this.space = space;
   }
 
@@ -43,13 +42,12 @@ final class SortedChanges implements Changes {
   public void deleteRange(Table table, byte[] from, byte[] to) {
     if (Arrays.compareUnsigned(from, to) < 0) {
       addRows(table);
-      batch.deleteRange(database.familyId(table), space.qualify(from), space.qualify(to));
+      batch.deleteRange(table, space.qualify(from), space.qualify(to));
     }
   }
 
-  BatchBuilder finish() {
+  void finish() {
     unsorted.keySet().forEach(this::addRows);
-    return batch;
   }
 
   private List<Row> rows(Table table) {
@@ -57,15 +55,13 @@ final class SortedChanges implements Changes {
   }
 
   private void addRows(Table table) {
-    int family = database.familyId(table);
-    byte[] prefix = space.prefix();
     List<Row> rows = rows(table);
     rows.sort(BY_KEY);
     for (Row row : rows) {
       if (row.value() == null) {
-        batch.delete(family, prefix, row.key());
+        batch.delete(table, space.qualify(row.key()));
       } else {
-        batch.put(family, prefix, row.key(), row.value());
+        batch.put(table, space.qualify(row.key()), row.value());
       }
     }
     rows.clear();

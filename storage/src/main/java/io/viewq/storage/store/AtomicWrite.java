@@ -1,0 +1,51 @@
+package io.viewq.storage.store;
+
+import org.rocksdb.RocksDBException;
+import io.viewq.dispatch.store.Table;
+import org.rocksdb.WriteBatch;
+
+/** Collects changes that the database will apply in one step. Later calls override earlier ones. */
+final class AtomicWrite {
+  private final Database database;
+  private final WriteBatch batch;
+
+  AtomicWrite(Database database, WriteBatch batch) {
+    this.database = database;
+    this.batch = batch;
+  }
+
+  void put(Table table, byte[] key, byte[] value) {
+    add(() -> batch.put(database.family(table), key, value));
+  }
+
+  void delete(Table table, byte[] key) {
+    add(() -> batch.delete(database.family(table), key));
+  }
+
+  void deleteRange(Table table, byte[] from, byte[] to) {
+    add(() -> batch.deleteRange(database.family(table), from, to));
+  }
+
+  /** Deletes all of a key space's rows. */
+  void drop(KeySpace space) {
+    for (Table table : Table.values()) {
+      deleteRange(table, space.prefix(), space.end());
+    }
+  }
+
+  void putInCatalog(byte[] key, byte[] value) {
+    add(() -> batch.put(key, value));
+  }
+
+  void deleteFromCatalog(byte[] key) {
+    add(() -> batch.delete(key));
+  }
+
+  private void add(Database.Call change) {
+    try {
+      change.run();
+    } catch (RocksDBException e) {
+      throw database.fail(e);
+    }
+  }
+}
