@@ -1,7 +1,7 @@
 package io.viewq.storage.store;
 
-import org.rocksdb.RocksDBException;
 import io.viewq.dispatch.store.Table;
+import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
 
 /** Collects changes that the database will apply in one step. Later calls override earlier ones. */
