@@ -34,6 +34,7 @@ public final class Dispatcher implements Application {
   private final Standing standing;
   private final StateMachine state;
   private final Service service;
+  private final Attester attester;
 
   private long reportedPosition;
 
@@ -53,6 +54,7 @@ public final class Dispatcher implements Application {
     this.standing = new Standing(clock);
     this.state = new StateMachine(config, store, waiters);
     this.service = new Service(state, waiters, standing, group, clock);
+    this.attester = new Attester(state, group, clock);
     this.reportedPosition = state.checkpoint().position();
   }
 
@@ -67,6 +69,7 @@ public final class Dispatcher implements Application {
   /** Runs the timers. */
   public void tick() {
     service.tick();
+    attester.tick();
   }
 
   /** Acts on the events since the last call, in batches. */
@@ -149,6 +152,7 @@ public final class Dispatcher implements Application {
 
   private void advanceTo(Checkpoint next) {
     Invariant.check(!standing.isRestoring(), "a delivery arrived while a restore was committed");
+    attester.beforeAdvancingTo(next);
     state.advanceTo(next);
   }
 

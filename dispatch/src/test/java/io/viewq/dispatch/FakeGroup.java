@@ -219,6 +219,9 @@ final class FakeGroup implements Clock {
       throw new AssertionError("only the host knows what is durable");
     }
 
+    @Override
+    public void attest(Checkpoint checkpoint, long resultDigest) {}
+
     private void start() {
       era++;
       dispatcher = new Dispatcher(config, store, this, FakeGroup.this, tasks::add);

@@ -17,6 +17,8 @@ final class DurableState {
   private Incarnation admitted = Incarnation.NONE;
   private Mark stableView = Mark.ORIGIN;
   private WallAnchor wallAnchor = new WallAnchor(Epoch.NONE, 0);
+  private String divergence = "";
+  private boolean admissionIsDurable;
 
   DurableState(Journal journal, Incarnation incarnation) {
     this.journal = journal;
@@ -37,12 +39,27 @@ final class DurableState {
     return admitted.disk() == incarnation.disk() ? Standing.UNPROVEN : Standing.BLANK;
   }
 
+  /** Whether a crash would leave this a voter. Until then it must not be counted on as rebuilt. */
+  boolean isDurableVoter() {
+    return admissionIsDurable;
+  }
+
   Mark stableView() {
     return stableView;
   }
 
   WallAnchor wallAnchor() {
     return wallAnchor;
+  }
+
+  /** Says how this replica was found to differ from the others; empty if it never was. */
+  String divergence() {
+    return divergence;
+  }
+
+  void diverged(String how) {
+    divergence = how;
+    save();
   }
 
   /** Raises the promise, if the epoch is newer. */
@@ -55,11 +72,15 @@ final class DurableState {
 
   /** Notes a view of this replica's log that is stable. One that seats it makes it a voter. */
   void noteStable(View view, NodeId self) {
-    if (view.roster().incarnationOf(self).equals(incarnation)) {
+    boolean seats = view.roster().incarnationOf(self).equals(incarnation);
+    if (seats) {
       admitted = incarnation;
     }
     stableView = Mark.of(view);
     save();
+    if (seats && !admissionIsDurable) {
+      journal.sync(() -> admissionIsDurable = true);
+    }
   }
 
   void anchor(WallAnchor anchor) {
@@ -69,7 +90,7 @@ final class DurableState {
 
   private void save() {
     Encoder out = new Encoder(128).number(VERSION).epoch(promised).incarnation(admitted);
-    out.epoch(stableView.epoch()).number(stableView.index());
+    out.epoch(stableView.epoch()).number(stableView.index()).text(divergence);
     journal.saveState(out.epoch(wallAnchor.epoch).number(wallAnchor.offsetMillis).toArray());
   }
 
@@ -78,6 +99,7 @@ final class DurableState {
     promised = in.epoch();
     admitted = in.incarnation();
     stableView = new Mark(in.epoch(), in.number());
+    divergence = in.text();
     wallAnchor = in.end(new WallAnchor(in.epoch(), in.number()));
   }
 }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * It may die at any step: up to the last it has only collected promises and copied entries.
  */
-final class Flush implements Phase {
+final class Flush {
   private static final long RESEND_MILLIS = 100;
   private static final long GIVE_UP_MILLIS = 1_000;
 
@@ -59,17 +59,17 @@ final class Flush implements Phase {
     wedge();
   }
 
-  Epoch epoch() {
-    return epoch;
+  /** Says why the last sequencer had to be replaced. */
+  String reason() {
+    return intent.reason;
   }
 
-  @Override
-  public @Nullable String loss() {
-    return null;
+  boolean hasTimedOut() {
+    return local.awake().since(progressAt) > GIVE_UP_MILLIS;
   }
 
-  /** Goes as far as the answers allow, and returns the next phase. */
-  Phase step() {
+  /** Goes as far as the answers allow, and returns the new epoch's sequencer at the end. */
+  @Nullable Sequencer step() {
     if (cut == null) {
       cut = decide();
     }
@@ -79,14 +79,11 @@ final class Flush implements Phase {
       }
       fetch(cut);
     }
-    if (local.awake().since(progressAt) > GIVE_UP_MILLIS) {
-      return new Unattached(intent.reason);
-    }
     if (local.awake().now() >= resendAt) {
       fetching = false;
       sendWedge();
     }
-    return this;
+    return null;
   }
 
   // Step 2: wedge.
@@ -120,8 +117,7 @@ final class Flush implements Phase {
   // Step 3: cut.
 
   private @Nullable Cut decide() {
-    NavigableMap<NodeId, Report> reports = new TreeMap<>();
-    answers.forEach((node, answer) -> reports.put(node, answer.report()));
+    NavigableMap<NodeId, Report> reports = reports();
     boolean vouched = intent.cause == Cause.RECOVERED;
     if (!(FlushRules.judge(local.config(), reports, vouched) instanceof Cut possible)
         || !possible.counted().contains(local.self())) {
@@ -144,6 +140,12 @@ final class Flush implements Phase {
       return null;
     }
     return possible;
+  }
+
+  private NavigableMap<NodeId, Report> reports() {
+    NavigableMap<NodeId, Report> reports = new TreeMap<>();
+    answers.forEach((node, answer) -> reports.put(node, answer.report()));
+    return reports;
   }
 
   private void fetch(Cut cut) {
@@ -169,14 +171,13 @@ final class Flush implements Phase {
 
   // Step 4: install.
 
-  private Phase install(Cut cut) {
+  private Sequencer install(Cut cut) {
     Invariant.check(log.last() == cut.log().last(), "the log goes on after %s", cut);
     long downtimeMillis =
         local.groupClock().carryOver(epoch, log, answers.values(), local.config().majority());
-    NavigableMap<NodeId, Report> reports = new TreeMap<>();
-    answers.forEach((node, answer) -> reports.put(node, answer.report()));
+    NavigableMap<NodeId, Report> reports = reports();
     View view = nextView(cut, reports, downtimeMillis);
-    return new Sequencing(local, view, cut.isWide() ? cut.counted() : List.of(), reports);
+    return new Sequencer(local, view, cut.isWide() ? cut.counted() : List.of(), reports);
   }
 
   private View nextView(Cut cut, NavigableMap<NodeId, Report> reports, long downtimeMillis) {

@@ -30,4 +30,11 @@ public interface Group {
 
   /** Says that the application will restart from here or later, so the log before it can go. */
   void saved(Checkpoint checkpoint);
+
+  /**
+   * Has the replicas compare what they delivered up to here, and a running hash of what their
+   * applications made of it. One that is outvoted stops with an {@link Invariant.Violation}. Call
+   * it about once a second, at checkpoints that every replica would choose.
+   */
+  void attest(Checkpoint checkpoint, long resultDigest);
 }

@@ -3,7 +3,7 @@ package io.viewq.group;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** The parts of a replica that outlive its {@link Phase}s, and that all of them work with. */
+/** The parts of a replica that outlive its phases, and that all of them work with. */
 record Local(
     GroupConfig config,
     Environment environment,

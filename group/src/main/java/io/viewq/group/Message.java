@@ -59,6 +59,11 @@ public sealed interface Message {
   /** The sequencer's answer, given once it has checked that it still is the sequencer. */
   record BarrierReply(long id, long index) implements Message {}
 
+  /**
+   * A replica's digests at one entry: of all that it delivered, and of its application's results.
+   */
+  record Attestation(Mark mark, long delivered, long results) implements Message {}
+
   // The flush.
 
   /** Step 1, agree. It changes nothing. A probe that {@code asks} is answered with another. */

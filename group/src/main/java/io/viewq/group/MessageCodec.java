@@ -2,6 +2,7 @@ package io.viewq.group;
 
 import io.viewq.group.Message.Ack;
 import io.viewq.group.Message.Append;
+import io.viewq.group.Message.Attestation;
 import io.viewq.group.Message.BarrierReply;
 import io.viewq.group.Message.BarrierRequest;
 import io.viewq.group.Message.Chunk;
@@ -42,7 +43,8 @@ final class MessageCodec {
     FETCHED,
     NEEDS_SNAPSHOT,
     CHUNK_REQUEST,
-    CHUNK
+    CHUNK,
+    ATTESTATION
   }
 
   private static final Kind[] KINDS = Kind.values();
@@ -67,6 +69,8 @@ final class MessageCodec {
           write(write(out.choice(Kind.MISMATCH), m.ack()), m.log()).number(m.snapshotIndex());
       case BarrierRequest m -> out.choice(Kind.BARRIER_REQUEST).number(m.id());
       case BarrierReply m -> out.choice(Kind.BARRIER_REPLY).number(m.id()).number(m.index());
+      case Attestation m ->
+          write(out.choice(Kind.ATTESTATION), m.mark()).number(m.delivered()).number(m.results());
       case Probe m ->
           write(out.choice(Kind.PROBE), m.report()).flag(m.lacksSequencer()).flag(m.asks());
       case Handover m -> out.choice(Kind.HANDOVER).epoch(m.epoch()).text(m.reason());
@@ -108,6 +112,7 @@ final class MessageCodec {
           case MISMATCH -> new Mismatch(ack(in), outline(in), in.number());
           case BARRIER_REQUEST -> new BarrierRequest(in.number());
           case BARRIER_REPLY -> new BarrierReply(in.number(), in.number());
+          case ATTESTATION -> new Attestation(mark(in), in.number(), in.number());
           case PROBE -> new Probe(report(in), in.flag(), in.flag());
           case HANDOVER -> new Handover(in.epoch(), in.text());
           case WEDGE -> new Wedge(in.epoch(), in.upTo(2));

@@ -3,7 +3,11 @@ package io.viewq.group;
 import io.viewq.group.Message.Append;
 import io.viewq.group.Message.Probe;
 import io.viewq.group.Message.Wedge;
+import io.viewq.group.Phase.Flushing;
+import io.viewq.group.Phase.Following;
+import io.viewq.group.Phase.Sequencing;
 import io.viewq.group.Phase.Unattached;
+import io.viewq.group.Phase.Wedged;
 import io.viewq.group.View.Cause;
 import java.util.List;
 import java.util.Set;
@@ -27,6 +31,7 @@ public final class Replica implements Group {
   private final Search search;
   private final SnapshotDonor donor;
   private final SnapshotReceiver receiver;
+  private final CrossCheck crossCheck;
   private final StatusReporter reporter;
 
   private Phase phase = new Unattached("the replicas restarted");
@@ -42,6 +47,7 @@ public final class Replica implements Group {
   public Replica(
       GroupConfig config, Environment environment, Application application, Checkpoint saved) {
     local = Local.recover(config, environment, saved);
+    crossCheck = new CrossCheck(local);
     outbox = new Outbox(local);
     barriers = new Barriers(local, application);
     deliverer = new Deliverer(local, application, outbox, saved);
@@ -73,9 +79,14 @@ public final class Replica implements Group {
     deliverer.saved(checkpoint);
   }
 
+  @Override
+  public void attest(Checkpoint checkpoint, long resultDigest) {
+    crossCheck.attest(checkpoint, resultDigest);
+  }
+
   /** Handles a message from another replica. */
   public void receive(NodeId from, Message message) {
-    if (!local.config().isPeer(from)) {
+    if (!local.config().isPeer(from) || crossCheck.isCondemned()) {
       return;
     }
     switch (message) {
@@ -86,16 +97,19 @@ public final class Replica implements Group {
       case Message.Superseded(Epoch newer) -> onSuperseded(newer);
       case Message.NeedsSnapshot needs -> onNeedsSnapshot(needs);
       case Message.BarrierReply reply -> barriers.onReply(reply);
+      case Message.Attestation attestation -> crossCheck.record(from, attestation);
       case Message.Chunk chunk -> receiver.onChunk(chunk);
       case Message.ChunkRequest request when !receiver.isCommitting() ->
           donor.onRequest(from, request);
-      case Message.Promise promise when phase instanceof Flush flush ->
+      case Message.Promise promise when phase instanceof Flushing(Flush flush) ->
           flush.onPromise(from, promise);
-      case Message.Fetched fetched when phase instanceof Flush flush -> flush.onFetched(fetched);
-      case Message.Fetch fetch when phase instanceof Wedged wedged -> wedged.onFetch(fetch);
+      case Message.Fetched fetched when phase instanceof Flushing(Flush flush) ->
+          flush.onFetched(fetched);
+      case Message.Fetch fetch when phase instanceof Wedged(Participant participant) ->
+          participant.onFetch(fetch);
       default -> {
-        if (phase instanceof Sequencing sequencing) {
-          sequencing.receive(from, message);
+        if (phase instanceof Sequencing(Sequencer sequencer)) {
+          sequencer.receive(from, message);
         }
       }
     }
@@ -105,10 +119,17 @@ public final class Replica implements Group {
     if (refuses(from, append.epoch())) {
       return;
     }
-    if (!(phase instanceof Following same && same.leader().epoch().equals(append.epoch()))) {
-      phase = new Following(local, from, append.epoch());
-    }
-    ((Following) phase).onAppend(append, receiver.isCommitting());
+    Follower follower =
+        phase instanceof Following(Follower same) && same.leader().epoch().equals(append.epoch())
+            ? same
+            : follow(from, append.epoch());
+    follower.onAppend(append, receiver.isCommitting());
+  }
+
+  private Follower follow(NodeId sequencer, Epoch epoch) {
+    Follower follower = new Follower(local, sequencer, epoch);
+    phase = new Following(follower);
+    return follower;
   }
 
   private void onWedge(NodeId from, Wedge wedge) {
@@ -116,10 +137,10 @@ public final class Replica implements Group {
       return;
     }
     if (wedge.epoch().isAfter(local.state().promised()) || phase instanceof Unattached) {
-      phase = new Wedged(local, from, wedge.epoch());
+      phase = new Wedged(new Participant(local, from, wedge.epoch()));
     }
-    if (phase instanceof Wedged wedged) {
-      wedged.onWedge(wedge);
+    if (phase instanceof Wedged(Participant participant)) {
+      participant.onWedge(wedge);
     }
   }
 
@@ -134,19 +155,19 @@ public final class Replica implements Group {
 
   private void onProbe(NodeId from, Probe probe) {
     search.onProbe(from, probe);
-    Leader leader = leader();
+    Leader leader = phase.leader();
     if (leader != null) {
       leader.onProbe(from, probe);
     }
     if (probe.asks()) {
       local.send(from, new Probe(local.report(isWilling()), phase.loss() != null, false));
-      reconnected(from);
+      resendTo(from);
     }
   }
 
   private void onHandover(Message.Handover handover) {
-    if (phase instanceof Following following
-        && following.leader().epoch().equals(handover.epoch())
+    if (phase instanceof Following(Follower follower)
+        && follower.leader().epoch().equals(handover.epoch())
         && isWilling()) {
       flush(new Flush.Intent(Cause.HANDOVER, handover.reason(), Set.of()));
     }
@@ -155,16 +176,16 @@ public final class Replica implements Group {
   /** A replica that has promised a newer epoch can never follow this one, so this one must end. */
   private void onSuperseded(Epoch newer) {
     search.noteEpoch(newer);
-    if ((phase instanceof Flush || phase instanceof Sequencing)
+    if ((phase instanceof Flushing || phase instanceof Sequencing)
         && newer.isAfter(local.state().promised())) {
-      enter(new Unattached(local.self() + " learned of a newer epoch"));
+      giveUp(local.self() + " learned of a newer epoch");
     }
   }
 
   private void onNeedsSnapshot(Message.NeedsSnapshot needs) {
     if (needs.epoch().equals(local.state().promised()) && !(phase instanceof Sequencing)) {
-      if (phase instanceof Flush) {
-        enter(new Unattached(local.self() + " was too far behind to take over"));
+      if (phase instanceof Flushing) {
+        giveUp(local.self() + " was too far behind to take over");
       }
       receiver.start(needs.donors());
     }
@@ -173,10 +194,14 @@ public final class Replica implements Group {
   /** Runs the timers. */
   public void tick() {
     local.awake().tick();
+    crossCheck.tick();
     donor.tick();
     receiver.tick();
-    if (phase instanceof Sequencing sequencing) {
-      enter(sequencing.tick(retiring));
+    if (phase instanceof Sequencing(Sequencer sequencer)) {
+      sequencer.tick(retiring);
+      if (sequencer.mustResign()) {
+        giveUp(local.self() + " resigned");
+      }
     }
     if (reporter.status().serving()) {
       local.groupClock().anchorWallClock();
@@ -190,18 +215,21 @@ public final class Replica implements Group {
    * The journal's callbacks count as events.
    */
   public void drain() {
+    if (crossCheck.isCondemned()) {
+      return;
+    }
     seekSequencer();
-    if (phase instanceof Flush flush) {
-      enter(flush.step());
+    if (phase instanceof Flushing(Flush flush)) {
+      advance(flush);
     }
     do {
       sendToSequencer();
       switch (phase) {
-        case Sequencing sequencing -> sequencing.step(barriers::onReply);
-        case Following following ->
-            following.step(isWilling() && reporter.status().ready(), receiver.snapshotIndex());
-        case Wedged wedged -> wedged.step();
-        case Flush _, Unattached _ -> {}
+        case Sequencing(Sequencer sequencer) -> sequencer.step(barriers::onReply);
+        case Following(Follower follower) ->
+            follower.step(isWilling() && reporter.status().ready(), receiver.snapshotIndex());
+        case Wedged(Participant participant) -> participant.step();
+        case Flushing _, Unattached _ -> {}
       }
       local.log().sync();
       deliverer.deliver();
@@ -232,15 +260,22 @@ public final class Replica implements Group {
 
   private void flush(Flush.Intent intent) {
     receiver.abandon();
-    phase = new Flush(local, search.nextEpoch(intent.cause()), intent);
+    phase = new Flushing(new Flush(local, search.nextEpoch(intent.cause()), intent));
     search.end();
   }
 
-  private void enter(Phase next) {
-    if (next instanceof Unattached) {
-      search.backOff();
+  private void advance(Flush flush) {
+    Sequencer sequencer = flush.step();
+    if (sequencer != null) {
+      phase = new Sequencing(sequencer);
+    } else if (flush.hasTimedOut()) {
+      giveUp(flush.reason());
     }
-    phase = next;
+  }
+
+  private void giveUp(String why) {
+    search.backOff();
+    phase = new Unattached(why);
   }
 
   private void sendToSequencer() {
@@ -263,9 +298,10 @@ public final class Replica implements Group {
       return null;
     }
     return switch (phase) {
-      case Sequencing sequencing -> new Route(view, m -> sequencing.receive(local.self(), m));
+      case Sequencing(Sequencer sequencer) ->
+          new Route(view, m -> sequencer.receive(local.self(), m));
       case Following _ -> new Route(view, m -> local.send(view.sequencer(), m));
-      case Wedged _, Flush _, Unattached _ -> null;
+      case Wedged _, Flushing _, Unattached _ -> null;
     };
   }
 
@@ -292,24 +328,16 @@ public final class Replica implements Group {
     if (epoch.isAfter(local.state().promised())) {
       local.state().promise(epoch);
       phase = new Unattached("a snapshot came from a newer epoch");
-    } else if (phase instanceof Following following) {
-      following.logReplaced();
+    } else if (phase instanceof Following(Follower follower)) {
+      follower.logReplaced();
     }
   }
 
   private long wantedIndex() {
     return switch (phase) {
-      case Sequencing sequencing -> sequencing.wantedIndex();
-      case Following following -> following.wantedIndex();
-      case Wedged _, Flush _, Unattached _ -> 0;
-    };
-  }
-
-  private @Nullable Leader leader() {
-    return switch (phase) {
-      case Following following -> following.leader();
-      case Wedged wedged -> wedged.leader();
-      case Sequencing _, Flush _, Unattached _ -> null;
+      case Sequencing(Sequencer sequencer) -> sequencer.wantedIndex();
+      case Following(Follower follower) -> follower.wantedIndex();
+      case Wedged _, Flushing _, Unattached _ -> 0;
     };
   }
 
@@ -322,7 +350,7 @@ public final class Replica implements Group {
     if (local.config().replicas().contains(node)) {
       local.suspicions().suspect(node, why);
     }
-    Leader leader = leader();
+    Leader leader = phase.leader();
     if (leader != null) {
       leader.checkSuspicion();
     }
@@ -335,9 +363,17 @@ public final class Replica implements Group {
 
   /** Says that the link to a peer is new, so that what was sent before may be lost. */
   public void reconnected(NodeId peer) {
-    if (phase instanceof Sequencing sequencing && local.config().isPeer(peer)) {
-      sequencing.poke(peer);
-    } else if (phase instanceof Following following && following.leader().node().equals(peer)) {
+    if (local.config().isPeer(peer)) {
+      resendTo(peer);
+      crossCheck.repeatTo(peer);
+    }
+  }
+
+  private void resendTo(NodeId peer) {
+    if (phase instanceof Sequencing(Sequencer sequencer)) {
+      sequencer.poke(peer);
+    } else if (phase instanceof Following(Follower follower)
+        && follower.leader().node().equals(peer)) {
       outbox.interrupt();
       barriers.interrupt();
     }

@@ -1,5 +1,10 @@
 package io.viewq.group;
 
+import io.viewq.group.Phase.Flushing;
+import io.viewq.group.Phase.Following;
+import io.viewq.group.Phase.Sequencing;
+import io.viewq.group.Phase.Unattached;
+import io.viewq.group.Phase.Wedged;
 import io.viewq.group.Status.Role;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +43,7 @@ final class StatusReporter {
     String obstacle = obstacle(phase);
     boolean serving = obstacle == null;
     Role role = role(phase);
-    boolean ready = serving && role != Role.JOINING;
+    boolean ready = serving && role != Role.JOINING && local.state().isDurableVoter();
     String waitingFor = obstacle != null ? obstacle : ready ? "" : "admission as a voter";
     NodeId sequencer = sequencer(phase);
     long offsetMillis = local.groupClock().offsetMillis();
@@ -60,9 +65,9 @@ final class StatusReporter {
       return "a state transfer";
     }
     return switch (phase) {
-      case Following following -> obstacleInEpoch(following.sequencerStable());
+      case Following(Follower follower) -> obstacleInEpoch(follower.sequencerStable());
       case Sequencing _ -> obstacleInEpoch(local.log().stable());
-      case Wedged _, Flush _, Phase.Unattached _ -> "a flush";
+      case Wedged _, Flushing _, Unattached _ -> "a flush";
     };
   }
 
@@ -95,7 +100,7 @@ final class StatusReporter {
   private @Nullable NodeId sequencer(Phase phase) {
     return switch (phase) {
       case Sequencing _ -> local.self();
-      case Following following when following.loss() == null -> following.leader().node();
+      case Following(Follower follower) when phase.loss() == null -> follower.leader().node();
       default -> null;
     };
   }

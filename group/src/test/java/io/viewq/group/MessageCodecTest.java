@@ -53,6 +53,7 @@ final class MessageCodecTest {
           new Message.Mismatch(ACK, LOG, 17),
           new Message.BarrierRequest(-3),
           new Message.BarrierReply(-3, 41),
+          new Message.Attestation(LOG.end(), -1, -2),
           new Message.Probe(REPORT, true, false),
           new Message.Handover(EPOCH, "n1 is shutting down"),
           new Message.Wedge(EPOCH, 2),

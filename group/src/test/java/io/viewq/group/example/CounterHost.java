@@ -13,6 +13,7 @@ import io.viewq.group.Tuning;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -67,9 +68,10 @@ final class CounterHost implements Clock {
     return new Transport() {
       @Override
       public void send(NodeId to, Message message) {
-        if (replicas.containsKey(to)) {
-          events.add(() -> replicas.get(to).receive(from, message));
-        }
+        events.add(
+            () ->
+                Optional.ofNullable(replicas.get(to))
+                    .ifPresent(replica -> replica.receive(from, message)));
       }
 
       @Override

@@ -32,6 +32,11 @@ final class ReplicatedCounter implements Application {
     group.get().multicast(toBytes(amount));
   }
 
+  /** Stands for a bug or a flipped bit. */
+  void corrupt() {
+    value ^= 4;
+  }
+
   long value() {
     return value;
   }
@@ -58,6 +63,7 @@ final class ReplicatedCounter implements Application {
   private void reached(Checkpoint after) {
     checkpoint = after;
     group.get().applied(after);
+    group.get().attest(after, value);
     // A real application says this only once its state and the checkpoint are on disk.
     group.get().saved(after);
   }

@@ -1,7 +1,9 @@
 package io.viewq.group.example;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.viewq.group.Invariant;
 import org.junit.jupiter.api.Test;
 
 final class ReplicatedCounterTest {
@@ -35,5 +37,25 @@ final class ReplicatedCounterTest {
         .isEqualTo(third.history())
         .endsWith("[n1, n2, n3] under n2 at 11", "[n1, n2, n3] under n2 at 111");
     assertThat(reborn.history()).containsExactly("[n1, n2, n3] under n2 at 111");
+  }
+
+  @Test
+  void memberThatComputesAnotherResultStops() {
+    CounterHost host = new CounterHost();
+    ReplicatedCounter first = host.start(1);
+    host.start(2);
+    ReplicatedCounter third = host.start(3);
+    host.run(1_000);
+
+    third.corrupt();
+    first.add(1);
+
+    assertThatThrownBy(() -> host.run(100))
+        .isInstanceOf(Invariant.Violation.class)
+        .hasMessageContaining("the results of n3 differ from those of [n1, n2]");
+    host.crash(3);
+    first.add(1);
+    host.run(10_000);
+    assertThat(first.value()).isEqualTo(2);
   }
 }

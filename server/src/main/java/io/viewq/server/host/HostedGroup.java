@@ -148,6 +148,11 @@ public final class HostedGroup {
       post(to -> to.saved(checkpoint));
     }
 
+    @Override
+    public void attest(Checkpoint checkpoint, long resultDigest) {
+      post(to -> to.attest(checkpoint, resultDigest));
+    }
+
     private void post(Consumer<Replica> call) {
       apply.outbound().add(() -> call.accept(replica.touch()));
     }

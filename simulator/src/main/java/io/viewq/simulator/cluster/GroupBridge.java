@@ -51,6 +51,11 @@ final class GroupBridge implements Group {
     carry(replica -> replica.saved(checkpoint));
   }
 
+  @Override
+  public void attest(Checkpoint checkpoint, long resultDigest) {
+    carry(replica -> replica.attest(checkpoint, resultDigest));
+  }
+
   private void carry(Consumer<Replica> call) {
     process.ordering.execute(() -> call.accept(process.host(id.group()).replica()));
   }

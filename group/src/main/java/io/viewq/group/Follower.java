@@ -1,11 +1,9 @@
 package io.viewq.group;
 
-import org.jspecify.annotations.Nullable;
-
 /**
  * Copies the sequencer's log and acknowledges what is on disk. Members and outsiders do the same.
  */
-final class Following implements Phase {
+final class Follower {
   private final Local local;
   private final GroupLog log;
   private final Leader sequencer;
@@ -22,7 +20,7 @@ final class Following implements Phase {
   private boolean owesAck;
   private boolean owesMismatch;
 
-  Following(Local local, NodeId sequencer, Epoch epoch) {
+  Follower(Local local, NodeId sequencer, Epoch epoch) {
     this.local = local;
     this.log = local.log();
     this.sequencer = new Leader(local, sequencer, epoch);
@@ -32,11 +30,6 @@ final class Following implements Phase {
 
   Leader leader() {
     return sequencer;
-  }
-
-  @Override
-  public @Nullable String loss() {
-    return sequencer.loss();
   }
 
   long sequencerStable() {

@@ -8,7 +8,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The sequencer: it gives bundles and views their places, streams them, and finds them stable. */
-final class Sequencing implements Phase {
+final class Sequencer {
   /** A sequencer that could not make anything stable for this long resigns. */
   private static final long RESIGN_MILLIS = 500;
 
@@ -34,7 +34,7 @@ final class Sequencing implements Phase {
    * @param seatedByFlush all whom a wider flush counted; empty after a normal one
    * @param reports what the replicas that promised said of themselves
    */
-  Sequencing(Local local, View first, List<NodeId> seatedByFlush, Map<NodeId, Report> reports) {
+  Sequencer(Local local, View first, List<NodeId> seatedByFlush, Map<NodeId, Report> reports) {
     this.local = local;
     this.log = local.log();
     epoch = first.epoch();
@@ -61,15 +61,6 @@ final class Sequencing implements Phase {
     }
     feeds.add(new Feed(local, epoch, replica, common == LogOutline.UNKNOWN ? log.last() : common));
     return replica;
-  }
-
-  Epoch epoch() {
-    return epoch;
-  }
-
-  @Override
-  public @Nullable String loss() {
-    return null;
   }
 
   /** Returns the index after which some responsive replica still needs the log. */
@@ -129,8 +120,8 @@ final class Sequencing implements Phase {
     feedTo(peer).poke();
   }
 
-  /** Runs the timers, and returns the next phase. */
-  Phase tick(boolean retiring) {
+  /** Runs the timers. */
+  void tick(boolean retiring) {
     replicas.forEach(Progress::tick);
     feeds.forEach(Feed::tick);
     if (view.index() <= log.stable()) {
@@ -140,9 +131,10 @@ final class Sequencing implements Phase {
     if (quorums.canServe(view)) {
       ableAt = local.awake().now();
     }
-    return local.awake().since(ableAt) > RESIGN_MILLIS || intake.isExhausted()
-        ? new Unattached(local.self() + " resigned")
-        : this;
+  }
+
+  boolean mustResign() {
+    return local.awake().since(ableAt) > RESIGN_MILLIS || intake.isExhausted();
   }
 
   /** Acts on what has arrived. This replica's own barrier is answered to {@code ownBarrier}. */

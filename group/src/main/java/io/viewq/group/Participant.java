@@ -1,10 +1,9 @@
 package io.viewq.group;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** A replica's part in another's {@link Flush}: it promises, then keeps its log still. */
-final class Wedged implements Phase {
+final class Participant {
   private final Local local;
   private final Leader candidate;
 
@@ -12,7 +11,7 @@ final class Wedged implements Phase {
   private int unanswered;
   private boolean reading;
 
-  Wedged(Local local, NodeId candidate, Epoch epoch) {
+  Participant(Local local, NodeId candidate, Epoch epoch) {
     this.local = local;
     this.candidate = new Leader(local, candidate, epoch);
     local.state().promise(epoch);
@@ -21,11 +20,6 @@ final class Wedged implements Phase {
 
   Leader leader() {
     return candidate;
-  }
-
-  @Override
-  public @Nullable String loss() {
-    return candidate.loss();
   }
 
   void onWedge(Message.Wedge wedge) {
