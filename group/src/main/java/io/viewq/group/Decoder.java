@@ -11,26 +11,26 @@ import java.util.function.Function;
  * Reads what {@link Encoder} wrote. Bad input gives an {@link IllegalArgumentException}, and never
  * makes it allocate out of proportion to the input's size.
  */
-final class Decoder {
+public final class Decoder {
   private static final View.Cause[] CAUSES = View.Cause.values();
 
   private final ByteBuffer in;
 
-  Decoder(ByteBuffer in) {
+  public Decoder(ByteBuffer in) {
     this.in = in.slice();
   }
 
-  Decoder(byte[] in) {
+  public Decoder(byte[] in) {
     this.in = ByteBuffer.wrap(in);
   }
 
-  static void require(boolean holds, String problem) {
+  public static void require(boolean holds, String problem) {
     if (!holds) {
       throw new IllegalArgumentException(problem);
     }
   }
 
-  Decoder version(int known, String what) {
+  public Decoder version(int known, String what) {
     long version = number();
     if (version != known) {
       throw new IllegalArgumentException(
@@ -39,7 +39,7 @@ final class Decoder {
     return this;
   }
 
-  long number() {
+  public long number() {
     long value = 0;
     for (int shift = 0; ; shift += 7) {
       require(shift < Long.SIZE && in.hasRemaining(), "a number does not end");
@@ -52,51 +52,51 @@ final class Decoder {
   }
 
   /** Reads a number from 0 to {@code max}. */
-  int upTo(int max) {
+  public int upTo(int max) {
     long value = number();
     require(value >= 0 && value <= max, "a number is out of range");
     return (int) value;
   }
 
-  boolean flag() {
+  public boolean flag() {
     return upTo(1) == 1;
   }
 
-  <T> T choice(T[] values) {
+  public <T> T choice(T[] values) {
     return values[upTo(values.length - 1)];
   }
 
   /** Returns a window on the input, not a copy. */
-  ByteBuffer slice() {
+  public ByteBuffer slice() {
     int length = length();
     ByteBuffer slice = in.slice(in.position(), length);
     in.position(in.position() + length);
     return slice;
   }
 
-  byte[] bytes() {
+  public byte[] bytes() {
     byte[] bytes = new byte[length()];
     in.get(bytes);
     return bytes;
   }
 
-  String text() {
+  public String text() {
     return new String(bytes(), UTF_8);
   }
 
-  NodeId node() {
+  public NodeId node() {
     return new NodeId(upTo(Integer.MAX_VALUE));
   }
 
-  Epoch epoch() {
+  public Epoch epoch() {
     return new Epoch(number(), number());
   }
 
-  Incarnation incarnation() {
+  public Incarnation incarnation() {
     return new Incarnation(number(), number());
   }
 
-  View view() {
+  public View view() {
     return new View(
         number(),
         number(),
@@ -111,7 +111,7 @@ final class Decoder {
         number());
   }
 
-  <T> List<T> list(Function<Decoder, T> element) {
+  public <T> List<T> list(Function<Decoder, T> element) {
     int count = length();
     List<T> values = new ArrayList<>(count);
     while (values.size() < count) {
@@ -121,7 +121,7 @@ final class Decoder {
   }
 
   /** Returns the value once it is sure that no input is left over. */
-  <T> T end(T value) {
+  public <T> T end(T value) {
     require(!in.hasRemaining(), "bytes are left over");
     return value;
   }

@@ -8,18 +8,18 @@ import java.util.List;
 import java.util.function.BiConsumer;
 
 /** Writes the values that the group's formats are made of. {@link Decoder} reads them. */
-final class Encoder {
+public final class Encoder {
   private static final int MAX_NUMBER_BYTES = 10;
 
   private byte[] bytes;
   private int size;
 
-  Encoder(int expectedBytes) {
+  public Encoder(int expectedBytes) {
     bytes = new byte[expectedBytes];
   }
 
   /** Writes seven bits to a byte, so small numbers are short. */
-  Encoder number(long value) {
+  public Encoder number(long value) {
     reserve(MAX_NUMBER_BYTES);
     for (; (value & ~0x7FL) != 0; value >>>= 7) {
       bytes[size++] = (byte) (value | 0x80);
@@ -28,16 +28,16 @@ final class Encoder {
     return this;
   }
 
-  Encoder flag(boolean value) {
+  public Encoder flag(boolean value) {
     return number(value ? 1 : 0);
   }
 
   @SuppressWarnings("EnumOrdinal") // Each such enum says that its order is part of the format.
-  Encoder choice(Enum<?> value) {
+  public Encoder choice(Enum<?> value) {
     return number(value.ordinal());
   }
 
-  Encoder bytes(ByteBuffer value) {
+  public Encoder bytes(ByteBuffer value) {
     int length = value.remaining();
     number(length).reserve(length);
     value.get(value.position(), bytes, size, length);
@@ -45,27 +45,27 @@ final class Encoder {
     return this;
   }
 
-  Encoder bytes(byte[] value) {
+  public Encoder bytes(byte[] value) {
     return bytes(ByteBuffer.wrap(value));
   }
 
-  Encoder text(String value) {
+  public Encoder text(String value) {
     return bytes(value.getBytes(UTF_8));
   }
 
-  Encoder node(NodeId node) {
+  public Encoder node(NodeId node) {
     return number(node.number());
   }
 
-  Encoder epoch(Epoch epoch) {
+  public Encoder epoch(Epoch epoch) {
     return number(epoch.counter()).number(epoch.nonce());
   }
 
-  Encoder incarnation(Incarnation incarnation) {
+  public Encoder incarnation(Incarnation incarnation) {
     return number(incarnation.disk()).number(incarnation.start());
   }
 
-  Encoder view(View view) {
+  public Encoder view(View view) {
     return number(view.id())
         .number(view.index())
         .epoch(view.epoch())
@@ -81,7 +81,7 @@ final class Encoder {
         .number(view.downtimeMillis());
   }
 
-  <T> Encoder list(List<T> values, BiConsumer<Encoder, T> element) {
+  public <T> Encoder list(List<T> values, BiConsumer<Encoder, T> element) {
     number(values.size());
     for (T value : values) {
       element.accept(this, value);
@@ -89,12 +89,12 @@ final class Encoder {
     return this;
   }
 
-  byte[] toArray() {
+  public byte[] toArray() {
     return Arrays.copyOf(bytes, size);
   }
 
   /** Returns what was written, without copying it. */
-  ByteBuffer toBuffer() {
+  public ByteBuffer toBuffer() {
     return ByteBuffer.wrap(bytes, 0, size);
   }
 

@@ -20,17 +20,17 @@ public record Epoch(long counter, long nonce) implements Comparable<Epoch> {
     return compareTo(other) > 0;
   }
 
-  Epoch next(long newNonce) {
+  public Epoch next(long newNonce) {
     return new Epoch(counter + 1, newNonce);
   }
 
   /** Counts an operator's recoveries. Replicas of different eras may hold different histories. */
-  long era() {
+  public long era() {
     return counter >>> ERA_SHIFT;
   }
 
   /** Leaps past any epoch that the replicas missing from a recovery can have promised. */
-  Epoch nextEra(long newNonce) {
+  public Epoch nextEra(long newNonce) {
     return new Epoch((era() + 1) << ERA_SHIFT, newNonce);
   }
 

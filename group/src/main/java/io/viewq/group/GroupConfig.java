@@ -13,15 +13,15 @@ public record GroupConfig(NodeId self, List<NodeId> replicas, Tuning tuning) {
     Invariant.check(replicas.contains(self), "%s is not one of %s", self, replicas);
   }
 
-  boolean isPeer(NodeId node) {
+  public boolean isPeer(NodeId node) {
     return !node.equals(self) && replicas.contains(node);
   }
 
-  List<NodeId> peers() {
+  public List<NodeId> peers() {
     return replicas.stream().filter(this::isPeer).toList();
   }
 
-  List<NodeId> roster() {
+  public List<NodeId> roster() {
     return replicas.stream().sorted().toList();
   }
 

@@ -13,12 +13,12 @@ public record Tuning(int batchBytes, int windowBytes, int cacheBytes) {
   public static final Tuning DEFAULT = new Tuning(128 << 10, 1 << 20, 1 << 20);
 
   /** Returns how much of the log's end is kept in memory at most. */
-  long tailBytes() {
+  public long tailBytes() {
     return (long) windowBytes + cacheBytes;
   }
 
   /** Returns how far the application may fall behind the log before the log waits for it. */
-  long backlogBytes() {
+  public long backlogBytes() {
     return 64L * windowBytes;
   }
 }

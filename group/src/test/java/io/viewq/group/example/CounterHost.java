@@ -2,14 +2,14 @@ package io.viewq.group.example;
 
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Clock;
-import io.viewq.group.Environment;
 import io.viewq.group.GroupConfig;
 import io.viewq.group.Incarnation;
-import io.viewq.group.Message;
 import io.viewq.group.NodeId;
-import io.viewq.group.Replica;
-import io.viewq.group.Transport;
 import io.viewq.group.Tuning;
+import io.viewq.group.local.Environment;
+import io.viewq.group.message.Message;
+import io.viewq.group.message.Transport;
+import io.viewq.group.replica.Replica;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;

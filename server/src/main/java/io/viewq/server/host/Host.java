@@ -1,8 +1,8 @@
 package io.viewq.server.host;
 
 import io.viewq.dispatch.DispatchConfig;
-import io.viewq.group.Replica;
 import io.viewq.group.Status;
+import io.viewq.group.replica.Replica;
 import io.viewq.server.api.Backend.ReplicaState;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.Sizing;

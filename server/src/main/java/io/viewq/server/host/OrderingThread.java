@@ -1,9 +1,9 @@
 package io.viewq.server.host;
 
-import io.viewq.group.Message;
 import io.viewq.group.NodeId;
-import io.viewq.group.Replica;
-import io.viewq.group.Transport;
+import io.viewq.group.message.Message;
+import io.viewq.group.message.Transport;
+import io.viewq.group.replica.Replica;
 import io.viewq.server.loop.IoLoop;
 import io.viewq.server.peer.BadFrameException;
 import io.viewq.server.peer.Link;

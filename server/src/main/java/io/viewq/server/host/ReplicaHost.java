@@ -2,11 +2,11 @@ package io.viewq.server.host;
 
 import io.viewq.group.Application;
 import io.viewq.group.Checkpoint;
-import io.viewq.group.Environment;
 import io.viewq.group.GroupConfig;
 import io.viewq.group.NodeId;
-import io.viewq.group.Replica;
 import io.viewq.group.Tuning;
+import io.viewq.group.local.Environment;
+import io.viewq.group.replica.Replica;
 import io.viewq.server.loop.Agenda;
 import io.viewq.server.loop.IoLoop;
 import java.util.List;

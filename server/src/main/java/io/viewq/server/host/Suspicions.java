@@ -1,7 +1,7 @@
 package io.viewq.server.host;
 
 import io.viewq.group.NodeId;
-import io.viewq.group.Replica;
+import io.viewq.group.replica.Replica;
 import io.viewq.server.loop.IoLoop;
 import java.util.Collections;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.viewq.simulator.cluster;
 
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Group;
-import io.viewq.group.Replica;
+import io.viewq.group.replica.Replica;
 import io.viewq.simulator.observe.MessageId;
 import io.viewq.simulator.observe.Observation.BarrierAsked;
 import io.viewq.simulator.observe.Observation.Multicast;

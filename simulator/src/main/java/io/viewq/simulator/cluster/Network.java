@@ -1,9 +1,9 @@
 package io.viewq.simulator.cluster;
 
-import io.viewq.group.Message;
 import io.viewq.group.NodeId;
-import io.viewq.group.Transport;
 import io.viewq.group.detector.Heartbeat;
+import io.viewq.group.message.Message;
+import io.viewq.group.message.Transport;
 import io.viewq.simulator.core.Dice;
 import io.viewq.simulator.core.Scheduler;
 import io.viewq.simulator.core.Trace;

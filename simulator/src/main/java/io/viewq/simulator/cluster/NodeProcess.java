@@ -1,12 +1,12 @@
 package io.viewq.simulator.cluster;
 
 import io.viewq.dispatch.Dispatcher;
-import io.viewq.group.Message;
 import io.viewq.group.NodeId;
-import io.viewq.group.Replica;
 import io.viewq.group.detector.FailureDetector;
 import io.viewq.group.detector.Health;
 import io.viewq.group.detector.Heartbeat;
+import io.viewq.group.message.Message;
+import io.viewq.group.replica.Replica;
 import io.viewq.storage.DataDirectory;
 import io.viewq.storage.identity.Owner;
 import io.viewq.storage.log.LogHost;

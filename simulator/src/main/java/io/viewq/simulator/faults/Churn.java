@@ -1,7 +1,7 @@
 package io.viewq.simulator.faults;
 
-import io.viewq.group.Message;
 import io.viewq.group.NodeId;
+import io.viewq.group.message.Message;
 import io.viewq.simulator.cluster.Network;
 import io.viewq.simulator.cluster.Packet;
 import io.viewq.simulator.core.Dice;

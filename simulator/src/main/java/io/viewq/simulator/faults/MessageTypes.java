@@ -1,6 +1,6 @@
 package io.viewq.simulator.faults;
 
-import io.viewq.group.Message;
+import io.viewq.group.message.Message;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;

@@ -1,0 +1,228 @@
+package io.viewq.group.flush;
+
+import io.viewq.group.Epoch;
+import io.viewq.group.Invariant;
+import io.viewq.group.NodeId;
+import io.viewq.group.Roster;
+import io.viewq.group.View;
+import io.viewq.group.View.Cause;
+import io.viewq.group.flush.FlushRules.Cut;
+import io.viewq.group.local.GroupClock.Answer;
+import io.viewq.group.local.Local;
+import io.viewq.group.log.GroupLog;
+import io.viewq.group.log.Mark;
+import io.viewq.group.message.Message;
+import io.viewq.group.message.Report;
+import io.viewq.group.sequencer.Sequencer;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A candidate's way to a new view, once its {@link Search} has found agreement.
+ *
+ * <ol start="2">
+ *   <li><b>Wedge.</b> Every replica syncs a promise and reports its log.
+ *   <li><b>Cut.</b> {@link FlushRules} picks the log to adopt, and the candidate fetches it.
+ *   <li><b>Install.</b> The candidate appends the view and becomes its sequencer.
+ * </ol>
+ *
+ * It may die at any step: up to the last it has only collected promises and copied entries.
+ */
+public final class Flush {
+  private static final long RESEND_MILLIS = 100;
+  private static final long GIVE_UP_MILLIS = 1_000;
+
+  /**
+   * Why the candidate flushes.
+   *
+   * @param cause the kind of flush that it expects to need
+   * @param expected the replicas that a wider flush waits for
+   */
+  public record Intent(Cause cause, String reason, Set<NodeId> expected) {
+    boolean isWide() {
+      return cause != Cause.FAILOVER && cause != Cause.HANDOVER;
+    }
+  }
+
+  private final Local local;
+  private final GroupLog log;
+  private final Epoch epoch;
+  private final Intent intent;
+
+  private NavigableMap<NodeId, Answer> answers = new TreeMap<>();
+  private NavigableMap<NodeId, Answer> firstAnswers = new TreeMap<>();
+  private int asking = 1;
+  private @Nullable Cut cut;
+  private boolean fetching;
+  private long resendAt;
+  private long progressAt;
+
+  public Flush(Local local, Epoch epoch, Intent intent) {
+    this.local = local;
+    this.log = local.log();
+    this.epoch = epoch;
+    this.intent = intent;
+    local.state().promise(epoch);
+    wedge();
+  }
+
+  /** Says why the last sequencer had to be replaced. */
+  public String reason() {
+    return intent.reason;
+  }
+
+  public boolean hasTimedOut() {
+    return local.awake().since(progressAt) > GIVE_UP_MILLIS;
+  }
+
+  /** Goes as far as the answers allow, and returns the new epoch's sequencer at the end. */
+  public @Nullable Sequencer step() {
+    if (cut == null) {
+      cut = decide();
+    }
+    if (cut != null) {
+      if (log.outline().holds(cut.log().end())) {
+        return install(cut);
+      }
+      fetch(cut);
+    }
+    if (local.awake().now() >= resendAt) {
+      fetching = false;
+      sendWedge();
+    }
+    return null;
+  }
+
+  // Step 2: wedge.
+
+  private void wedge() {
+    progressAt = local.awake().now();
+    sendWedge();
+    int asked = asking;
+    local
+        .environment()
+        .journal()
+        .sync(() -> onPromise(local.self(), new Message.Promise(asked, local.report(true))));
+  }
+
+  private void sendWedge() {
+    resendAt = local.awake().now() + RESEND_MILLIS;
+    local.sendToPeers(new Message.Wedge(epoch, asking));
+  }
+
+  public void onPromise(NodeId from, Message.Promise promise) {
+    Report report = promise.report();
+    if (cut == null && promise.asking() == asking && report.promised().equals(epoch)) {
+      Answer first = firstAnswers.get(from);
+      if (asking == 1
+          || (first != null && first.report().incarnation().equals(report.incarnation()))) {
+        answers.put(from, new Answer(report, local.environment().clock().monotonicMillis()));
+      }
+    }
+  }
+
+  // Step 3: cut.
+
+  private @Nullable Cut decide() {
+    NavigableMap<NodeId, Report> reports = reports();
+    boolean vouched = intent.cause == Cause.RECOVERED;
+    if (!(FlushRules.judge(local.config(), reports, vouched) instanceof Cut possible)
+        || !possible.counted().contains(local.self())) {
+      return null;
+    }
+    if (!possible.isWide()) {
+      return possible;
+    }
+    if (!intent.isWide() || !answers.keySet().containsAll(intent.expected)) {
+      return null;
+    }
+    if (asking == 1) {
+      // No view vouches for these replicas, so an answer might come from one that has since lost
+      // its
+      // disk and helped another epoch. Those who answer twice were all wedged at this one moment.
+      firstAnswers = answers;
+      answers = new TreeMap<>();
+      asking = 2;
+      wedge();
+      return null;
+    }
+    return possible;
+  }
+
+  private NavigableMap<NodeId, Report> reports() {
+    NavigableMap<NodeId, Report> reports = new TreeMap<>();
+    answers.forEach((node, answer) -> reports.put(node, answer.report()));
+    return reports;
+  }
+
+  private void fetch(Cut cut) {
+    if (!fetching && log.bytesAfter(log.synced()) <= local.tuning().windowBytes()) {
+      fetching = true;
+      local.send(cut.holder(), new Message.Fetch(epoch, cut.log().end(), log.summary()));
+    }
+  }
+
+  public void onFetched(Message.Fetched fetched) {
+    Mark endBefore = log.outline().end();
+    if (cut != null
+        && fetched.epoch().equals(epoch)
+        && log.merge(fetched.previous(), fetched.entries())) {
+      long copied = fetched.previous().index() + fetched.entries().size();
+      log.stabilize(Math.min(cut.log().stable(), copied));
+      if (!log.outline().end().equals(endBefore)) {
+        fetching = false;
+        progressAt = local.awake().now();
+      }
+    }
+  }
+
+  // Step 4: install.
+
+  private Sequencer install(Cut cut) {
+    Invariant.check(log.last() == cut.log().last(), "the log goes on after %s", cut);
+    long downtimeMillis =
+        local.groupClock().carryOver(epoch, log, answers.values(), local.config().majority());
+    NavigableMap<NodeId, Report> reports = reports();
+    View view = nextView(cut, reports, downtimeMillis);
+    return new Sequencer(local, view, cut.isWide() ? cut.counted() : List.of(), reports);
+  }
+
+  private View nextView(Cut cut, NavigableMap<NodeId, Report> reports, long downtimeMillis) {
+    View last = log.lastView();
+    TreeSet<NodeId> members = new TreeSet<>(cut.counted());
+    Roster roster = Roster.vacant(local.config().replicas());
+    // After a recovery the absent replicas may hold a different history, so they lose their seats.
+    if (last != null && cut.cause() != Cause.RECOVERED) {
+      members.addAll(last.members());
+      roster = last.roster();
+    }
+    for (NodeId node : cut.counted()) {
+      roster = roster.admit(node, Invariant.present(reports.get(node)).incarnation());
+    }
+    return new View(
+        last == null ? 1 : last.id() + 1,
+        log.last() + 1,
+        epoch,
+        local.self(),
+        List.copyOf(members),
+        roster,
+        cut.isWide() || intent.isWide() ? cut.cause() : intent.cause,
+        last == null ? "the group is new" : reason(cut),
+        last != null && last.founded(),
+        0,
+        downtimeMillis + (last == null ? 0 : last.downtimeMillis()));
+  }
+
+  private String reason(Cut cut) {
+    return switch (cut.cause()) {
+      case COLD_START -> "a cold start from the disks of " + cut.counted();
+      case FULL_ROSTER -> "too few voters were left, and every replica answered";
+      case RECOVERED -> "an operator vouched for the disks of " + cut.counted();
+      default -> intent.reason;
+    };
+  }
+}

@@ -1,0 +1,72 @@
+package io.viewq.group.flush;
+
+import io.viewq.group.Epoch;
+import io.viewq.group.NodeId;
+import io.viewq.group.local.Leader;
+import io.viewq.group.local.Local;
+import io.viewq.group.log.Entry;
+import io.viewq.group.log.GroupLog;
+import io.viewq.group.log.LogOutline;
+import io.viewq.group.log.Mark;
+import io.viewq.group.message.Message;
+import java.util.List;
+
+/** A replica's part in another's {@link Flush}: it promises, then keeps its log still. */
+public final class Participant {
+  private final Local local;
+  private final Leader candidate;
+
+  private boolean promiseIsDurable;
+  private int unanswered;
+  private boolean reading;
+
+  public Participant(Local local, NodeId candidate, Epoch epoch) {
+    this.local = local;
+    this.candidate = new Leader(local, candidate, epoch);
+    local.state().promise(epoch);
+    local.environment().journal().sync(() -> promiseIsDurable = true);
+  }
+
+  public Leader leader() {
+    return candidate;
+  }
+
+  public void onWedge(Message.Wedge wedge) {
+    candidate.heard();
+    unanswered = Math.max(unanswered, wedge.asking());
+  }
+
+  public void step() {
+    if (promiseIsDurable && unanswered != 0) {
+      local.send(candidate.node(), new Message.Promise(unanswered, local.report(false)));
+      unanswered = 0;
+    }
+  }
+
+  public void onFetch(Message.Fetch fetch) {
+    GroupLog log = local.log();
+    LogOutline outline = log.outline();
+    if (!fetch.epoch().equals(candidate.epoch()) || !fetch.end().equals(outline.end()) || reading) {
+      return;
+    }
+    long common = outline.resumePoint(fetch.log());
+    if (common == LogOutline.UNKNOWN) {
+      local.send(candidate.node(), new Message.NeedsSnapshot(fetch.epoch(), List.of(local.self())));
+      return;
+    }
+    Mark previous = outline.markAt(common);
+    if (log.isInMemory(common + 1)) {
+      reply(previous, log.batchFrom(common + 1));
+    } else {
+      reading = true;
+      log.readFrom(common + 1, entries -> reply(previous, entries));
+    }
+  }
+
+  private void reply(Mark previous, List<Entry> entries) {
+    reading = false;
+    if (!entries.isEmpty()) {
+      local.send(candidate.node(), new Message.Fetched(candidate.epoch(), previous, entries));
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Replacing the sequencer: agree, wedge, cut and install. */
+package io.viewq.group.flush;

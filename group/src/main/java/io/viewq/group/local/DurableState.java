@@ -1,0 +1,115 @@
+package io.viewq.group.local;
+
+import io.viewq.group.Decoder;
+import io.viewq.group.Encoder;
+import io.viewq.group.Epoch;
+import io.viewq.group.Incarnation;
+import io.viewq.group.Journal;
+import io.viewq.group.NodeId;
+import io.viewq.group.View;
+import io.viewq.group.log.Mark;
+import io.viewq.group.message.Standing;
+
+/**
+ * What a replica must remember besides its log. It is written to the journal in order with the
+ * entries, so whatever is acknowledged after a later sync can rely on it.
+ */
+public final class DurableState {
+  private static final int VERSION = 1;
+
+  /** Says that the wall clock read this much more than that epoch's group time. */
+  record WallAnchor(Epoch epoch, long offsetMillis) {}
+
+  private final Journal journal;
+  private final Incarnation incarnation;
+
+  private Epoch promised = Epoch.NONE;
+  private Incarnation admitted = Incarnation.NONE;
+  private Mark stableView = Mark.ORIGIN;
+  private WallAnchor wallAnchor = new WallAnchor(Epoch.NONE, 0);
+  private String divergence = "";
+  private boolean admissionIsDurable;
+
+  DurableState(Journal journal, Incarnation incarnation) {
+    this.journal = journal;
+    this.incarnation = incarnation;
+    journal.recoveredState().ifPresent(this::load);
+  }
+
+  /** Returns the newest epoch heard of. No older one is acknowledged. */
+  public Epoch promised() {
+    return promised;
+  }
+
+  /** Only admission raises this, so a restart during a rebuild cannot make a voter. */
+  public Standing standing() {
+    if (admitted.equals(incarnation)) {
+      return Standing.VOTER;
+    }
+    return admitted.disk() == incarnation.disk() ? Standing.UNPROVEN : Standing.BLANK;
+  }
+
+  /** Whether a crash would leave this a voter. Until then it must not be counted on as rebuilt. */
+  public boolean isDurableVoter() {
+    return admissionIsDurable;
+  }
+
+  Mark stableView() {
+    return stableView;
+  }
+
+  WallAnchor wallAnchor() {
+    return wallAnchor;
+  }
+
+  /** Says how this replica was found to differ from the others; empty if it never was. */
+  public String divergence() {
+    return divergence;
+  }
+
+  public void diverged(String how) {
+    divergence = how;
+    save();
+  }
+
+  /** Raises the promise, if the epoch is newer. */
+  public void promise(Epoch epoch) {
+    if (epoch.isAfter(promised)) {
+      promised = epoch;
+      save();
+    }
+  }
+
+  /** Notes a view of this replica's log that is stable. One that seats it makes it a voter. */
+  public void noteStable(View view, NodeId self) {
+    boolean seats = view.roster().incarnationOf(self).equals(incarnation);
+    if (seats) {
+      admitted = incarnation;
+    }
+    stableView = Mark.of(view);
+    save();
+    if (seats && !admissionIsDurable) {
+      journal.sync(() -> admissionIsDurable = true);
+    }
+  }
+
+  void anchor(WallAnchor anchor) {
+    wallAnchor = anchor;
+    save();
+  }
+
+  private void save() {
+    Encoder out = new Encoder(128).number(VERSION).epoch(promised).incarnation(admitted);
+    out.epoch(stableView.epoch()).number(stableView.index()).text(divergence);
+    journal.saveState(out.epoch(wallAnchor.epoch).number(wallAnchor.offsetMillis).toArray());
+  }
+
+  private void load(byte[] bytes) {
+    Decoder in = new Decoder(bytes).version(VERSION, "a replica's state");
+    promised = in.epoch();
+    admitted = in.incarnation();
+    stableView = new Mark(in.epoch(), in.number());
+    divergence = in.text();
+    wallAnchor = in.end(new WallAnchor(in.epoch(), in.number()));
+  }
+}

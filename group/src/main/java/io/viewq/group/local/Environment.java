@@ -1,0 +1,24 @@
+package io.viewq.group.local;
+
+import io.viewq.group.Clock;
+import io.viewq.group.Incarnation;
+import io.viewq.group.Journal;
+import io.viewq.group.message.Transport;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.random.RandomGenerator;
+
+/**
+ * All that a replica uses of the world outside.
+ *
+ * @param thread runs a task on the replica's thread, later, and then {@link Replica#drain}
+ * @param transferSlots shared by a node's replicas; one is held for each snapshot being received
+ */
+public record Environment(
+    Incarnation incarnation,
+    Clock clock,
+    RandomGenerator random,
+    Journal journal,
+    Transport transport,
+    Executor thread,
+    Semaphore transferSlots) {}

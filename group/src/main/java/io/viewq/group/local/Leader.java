@@ -1,0 +1,64 @@
+package io.viewq.group.local;
+
+import io.viewq.group.Epoch;
+import io.viewq.group.NodeId;
+import io.viewq.group.message.Message;
+import org.jspecify.annotations.Nullable;
+
+/** The candidate or sequencer to whom a replica has given its promise, and whether it is lost. */
+public final class Leader {
+  /** Backs up the failure detector, which cannot see that one group's messages have stopped. */
+  private static final long SILENCE_MILLIS = 1_500;
+
+  private final Local local;
+  private final NodeId node;
+  private final Epoch epoch;
+
+  private long heardAt;
+  private boolean resigned;
+  private @Nullable String suspicion;
+
+  public Leader(Local local, NodeId node, Epoch epoch) {
+    this.local = local;
+    this.node = node;
+    this.epoch = epoch;
+    heard();
+  }
+
+  public NodeId node() {
+    return node;
+  }
+
+  public Epoch epoch() {
+    return epoch;
+  }
+
+  public void heard() {
+    heardAt = local.awake().now();
+    suspicion = null;
+    checkSuspicion();
+  }
+
+  /** A suspicion lasts until the leader speaks again: it may have ended only by a restart. */
+  public void checkSuspicion() {
+    if (suspicion == null && !local.suspicions().trusts(node)) {
+      suspicion = local.suspicions().describe(node);
+    }
+  }
+
+  /** A leader never goes back to an epoch after it has looked for another. */
+  public void onProbe(NodeId from, Message.Probe probe) {
+    resigned |=
+        from.equals(node) && probe.lacksSequencer() && !epoch.isAfter(probe.report().promised());
+  }
+
+  public @Nullable String loss() {
+    if (suspicion != null) {
+      return suspicion;
+    }
+    if (resigned) {
+      return node + " resigned";
+    }
+    return local.awake().since(heardAt) > SILENCE_MILLIS ? local.suspicions().describe(node) : null;
+  }
+}

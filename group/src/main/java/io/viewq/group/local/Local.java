@@ -1,0 +1,81 @@
+package io.viewq.group.local;
+
+import io.viewq.group.AwakeClock;
+import io.viewq.group.Checkpoint;
+import io.viewq.group.Clock;
+import io.viewq.group.GroupConfig;
+import io.viewq.group.NodeId;
+import io.viewq.group.Tuning;
+import io.viewq.group.log.GroupLog;
+import io.viewq.group.message.Message;
+import io.viewq.group.message.Report;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** The parts of a replica that outlive its phases, and that all of them work with. */
+public record Local(
+    GroupConfig config,
+    Environment environment,
+    GroupLog log,
+    DurableState state,
+    GroupClock groupClock,
+    AwakeClock awake,
+    Suspicions suspicions) {
+
+  public static Local recover(GroupConfig config, Environment environment, Checkpoint saved) {
+    GroupLog log = new GroupLog(environment.journal(), config.tuning(), saved);
+    DurableState state = new DurableState(environment.journal(), environment.incarnation());
+    if (log.outline().holds(state.stableView())) {
+      log.stabilize(state.stableView().index());
+    }
+    state.promise(log.outline().end().epoch());
+    Clock clock = environment.clock();
+    return new Local(
+        config,
+        environment,
+        log,
+        state,
+        new GroupClock(clock, state),
+        new AwakeClock(clock),
+        new Suspicions(config));
+  }
+
+  public NodeId self() {
+    return config.self();
+  }
+
+  public Tuning tuning() {
+    return config.tuning();
+  }
+
+  public void send(NodeId to, Message message) {
+    environment.transport().send(to, message);
+  }
+
+  public void sendToPeers(Message message) {
+    config.peers().forEach(peer -> send(peer, message));
+  }
+
+  public Report report(boolean willing) {
+    return new Report(
+        environment.incarnation(),
+        state.standing(),
+        state.promised(),
+        willing,
+        log.summary(),
+        groupClock.monotonicReading(),
+        groupClock.wallReading(),
+        groupClock.servedAtMillis());
+  }
+
+  /** Brings a future's outcome back to the replica's thread. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The stage only hands a task over.
+  public <T> void await(CompletableFuture<T> future, Consumer<T> done, Consumer<Throwable> failed) {
+    future.whenComplete(
+        (value, failure) ->
+            environment
+                .thread()
+                .execute(
+                    failure == null ? () -> done.accept(value) : () -> failed.accept(failure)));
+  }
+}

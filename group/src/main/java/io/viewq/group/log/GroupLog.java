@@ -1,0 +1,283 @@
+package io.viewq.group.log;
+
+import io.viewq.group.Checkpoint;
+import io.viewq.group.Epoch;
+import io.viewq.group.Invariant;
+import io.viewq.group.Journal;
+import io.viewq.group.Tuning;
+import io.viewq.group.View;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica's log: the journal, with its views and its newest entries in memory.
+ *
+ * <p>An entry leaves memory only once it is stable and synced. So all that can still change is at
+ * hand at once, and all that must be read from disk can no longer change.
+ */
+public final class GroupLog {
+  private final Journal journal;
+  private final Tuning tuning;
+  private final List<View> views = new ArrayList<>();
+  private Consumer<Entry> onStable = _ -> {};
+
+  private LogTail tail;
+  private long stable;
+  private long synced;
+  private long lastTimeMillis;
+  private long undeliveredBytes;
+  private boolean unsynced;
+
+  /** Counts the times that entries were discarded, which voids syncs that were under way. */
+  private long truncations;
+
+  /** Recovers the log that goes on from the application's checkpoint. */
+  public GroupLog(Journal journal, Tuning tuning, Checkpoint saved) {
+    this.journal = journal;
+    this.tuning = tuning;
+    if (journal.firstIndex() > saved.index() + 1) {
+      throw new IllegalArgumentException(
+          "the log starts at %d, but the state ends at %d"
+              .formatted(journal.firstIndex(), saved.index()));
+    }
+    tail = startAt(saved);
+    if (!replay(Mark.of(saved))) {
+      journal.restartAt(saved.index() + 1);
+    }
+  }
+
+  /** Fails if the application saved a snapshot, or entries, that the journal had not yet seen. */
+  private boolean replay(Mark saved) {
+    if (journal.lastIndex() < saved.index()) {
+      return false;
+    }
+    long index = Math.max(journal.firstIndex(), saved.index());
+    for (Iterator<byte[]> entries = journal.replay(index); entries.hasNext(); index++) {
+      Entry entry = Entry.decode(entries.next());
+      Epoch epoch = entry.stamp().epoch();
+      if (index == saved.index() ? !epoch.equals(saved.epoch()) : saved.epoch().isAfter(epoch)) {
+        return false;
+      }
+      if (index > saved.index()) {
+        remember(entry);
+        synced = index;
+        stabilize(entry.stamp().stableIndex());
+        evict(0);
+      }
+    }
+    return true;
+  }
+
+  private LogTail startAt(Checkpoint checkpoint) {
+    views.clear();
+    checkpoint.views().forEach(delivered -> views.add(delivered.view()));
+    stable = checkpoint.index();
+    synced = checkpoint.index();
+    lastTimeMillis = checkpoint.timeMillis();
+    undeliveredBytes = 0;
+    return new LogTail(checkpoint.index() + 1);
+  }
+
+  public static int sizeOf(List<Entry> entries) {
+    int bytes = 0;
+    for (Entry entry : entries) {
+      bytes += entry.bytes().length;
+    }
+    return bytes;
+  }
+
+  /** Names who hears of each entry as it becomes stable. */
+  public void onStable(Consumer<Entry> listener) {
+    onStable = listener;
+  }
+
+  public long last() {
+    return tail.last();
+  }
+
+  public long stable() {
+    return stable;
+  }
+
+  public long synced() {
+    return synced;
+  }
+
+  public long lastTimeMillis() {
+    return lastTimeMillis;
+  }
+
+  public @Nullable View lastView() {
+    return views.isEmpty() ? null : views.getLast();
+  }
+
+  public @Nullable View stableView() {
+    for (int i = views.size() - 1; i >= 0; i--) {
+      if (views.get(i).index() <= stable) {
+        return views.get(i);
+      }
+    }
+    return null;
+  }
+
+  /** Returns all that is known of the log's shape. It is valid until the log next changes. */
+  public LogOutline outline() {
+    long firstKnown = views.isEmpty() || views.getFirst().id() == 1 ? 0 : views.getFirst().index();
+    return new LogOutline(Math.max(journal.firstIndex() - 1, firstKnown), stable, last(), views);
+  }
+
+  /** Returns as much of the outline as another replica needs. */
+  public LogOutline summary() {
+    LogOutline all = outline();
+    return new LogOutline(all.floor(), stable, last(), List.copyOf(all.viewsFrom(stable)));
+  }
+
+  /** Returns the size of the entries after the index, or the largest long if that is far back. */
+  public long bytesAfter(long index) {
+    return tail.bytesAfter(index);
+  }
+
+  /** Whether the application is so far behind that the log should stop growing. */
+  public boolean isBacklogged() {
+    return undeliveredBytes > tuning.backlogBytes() && undeliveredBytes > bytesAfter(stable);
+  }
+
+  public void delivered(Entry entry) {
+    undeliveredBytes -= entry.bytes().length;
+  }
+
+  /** Returns the entries that are not yet stable. */
+  public List<Entry> unstable() {
+    return tail.from(stable + 1, Integer.MAX_VALUE);
+  }
+
+  public boolean isInMemory(long index) {
+    return index >= tail.first();
+  }
+
+  /** Returns an entry that is in memory. */
+  public Entry entry(long index) {
+    return tail.get(index);
+  }
+
+  /** Returns one batch of entries, starting with one that is in memory. */
+  public List<Entry> batchFrom(long index) {
+    return tail.from(index, tuning.batchBytes());
+  }
+
+  /** Reads one batch, starting with an entry that has left memory. It is empty if that is gone. */
+  public void readFrom(long index, Consumer<List<Entry>> batch) {
+    LogTail asked = tail;
+    journal.read(
+        index,
+        tail.first() - 1,
+        tuning.batchBytes(),
+        read ->
+            batch.accept(tail == asked ? read.stream().map(Entry::decode).toList() : List.of()));
+  }
+
+  public void append(Entry entry) {
+    journal.append(last() + 1, entry.bytes());
+    remember(entry);
+    unsynced = true;
+  }
+
+  private void remember(Entry entry) {
+    if (entry instanceof Entry.ViewChange change) {
+      Invariant.check(
+          change.view().index() == last() + 1, "%s is at index %s", change.view(), last() + 1);
+      views.add(change.view());
+    }
+    tail.add(entry);
+    lastTimeMillis = entry.stamp().timeMillis();
+    undeliveredBytes += entry.bytes().length;
+  }
+
+  /**
+   * Copies part of another log, in which the entries follow {@code previous}. Entries of this log
+   * are discarded only from one that conflicts, so a late copy of an old message undoes nothing.
+   *
+   * @return false, with nothing changed, if they do not continue this log
+   */
+  public boolean merge(Mark previous, List<Entry> entries) {
+    LogOutline before = outline();
+    if (!before.holds(previous)) {
+      return false;
+    }
+    long index = previous.index() + 1;
+    for (Entry entry : entries) {
+      if (index <= last() && !before.holds(new Mark(entry.stamp().epoch(), index))) {
+        if (index <= stable) {
+          // Only an operator's recovery can have dropped a stable entry. A snapshot repairs that.
+          Invariant.check(
+              entry.stamp().epoch().era() != before.markAt(stable).epoch().era(),
+              "epoch %s contradicts entry %s, but the log is stable up to %s",
+              entry.stamp().epoch(),
+              index,
+              stable);
+          return false;
+        }
+        truncateFrom(index);
+      }
+      if (index++ > last()) {
+        append(entry);
+      }
+    }
+    return true;
+  }
+
+  private void truncateFrom(long index) {
+    while (last() >= index) {
+      undeliveredBytes -= tail.removeLast().bytes().length;
+    }
+    views.removeIf(view -> view.index() >= index);
+    synced = Math.min(synced, index - 1);
+    truncations++;
+  }
+
+  /** Discards the log, to go on from a snapshot that is already durable. */
+  public void restartAt(Checkpoint checkpoint) {
+    journal.restartAt(checkpoint.index() + 1);
+    tail = startAt(checkpoint);
+    truncations++;
+  }
+
+  /** Notes that the entries up to the index are stable. */
+  public void stabilize(long index) {
+    while (stable < index) {
+      Entry entry = tail.get(++stable);
+      onStable.accept(entry);
+      if (entry instanceof Entry.ViewChange change
+          && views.indexOf(change.view()) >= Checkpoint.VIEWS_KEPT) {
+        views.removeFirst();
+      }
+    }
+  }
+
+  /** Starts a sync of what was appended since the last call. */
+  public void sync() {
+    if (unsynced) {
+      unsynced = false;
+      long target = last();
+      long truncationsBefore = truncations;
+      journal.sync(
+          () -> {
+            if (truncations == truncationsBefore) {
+              synced = target;
+            }
+          });
+    }
+  }
+
+  /** Frees the entries that nobody needs up to an index, and others while memory is over budget. */
+  public void evict(long unneededIndex) {
+    long settled = Math.min(stable, synced);
+    while (tail.first() <= settled
+        && (tail.first() <= unneededIndex || bytesAfter(tail.first()) > tuning.tailBytes())) {
+      tail.removeFirst();
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** A replica's log and its entries. */
+package io.viewq.group.log;

@@ -1,0 +1,184 @@
+package io.viewq.group.member;
+
+import io.viewq.group.Application;
+import io.viewq.group.Checkpoint;
+import io.viewq.group.Checkpoint.DeliveredView;
+import io.viewq.group.Delivery;
+import io.viewq.group.Invariant;
+import io.viewq.group.View;
+import io.viewq.group.local.Local;
+import io.viewq.group.log.Bundle;
+import io.viewq.group.log.Entry;
+import io.viewq.group.log.GroupLog;
+import io.viewq.group.log.Mark;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/**
+ * Hands stable entries to the application, in order, as fast as it takes them. Nothing else in the
+ * protocol waits for it, so a slow application delays no view.
+ */
+public final class Deliverer {
+  /** A replica that delivers what was stable this long ago keeps up. */
+  private static final long LAG_MILLIS = 1_000;
+
+  private record Unapplied(long index, int bytes) {}
+
+  private final Local local;
+  private final GroupLog log;
+  private final Application application;
+  private final Outbox outbox;
+  private final CRC32C checksum = new CRC32C();
+  private final Deque<Unapplied> unapplied = new ArrayDeque<>();
+  private final Deque<Entry> readAhead = new ArrayDeque<>();
+
+  private Checkpoint delivered;
+  private Mark installed;
+  private long savedIndex;
+  private long unappliedBytes;
+  private boolean reading;
+  private boolean paused;
+
+  private long goalIndex = Long.MAX_VALUE;
+  private long goalSetAt;
+
+  public Deliverer(Local local, Application application, Outbox outbox, Checkpoint saved) {
+    this.local = local;
+    this.log = local.log();
+    this.application = application;
+    this.outbox = outbox;
+    delivered = saved;
+    installed = Mark.of(saved);
+    savedIndex = saved.index();
+  }
+
+  public Checkpoint delivered() {
+    return delivered;
+  }
+
+  public long savedIndex() {
+    return savedIndex;
+  }
+
+  public void deliver() {
+    while (!paused
+        && !reading
+        && delivered.index() < log.stable()
+        && unappliedBytes < local.tuning().windowBytes()) {
+      long next = delivered.index() + 1;
+      if (!readAhead.isEmpty()) {
+        deliver(readAhead.remove());
+      } else if (log.isInMemory(next)) {
+        deliver(log.entry(next));
+      } else {
+        read(next);
+      }
+    }
+  }
+
+  private void read(long index) {
+    Mark installedBefore = installed;
+    reading = true;
+    log.readFrom(
+        index,
+        entries -> {
+          reading = false;
+          if (installed.equals(installedBefore)) {
+            Invariant.check(!entries.isEmpty(), "entry %s was trimmed before delivery", index);
+            readAhead.addAll(entries);
+          }
+        });
+  }
+
+  private void deliver(Entry entry) {
+    long index = delivered.index() + 1;
+    long timeMillis = entry.stamp().timeMillis();
+    long digest = digestWith(entry);
+    Invariant.check(timeMillis >= delivered.timeMillis(), "group time ran backwards");
+    log.delivered(entry);
+    unapplied.add(new Unapplied(index, entry.bytes().length));
+    unappliedBytes += entry.bytes().length;
+    switch (entry) {
+      case Entry.Messages(_, Bundle bundle, _) -> {
+        List<ByteBuffer> messages = bundle.messages();
+        long position = delivered.position() + messages.size();
+        delivered = new Checkpoint(index, position, timeMillis, digest, delivered.views());
+        application.deliver(new Delivery(bundle.node(), outbox.sent(bundle), messages, delivered));
+      }
+      case Entry.ViewChange(_, View view, _) -> {
+        long position = delivered.position() + 1;
+        List<DeliveredView> views = viewsWith(new DeliveredView(view, position, digest));
+        delivered = new Checkpoint(index, position, timeMillis, digest, views);
+        application.viewChanged(view, delivered);
+      }
+    }
+  }
+
+  private long digestWith(Entry entry) {
+    checksum.reset();
+    checksum.update(entry.bytes());
+    // Both steps are one-to-one, so once two replicas' digests differ they stay different.
+    long mixed = (delivered.digest() + checksum.getValue()) * 0x9E3779B97F4A7C15L;
+    return mixed ^ (mixed >>> 29);
+  }
+
+  private List<DeliveredView> viewsWith(DeliveredView next) {
+    long previousId = delivered.view().map(View::id).orElse(0L);
+    Invariant.check(next.view().id() == previousId + 1, "%s follows view %s", next, previousId);
+    List<DeliveredView> views = new ArrayList<>(delivered.views());
+    views.add(next);
+    return views.subList(Math.max(0, views.size() - Checkpoint.VIEWS_KEPT), views.size());
+  }
+
+  public void applied(Checkpoint checkpoint) {
+    while (!unapplied.isEmpty()
+        && unapplied.element().index <= checkpoint.index()
+        && isCurrent(checkpoint)) {
+      unappliedBytes -= unapplied.remove().bytes;
+    }
+  }
+
+  public void saved(Checkpoint checkpoint) {
+    if (isCurrent(checkpoint)) {
+      savedIndex = Math.max(savedIndex, checkpoint.index());
+    }
+  }
+
+  /** The application's word on a state that a snapshot has replaced may still be on its way. */
+  private boolean isCurrent(Checkpoint checkpoint) {
+    return !installed.isAfter(Mark.of(checkpoint));
+  }
+
+  /** Stops delivering, and returns whether the application has finished all that it was given. */
+  public boolean pause() {
+    paused = true;
+    return unapplied.isEmpty();
+  }
+
+  public void resume() {
+    paused = false;
+  }
+
+  /** Goes on from a snapshot that the application has installed. */
+  public void restartAt(Checkpoint checkpoint) {
+    delivered = checkpoint;
+    installed = Mark.of(checkpoint);
+    savedIndex = checkpoint.index();
+    readAhead.clear();
+  }
+
+  /** Whether delivery has reached the sequencer's stable index, or where that was a moment ago. */
+  public boolean keepsUpWith(long stableIndex) {
+    if (delivered.index() >= Math.min(goalIndex, stableIndex)) {
+      goalIndex = stableIndex;
+      goalSetAt = local.awake().now();
+    } else if (local.awake().since(goalSetAt) > LAG_MILLIS) {
+      goalIndex = Long.MAX_VALUE;
+    }
+    return goalIndex != Long.MAX_VALUE;
+  }
+}

@@ -1,0 +1,104 @@
+package io.viewq.group.member;
+
+import io.viewq.group.Epoch;
+import io.viewq.group.NodeId;
+import io.viewq.group.local.Leader;
+import io.viewq.group.local.Local;
+import io.viewq.group.log.GroupLog;
+import io.viewq.group.message.Message;
+import io.viewq.group.message.Standing;
+
+/**
+ * Copies the sequencer's log and acknowledges what is on disk. Members and outsiders do the same.
+ */
+public final class Follower {
+  private final Local local;
+  private final GroupLog log;
+  private final Leader sequencer;
+
+  /** This log is known to equal the sequencer's up to here. */
+  private long match;
+
+  private long round;
+  private long sequencerStable;
+  private long wantedIndex;
+
+  private long ackedMatch;
+  private Standing ackedStanding;
+  private boolean owesAck;
+  private boolean owesMismatch;
+
+  public Follower(Local local, NodeId sequencer, Epoch epoch) {
+    this.local = local;
+    this.log = local.log();
+    this.sequencer = new Leader(local, sequencer, epoch);
+    local.state().promise(epoch);
+    ackedStanding = local.state().standing();
+  }
+
+  public Leader leader() {
+    return sequencer;
+  }
+
+  public long sequencerStable() {
+    return sequencerStable;
+  }
+
+  public long wantedIndex() {
+    return wantedIndex;
+  }
+
+  /** Takes an append. While {@code frozen}, the log is about to be replaced and must not change. */
+  public void onAppend(Message.Append append, boolean frozen) {
+    sequencer.heard();
+    local.groupClock().follow(append);
+    if (append.round() >= round) {
+      owesAck |= append.round() > round;
+      round = append.round();
+      wantedIndex = append.wantedIndex();
+    }
+    sequencerStable = Math.max(sequencerStable, append.stableIndex());
+    owesMismatch = frozen || !log.merge(append.previous(), append.entries());
+    if (!owesMismatch) {
+      match = Math.max(match, append.previous().index() + append.entries().size());
+      log.stabilize(Math.min(sequencerStable, match));
+    }
+  }
+
+  /** Starts over after a snapshot has replaced the log. */
+  public void logReplaced() {
+    match = 0;
+    ackedMatch = 0;
+    owesMismatch = true;
+  }
+
+  /**
+   * Sends the answer that is due, if any.
+   *
+   * @param fit whether this replica could take over as the sequencer
+   * @param snapshotIndex the place of the snapshot being received, or 0
+   */
+  public void step(boolean fit, long snapshotIndex) {
+    // Holding acknowledgements back closes the sequencer's window until the application catches up.
+    long held = log.isBacklogged() ? ackedMatch : Math.min(match, log.synced());
+    Standing standing = local.state().standing();
+    if (!owesAck && !owesMismatch && held == ackedMatch && standing == ackedStanding) {
+      return;
+    }
+    Message.Ack ack =
+        new Message.Ack(
+            sequencer.epoch(),
+            round,
+            local.environment().incarnation(),
+            standing,
+            held,
+            fit ? local.suspicions().trusted() : 0);
+    local.send(
+        sequencer.node(),
+        owesMismatch ? new Message.Mismatch(ack, log.summary(), snapshotIndex) : ack);
+    ackedMatch = held;
+    ackedStanding = standing;
+    owesAck = false;
+    owesMismatch = false;
+  }
+}

@@ -1,0 +1,137 @@
+package io.viewq.group.member;
+
+import io.viewq.group.Epoch;
+import io.viewq.group.Group;
+import io.viewq.group.Invariant;
+import io.viewq.group.local.Local;
+import io.viewq.group.log.Bundle;
+import io.viewq.group.log.Entry;
+import io.viewq.group.message.Message;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+
+/**
+ * A member's own multicasts, from the application's call until they are stable.
+ *
+ * <p>Only a window of them is bundled and sent. The rest of a backlog waits here, unordered, which
+ * is why a flush costs the same however much is in flight.
+ */
+public final class Outbox {
+  private static final long RESEND_MILLIS = 200;
+
+  private final Local local;
+  private final Deque<byte[]> unbundled = new ArrayDeque<>();
+  private final Deque<Bundle> unstable = new ArrayDeque<>();
+
+  private long sender;
+  private long lastBundled;
+  private long unstableBytes;
+
+  private Epoch epoch = Epoch.NONE;
+  private long inherited;
+  private boolean mustResend;
+  private long progressAt;
+
+  public Outbox(Local local) {
+    this.local = local;
+    sender = local.environment().random().nextLong();
+  }
+
+  public void add(byte[] message) {
+    Invariant.check(message.length <= Group.MAX_MESSAGE_BYTES, "a message is too large");
+    unbundled.add(message);
+  }
+
+  boolean sent(Bundle bundle) {
+    return bundle.sender() == sender && bundle.node().equals(local.self());
+  }
+
+  public void send(Route route) {
+    if (!route.view().epoch().equals(epoch)) {
+      // This log now holds the whole cut, so it shows exactly which bundles survived the flush.
+      epoch = route.view().epoch();
+      inherited = lastOrdered();
+      mustResend = true;
+    }
+    if (mustResend || (!unstable.isEmpty() && local.awake().since(progressAt) > RESEND_MILLIS)) {
+      resend(route);
+    }
+    while (!unbundled.isEmpty() && unstableBytes < local.tuning().windowBytes()) {
+      if (unstable.isEmpty()) {
+        progressAt = local.awake().now();
+      }
+      Bundle bundle = nextBundle();
+      unstable.add(bundle);
+      unstableBytes += bundle.size();
+      submit(route, bundle);
+    }
+  }
+
+  /** Whether the window has opened for more since the last {@link #send}. */
+  public boolean canSendMore() {
+    return !mustResend && !unbundled.isEmpty() && unstableBytes < local.tuning().windowBytes();
+  }
+
+  /** Notes that what was sent may have been lost or refused. */
+  public void interrupt() {
+    mustResend = true;
+  }
+
+  public void stable(Bundle bundle) {
+    if (sent(bundle)) {
+      Bundle oldest = unstable.remove();
+      Invariant.check(oldest.number() == bundle.number(), "a bundle was ordered out of turn");
+      unstableBytes -= oldest.size();
+      progressAt = local.awake().now();
+    }
+  }
+
+  /**
+   * Gives up all messages. After a snapshot nothing shows which of them it includes, so the
+   * numbering starts again under a new identity.
+   */
+  public void giveUp() {
+    unbundled.clear();
+    unstable.clear();
+    unstableBytes = 0;
+    sender = local.environment().random().nextLong();
+    lastBundled = 0;
+    epoch = Epoch.NONE;
+  }
+
+  private void resend(Route route) {
+    long ordered = lastOrdered();
+    for (Bundle bundle : List.copyOf(unstable)) {
+      if (bundle.number() > ordered) {
+        submit(route, bundle);
+      }
+    }
+    mustResend = false;
+    progressAt = local.awake().now();
+  }
+
+  private long lastOrdered() {
+    for (Entry entry : local.log().unstable().reversed()) {
+      if (entry instanceof Entry.Messages(_, Bundle bundle, _) && sent(bundle)) {
+        return bundle.number();
+      }
+    }
+    return lastBundled - unstable.size();
+  }
+
+  private Bundle nextBundle() {
+    List<byte[]> messages = new ArrayList<>();
+    int bytes = 0;
+    while (!unbundled.isEmpty() && bytes + messages.size() < local.tuning().batchBytes()) {
+      bytes += unbundled.element().length;
+      messages.add(unbundled.remove());
+    }
+    return Bundle.of(local.self(), sender, ++lastBundled, messages, bytes);
+  }
+
+  private void submit(Route route, Bundle bundle) {
+    route.sequencer().accept(new Message.Submit(epoch, route.view().id(), inherited, bundle));
+  }
+}

@@ -1,0 +1,212 @@
+package io.viewq.group.message;
+
+import io.viewq.group.Decoder;
+import io.viewq.group.Encoder;
+import io.viewq.group.log.Bundle;
+import io.viewq.group.log.Entry;
+import io.viewq.group.log.GroupLog;
+import io.viewq.group.log.LogOutline;
+import io.viewq.group.log.Mark;
+import io.viewq.group.message.Message.Ack;
+import io.viewq.group.message.Message.Append;
+import io.viewq.group.message.Message.Attestation;
+import io.viewq.group.message.Message.BarrierReply;
+import io.viewq.group.message.Message.BarrierRequest;
+import io.viewq.group.message.Message.Chunk;
+import io.viewq.group.message.Message.ChunkRequest;
+import io.viewq.group.message.Message.Fetch;
+import io.viewq.group.message.Message.Fetched;
+import io.viewq.group.message.Message.Handover;
+import io.viewq.group.message.Message.Mismatch;
+import io.viewq.group.message.Message.NeedsSnapshot;
+import io.viewq.group.message.Message.Probe;
+import io.viewq.group.message.Message.Promise;
+import io.viewq.group.message.Message.Submit;
+import io.viewq.group.message.Message.Superseded;
+import io.viewq.group.message.Message.Wedge;
+import io.viewq.group.message.Report.Reading;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** The wire format of {@link Message}: a version, a kind, then the record's fields in order. */
+final class MessageCodec {
+  private static final int VERSION = 1;
+  private static final int HEADER_BYTES = 96;
+
+  /** The order is part of the wire format. */
+  private enum Kind {
+    SUBMIT,
+    APPEND,
+    ACK,
+    MISMATCH,
+    BARRIER_REQUEST,
+    BARRIER_REPLY,
+    PROBE,
+    HANDOVER,
+    WEDGE,
+    PROMISE,
+    SUPERSEDED,
+    FETCH,
+    FETCHED,
+    NEEDS_SNAPSHOT,
+    CHUNK_REQUEST,
+    CHUNK,
+    ATTESTATION
+  }
+
+  private static final Kind[] KINDS = Kind.values();
+  private static final Standing[] STANDINGS = Standing.values();
+
+  private MessageCodec() {}
+
+  static byte[] encode(Message message) {
+    Encoder out = new Encoder(HEADER_BYTES + bulkBytes(message)).number(VERSION);
+    switch (message) {
+      case Submit m -> {
+        out.choice(Kind.SUBMIT).epoch(m.epoch()).number(m.viewId()).number(m.inherited());
+        m.bundle().writeTo(out);
+      }
+      case Append m -> {
+        write(out.choice(Kind.APPEND).epoch(m.epoch()).number(m.round()), m.previous());
+        write(out, m.entries()).number(m.stableIndex()).number(m.wantedIndex());
+        out.number(m.timeMillis()).number(m.servedAtMillis());
+      }
+      case Ack m -> write(out.choice(Kind.ACK), m);
+      case Mismatch m ->
+          write(write(out.choice(Kind.MISMATCH), m.ack()), m.log()).number(m.snapshotIndex());
+      case BarrierRequest m -> out.choice(Kind.BARRIER_REQUEST).number(m.id());
+      case BarrierReply m -> out.choice(Kind.BARRIER_REPLY).number(m.id()).number(m.index());
+      case Attestation m ->
+          write(out.choice(Kind.ATTESTATION), m.mark()).number(m.delivered()).number(m.results());
+      case Probe m ->
+          write(out.choice(Kind.PROBE), m.report()).flag(m.lacksSequencer()).flag(m.asks());
+      case Handover m -> out.choice(Kind.HANDOVER).epoch(m.epoch()).text(m.reason());
+      case Wedge m -> out.choice(Kind.WEDGE).epoch(m.epoch()).number(m.asking());
+      case Promise m -> write(out.choice(Kind.PROMISE).number(m.asking()), m.report());
+      case Superseded m -> out.choice(Kind.SUPERSEDED).epoch(m.promised());
+      case Fetch m -> write(write(out.choice(Kind.FETCH).epoch(m.epoch()), m.end()), m.log());
+      case Fetched m ->
+          write(write(out.choice(Kind.FETCHED).epoch(m.epoch()), m.previous()), m.entries());
+      case NeedsSnapshot m ->
+          out.choice(Kind.NEEDS_SNAPSHOT).epoch(m.epoch()).list(m.donors(), Encoder::node);
+      case ChunkRequest m -> out.choice(Kind.CHUNK_REQUEST).number(m.transfer()).number(m.chunk());
+      case Chunk(long transfer, long chunk, byte[] bytes) -> {
+        out.choice(Kind.CHUNK).number(transfer).number(chunk).flag(bytes != null);
+        if (bytes != null) {
+          out.bytes(bytes);
+        }
+      }
+    }
+    return out.toArray();
+  }
+
+  static Message decode(ByteBuffer bytes) {
+    Decoder in = new Decoder(bytes).version(VERSION, "a group message");
+    return in.end(
+        switch (in.choice(KINDS)) {
+          case SUBMIT -> new Submit(in.epoch(), in.number(), in.number(), submittedBundle(in));
+          case APPEND ->
+              new Append(
+                  in.epoch(),
+                  in.number(),
+                  mark(in),
+                  entries(in),
+                  in.number(),
+                  in.number(),
+                  in.number(),
+                  in.number());
+          case ACK -> ack(in);
+          case MISMATCH -> new Mismatch(ack(in), outline(in), in.number());
+          case BARRIER_REQUEST -> new BarrierRequest(in.number());
+          case BARRIER_REPLY -> new BarrierReply(in.number(), in.number());
+          case ATTESTATION -> new Attestation(mark(in), in.number(), in.number());
+          case PROBE -> new Probe(report(in), in.flag(), in.flag());
+          case HANDOVER -> new Handover(in.epoch(), in.text());
+          case WEDGE -> new Wedge(in.epoch(), in.upTo(2));
+          case PROMISE -> new Promise(in.upTo(2), report(in));
+          case SUPERSEDED -> new Superseded(in.epoch());
+          case FETCH -> new Fetch(in.epoch(), mark(in), outline(in));
+          case FETCHED -> new Fetched(in.epoch(), mark(in), entries(in));
+          case NEEDS_SNAPSHOT -> new NeedsSnapshot(in.epoch(), in.list(Decoder::node));
+          case CHUNK_REQUEST -> new ChunkRequest(in.number(), in.number());
+          case CHUNK -> new Chunk(in.number(), in.number(), in.flag() ? in.bytes() : null);
+        });
+  }
+
+  /** Sizes the buffer once for the messages that carry data. */
+  private static int bulkBytes(Message message) {
+    return switch (message) {
+      case Submit m -> m.bundle().size();
+      case Append m -> GroupLog.sizeOf(m.entries()) + 4 * m.entries().size();
+      case Chunk(_, _, byte[] bytes) when bytes != null -> bytes.length;
+      default -> 0;
+    };
+  }
+
+  /** A bundle is checked here, once, so that no replica can fail on it at delivery. */
+  private static Bundle submittedBundle(Decoder in) {
+    Bundle bundle = new Bundle(in.node(), in.number(), in.number(), ByteBuffer.wrap(in.bytes()));
+    Decoder.require(!bundle.messages().isEmpty(), "a bundle is empty");
+    return bundle;
+  }
+
+  private static Encoder write(Encoder out, Mark mark) {
+    return out.epoch(mark.epoch()).number(mark.index());
+  }
+
+  private static Mark mark(Decoder in) {
+    return new Mark(in.epoch(), in.number());
+  }
+
+  private static Encoder write(Encoder out, List<Entry> entries) {
+    return out.list(entries, (list, entry) -> list.bytes(entry.bytes()));
+  }
+
+  private static List<Entry> entries(Decoder in) {
+    return in.list(list -> Entry.decode(list.bytes()));
+  }
+
+  private static Encoder write(Encoder out, Ack ack) {
+    out.epoch(ack.epoch()).number(ack.round()).incarnation(ack.incarnation());
+    return out.choice(ack.standing()).number(ack.match()).number(ack.reach());
+  }
+
+  private static Ack ack(Decoder in) {
+    return new Ack(
+        in.epoch(),
+        in.number(),
+        in.incarnation(),
+        in.choice(STANDINGS),
+        in.number(),
+        in.upTo(Integer.MAX_VALUE));
+  }
+
+  private static Encoder write(Encoder out, LogOutline log) {
+    out.number(log.floor()).number(log.stable()).number(log.last());
+    return out.list(log.views(), Encoder::view);
+  }
+
+  private static LogOutline outline(Decoder in) {
+    return new LogOutline(in.number(), in.number(), in.number(), in.list(Decoder::view));
+  }
+
+  private static Encoder write(Encoder out, Report report) {
+    out.incarnation(report.incarnation()).choice(report.standing()).epoch(report.promised());
+    write(out.flag(report.willing()), report.log());
+    out.epoch(report.monotonic().epoch()).number(report.monotonic().timeMillis());
+    out.epoch(report.wall().epoch()).number(report.wall().timeMillis());
+    return out.number(report.servedAtMillis());
+  }
+
+  private static Report report(Decoder in) {
+    return new Report(
+        in.incarnation(),
+        in.choice(STANDINGS),
+        in.epoch(),
+        in.flag(),
+        outline(in),
+        new Reading(in.epoch(), in.number()),
+        new Reading(in.epoch(), in.number()),
+        in.number());
+  }
+}

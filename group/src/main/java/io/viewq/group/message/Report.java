@@ -1,0 +1,26 @@
+package io.viewq.group.message;
+
+import io.viewq.group.Epoch;
+import io.viewq.group.Incarnation;
+import io.viewq.group.log.LogOutline;
+
+/**
+ * What a replica says about itself when a new sequencer is sought.
+ *
+ * @param willing whether it would be the candidate
+ */
+public record Report(
+    Incarnation incarnation,
+    Standing standing,
+    Epoch promised,
+    boolean willing,
+    LogOutline log,
+    Reading monotonic,
+    Reading wall,
+    long servedAtMillis) {
+
+  /** The group time of an epoch, as one of the replica's own clocks carries it forward. */
+  public record Reading(Epoch epoch, long timeMillis) {
+    public static final Reading NONE = new Reading(Epoch.NONE, 0);
+  }
+}

@@ -1,0 +1,14 @@
+package io.viewq.group.message;
+
+import io.viewq.group.NodeId;
+
+/**
+ * Carries one group's messages between its replicas, through {@link Message#encode}. It may lose,
+ * delay, repeat or reorder them, but never alters one.
+ */
+public interface Transport {
+  void send(NodeId to, Message message);
+
+  /** Whether the link's buffer can take more bulk data. Small messages are sent regardless. */
+  boolean hasRoom(NodeId to);
+}

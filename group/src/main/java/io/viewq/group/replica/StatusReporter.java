@@ -1,0 +1,116 @@
+package io.viewq.group.replica;
+
+import io.viewq.group.Application;
+import io.viewq.group.NodeId;
+import io.viewq.group.Status;
+import io.viewq.group.Status.Role;
+import io.viewq.group.View;
+import io.viewq.group.flush.Search;
+import io.viewq.group.local.Local;
+import io.viewq.group.member.Deliverer;
+import io.viewq.group.member.Follower;
+import io.viewq.group.replica.Phase.Flushing;
+import io.viewq.group.replica.Phase.Following;
+import io.viewq.group.replica.Phase.Sequencing;
+import io.viewq.group.replica.Phase.Unattached;
+import io.viewq.group.replica.Phase.Wedged;
+import io.viewq.group.transfer.SnapshotReceiver;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Works out a replica's {@link Status}, and tells the application when it changes. */
+final class StatusReporter {
+  /** A follower's estimate of group time moves with every message; less than this is not news. */
+  private static final long CLOCK_NEWS_MILLIS = 40;
+
+  private final Local local;
+  private final Application application;
+  private final Deliverer deliverer;
+  private final Search search;
+  private final SnapshotReceiver receiver;
+
+  private Status status = Status.STARTING;
+
+  StatusReporter(
+      Local local,
+      Application application,
+      Deliverer deliverer,
+      Search search,
+      SnapshotReceiver receiver) {
+    this.local = local;
+    this.application = application;
+    this.deliverer = deliverer;
+    this.search = search;
+    this.receiver = receiver;
+  }
+
+  Status status() {
+    return status;
+  }
+
+  void update(Phase phase) {
+    String obstacle = obstacle(phase);
+    boolean serving = obstacle == null;
+    Role role = role(phase);
+    boolean ready = serving && role != Role.JOINING && local.state().isDurableVoter();
+    String waitingFor = obstacle != null ? obstacle : ready ? "" : "admission as a voter";
+    NodeId sequencer = sequencer(phase);
+    long offsetMillis = local.groupClock().offsetMillis();
+    if (role != status.role()
+        || !Objects.equals(sequencer, status.sequencer())
+        || !waitingFor.equals(status.waitingFor())
+        || Math.abs(offsetMillis - status.clockOffsetMillis()) > CLOCK_NEWS_MILLIS) {
+      status = new Status(role, sequencer, serving, ready, offsetMillis, waitingFor);
+      application.statusChanged(status);
+    }
+  }
+
+  /** Says what keeps the replica from serving; null if nothing does. */
+  private @Nullable String obstacle(Phase phase) {
+    if (phase.loss() != null) {
+      return search.waitingFor();
+    }
+    if (receiver.isActive()) {
+      return "a state transfer";
+    }
+    return switch (phase) {
+      case Following(Follower follower) -> obstacleInEpoch(follower.sequencerStable());
+      case Sequencing _ -> obstacleInEpoch(local.log().stable());
+      case Wedged _, Flushing _, Unattached _ -> "a flush";
+    };
+  }
+
+  private @Nullable String obstacleInEpoch(long stableIndex) {
+    View view = local.log().lastView();
+    if (!deliverer.keepsUpWith(stableIndex)
+        || view == null
+        || !view.epoch().equals(local.state().promised())) {
+      return "its turn to catch up with the log";
+    }
+    if (!view.members().contains(local.self())) {
+      return "a view that includes it";
+    }
+    if (!deliverer.delivered().view().map(View::founded).orElse(false)) {
+      return "every replica to take part in founding the group";
+    }
+    return local.groupClock().hasServedLately() ? null : "a majority to acknowledge the sequencer";
+  }
+
+  private Role role(Phase phase) {
+    View view = deliverer.delivered().view().orElse(null);
+    if (view == null
+        || !view.members().contains(local.self())
+        || !view.roster().incarnationOf(local.self()).equals(local.environment().incarnation())) {
+      return Role.JOINING;
+    }
+    return phase instanceof Sequencing ? Role.SEQUENCER : Role.FOLLOWER;
+  }
+
+  private @Nullable NodeId sequencer(Phase phase) {
+    return switch (phase) {
+      case Sequencing _ -> local.self();
+      case Following(Follower follower) when phase.loss() == null -> follower.leader().node();
+      default -> null;
+    };
+  }
+}

@@ -1,0 +1,2 @@
+/** The replica as its host drives it. */
+package io.viewq.group.replica;

@@ -1,0 +1,159 @@
+package io.viewq.group.sequencer;
+
+import io.viewq.group.Epoch;
+import io.viewq.group.local.GroupClock;
+import io.viewq.group.local.Local;
+import io.viewq.group.log.Entry;
+import io.viewq.group.log.GroupLog;
+import io.viewq.group.log.LogOutline;
+import io.viewq.group.message.Message;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+
+/** Streams the sequencer's log to one other replica, a window at a time, from memory or disk. */
+final class Feed {
+  private record Batch(long lastIndex, int bytes) {}
+
+  private final Local local;
+  private final GroupLog log;
+  private final Epoch epoch;
+  private final Progress replica;
+  private final Deque<Batch> unacknowledged = new ArrayDeque<>();
+
+  private long resumedAfter;
+  private long next;
+  private long unacknowledgedBytes;
+  private List<Entry> readAhead = List.of();
+  private boolean reading;
+  private boolean needsSnapshot;
+  private long snapshotIndex;
+
+  /** Mismatches from before this round are about appends that a rewind has already replaced. */
+  private long rewoundInRound;
+
+  private long sentStable;
+  private long awaitedIndex;
+  private boolean owesNews = true;
+
+  Feed(Local local, Epoch epoch, Progress replica, long common) {
+    this.local = local;
+    this.log = local.log();
+    this.epoch = epoch;
+    this.replica = replica;
+    resumedAfter = common;
+    next = common + 1;
+  }
+
+  Progress replica() {
+    return replica;
+  }
+
+  /** Returns the index after which this replica still needs the log. */
+  long wantedIndex() {
+    if (needsSnapshot) {
+      return snapshotIndex != 0 ? snapshotIndex : log.stable();
+    }
+    return unacknowledged.isEmpty() ? next - 1 : Math.max(replica.match(), resumedAfter);
+  }
+
+  /** Has the next {@link #send} send something, even if there are no entries for it. */
+  void poke() {
+    owesNews = true;
+  }
+
+  /** Notes that the replica waits for this entry, and must hear at once when it is stable. */
+  void awaits(long index) {
+    awaitedIndex = Math.max(awaitedIndex, index);
+  }
+
+  /** Passes on news of stability that was not urgent and found no entries to travel with. */
+  void tick() {
+    owesNews |= sentStable < Math.min(log.stable(), next - 1);
+  }
+
+  void acknowledged() {
+    needsSnapshot &= replica.match() < next - 1;
+    while (!unacknowledged.isEmpty() && unacknowledged.element().lastIndex <= replica.match()) {
+      unacknowledgedBytes -= unacknowledged.remove().bytes;
+    }
+  }
+
+  /** Goes back to where the replica's log leaves this one, and returns false if that is gone. */
+  boolean rewind(Message.Mismatch mismatch, Rounds rounds) {
+    snapshotIndex = mismatch.snapshotIndex();
+    if (mismatch.ack().round() >= rewoundInRound || needsSnapshot) {
+      long common = log.outline().resumePoint(mismatch.log());
+      needsSnapshot = common == LogOutline.UNKNOWN;
+      next = needsSnapshot ? log.last() + 1 : common + 1;
+      resumedAfter = next - 1;
+      unacknowledged.clear();
+      unacknowledgedBytes = 0;
+      readAhead = List.of();
+      rewoundInRound = rounds.advance();
+      owesNews |= !needsSnapshot;
+    }
+    return !needsSnapshot;
+  }
+
+  void send(long round, long wantedIndex) {
+    if (next - 1 < log.outline().floor()) {
+      // The log was trimmed under this feed. The replica's mismatch will say what it needs.
+      next = log.last() + 1;
+      readAhead = List.of();
+    }
+    for (List<Entry> batch = nextBatch(); !batch.isEmpty(); batch = nextBatch()) {
+      append(batch, round, wantedIndex);
+    }
+    if (owesNews || sentStable < Math.min(log.stable(), Math.min(awaitedIndex, next - 1))) {
+      append(List.of(), round, wantedIndex);
+    }
+  }
+
+  private List<Entry> nextBatch() {
+    if (next > log.last()
+        || needsSnapshot
+        || unacknowledgedBytes >= local.tuning().windowBytes()
+        || !local.environment().transport().hasRoom(replica.node())) {
+      return List.of();
+    }
+    if (log.isInMemory(next)) {
+      return log.batchFrom(next);
+    }
+    if (readAhead.isEmpty() && !reading) {
+      long from = next;
+      reading = true;
+      log.readFrom(
+          from,
+          entries -> {
+            reading = false;
+            readAhead = from == next ? entries : List.of();
+          });
+    }
+    return readAhead;
+  }
+
+  private void append(List<Entry> entries, long round, long wantedIndex) {
+    GroupClock clock = local.groupClock();
+    local.send(
+        replica.node(),
+        new Message.Append(
+            epoch,
+            round,
+            log.outline().markAt(next - 1),
+            entries,
+            log.stable(),
+            wantedIndex,
+            clock.now(),
+            clock.servedAtMillis()));
+    sentStable = log.stable();
+    owesNews = false;
+    if (!entries.isEmpty()) {
+      int bytes = GroupLog.sizeOf(entries);
+      next += entries.size();
+      readAhead = List.of();
+      unacknowledged.add(new Batch(next - 1, bytes));
+      unacknowledgedBytes += bytes;
+    }
+  }
+}

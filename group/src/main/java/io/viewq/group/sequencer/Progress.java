@@ -1,0 +1,125 @@
+package io.viewq.group.sequencer;
+
+import io.viewq.group.Incarnation;
+import io.viewq.group.NodeId;
+import io.viewq.group.Roster;
+import io.viewq.group.View;
+import io.viewq.group.local.Local;
+import io.viewq.group.message.Message;
+import io.viewq.group.message.Report;
+import io.viewq.group.message.Standing;
+
+/** What the sequencer knows of one replica in its epoch, itself included. */
+final class Progress {
+  private static final long RESPONSIVE_MILLIS = 1_000;
+
+  /** A replica that lags and acknowledges nothing new for this long is not waited for. */
+  private static final long PATIENCE_MILLIS = 100;
+
+  private final Local local;
+  private final NodeId node;
+
+  private Incarnation incarnation = Incarnation.NONE;
+  private Standing standing = Standing.BLANK;
+  private long match;
+  private long round;
+  private int reach;
+
+  private long heardAt;
+  private long advancedAt;
+  private long healthyAt;
+  private boolean inStep;
+
+  Progress(Local local, NodeId node) {
+    this.local = local;
+    this.node = node;
+    heardAt = local.awake().now();
+    healthyAt = heardAt;
+  }
+
+  NodeId node() {
+    return node;
+  }
+
+  Incarnation incarnation() {
+    return incarnation;
+  }
+
+  /** Returns how much of the sequencer's log the replica holds on disk. */
+  long match() {
+    return match;
+  }
+
+  /** Returns the last round in which the replica still followed this epoch. */
+  long round() {
+    return round;
+  }
+
+  int reach() {
+    return reach;
+  }
+
+  void introduce(Report report) {
+    incarnation = report.incarnation();
+    standing = report.standing();
+  }
+
+  /** Takes an acknowledgement, and returns false if it is from the replica's earlier self. */
+  boolean update(Message.Ack ack) {
+    if (!ack.incarnation().equals(incarnation)) {
+      if (ack.round() < round) {
+        return false;
+      }
+      incarnation = ack.incarnation();
+      standing = ack.standing();
+      match = 0;
+      inStep = false;
+    }
+    if (ack.standing() == Standing.VOTER) {
+      standing = Standing.VOTER;
+    }
+    heardAt = local.awake().now();
+    if (ack.match() > match) {
+      match = ack.match();
+      advancedAt = heardAt;
+    }
+    round = Math.max(round, ack.round());
+    reach = ack.reach();
+    return true;
+  }
+
+  void tick() {
+    if (isResponsive()) {
+      healthyAt = local.awake().now();
+    }
+    if (!isResponsive() || match == 0) {
+      inStep = false;
+    } else if (local.log().bytesAfter(match) <= local.tuning().windowBytes()) {
+      inStep = true;
+    } else if (local.awake().since(advancedAt) > PATIENCE_MILLIS) {
+      inStep = false;
+    }
+  }
+
+  boolean isSeatedIn(Roster roster) {
+    return roster.incarnationOf(node).equals(incarnation);
+  }
+
+  /** Whether its word counts towards a majority of that view. */
+  boolean votesIn(View view) {
+    return standing == Standing.VOTER && isSeatedIn(view.roster()) && view.members().contains(node);
+  }
+
+  boolean isResponsive() {
+    return local.suspicions().trusts(node) && local.awake().since(heardAt) <= RESPONSIVE_MILLIS;
+  }
+
+  /** Whether it has caught up, and has kept moving since. */
+  boolean isInStep() {
+    return inStep;
+  }
+
+  long unresponsiveMillis() {
+    return local.awake().since(healthyAt);
+  }
+}

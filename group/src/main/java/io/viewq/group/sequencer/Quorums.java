@@ -1,0 +1,122 @@
+package io.viewq.group.sequencer;
+
+import io.viewq.group.Invariant;
+import io.viewq.group.NodeId;
+import io.viewq.group.Roster;
+import io.viewq.group.View;
+import io.viewq.group.local.Local;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.ToLongFunction;
+
+/**
+ * The sequencer's counting rules: whose word makes an entry stable. At most one view is ever
+ * unstable in its epoch, and nothing after that view becomes stable before it.
+ */
+final class Quorums {
+  private final Local local;
+  private final List<Progress> replicas;
+  private final View first;
+  private final List<NodeId> seatedByFlush;
+  private final long[] scratch;
+
+  /** {@code seatedByFlush} names all whom a wider flush counted; it is empty after a normal one. */
+  Quorums(Local local, List<Progress> replicas, View first, List<NodeId> seatedByFlush) {
+    this.local = local;
+    this.replicas = replicas;
+    this.first = first;
+    this.seatedByFlush = seatedByFlush;
+    scratch = new long[replicas.size()];
+  }
+
+  /** Whether the flush's view is stable, and with it all that this epoch inherited. */
+  boolean isEstablished() {
+    return local.log().stable() >= first.index();
+  }
+
+  /** Returns how far the log is stable. */
+  long stableIndex() {
+    View latest = latestView();
+    long stable = local.log().stable();
+    long held = reachedFor(latest, Progress::match);
+    if (held >= latest.index()) {
+      // A wider flush's rule is for its view alone; what follows needs voters.
+      return isEstablished() || seatedByFlush.isEmpty() ? held : latest.index();
+    }
+    if (!isEstablished() || stable >= latest.index()) {
+      // Copies of an older epoch's entry prove nothing: a log of a later epoch could still win.
+      return stable;
+    }
+    return Math.min(reachedByVoters(stableView(), Progress::match), latest.index() - 1);
+  }
+
+  /** Returns the last round in which a majority still followed this epoch. */
+  long confirmedRound() {
+    return isEstablished() ? reachedByVoters(latestView(), Progress::round) : 0;
+  }
+
+  /** Whether the responsive replicas could make stable what comes next under that view. */
+  boolean canServe(View latest) {
+    return reachedFor(latest, replica -> replica.isResponsive() ? 1 : 0) == 1;
+  }
+
+  /** Returns the match of the first voter beyond a majority, on whom the next flush may depend. */
+  long reserveMatch() {
+    View view = latestView();
+    return ranked(
+        local.config().majority() + 1,
+        replica -> replica.votesIn(view) && replica.isInStep() ? replica.match() : 0);
+  }
+
+  /** Returns the highest value reached by all whom the latest view, and what follows it, need. */
+  private long reachedFor(View latest, ToLongFunction<Progress> value) {
+    if (!isEstablished() && !seatedByFlush.isEmpty()) {
+      return ranked(
+          seatedByFlush.size(),
+          replica ->
+              seatedByFlush.contains(replica.node()) && replica.isSeatedIn(latest.roster())
+                  ? value.applyAsLong(replica)
+                  : 0);
+    }
+    long byVoters = reachedByVoters(latest, value);
+    if (!isEstablished() || latest.index() <= local.log().stable()) {
+      return byVoters;
+    }
+    // The previous view's members are counted by name, whatever their disks are worth.
+    List<NodeId> previous = stableView().members();
+    long byPrevious =
+        ranked(
+            previous.size() / 2 + 1,
+            replica -> previous.contains(replica.node()) ? value.applyAsLong(replica) : 0);
+    return Math.min(byVoters, byPrevious);
+  }
+
+  /** A majority is always of the whole roster, however small the view. */
+  private long reachedByVoters(View view, ToLongFunction<Progress> value) {
+    Roster latestRoster = latestView().roster();
+    boolean isPast = view.index() < latestView().index();
+    return ranked(
+        local.config().majority(),
+        replica ->
+            replica.votesIn(view) && (!isPast || replica.isSeatedIn(latestRoster))
+                ? value.applyAsLong(replica)
+                : 0);
+  }
+
+  /** Returns the highest value that at least {@code count} replicas have reached. */
+  private long ranked(int count, ToLongFunction<Progress> value) {
+    for (int i = 0; i < scratch.length; i++) {
+      scratch[i] = value.applyAsLong(replicas.get(i));
+    }
+    Arrays.sort(scratch);
+    return count > scratch.length ? 0 : scratch[scratch.length - count];
+  }
+
+  private View latestView() {
+    return Invariant.present(local.log().lastView());
+  }
+
+  private View stableView() {
+    return Invariant.present(local.log().stableView());
+  }
+}

@@ -1,0 +1,2 @@
+/** What the sequencer does: order, stream, count, and change the view. */
+package io.viewq.group.sequencer;

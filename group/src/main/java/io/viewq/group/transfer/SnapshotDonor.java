@@ -1,0 +1,116 @@
+package io.viewq.group.transfer;
+
+import io.viewq.group.Application;
+import io.viewq.group.NodeId;
+import io.viewq.group.Snapshot;
+import io.viewq.group.local.Local;
+import io.viewq.group.message.Message.Chunk;
+import io.viewq.group.message.Message.ChunkRequest;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves snapshots, a chunk for each request and one read ahead. A snapshot holds only delivered
+ * state, so it stays good through any view change and any replica may give one.
+ */
+public final class SnapshotDonor {
+  private static final long IDLE_MILLIS = 10_000;
+
+  private final Local local;
+  private final Application application;
+  private final NavigableMap<NodeId, Donation> donations = new TreeMap<>();
+
+  public SnapshotDonor(Local local, Application application) {
+    this.local = local;
+    this.application = application;
+  }
+
+  public void onRequest(NodeId from, ChunkRequest request) {
+    Donation donation = donations.get(from);
+    if (donation != null && donation.transfer == request.transfer()) {
+      donation.onRequest(request.chunk());
+    } else if (request.chunk() == 0) {
+      if (donation != null) {
+        donation.close();
+      }
+      donations.put(from, new Donation(from, request.transfer()));
+    }
+  }
+
+  public void tick() {
+    for (Donation donation : donations.values()) {
+      if (local.awake().since(donation.askedAt) > IDLE_MILLIS) {
+        donation.close();
+      }
+    }
+    donations.values().removeIf(donation -> donation.closed);
+  }
+
+  private final class Donation {
+    private final NodeId receiver;
+    private final long transfer;
+
+    private @Nullable Snapshot snapshot;
+    private @Nullable Chunk sent;
+    private @Nullable Chunk ahead;
+    private long asked;
+    private long askedAt = local.awake().now();
+    private boolean closed;
+
+    Donation(NodeId receiver, long transfer) {
+      this.receiver = receiver;
+      this.transfer = transfer;
+      local.await(application.snapshot(), this::opened, _ -> close());
+    }
+
+    private void opened(Snapshot opened) {
+      snapshot = opened;
+      if (closed) {
+        close();
+      } else {
+        ready(new Chunk(transfer, 0, opened.checkpoint().encode()));
+      }
+    }
+
+    void onRequest(long chunk) {
+      askedAt = local.awake().now();
+      asked = Math.max(asked, chunk);
+      if (sent != null && sent.chunk() == chunk) {
+        send(sent);
+      } else if (ahead != null) {
+        ready(ahead);
+      }
+    }
+
+    private void ready(Chunk chunk) {
+      ahead = chunk;
+      if (chunk.chunk() == asked && snapshot != null) {
+        ahead = null;
+        send(chunk);
+        if (chunk.bytes() != null) {
+          local.await(
+              snapshot.next(),
+              bytes -> ready(new Chunk(transfer, chunk.chunk() + 1, bytes.orElse(null))),
+              _ -> close());
+        }
+      }
+    }
+
+    private void send(Chunk chunk) {
+      // The first copy is paced by the requests; more would only add to a congested link.
+      if (!chunk.equals(sent) || local.environment().transport().hasRoom(receiver)) {
+        local.send(receiver, chunk);
+      }
+      sent = chunk;
+    }
+
+    void close() {
+      closed = true;
+      if (snapshot != null) {
+        snapshot.close();
+        snapshot = null;
+      }
+    }
+  }
+}

@@ -1,0 +1,212 @@
+package io.viewq.group.transfer;
+
+import io.viewq.group.Application;
+import io.viewq.group.Checkpoint;
+import io.viewq.group.Invariant;
+import io.viewq.group.NodeId;
+import io.viewq.group.Restore;
+import io.viewq.group.local.Local;
+import io.viewq.group.log.LogOutline;
+import io.viewq.group.log.Mark;
+import io.viewq.group.member.Deliverer;
+import io.viewq.group.message.Message.Chunk;
+import io.viewq.group.message.Message.ChunkRequest;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies another replica's state when the log no longer reaches back far enough. Until the copy is
+ * committed the replica keeps its own log and state, so one that merely lags never becomes blank.
+ */
+public final class SnapshotReceiver {
+  private static final long RESEND_MILLIS = 300;
+  private static final long GIVE_UP_MILLIS = 5_000;
+
+  private enum Step {
+    AWAITING_CHUNK,
+    WRITING,
+    AWAITING_APPLICATION,
+    COMMITTING
+  }
+
+  private final class Transfer {
+    final NodeId donor;
+    final long id = local.environment().random().nextLong();
+    Step step = Step.AWAITING_CHUNK;
+    long chunk;
+    long askedAt;
+    long progressAt = local.awake().now();
+    Checkpoint checkpoint = Checkpoint.ORIGIN;
+    @Nullable Restore restore;
+
+    Transfer(NodeId donor) {
+      this.donor = donor;
+    }
+  }
+
+  private final Local local;
+  private final Application application;
+  private final Deliverer deliverer;
+  private final Consumer<Checkpoint> installed;
+
+  private @Nullable Transfer transfer;
+  private @Nullable NodeId lastDonor;
+
+  public SnapshotReceiver(
+      Local local, Application application, Deliverer deliverer, Consumer<Checkpoint> installed) {
+    this.local = local;
+    this.application = application;
+    this.deliverer = deliverer;
+    this.installed = installed;
+  }
+
+  public boolean isActive() {
+    return transfer != null;
+  }
+
+  /** Whether the application's state is being replaced, after which the log will be. */
+  public boolean isCommitting() {
+    return transfer != null && transfer.step == Step.COMMITTING;
+  }
+
+  /** Returns the place of the snapshot being received, or 0. */
+  public long snapshotIndex() {
+    return transfer == null ? 0 : transfer.checkpoint.index();
+  }
+
+  /** Starts a transfer, unless one is under way or the node has no slot free for it. */
+  public void start(List<NodeId> donors) {
+    List<NodeId> trusted =
+        donors.stream()
+            .filter(local.config().peers()::contains)
+            .filter(local.suspicions()::trusts)
+            .toList();
+    if (transfer == null
+        && !trusted.isEmpty()
+        && local.environment().transferSlots().tryAcquire()) {
+      // A donor that has just failed to help is asked again only if there is no other.
+      lastDonor = trusted.get(trusted.size() > 1 && trusted.getFirst().equals(lastDonor) ? 1 : 0);
+      transfer = new Transfer(lastDonor);
+      ask(transfer);
+    }
+  }
+
+  public void onChunk(Chunk chunk) {
+    Transfer current = transfer;
+    if (current == null
+        || current.step != Step.AWAITING_CHUNK
+        || chunk.transfer() != current.id
+        || chunk.chunk() != current.chunk) {
+      return;
+    }
+    byte[] bytes = chunk.bytes();
+    current.step = bytes == null ? Step.AWAITING_APPLICATION : Step.WRITING;
+    if (bytes != null && current.restore != null) {
+      local.await(current.restore.write(bytes), _ -> written(current), _ -> failed(current));
+    } else if (bytes != null) {
+      current.checkpoint = Checkpoint.decode(bytes);
+      local.await(
+          application.restore(current.checkpoint),
+          restore -> begun(current, restore),
+          _ -> failed(current));
+    }
+  }
+
+  private void begun(Transfer current, Restore restore) {
+    if (current == transfer) {
+      current.restore = restore;
+      written(current);
+    } else {
+      restore.abandon();
+    }
+  }
+
+  private void written(Transfer current) {
+    if (current == transfer) {
+      current.step = Step.AWAITING_CHUNK;
+      current.chunk++;
+      current.progressAt = local.awake().now();
+      ask(current);
+    }
+  }
+
+  private void failed(Transfer current) {
+    if (current == transfer) {
+      abandon();
+    }
+  }
+
+  private void ask(Transfer current) {
+    current.askedAt = local.awake().now();
+    local.send(current.donor, new ChunkRequest(current.id, current.chunk));
+  }
+
+  public void step() {
+    Transfer current = transfer;
+    if (current == null || current.step == Step.COMMITTING) {
+      return;
+    }
+    if (current.restore != null && !isAhead(current.checkpoint)) {
+      abandon();
+    } else if (current.step == Step.AWAITING_APPLICATION && deliverer.pause()) {
+      commit(current);
+    } else if (current.step == Step.AWAITING_CHUNK) {
+      if (local.awake().since(current.progressAt) > GIVE_UP_MILLIS) {
+        abandon();
+      } else if (local.awake().since(current.askedAt) > RESEND_MILLIS) {
+        ask(current);
+      }
+    }
+  }
+
+  /** Moves on to another donor sooner than the timeout would, if the detector has lost this one. */
+  public void tick() {
+    if (transfer != null
+        && transfer.step == Step.AWAITING_CHUNK
+        && !local.suspicions().trusts(transfer.donor)
+        && local.awake().since(transfer.progressAt) > 2 * RESEND_MILLIS) {
+      abandon();
+    }
+  }
+
+  /**
+   * Installing discards the log. That loses nothing if the log lacks the snapshot's last entry:
+   * then it is either shorter, or goes on with entries that contradict a stable one.
+   */
+  private boolean isAhead(Checkpoint checkpoint) {
+    LogOutline log = local.log().outline();
+    Mark mark = Mark.of(checkpoint);
+    return mark.isAfter(log.markAt(log.stable())) && !log.holds(mark);
+  }
+
+  private void commit(Transfer current) {
+    current.step = Step.COMMITTING;
+    local.await(
+        Invariant.present(current.restore).commit(),
+        _ -> {
+          finish();
+          installed.accept(current.checkpoint);
+        },
+        failure -> {
+          throw new IllegalStateException("a snapshot could not be installed", failure);
+        });
+  }
+
+  /** Drops the transfer under way, if any. It must not be committing. */
+  public void abandon() {
+    Invariant.check(!isCommitting(), "a commit cannot be abandoned");
+    if (transfer != null) {
+      if (transfer.restore != null) {
+        transfer.restore.abandon();
+      }
+      finish();
+    }
+  }
+
+  private void finish() {
+    transfer = null;
+    deliverer.resume();
+    local.environment().transferSlots().release();
+  }
+}

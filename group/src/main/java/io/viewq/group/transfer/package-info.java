@@ -1,0 +1,2 @@
+/** State transfer while the group runs. */
+package io.viewq.group.transfer;

@@ -1,0 +1,142 @@
+package io.viewq.group.message;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import io.viewq.group.Checkpoint;
+import io.viewq.group.Epoch;
+import io.viewq.group.Incarnation;
+import io.viewq.group.NodeId;
+import io.viewq.group.Roster;
+import io.viewq.group.View;
+import io.viewq.group.log.Bundle;
+import io.viewq.group.log.Entry;
+import io.viewq.group.log.LogOutline;
+import io.viewq.group.log.Mark;
+import io.viewq.group.message.Report.Reading;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+final class MessageCodecTest {
+  private static final NodeId NODE = new NodeId(300);
+  private static final Epoch EPOCH = new Epoch(7, -5);
+  private static final Incarnation INCARNATION = new Incarnation(-1, Long.MIN_VALUE);
+  private static final View VIEW =
+      new View(
+          3,
+          40,
+          EPOCH,
+          NODE,
+          List.of(new NodeId(1), NODE),
+          Roster.vacant(List.of(new NodeId(1), NODE)).admit(NODE, INCARNATION),
+          View.Cause.RESUMED,
+          "größer",
+          true,
+          Long.MAX_VALUE,
+          9);
+  private static final LogOutline LOG = new LogOutline(1, 40, 42, List.of(VIEW));
+  private static final Bundle BUNDLE =
+      Bundle.of(NODE, -9, 2, List.of(new byte[0], new byte[200]), 200);
+  private static final Entry.Stamp STAMP = new Entry.Stamp(EPOCH, 123_456, 39);
+  private static final List<Entry> ENTRIES = List.of(STAMP.on(VIEW), STAMP.on(BUNDLE));
+  private static final Report REPORT =
+      new Report(
+          INCARNATION,
+          Standing.UNPROVEN,
+          EPOCH,
+          true,
+          LOG,
+          new Reading(EPOCH, 5),
+          Reading.NONE,
+          -1);
+  private static final Message.Ack ACK =
+      new Message.Ack(EPOCH, 4, INCARNATION, Standing.VOTER, 41, 5);
+
+  private static final List<Message> SAMPLES =
+      List.of(
+          new Message.Submit(EPOCH, 3, 1, BUNDLE),
+          new Message.Append(EPOCH, 4, new Mark(EPOCH, 39), ENTRIES, 38, 37, 36, -1),
+          ACK,
+          new Message.Mismatch(ACK, LOG, 17),
+          new Message.BarrierRequest(-3),
+          new Message.BarrierReply(-3, 41),
+          new Message.Attestation(LOG.end(), -1, -2),
+          new Message.Probe(REPORT, true, false),
+          new Message.Handover(EPOCH, "n1 is shutting down"),
+          new Message.Wedge(EPOCH, 2),
+          new Message.Promise(1, REPORT),
+          new Message.Superseded(EPOCH),
+          new Message.Fetch(EPOCH, LOG.end(), LOG),
+          new Message.Fetched(EPOCH, Mark.ORIGIN, ENTRIES),
+          new Message.NeedsSnapshot(EPOCH, List.of(NODE)),
+          new Message.ChunkRequest(8, 9),
+          new Message.Chunk(8, 9, new byte[] {1, 2}),
+          new Message.Chunk(8, 10, null));
+
+  @Test
+  void everyKindComesBackAsItWasSent() {
+    assertThat(SAMPLES.stream().<Class<?>>map(Message::getClass))
+        .contains(Message.class.getPermittedSubclasses());
+    for (Message sent : SAMPLES) {
+      assertThat(decode(sent.encode()))
+          .usingRecursiveComparison()
+          .withEqualsForType(ByteBuffer::equals, ByteBuffer.class)
+          .isEqualTo(sent);
+    }
+  }
+
+  @Test
+  void checkpointComesBackAsItWasSaved() {
+    Checkpoint saved =
+        new Checkpoint(42, 99, 5, -7, List.of(new Checkpoint.DeliveredView(VIEW, 90, -8)));
+    assertThat(Checkpoint.decode(saved.encode())).isEqualTo(saved);
+  }
+
+  @Test
+  void truncatedOrPaddedMessageIsRefused() {
+    for (Message sample : SAMPLES) {
+      byte[] whole = sample.encode();
+      for (int length = 0; length <= whole.length + 1; length++) {
+        byte[] resized = Arrays.copyOf(whole, length);
+        if (length != whole.length) {
+          assertThatIllegalArgumentException().isThrownBy(() -> decode(resized));
+        }
+      }
+    }
+  }
+
+  @Test
+  void unknownVersionIsNamed() {
+    byte[] bytes = ACK.encode();
+    bytes[0] = 2;
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> decode(bytes))
+        .withMessage("a group message has format version 2; this program reads 1");
+  }
+
+  @Test
+  void mangledMessageIsRefusedOrReadButNeverFailsOtherwise() {
+    SplittableRandom random = new SplittableRandom(1);
+    int attempts = 100_000;
+    int refused = 0;
+    for (int i = 0; i < attempts; i++) {
+      byte[] bytes = SAMPLES.get(random.nextInt(SAMPLES.size())).encode();
+      for (int changes = random.nextInt(1, 4); changes > 0; changes--) {
+        bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
+      }
+      try {
+        decode(decode(bytes).encode());
+      } catch (IllegalArgumentException expected) {
+        refused++;
+      }
+    }
+    assertThat(refused).isStrictlyBetween(attempts / 10, attempts);
+  }
+
+  private static Message decode(byte[] bytes) {
+    return Message.decode(ByteBuffer.wrap(bytes));
+  }
+}
