@@ -2,6 +2,7 @@ package io.viewq.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.fleet.cluster.Launcher;
 import io.viewq.fleet.cluster.LocalCluster;
 import io.viewq.fleet.cluster.LocalNode;
 import io.viewq.fleet.link.Connector;
@@ -49,7 +50,9 @@ class RealProcessesTest {
   void httpDevicesSurviveASilentSequencerThatReturnsWithAnOldDisk() throws Exception {
     Workload workload = new Workload(12, 2, 2, 1, 50, 100, new Workload.Mix(0.3, 0.2, 0.5));
     Semaphore answers = new Semaphore(0);
-    try (LocalCluster cluster = LocalCluster.temporary(scratch, new LocalCluster.Shape(3, 2));
+    try (LocalCluster cluster =
+            LocalCluster.temporary(
+                Launcher.current().shortLived(), scratch, new LocalCluster.Shape(3, 2));
         Connector connector = new HttpConnector(cluster.config().nodes(), workload.devices(), 1)) {
       cluster.start();
       Fleet fleet = new Fleet(workload, connector, Duration.ofSeconds(60));

@@ -4,6 +4,7 @@ import io.viewq.cli.ClusterOptions;
 import io.viewq.cli.CommandException;
 import io.viewq.cli.ExitCode;
 import io.viewq.client.ViewqClient;
+import io.viewq.fleet.cluster.Launcher;
 import io.viewq.fleet.cluster.LocalCluster;
 import io.viewq.fleet.load.Workload;
 import io.viewq.server.config.Address;
@@ -117,7 +118,7 @@ public final class BenchCommand implements Callable<Integer> {
       throw usage(options.parent + " is not a directory; name one with --data");
     }
     LocalCluster.Shape shape = checked(() -> new LocalCluster.Shape(options.nodes, options.groups));
-    try (LocalCluster cluster = LocalCluster.temporary(options.parent, shape)) {
+    try (LocalCluster cluster = LocalCluster.temporary(Launcher.current(), options.parent, shape)) {
       progress().printf("Starting %d nodes with %d groups%n", shape.nodes(), shape.groups());
       cluster.start();
       int exitCode = run(plan, cluster.config().nodes(), cluster);

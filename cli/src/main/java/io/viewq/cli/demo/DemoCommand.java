@@ -2,6 +2,7 @@ package io.viewq.cli.demo;
 
 import io.viewq.cli.ExitCode;
 import io.viewq.fleet.cluster.Inspector;
+import io.viewq.fleet.cluster.Launcher;
 import io.viewq.fleet.cluster.LocalCluster;
 import io.viewq.fleet.cluster.LocalNode;
 import io.viewq.fleet.link.Connector;
@@ -26,7 +27,6 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 public final class DemoCommand implements Callable<Integer> {
   private static final LocalCluster.Shape SHAPE = new LocalCluster.Shape(5, 16);
-  // Each device always has an operation in flight, so the kill is sure to interrupt some.
   private static final Workload WORKLOAD =
       new Workload(
           /* devices= */ 200,
@@ -36,8 +36,10 @@ public final class DemoCommand implements Callable<Integer> {
           /* payloadBytes= */ 200,
           /* backlog= */ 1_000,
           new Workload.Mix(/* locked= */ 0.1, /* requeued= */ 0.1, /* withNext= */ 0.25));
-  private static final Duration BEFORE_KILL = Duration.ofSeconds(5);
-  private static final Duration AFTER_EACH_CHANGE = Duration.ofSeconds(2);
+  private static final Duration BEFORE_KILL = Duration.ofSeconds(3);
+  private static final Duration AFTER_RETURN = Duration.ofSeconds(1);
+  // Leaves a two-core machine the time to start a JVM.
+  private static final int STEADY_RATE = 200;
   private static final Duration PATIENCE = Duration.ofSeconds(20);
 
   @Spec private CommandSpec spec;
@@ -49,7 +51,8 @@ public final class DemoCommand implements Callable<Integer> {
         "Starting %d server processes, with %d groups replicated on all of them."
             .formatted(SHAPE.nodes(), SHAPE.groups()));
     Verdict verdict;
-    try (LocalCluster cluster = LocalCluster.temporary(LocalCluster.SCRATCH, SHAPE)) {
+    try (LocalCluster cluster =
+        LocalCluster.temporary(Launcher.current().shortLived(), LocalCluster.SCRATCH, SHAPE)) {
       cluster.start();
       try (Connector connector =
           new NativeConnector(
@@ -65,33 +68,39 @@ public final class DemoCommand implements Callable<Integer> {
   private static Verdict play(LocalCluster cluster, Fleet fleet, Narrator narrator)
       throws IOException, InterruptedException {
     Onlooker onlooker = new Onlooker(WORKLOAD.devices());
-    Fleet.Load load = fleet.saturate(onlooker);
+    // Each device always has an operation in flight, so the kill is sure to interrupt some.
+    Fleet.Load rush = fleet.saturate(onlooker);
     narrator.step(
-        "%d devices in %d zones enqueue, claim, complete and requeue tasks."
+        "%d devices in %d zones enqueue, claim, complete and requeue tasks, flat out."
             .formatted(WORKLOAD.devices(), WORKLOAD.zones()));
     Thread.sleep(BEFORE_KILL);
-    killAndRestart(cluster, cluster.busiestSequencer(fleet.devicesByZone()), onlooker, narrator);
-    load.stop();
+    LocalNode victim = cluster.busiestSequencer(fleet.devicesByZone());
+    kill(cluster, victim, onlooker, narrator);
+    rush.stop();
+
+    Fleet.Load steady = fleet.offer(STEADY_RATE, onlooker);
+    narrator.step(
+        "Restarting %s, while the devices go on at %d operations a second."
+            .formatted(victim.name(), STEADY_RATE));
+    cluster.start();
+    narrator.step("%s has caught up, and votes again in every group.".formatted(victim.name()));
+    Thread.sleep(AFTER_RETURN);
+    steady.stop();
+
     fleet.drain();
     Verdict verdict = fleet.audit();
     narrator.verdict(verdict, onlooker.operations(), onlooker.longestWaitNanos());
     return verdict;
   }
 
-  private static void killAndRestart(
+  private static void kill(
       LocalCluster cluster, LocalNode victim, Onlooker onlooker, Narrator narrator)
-      throws IOException, InterruptedException {
+      throws InterruptedException {
     Map<Integer, Inspector.View> views = cluster.inspector().views();
     onlooker.kill(victim);
     narrator.step(
         "kill -9 %d: that was %s, the busiest sequencer.".formatted(victim.pid(), victim.name()));
     List<Exchange> inFlight = onlooker.awaitInFlight(PATIENCE);
     narrator.failover(victim.name(), Failover.of(cluster, victim.name(), views, inFlight));
-    Thread.sleep(AFTER_EACH_CHANGE);
-
-    narrator.step("Restarting %s, still under load.".formatted(victim.name()));
-    cluster.start();
-    narrator.step("%s has caught up, and votes again in every group.".formatted(victim.name()));
-    Thread.sleep(AFTER_EACH_CHANGE);
   }
 }

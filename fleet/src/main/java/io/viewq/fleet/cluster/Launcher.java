@@ -2,15 +2,16 @@ package io.viewq.fleet.cluster;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** The command line that starts {@code viewq} in a new process, which must be the JVM's own. */
-public record Launcher(List<String> command) {
+public record Launcher(List<String> command, Map<String, String> environment) {
   /** Returns the script that started this process, or else this JVM with its class path. */
   public static Launcher current() {
     String script = System.getProperty("viewq.launcher");
     if (script != null) {
-      return new Launcher(List.of(script));
+      return new Launcher(List.of(script), Map.of());
     }
     return new Launcher(
         List.of(
@@ -19,11 +20,23 @@ public record Launcher(List<String> command) {
             "--sun-misc-unsafe-memory-access=allow",
             "-cp",
             System.getProperty("java.class.path"),
-            "io.viewq.cli.Viewq"));
+            "io.viewq.cli.Viewq"),
+        Map.of());
+  }
+
+  /**
+   * Returns a launcher for nodes that live for seconds. It turns off the optimising compiler, which
+   * would take most of a small machine for longer than that.
+   */
+  public Launcher shortLived() {
+    return new Launcher(command, Map.of("JDK_JAVA_OPTIONS", "-XX:TieredStopAtLevel=1"));
   }
 
   ProcessBuilder viewq(String... arguments) {
-    return new ProcessBuilder(Stream.concat(command.stream(), Stream.of(arguments)).toList())
-        .redirectErrorStream(true);
+    ProcessBuilder process =
+        new ProcessBuilder(Stream.concat(command.stream(), Stream.of(arguments)).toList())
+            .redirectErrorStream(true);
+    process.environment().putAll(environment);
+    return process;
   }
 }

@@ -47,10 +47,9 @@ public final class LocalCluster implements AutoCloseable {
   private final List<LocalNode> nodes = new ArrayList<>();
   private boolean closed;
 
-  private LocalCluster(Path directory, boolean temporary) {
+  private LocalCluster(Launcher launcher, Path directory, boolean temporary) {
     this.directory = directory;
     this.temporary = temporary;
-    Launcher launcher = Launcher.current();
     nodes.add(new LocalNode(launcher, directory.resolve("n1")));
     for (int number = 2; number <= config().nodes().size(); number++) {
       nodes.add(new LocalNode(launcher, directory.resolve("n" + number)));
@@ -59,11 +58,12 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** Creates a cluster on free ports, in a new directory under {@code parent} that it deletes. */
-  public static LocalCluster temporary(Path parent, Shape shape) throws IOException {
+  public static LocalCluster temporary(Launcher launcher, Path parent, Shape shape)
+      throws IOException {
     ClusterConfig config = newConfig(Ports.free(shape.nodes()), shape);
     Path directory = Files.createTempDirectory(parent, "viewq-");
     ClusterDirectory.create(directory, config);
-    return new LocalCluster(directory, true);
+    return new LocalCluster(launcher, directory, true);
   }
 
   /** Opens the cluster in a directory, or creates one there with ports from the given one up. */
@@ -72,7 +72,7 @@ public final class LocalCluster implements AutoCloseable {
     if (!Files.exists(directory.resolve(ClusterDirectory.CLIENT_FILE))) {
       ClusterDirectory.create(directory, newConfig(Ports.from(firstPort, shape.nodes()), shape));
     }
-    return new LocalCluster(directory, false);
+    return new LocalCluster(Launcher.current(), directory, false);
   }
 
   private static ClusterConfig newConfig(List<Address> addresses, Shape shape) {
