@@ -70,9 +70,8 @@ final class RocksTuning implements AutoCloseable {
 
   ColumnFamilyOptions table(Table table) {
     return switch (table) {
-      case ROWS -> filtered(blocks(4));
+      case ROWS, INDEXES -> filtered(blocks(4));
       case FINISHED -> filtered(blocks(16));
-      case INDEXES -> family(blocks(8)).setCompressionType(CompressionType.NO_COMPRESSION);
       // Blobs are written once. They expire in the order of their writing, so whole files die
       // together, and compaction only ever moves the keys.
       case RESULTS ->
