@@ -28,6 +28,7 @@ public final class Simulation {
   private final Clients clients;
   private final Checkers checkers;
   private long lastViewMillis;
+  private boolean judging = true;
 
   public Simulation(World world, Setup setup, Habits habits) {
     this.world = world;
@@ -36,9 +37,11 @@ public final class Simulation {
     checkers = new Checkers(setup, world.scheduler()::nowMillis);
     world.trace().print("plan", () -> setup + " " + habits);
     world.watch(new Narrator(world.trace()));
-    world.watch(checkers);
     world.watch(
         observation -> {
+          if (judging) {
+            checkers.observe(observation);
+          }
           if (observation instanceof ViewDelivered) {
             lastViewMillis = world.scheduler().nowMillis();
           }
@@ -51,6 +54,11 @@ public final class Simulation {
 
   public Clients clients() {
     return clients;
+  }
+
+  /** Ends the judging, for a run in which an operator is about to give up part of the history. */
+  public void dismissCheckers() {
+    judging = false;
   }
 
   /** Runs until the condition holds, and fails if that takes too long. */
@@ -71,6 +79,12 @@ public final class Simulation {
     poll("every replica is ready in one full view", deadlineMillis, cluster::isWhole);
     poll("every operation is decided", deadlineMillis, () -> clients.undecided() == 0);
     poll("the views come to rest", deadlineMillis, () -> isQuietSince(healedMillis));
+    if (judging) {
+      judge(deadlineMillis);
+    }
+  }
+
+  private void judge(long deadlineMillis) {
     Audit.begin(clients);
     poll("the audit is answered", deadlineMillis + QUIET_MILLIS, () -> clients.undecided() == 0);
     await("the replicas draw level", QUIET_MILLIS, checkers::areReplicasLevel);

@@ -5,6 +5,7 @@ import io.viewq.protocol.wire.Reply;
 import io.viewq.simulator.observe.Attempt;
 import io.viewq.simulator.observe.Observation;
 import io.viewq.simulator.observe.Observation.Answered;
+import java.time.Duration;
 
 /**
  * Promise 2: within the retry window an operation has one answer, and after it, it is refused
@@ -13,6 +14,8 @@ import io.viewq.simulator.observe.Observation.Answered;
 final class RetryChecker extends Checker {
   /** From this long after the window, the refusal is certain. */
   private static final long EXPIRY_GRACE_MILLIS = 2_000;
+
+  private static final long SESSION_MILLIS = Duration.ofHours(24).toMillis();
 
   private final long windowMillis;
 
@@ -42,8 +45,10 @@ final class RetryChecker extends Checker {
     Attempt attempt = answered.attempt();
     switch (answered.code()) {
       case OPERATION_EXPIRED -> require(!isInWindow(fate), "an operation expired early", attempt);
-      // No run lasts a day, and its clients never reuse an ID.
-      case SESSION_EXPIRED, OPERATION_MISMATCH ->
+      case SESSION_EXPIRED ->
+          require(history.nowMillis() > SESSION_MILLIS, "a session expired early", attempt);
+      // Clients never reuse an ID.
+      case OPERATION_MISMATCH ->
           require(false, "a true retry was not recognised", attempt, answered.reply());
       default ->
           require(

@@ -49,12 +49,17 @@ public final class Clients {
 
   /** Begins an operation, and keeps at it until it is decided, trying that node first. */
   public Call call(Request request, NodeId node) {
-    int group = Zones.groupOf(request.getZone(), cluster.setup().groups());
-    Call call = new Call(this, new Operation(operations++, group, request), node);
+    Call call = new Call(this, number(request), node);
     undecided++;
     call.whenDecided(_ -> undecided--);
     call.send();
     return call;
+  }
+
+  /** Makes a request an operation, of which nothing has been sent yet. */
+  public Operation number(Request request) {
+    int group = Zones.groupOf(request.getZone(), cluster.setup().groups());
+    return new Operation(operations++, group, request);
   }
 
   NodeId anyNode() {

@@ -3,6 +3,7 @@ package io.viewq.simulator.cluster;
 import io.viewq.dispatch.Caller;
 import io.viewq.dispatch.store.MemoryStore;
 import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.group.Checkpoint;
 import io.viewq.group.NodeId;
 import io.viewq.group.Status;
 import io.viewq.group.View;
@@ -67,6 +68,20 @@ public final class Node {
   /** Returns the running replica's last delivered view. */
   public Optional<View> view(int group) {
     return process == null ? Optional.empty() : process.host(group).delivered().view();
+  }
+
+  public SimulatedDisk disk() {
+    return disk;
+  }
+
+  /** Returns how far the running replica has delivered. */
+  public Checkpoint delivered(int group) {
+    return process == null ? Checkpoint.ORIGIN : process.host(group).delivered();
+  }
+
+  /** Gives the operator's word, as {@code viewq recover} does, and returns whether it was taken. */
+  public boolean recover(int group) {
+    return process != null && process.host(group).replica().recover();
   }
 
   /** Sets what happens whenever the process ends or fails to start. */

@@ -103,6 +103,11 @@ public final class SimulatedDisk implements Disk {
     changesUntilCrash = NEVER;
   }
 
+  /** Whether a power cut now could undo a rename. */
+  public boolean hasUnsyncedRename() {
+    return unsyncedNames.stream().anyMatch(change -> change.bindings().size() > 1);
+  }
+
   public void wipe() {
     restore(new Image(new SimulatedDirectory()));
   }

@@ -18,9 +18,9 @@ import io.viewq.simulator.cluster.Setup;
 import io.viewq.simulator.core.Trace;
 import io.viewq.simulator.core.World;
 import io.viewq.simulator.observe.Observation;
-import io.viewq.simulator.observe.Observation.Answered;
 import io.viewq.simulator.observe.Observation.Synced;
 import io.viewq.simulator.observe.Observation.ViewDelivered;
+import io.viewq.simulator.observe.Operation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -131,10 +131,32 @@ public final class Scenario {
 
   /** Sends one more copy of an operation to one node, and runs until that copy is answered. */
   public Reply resend(Call call, NodeId node) {
-    List<Answered> answers = new ArrayList<>();
-    simulation.clients().send(call.operation(), node, false, answers::add);
-    runUntil("the copy is answered", () -> !answers.isEmpty());
-    return answers.getFirst().reply();
+    return send(call.operation(), node).await();
+  }
+
+  /** Makes a request for the group's zone an operation, whose copies the story sends one by one. */
+  public Operation prepare(Request.Builder request) {
+    return simulation.clients().number(request.setZone(cluster.setup().zones().getFirst()).build());
+  }
+
+  /** Sends one copy of an operation to one node. Nothing retries it. */
+  public Copy send(Operation operation, NodeId node) {
+    return new Copy(this, answer -> simulation.clients().send(operation, node, false, answer));
+  }
+
+  /** Asks one node, once, what became of an operation. */
+  public Copy resolve(Operation operation, NodeId node) {
+    return new Copy(this, answer -> simulation.clients().send(operation, node, true, answer));
+  }
+
+  /** See {@link Simulation#dismissCheckers}. */
+  public void dismissCheckers() {
+    simulation.dismissCheckers();
+  }
+
+  /** Returns the true time since the story began. */
+  public Duration now() {
+    return Duration.ofMillis(world.scheduler().nowMillis());
   }
 
   /** Runs until the worker has a session. */

@@ -9,6 +9,7 @@ import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
 import io.viewq.simulator.clients.Call;
 import io.viewq.simulator.clients.Queues;
+import io.viewq.simulator.observe.Operation;
 
 /** A scripted worker's session. Each call retries, from the named node on, until it is decided. */
 public final class Session {
@@ -23,6 +24,11 @@ public final class Session {
 
   public Call write(NodeId node, Write.Builder write) {
     return scenario.call(node, Request.newBuilder().setWrite(write.setSession(id).setSeq(++seq)));
+  }
+
+  /** See {@link Scenario#prepare}. */
+  public Operation prepare(Write.Builder write) {
+    return scenario.prepare(Request.newBuilder().setWrite(write.setSession(id).setSeq(++seq)));
   }
 
   /** Enqueues one task in {@link Queues#PICK}. */
