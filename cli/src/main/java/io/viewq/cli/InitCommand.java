@@ -76,7 +76,8 @@ final class InitCommand implements Runnable {
     } catch (ConfigException e) {
       throw new CommandException(ExitCode.USAGE, String.valueOf(e.getMessage()));
     } catch (IOException e) {
-      throw new CommandException(ExitCode.FAILED, "cannot write " + directory + ": " + e);
+      throw new CommandException(
+          ExitCode.FAILED, "cannot write " + directory + ": " + FileErrors.describe(e));
     }
   }
 

@@ -43,6 +43,8 @@ public final class Logging extends ContextAwareBase implements Configurator {
     Logger root = context.getLogger(Logger.ROOT_LOGGER_NAME);
     root.setLevel(Level.WARN);
     root.addAppender(queue);
+    // It warns on a host with only loopback, about ids that nothing here relies on.
+    context.getLogger("io.netty.util.internal.MacAddressUtil").setLevel(Level.ERROR);
     context.getLogger("io.viewq").setLevel(Level.toLevel(System.getProperty("viewq.log", "info")));
     return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
   }

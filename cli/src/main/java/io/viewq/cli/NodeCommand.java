@@ -54,8 +54,8 @@ final class NodeCommand implements Callable<Integer> {
     } catch (ConfigException e) {
       throw new CommandException(ExitCode.USAGE, String.valueOf(e.getMessage()));
     } catch (FileSystemException e) {
-      // Its message may be no more than a path; its class says what is wrong.
-      throw new CommandException(ExitCode.FAILED, "cannot keep data in " + path + ": " + e);
+      throw new CommandException(
+          ExitCode.FAILED, "cannot keep data in " + path + ": " + FileErrors.describe(e));
     } catch (IOException e) {
       throw new CommandException(ExitCode.FAILED, String.valueOf(e.getMessage()));
     }

@@ -1,0 +1,33 @@
+# The garbage collector
+
+## The problem
+
+A node that is silent for about 200 ms is suspected, and a collector's pause stops its heartbeats
+along with everything else. The first guess was that G1 with a pause goal of 15 ms would do. It did
+not: it missed the goal by up to ten times, and in the first run a healthy node was suspected.
+
+## What was measured
+
+Five nodes with 64 groups and heaps of 3 GiB, under `viewq bench --rate 30000 --warmup 14s`, with
+`-Xlog:safepoint`. The three collectors took turns. The machine had 32 cores and was busy with
+other work (a load average of 40 to 73), which lengthens pauses and makes the waits too noisy to
+rank. Each cell gives one figure for each run.
+
+| collector | median pause, ms | longest pause, ms | collector's CPU on n1, cores | n1's resident GB | p99 wait, ms |
+|---|---|---|---|---|---|
+| G1, goal of 15 ms | 33, 29 | 144, 124 | 0.09, 0.09 | 1.3, 1.3 | 162, 69 |
+| The same, 4 threads, tenuring at once | 23 | 154 | 0.25 | 1.3 | 48 |
+| ZGC | 0.6, 1.0 | 61, 47 | 0.17, 0.17 | 2.5, 2.6 | 444, 94 |
+| Generational Shenandoah | 1.1, 2.9 | 28, 31 | 0.28, 0.26 | 1.8, 2.2 | 70, 1,010 |
+
+With all five nodes confined to two of those busy cores, G1 paused for up to 430 ms while the nodes
+started, and they suspected each other repeatedly. In one such run with ZGC the longest pause was
+52 ms and no node was suspected.
+
+## The choice
+
+ZGC, because a false suspicion costs a view change in every group that the node sequences. It
+doubles the collector's CPU and the resident memory, since it uses the heap that it is given; the
+default heap is small for that reason. Shenandoah took more CPU, and not every JDK includes it.
+
+Throughput at saturation, and waits on a quiet machine, have not been compared.
