@@ -59,9 +59,12 @@ final class RocksTuning implements AutoCloseable {
         .setStatsPersistPeriodSec(0);
   }
 
-  /** The log makes writes durable. The hint speeds up batches that are sorted. */
+  /**
+   * The log makes writes durable. Never set {@code memtableInsertHintPerBatch}: with it, concurrent
+   * batches that mix puts and range deletions corrupt the memtable, and reads silently go wrong.
+   */
   WriteOptions writes() {
-    return own(new WriteOptions()).setDisableWAL(true).setMemtableInsertHintPerBatch(true);
+    return own(new WriteOptions()).setDisableWAL(true);
   }
 
   ColumnFamilyOptions catalog() {
