@@ -2,6 +2,7 @@ package io.viewq.simulator.script;
 
 import io.viewq.group.NodeId;
 import io.viewq.group.View;
+import io.viewq.group.message.Message.Probe;
 import io.viewq.protocol.wire.GetTask;
 import io.viewq.protocol.wire.OpenSession;
 import io.viewq.protocol.wire.Reply;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -46,6 +48,8 @@ public final class Scenario {
   private final Simulation simulation;
   private final Cluster cluster;
   private final List<Observation> observed = new ArrayList<>();
+  private final List<Packet> sent = new ArrayList<>();
+  private final Logs logs = new Logs();
 
   /** Prepares a cluster with no node running. {@code -Dviewq.trace} prints the timeline. */
   public Scenario(Setup setup) {
@@ -55,6 +59,14 @@ public final class Scenario {
     simulation = new Simulation(world, setup, Habits.PLAIN);
     cluster = simulation.cluster();
     world.watch(observed::add);
+    world.watch(logs::observe);
+    cluster.network().intercept(this::overhear);
+  }
+
+  private boolean overhear(Packet packet) {
+    sent.add(packet);
+    logs.learn(packet.message());
+    return false;
   }
 
   /** Returns five nodes that have founded their group. */
@@ -123,6 +135,11 @@ public final class Scenario {
     return new Interception(cluster.network(), matches);
   }
 
+  /** Lets only this node hear who lacks a sequencer, so that no other becomes the candidate. */
+  public Interception favour(NodeId candidate) {
+    return intercept(packet -> packet.message() instanceof Probe && !packet.to().equals(candidate));
+  }
+
   /** Sends a request for the group's zone, and retries it, anywhere, until it is decided. */
   public Call call(NodeId node, Request.Builder request) {
     Request zoned = request.setZone(cluster.setup().zones().getFirst()).build();
@@ -186,6 +203,27 @@ public final class Scenario {
     runUntil("the view is " + expected, () -> expected.stream().allMatch(isIn));
   }
 
+  /** Runs until another such packet is sent, whether or not it will arrive, and returns it. */
+  public Packet awaitSent(String expectation, Predicate<Packet> matches) {
+    int before = sent.size();
+    Supplier<Optional<Packet>> found =
+        () -> sent.subList(before, sent.size()).stream().filter(matches).findFirst();
+    runUntil(expectation, () -> found.get().isPresent());
+    return found.get().orElseThrow();
+  }
+
+  /** Runs until just these nodes, named in ascending order, have synced the task's enqueue. */
+  public void awaitHolders(String task, NodeId... holders) {
+    List<NodeId> expected = List.of(holders);
+    runUntil(task + " is on " + expected, () -> logs.holdersOf(task).equals(expected));
+  }
+
+  /** Runs until the last view that the node has synced matches, and returns it. */
+  public View awaitLogged(NodeId id, Predicate<View> matches) {
+    runUntil(id + " logs the view", () -> logs.lastViewAt(id).filter(matches).isPresent());
+    return logs.lastViewAt(id).orElseThrow();
+  }
+
   /** Runs until the condition holds, and fails if a minute is not enough. */
   public void runUntil(String expectation, BooleanSupplier condition) {
     simulation.await(expectation, PATIENCE_MILLIS, condition);
@@ -207,6 +245,15 @@ public final class Scenario {
   /** Returns all observations of one kind so far, to show that a situation was reached. */
   public <T extends Observation> List<T> seen(Class<T> kind) {
     return observed.stream().filter(kind::isInstance).map(kind::cast).toList();
+  }
+
+  /** Returns all such packets so far, including those that were lost. */
+  public List<Packet> sent(Predicate<Packet> matches) {
+    return sent.stream().filter(matches).toList();
+  }
+
+  public Logs logs() {
+    return logs;
   }
 
   /** Returns each view that any replica has delivered, oldest first. */

@@ -33,11 +33,21 @@ public final class Session {
 
   /** Enqueues one task in {@link Queues#PICK}. */
   public Call enqueue(NodeId node, String task) {
-    NewTask.Builder added =
-        NewTask.newBuilder().setId(task).setPayload(ByteString.copyFromUtf8("{}"));
-    return write(
-        node,
-        Write.newBuilder().setEnqueue(Enqueue.newBuilder().setQueue(Queues.PICK).addTasks(added)));
+    return write(node, enqueueOf(task));
+  }
+
+  /** Enqueues without waiting for an earlier call, but asks to be applied after it. */
+  public Call enqueueAfter(Call earlier, NodeId node, String task) {
+    return write(node, enqueueOf(task).setAfter(earlier.operation().request().getWrite().getSeq()));
+  }
+
+  private static Write.Builder enqueueOf(String task) {
+    return Write.newBuilder()
+        .setEnqueue(Enqueue.newBuilder().setQueue(Queues.PICK).addTasks(newTask(task)));
+  }
+
+  static NewTask newTask(String task) {
+    return NewTask.newBuilder().setId(task).setPayload(ByteString.copyFromUtf8("{}")).build();
   }
 
   /** Claims one task of {@link Queues#PICK}. */
