@@ -30,6 +30,9 @@ public final class Search {
   /** How long a replica leaves to each one that the group would prefer as its sequencer. */
   private static final long TURN_MILLIS = 50;
 
+  /** Before a wider flush the nodes are starting up, and find each other at different times. */
+  private static final long WIDE_TURN_MILLIS = 500;
+
   /** With all five disks, a cold start masks two old ones instead of one. */
   private static final long COLD_START_WAIT_MILLIS = 3_000;
 
@@ -175,7 +178,8 @@ public final class Search {
             .count();
     boolean awaitsMore =
         cut.cause() == Cause.COLD_START && reports.size() < local.config().replicas().size();
-    return ahead * TURN_MILLIS + backoffMillis + (awaitsMore ? COLD_START_WAIT_MILLIS : 0);
+    long turnMillis = cut.isWide() ? WIDE_TURN_MILLIS : TURN_MILLIS;
+    return ahead * turnMillis + backoffMillis + (awaitsMore ? COLD_START_WAIT_MILLIS : 0);
   }
 
   private boolean mightBeCandidate(NodeId node, @Nullable Report report, Cut cut) {

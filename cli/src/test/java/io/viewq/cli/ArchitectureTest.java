@@ -1,0 +1,86 @@
+package io.viewq.cli;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import com.tngtech.archunit.library.Architectures.LayeredArchitecture;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+final class ArchitectureTest {
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("io.viewq");
+
+  @Test
+  void modulesDependOneWay() {
+    LayeredArchitecture modules = layeredArchitecture().consideringOnlyDependenciesInLayers();
+    for (String module :
+        List.of("protocol", "group", "dispatch", "storage", "server", "client", "fleet", "cli")) {
+      modules = modules.layer(module).definedBy("io.viewq." + module + "..");
+    }
+    modules
+        .whereLayer("protocol")
+        .mayNotAccessAnyLayer()
+        .whereLayer("group")
+        .mayNotAccessAnyLayer()
+        .whereLayer("dispatch")
+        .mayOnlyAccessLayers("group", "protocol")
+        .whereLayer("storage")
+        .mayOnlyAccessLayers("group", "dispatch")
+        .whereLayer("server")
+        .mayOnlyAccessLayers("group", "dispatch", "storage", "protocol")
+        .whereLayer("client")
+        .mayOnlyAccessLayers("protocol")
+        .whereLayer("cli")
+        .mayNotBeAccessedByAnyLayer()
+        .check(CLASSES);
+  }
+
+  @Test
+  void groupPackagesFormNoCycle() {
+    slices().matching("io.viewq.group.(*)..").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  /** Otherwise a checker could share a bug with what it checks. */
+  @Test
+  void fleetKnowsNothingOfDispatch() {
+    noClasses()
+        .that()
+        .resideInAPackage("io.viewq.fleet..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("io.viewq.dispatch..")
+        .check(CLASSES);
+  }
+
+  /** Otherwise the simulator would not run the code that ships, nor could a seed be replayed. */
+  @Test
+  void replicatedCodeOwnsNoThreadSocketFileClockOrRandomSource() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("io.viewq.group..", "io.viewq.dispatch..")
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching(
+            "java\\.(net\\..*|nio\\.(file|channels)\\..*|io\\.File.*|lang\\.Thread"
+                + "|time\\.(Clock|Instant|.*DateTime)|security\\.SecureRandom"
+                + "|util\\.(Random|SplittableRandom|Timer"
+                + "|concurrent\\.(ThreadLocalRandom|Executors|ForkJoinPool)))")
+        .orShould()
+        .callMethod(System.class, "nanoTime")
+        .orShould()
+        .callMethod(System.class, "currentTimeMillis")
+        .orShould()
+        .callMethod(UUID.class, "randomUUID")
+        .orShould()
+        .callMethod(Math.class, "random")
+        .check(CLASSES);
+  }
+}
