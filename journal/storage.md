@@ -74,8 +74,36 @@ and a hit would pay for both.
 Range deletes free space without help. After a restore replaced a group of 454 MiB, the store was under
 1 MiB three seconds later. So `deleteFilesInRanges`, which ignores snapshots, is not used.
 
+## Every option, checked
+
+After the insert hint (below), each option and call was checked against RocksDB's headers, change log
+and source (11.9; the library is 11.8) for this use: no write-ahead log, atomic flush, range deletes and
+several writers at once.
+
+| option or call | finding |
+|---|---|
+| `disableWAL`, `atomic_flush` | Meant for each other. Flushes that RocksDB starts itself (a full memtable, the shared budget, too many range deletes, recovery from an error) take all families. A manual flush takes only those named, so ours names all. |
+| Concurrent memtable writes (the default) | A batch's rows become visible together. Range deletes renew the memtable's cached list of them under a mutex, and the Bloom filter has a concurrent insert. |
+| `memtable_whole_key_filtering` | Needs a size ratio, which it has. A read consults range deletes before the filter, so a filtered miss still hides older rows. |
+| `memtable_max_range_deletions` | Only asks for a flush, which is atomic like the others. |
+| `ttl` | Under leveled compaction it only schedules compactions. Under FIFO it would delete live rows, so the style must stay. |
+| Blob files without garbage collection | Every compaction whose input refers to blobs counts their garbage, so a file goes once all of it is dead. |
+| `partition_filters` | Needs the two-level index, which it has. |
+| `avoid_unnecessary_blocking_io`, `bytes_per_sync`, the cache, pinning, job and file counts | They move work or memory, and change no result. |
+| `get` | Returns null only for "not found"; any other status is thrown. |
+| Iterators | The bound's memory must outlive the iterator, and `status` must be read at the end. `RocksCursor` does both. |
+| Not to be set | `row_cache` refuses range deletes, and `enable_pipelined_write` refuses atomic flush. |
+
+Nothing else needed changing.
+
 ## What failed
 
+- **`memtable_insert_hint_per_batch` corrupted the memtable.** It looked made for sorted batches, and its
+  documentation has no warning. But a batch keeps one hint for each memtable, which has two skip lists,
+  one for rows and one for range deletes, so a hint from one was used in the other. Only concurrent
+  writes use the hint, and every test had one writer. Six threads got 412 wrong reads in 9,000.
+  `ConcurrentStoresTest` now writes eight groups at once against models; with the option back, the
+  process aborts.
 - **Retrying a flush on a full disk kept RocksDB from ever resuming.** Each attempt queued a job that
   failed after a second, and its recovery waits for all of them. A run on a small tmpfs found it. The
   retry now probes with an empty write; `FullDiskTest` keeps it so.

@@ -42,6 +42,8 @@ public final class RocksStores implements AutoCloseable {
 
   /** Makes an empty store, durably, in a directory that does not exist yet. */
   public static RocksStores create(Setup setup) throws IOException {
+    // RocksDB would make it too, but lists it before that and logs an error.
+    Files.createDirectories(setup.directory());
     return open(setup, true);
   }
 
