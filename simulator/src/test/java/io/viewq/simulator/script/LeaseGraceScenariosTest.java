@@ -1,0 +1,88 @@
+package io.viewq.simulator.script;
+
+import org.junit.jupiter.api.BeforeEach;
+import java.time.Duration;
+import java.util.stream.Stream;
+import io.viewq.protocol.wire.TaskState;
+import org.junit.jupiter.api.Test;
+import io.viewq.group.View;
+import static io.viewq.simulator.script.Scenario.A;
+import static io.viewq.simulator.script.Scenario.B;
+import static io.viewq.simulator.script.Scenario.C;
+import static io.viewq.simulator.script.Scenario.D;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** A lease would run out during an outage, or soon after it. */
+final class LeaseGraceScenariosTest extends DeviceStory {
+  private static final Duration LEASE = Duration.ofSeconds(3);
+  private static final Duration GRACE = Duration.ofSeconds(30);
+  private static final Duration OUTAGE = Duration.ofMillis(5_100);
+
+  private Duration dueAt;
+
+  @BeforeEach
+  void claimX() {
+    hold("x", LEASE);
+    dueAt = story.now().plus(LEASE);
+  }
+
+  @Test
+  void afterAnOutageThatEndsInAFlush() {
+    story.crash(A, B, C);
+    story.runFor(OUTAGE);
+    story.start(A, B, C);
+
+    assertGrace(View.Cause.FAILOVER, View.Cause.RESUMED);
+  }
+
+  @Test
+  void afterAnOutageWithoutAFlush() {
+    Stream.of(ALL).forEach(node -> story.node(node).setPaused(true));
+    story.runFor(OUTAGE);
+    Stream.of(ALL).forEach(node -> story.node(node).setPaused(false));
+
+    assertGrace(View.Cause.RESUMED);
+  }
+
+  @Test
+  void afterAColdStartHoweverShort() {
+    story.reboot(ALL);
+    story.start(ALL);
+
+    assertGrace(View.Cause.COLD_START, View.Cause.RESUMED);
+  }
+
+  @Test
+  void notAfterAFailover() {
+    story.crash(A);
+
+    assertNoGrace();
+    assertThat(causes()).containsExactly(View.Cause.FAILOVER);
+    story.finish();
+  }
+
+  @Test
+  void notAfterTheFounding() {
+    assertThat(dueAt).isLessThan(GRACE.dividedBy(2));
+
+    assertNoGrace();
+    story.finish();
+  }
+
+  private void assertGrace(View.Cause... views) {
+    story.runUntil("the group resumes", () -> causes().contains(View.Cause.RESUMED));
+    Duration backAt = story.now();
+    assertThat(causes()).containsExactly(views);
+
+    runTo(backAt.plus(GRACE).minusMillis(50));
+    assertThat(story.stateOf("x", D)).isEqualTo(TaskState.CLAIMED);
+    runTo(backAt.plus(GRACE).plusSeconds(1));
+    assertThat(story.stateOf("x", D)).isEqualTo(TaskState.OVERDUE);
+    story.finish();
+  }
+
+  private void assertNoGrace() {
+    runTo(dueAt.plusSeconds(1));
+    assertThat(story.stateOf("x", D)).isEqualTo(TaskState.OVERDUE);
+  }
+}

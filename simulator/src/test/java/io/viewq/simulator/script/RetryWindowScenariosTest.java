@@ -1,0 +1,107 @@
+package io.viewq.simulator.script;
+
+import org.junit.jupiter.api.BeforeEach;
+import io.viewq.simulator.clients.Call;
+import java.time.Duration;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.group.NodeId;
+import io.viewq.simulator.clients.Queues;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.TaskState;
+import org.junit.jupiter.api.Test;
+import static io.viewq.simulator.script.Scenario.A;
+import static io.viewq.simulator.script.Scenario.B;
+import static io.viewq.simulator.script.Scenario.C;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** A claim is retried around the end of its ten minutes, long after its task was completed. */
+final class RetryWindowScenariosTest extends DeviceStory {
+  private static final Duration JUST_INSIDE = Duration.parse("PT9M59S");
+  private static final Duration JUST_OUTSIDE = Duration.parse("PT10M3S");
+  private static final Duration SESSION_LIFE = Duration.ofHours(24);
+
+  private Call claim;
+  private Duration claimedAt;
+
+  @BeforeEach
+  void claimAndComplete() {
+    enqueue(A, "x", "y");
+    claimedAt = story.now();
+    claim = robot.claim(A);
+    succeed(robot, A, Verbs.complete(story.await(claim).getClaims().getTasks(0)));
+  }
+
+  @Test
+  void onAnIdleGroup() {
+    long position = story.node(A).delivered(0).position();
+    runTo(claimedAt.plus(JUST_INSIDE));
+
+    assertThat(story.node(A).delivered(0).position()).isEqualTo(position);
+    assertTheEdge();
+  }
+
+  @Test
+  void onABusyGroupAndOnARebuiltReplica() {
+    for (int second = 1; second < JUST_INSIDE.toSeconds(); second++) {
+      runTo(claimedAt.plusSeconds(second));
+      succeed(robot, B, Verbs.enqueue(Queues.PUT, Verbs.task("t" + second, 100)));
+      if (second == JUST_INSIDE.toSeconds() - 30) {
+        story.wipe(C);
+        story.start(C);
+      }
+    }
+
+    assertThat(snapshotsInstalledOn(C)).hasSize(1);
+    assertTheEdge();
+  }
+
+  @Test
+  void afterAColdStart() {
+    coldStartAfter(Duration.ofMinutes(9));
+
+    assertTheEdge();
+  }
+
+  @Test
+  void afterAColdStartThatOutlastsTheWindow() {
+    coldStartAfter(JUST_OUTSIDE);
+
+    assertRefusedEverywhere(ErrorCode.OPERATION_EXPIRED);
+  }
+
+  @Test
+  void afterTheSessionHasExpired() {
+    coldStartAfter(SESSION_LIFE.minusSeconds(10));
+    assertThat(story.resend(claim, B).getFailure().getCode()).isEqualTo(ErrorCode.OPERATION_EXPIRED);
+    enqueue(A, "keeps the manager's session alive");
+    runTo(claimedAt.plus(SESSION_LIFE).plusSeconds(5));
+
+    assertThat(story.await(robot.claim(A)).getFailure().getCode()).isEqualTo(ErrorCode.SESSION_EXPIRED);
+    enqueue(A, "z");
+    story.openSession("robot");
+    assertRefusedEverywhere(ErrorCode.SESSION_EXPIRED);
+  }
+
+  private void assertTheEdge() {
+    runTo(claimedAt.plus(JUST_INSIDE));
+    for (NodeId node : ALL) {
+      Reply replay = story.resend(claim, node);
+      assertThat(replay.getReplayed()).isTrue();
+      assertThat(replay.getClaims()).isEqualTo(claim.decision().reply().getClaims());
+      assertThat(replay.getClaims().getTasks(0).getPayload()).isEqualTo(Verbs.task("x").getPayload());
+    }
+
+    runTo(claimedAt.plus(JUST_OUTSIDE));
+    assertRefusedEverywhere(ErrorCode.OPERATION_EXPIRED);
+  }
+
+  private void assertRefusedEverywhere(ErrorCode code) {
+    for (NodeId node : ALL) {
+      assertThat(story.send(claim.operation(), node).awaitError()).isEqualTo(code);
+      assertThat(story.resolve(claim.operation(), node).awaitError()).isEqualTo(code);
+    }
+    assertThat(story.stateOf("x", A)).isEqualTo(TaskState.COMPLETED);
+    assertThat(story.stateOf("y", A)).isEqualTo(TaskState.READY);
+    story.finish();
+  }
+}
