@@ -36,6 +36,9 @@ final class StateMachine {
 
   private static final long LEASE_GRACE_MILLIS = 30_000;
 
+  /** Eras rise by one a second. Tokens stay below 2^53, where JSON's numbers are exact. */
+  private static final long NUMBERS_PER_ERA = 1 << 20;
+
   private final DispatchConfig config;
   private final Store store;
   private final Listener listener;
@@ -87,6 +90,7 @@ final class StateMachine {
   }
 
   void apply(View view) {
+    board.skipTokensTo(numbersPassedOver());
     if (view.outageMillis() > SHORT_OUTAGE_MILLIS) {
       board.holdLeasesUntil(checkpoint.timeMillis() + LEASE_GRACE_MILLIS);
     }
@@ -222,7 +226,7 @@ final class StateMachine {
   private Outcome open(Request request, long position) {
     String zone = request.getZone();
     Opened opened =
-        sessions.open(zone, request.getOpenSession(), position, checkpoint.elapsedMillis());
+        sessions.open(zone, request.getOpenSession(), numbersPassedOver() + position, checkpoint.elapsedMillis());
     if (opened.superseded() != null) {
       listener.superseded(opened.superseded());
     }
@@ -236,6 +240,14 @@ final class StateMachine {
                     .setWorker(opened.worker())
                     .addAllHeld(board.held(zone, opened.worker(), checkpoint.timeMillis())))
             .build();
+  }
+
+  /**
+   * A recovery may have lost sessions and tokens that devices still have. Were their numbers given
+   * out again, one device would get another's results, or complete its task.
+   */
+  private long numbersPassedOver() {
+    return NUMBERS_PER_ERA * checkpoint.view().map(view -> view.epoch().era()).orElse(0L);
   }
 
   private Verdict check(String zone, String session, long seq) {

@@ -8,7 +8,10 @@ package io.viewq.group;
 public record Epoch(long counter, long nonce) implements Comparable<Epoch> {
   public static final Epoch NONE = new Epoch(0, 0);
 
-  private static final int ERA_SHIFT = 40;
+  private static final int ERA_SHIFT = 30;
+
+  /** Keeps a wall clock that is centuries off from using up the eras. */
+  private static final long LAST_DATED_ERA = 1L << 32;
 
   @Override
   public int compareTo(Epoch other) {
@@ -24,14 +27,21 @@ public record Epoch(long counter, long nonce) implements Comparable<Epoch> {
     return new Epoch(counter + 1, newNonce);
   }
 
-  /** Counts an operator's recoveries. Replicas of different eras may hold different histories. */
+  /**
+   * Is 0 until an operator's recovery, and rises with each. Replicas of different eras may hold
+   * different histories.
+   */
   public long era() {
     return counter >>> ERA_SHIFT;
   }
 
-  /** Leaps past any epoch that the replicas missing from a recovery can have promised. */
-  public Epoch nextEra(long newNonce) {
-    return new Epoch((era() + 1) << ERA_SHIFT, newNonce);
+  /**
+   * Leaps past any epoch that the replicas missing from a recovery can have promised. They may be
+   * the only ones to know of an earlier recovery, so counting is not enough, and the era is dated.
+   */
+  public Epoch nextEra(long wallMillis, long newNonce) {
+    long dated = Math.min(wallMillis / 1_000, LAST_DATED_ERA);
+    return new Epoch(Math.max(era() + 1, dated) << ERA_SHIFT, newNonce);
   }
 
   @Override

@@ -46,9 +46,9 @@ public final class SessionTable {
   }
 
   /** Opens a session that supersedes the worker's last, unless the request's key is remembered. */
-  public Opened open(String zone, OpenSession request, long position, long nowMillis) {
+  public Opened open(String zone, OpenSession request, long number, long nowMillis) {
     cache.trim();
-    return sessions.open(zone, request, position, nowMillis);
+    return sessions.open(zone, request, number, nowMillis);
   }
 
   /**

@@ -44,8 +44,8 @@ final class Sessions {
     this.openKeys = new RecentIndex(Tags.OPEN_KEY, window, cache);
   }
 
-  /** A new session's number is the position of its opening, which nothing else ever has. */
-  Opened open(String zone, OpenSession request, long position, long nowMillis) {
+  /** A new session is named after the number, which no other opening may ever have. */
+  Opened open(String zone, OpenSession request, long number, long nowMillis) {
     if (request.hasKey()) {
       // The client's key may be of any length, so only a hash of it is stored.
       UUID hash = UUID.nameUUIDFromBytes(request.getKeyBytes().toByteArray());
@@ -55,9 +55,9 @@ final class Sessions {
         String name = namePrefix + earlier.value();
         return new Opened(name, workerOf(request, name), true, null);
       }
-      openKeys.put(key, new RecentIndex.Entry(nowMillis, position));
+      openKeys.put(key, new RecentIndex.Entry(nowMillis, number));
     }
-    String name = namePrefix + position;
+    String name = namePrefix + number;
     Session session = new Session(key(name), zone, workerOf(request, name), new Chain());
     markActive(session, nowMillis);
     openedSinceSweep++;

@@ -43,6 +43,10 @@ final class Ledger {
     return ++lastTicket;
   }
 
+  void skipTicketsTo(long ticket) {
+    lastTicket = Math.max(lastTicket, ticket);
+  }
+
   long nextQueueNumber() {
     return ++lastQueueNumber;
   }

@@ -102,6 +102,11 @@ public final class TaskBoard {
     timers.holdLeasesUntil(millis);
   }
 
+  /** Makes every later token, and every id that is made up, come from above that number. */
+  public void skipTokensTo(long number) {
+    tables.ledger().skipTicketsTo(number);
+  }
+
   /** Whether unwritten changes have outgrown the cache, so that it is time to write back. */
   public boolean needsWriteBack() {
     return cache.needsWriteBack();

@@ -203,6 +203,8 @@ public final class Flush {
     for (NodeId node : cut.counted()) {
       roster = roster.admit(node, Invariant.present(reports.get(node)).incarnation());
     }
+    // A recovery from empty disks cannot wait, as a new group does, for all replicas to be voters.
+    boolean founded = cut.cause() == Cause.RECOVERED || (last != null && last.founded());
     return new View(
         last == null ? 1 : last.id() + 1,
         log.last() + 1,
@@ -211,8 +213,8 @@ public final class Flush {
         List.copyOf(members),
         roster,
         cut.isWide() || intent.isWide() ? cut.cause() : intent.cause,
-        last == null ? "the group is new" : reason(cut),
-        last != null && last.founded(),
+        last == null && !founded ? "the group is new" : reason(cut),
+        founded,
         0,
         downtimeMillis + (last == null ? 0 : last.downtimeMillis()));
   }

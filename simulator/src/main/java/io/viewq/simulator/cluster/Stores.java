@@ -1,5 +1,6 @@
 package io.viewq.simulator.cluster;
 
+import io.viewq.group.log.Mark;
 import io.viewq.dispatch.store.MemoryStore;
 import io.viewq.storage.SavedState;
 import io.viewq.storage.disk.DamageException;
@@ -52,7 +53,7 @@ final class Stores implements SavedState {
     MemoryStore frozen = of(group).copy();
     return () -> {
       // A snapshot may have been installed meanwhile.
-      if (frozen.checkpoint().index() >= durable.get(group).checkpoint().index()) {
+      if (!Mark.of(durable.get(group).checkpoint()).isAfter(Mark.of(frozen.checkpoint()))) {
         durable.set(group, frozen);
       }
     };

@@ -32,7 +32,7 @@ final class DiskTroubleScenariosTest extends DeviceStory {
 
     story.node(A).setDiskStalled(true);
     enqueue(B, "x");
-    story.runUntil("another is the sequencer", () -> !story.sequencer().orElse(A).equals(A));
+    story.runUntil("A is replaced", () -> !story.views().getLast().sequencer().equals(A));
 
     // Only a heartbeat of A's own can have told the others that it is stuck.
     assertThat(story.views().getLast().reason()).contains("stuck");

@@ -1,5 +1,7 @@
 package io.viewq.simulator.script;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import io.viewq.simulator.clients.Call;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Configure;
@@ -42,9 +44,11 @@ final class HolderScenariosTest extends DeviceStory {
     Configure.Builder lapsing = Configure.newBuilder().setQueue(Queues.LAPSING);
     succeed(manager, A, Verbs.configure(lapsing.setOnOverdue(OnOverdue.REQUEUE)));
 
+    List<NodeId> nodes = new ArrayList<>(List.of(ALL));
     Set<Winner> winners = EnumSet.noneOf(Winner.class);
     for (int race = 0; race < RACES; race++) {
-      winners.add(race("t" + race, LEASE.plusMillis(2L * race - 30)));
+      winners.add(race("t" + race, LEASE.plusMillis(2L * race - 50), nodes));
+      Collections.rotate(nodes, 1);
     }
 
     assertThat(winners).containsExactly(Winner.values());
@@ -98,15 +102,15 @@ final class HolderScenariosTest extends DeviceStory {
     story.finish();
   }
 
-  /** Sends the three writes in one instant, that long after the claim. */
-  private Winner race(String id, Duration after) {
+  /** Sends the three writes in one instant, to different nodes, that long after the claim. */
+  private Winner race(String id, Duration after, List<NodeId> nodes) {
     succeed(manager, A, Verbs.enqueue(Queues.LAPSING, Verbs.task(id).setReplyTo(Queues.OUTCOMES)));
     ClaimedTask task = succeed(robot, A, Verbs.claim(id, LEASE)).getClaims().getTasks(0);
     story.runFor(after);
 
-    Call complete = robot.write(B, Verbs.complete(task));
-    Call release = manager.write(C, Verbs.release(id));
-    Call cancel = manager.write(D, Verbs.cancel(id));
+    Call complete = robot.write(nodes.get(0), Verbs.complete(task));
+    Call release = manager.write(nodes.get(1), Verbs.release(id));
+    Call cancel = manager.write(nodes.get(2), Verbs.cancel(id));
     boolean completed = !story.await(complete).hasFailure();
     boolean released = !story.await(release).hasFailure();
     boolean cancelled = !story.await(cancel).hasFailure();

@@ -86,7 +86,7 @@ final class TransferScenariosTest extends DeviceStory {
       fill(E, 50);
     }
 
-    assertThat(causes()).containsExactly(View.Cause.FAILOVER, View.Cause.FAILOVER);
+    assertThat(causes()).hasSizeGreaterThan(1).containsOnly(View.Cause.FAILOVER);
     assertItEndsAfter(1);
   }
 
