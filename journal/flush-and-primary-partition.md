@@ -45,3 +45,8 @@ Details that were decided while building it:
   restart, and would end leases early.
 - **An operator's recovery starts a new era of epochs.** Otherwise an absent replica could return with a
   higher epoch, win the next cut, and undo what was acknowledged after the recovery.
+  Eras were first counted. A scenario with two recoveries, the second from disks that knew nothing of the
+  first, then lost a write acknowledged after the second. An era is now at least the wall clock's second.
+  Two more scenarios failed beside it: a recovery from empty disks waited for all five replicas to found
+  the group, and a token that the recovery had lost was given out again. So a recovery founds the group,
+  and tokens and session numbers leap with the era.

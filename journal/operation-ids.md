@@ -71,8 +71,11 @@ instead, and every order of SEQs costs logarithmic time.
 That keeps the chain rising in both SEQ and time, which makes the floor free. A straggler cannot expire
 before the SEQ that overtook it, so the floor is the SEQ of the chain's newest expired result. A search
 meets an expired link exactly when it seeks a SEQ at or below that. Nothing runs when a result expires,
-an idle group writes nothing, and expiry is exact to the millisecond whenever blocks are dropped.
+and expiry is exact to the millisecond whenever blocks are dropped.
 `SessionTableModelTest` checks this against a model with an explicit floor.
+
+At first an idle group wrote nothing at all. Its time then stood still, so it kept its last window of
+results, and with them every blob file that held one. It now orders one timer message when the last expires.
 
 Results are kept for the window plus one second. The API allows two: one is for a retry that is sent
 in time and ordered late, the other for group time falling behind real time.

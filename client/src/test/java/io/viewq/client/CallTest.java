@@ -22,6 +22,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class CallTest extends ScriptedTest {
   @Test
@@ -61,16 +63,23 @@ class CallTest extends ScriptedTest {
     assertThat(e.holder()).contains("other");
   }
 
-  @Test
-  void anUndecidedOperationIsNotMovedToANewSession() throws Exception {
+  @ParameterizedTest
+  @EnumSource(names = {"SESSION_EXPIRED", "SESSION_SUPERSEDED"})
+  void anUndecidedOperationIsNotMovedToANewSession(ErrorCode end) throws Exception {
     Session session = open(cluster.client());
+    // Unlike a write, an opening does not reach the test, so it is counted.
+    int openings = cluster.openings.get();
     var cancel = session.cancel("t").start();
-    cluster.next().hangUp();
-    cluster.next().refuse(ErrorCode.SESSION_EXPIRED);
+    Received lost = cluster.next();
+    lost.hangUp();
+    Received retry = cluster.next();
+    assertThat(retry.write()).isEqualTo(lost.write());
+    retry.refuse(end);
     assertThatThrownBy(cancel::get).hasCauseInstanceOf(SessionEndedException.class);
 
     var _ = session.zone().task("t").start();
     assertThat(cluster.next().request().hasGetTask()).isTrue();
+    assertThat(cluster.openings).hasValue(openings);
   }
 
   @Test

@@ -112,6 +112,20 @@ class FailoverTest extends ScriptedTest {
   }
 
   @Test
+  void aWaitingClaimWhoseNodeDiesWaitsOnElsewhere() throws Exception {
+    var claim = open(cluster.client()).claim(Duration.ofMinutes(1), "pick").start();
+    Received parked = cluster.next();
+    parked.node().kill();
+
+    Received resumed = cluster.next();
+    assertThat(resumed.node()).isNotEqualTo(parked.node());
+    assertThat(resumed.write().getSeq()).isEqualTo(parked.write().getSeq());
+    assertThat(resumed.write().getWaitMs()).isPositive();
+    resumed.answer(claimed("t"));
+    assertThat(claim.get()).extracting(ClaimedTask::getId).containsExactly("t");
+  }
+
+  @Test
   void aWaitingClaimLeavesASilentNodeWithWhatRemainsOfItsWait() throws Exception {
     Session session = open(cluster.client().minHedgeDelay(HEDGE).pingInterval(HEDGE));
     var claim = session.claim(Duration.ofMinutes(1), "pick").start();

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -26,6 +27,7 @@ final class FakeCluster implements AutoCloseable {
   private final BlockingQueue<Received> inbox = new LinkedBlockingQueue<>();
   private final ClusterMap map;
   private final IoThreads threads = new IoThreads(2);
+  final AtomicInteger openings = new AtomicInteger();
   volatile Consumer<Received> script = inbox::add;
 
   FakeCluster(int size) {
@@ -75,6 +77,7 @@ final class FakeCluster implements AutoCloseable {
         }
       }
       case OPEN_SESSION -> {
+        openings.incrementAndGet();
         String worker = received.request().getOpenSession().getWorker();
         if (worker.isEmpty()) {
           script.accept(received);

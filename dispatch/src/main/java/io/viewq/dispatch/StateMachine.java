@@ -137,8 +137,14 @@ final class StateMachine {
     return board.claimable(zone, queue);
   }
 
+  /**
+   * Only a delivery moves the time on, so a group that falls quiet needs one more to drop its
+   * results. They would otherwise pin files that are full of other groups' expired results.
+   */
   long nextTimerMillis() {
-    return board.nextTimerMillis();
+    long keptMillis = sessions.emptyAtMillis() - checkpoint.elapsedMillis();
+    long dropMillis = keptMillis > 0 ? checkpoint.timeMillis() + keptMillis : Long.MAX_VALUE;
+    return Math.min(board.nextTimerMillis(), dropMillis);
   }
 
   boolean needsWriteBack() {
@@ -226,7 +232,11 @@ final class StateMachine {
   private Outcome open(Request request, long position) {
     String zone = request.getZone();
     Opened opened =
-        sessions.open(zone, request.getOpenSession(), numbersPassedOver() + position, checkpoint.elapsedMillis());
+        sessions.open(
+            zone,
+            request.getOpenSession(),
+            numbersPassedOver() + position,
+            checkpoint.elapsedMillis());
     if (opened.superseded() != null) {
       listener.superseded(opened.superseded());
     }

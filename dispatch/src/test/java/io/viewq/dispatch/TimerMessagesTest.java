@@ -2,6 +2,7 @@ package io.viewq.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.dispatch.store.Table;
 import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.TaskState;
 import org.junit.jupiter.api.Test;
@@ -18,6 +19,25 @@ class TimerMessagesTest extends GroupScenario {
     group.pass(1_000);
 
     assertThat(waiter.taskIds()).containsExactly("x");
+  }
+
+  @Test
+  void aGroupThatFallsQuietWritesOnceMoreToDropItsResults() {
+    a.send(manager.enqueue("x"));
+    group.leap(FakeGroup.RETRY_WINDOW_MILLIS / 2);
+    a.send(robot.claim(0, Claim.newBuilder().addQueues("other")));
+    a.dispatcher.writeBack();
+    a.restart();
+    assertThat(a.store.contents.size(Table.RESULTS)).isPositive();
+    int logSize = group.logSize();
+
+    for (int minutes = 0; minutes < 30; minutes++) {
+      group.leap(60_000);
+    }
+
+    assertThat(group.logSize()).isEqualTo(logSize + 1);
+    a.dispatcher.writeBack();
+    assertThat(a.store.contents.size(Table.RESULTS)).isZero();
   }
 
   @Test

@@ -46,6 +46,9 @@ final class ResultLog {
   private long tailNumber;
   private long tailSlice;
 
+  /** When the last record's slice leaves the window. */
+  private long emptyAtMillis;
+
   /** The unfinished block: records, each after its length. */
   private ByteBuffer tail = ByteBuffer.allocate(BLOCK_BYTES);
 
@@ -59,6 +62,7 @@ final class ResultLog {
       digest = in.getLong();
       tailNumber = in.getLong();
       tailSlice = in.getLong();
+      emptyAtMillis = in.getLong();
       tail.put(in);
     }
   }
@@ -66,6 +70,7 @@ final class ResultLog {
   /** Appends a record and returns its address. */
   long append(byte[] record, long nowMillis) {
     advanceTo(nowMillis);
+    emptyAtMillis = (tailSlice + 1) * SLICE_MILLIS + window.lengthMillis();
     long address = tailNumber * BLOCK_BYTES + tail.position();
     int needed = Integer.BYTES + record.length;
     if (needed > tail.remaining()) {
@@ -92,6 +97,10 @@ final class ResultLog {
   /** Returns a running hash of every record ever appended. */
   long digest() {
     return digest;
+  }
+
+  long emptyAtMillis() {
+    return emptyAtMillis;
   }
 
   boolean needsWriteBack() {
@@ -136,10 +145,11 @@ final class ResultLog {
   }
 
   private byte[] tailRow() {
-    return ByteBuffer.allocate(3 * Long.BYTES + tail.position())
+    return ByteBuffer.allocate(4 * Long.BYTES + tail.position())
         .putLong(digest)
         .putLong(tailNumber)
         .putLong(tailSlice)
+        .putLong(emptyAtMillis)
         .put(tail.array(), 0, tail.position())
         .array();
   }

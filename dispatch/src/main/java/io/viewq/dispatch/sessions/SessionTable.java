@@ -91,6 +91,11 @@ public final class SessionTable {
     return log.digest();
   }
 
+  /** Returns the time from which a write-back would drop the last of the results. */
+  public long emptyAtMillis() {
+    return log.emptyAtMillis();
+  }
+
   /** Whether unwritten changes have outgrown the cache, so that it is time to write back. */
   public boolean needsWriteBack() {
     return cache.needsWriteBack() || log.needsWriteBack();

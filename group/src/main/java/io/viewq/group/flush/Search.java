@@ -78,7 +78,9 @@ public final class Search {
   public Epoch nextEpoch(Cause cause) {
     noteEpoch(local.state().promised());
     long nonce = local.environment().random().nextLong();
-    return cause == Cause.RECOVERED ? newestEpoch.nextEra(local.environment().clock().wallMillis(), nonce) : newestEpoch.next(nonce);
+    return cause == Cause.RECOVERED
+        ? newestEpoch.nextEra(local.environment().clock().wallMillis(), nonce)
+        : newestEpoch.next(nonce);
   }
 
   /** Ends the search, since there is a sequencer or a candidate again. */

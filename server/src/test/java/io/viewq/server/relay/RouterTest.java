@@ -169,6 +169,16 @@ class RouterTest {
   }
 
   @Test
+  void afterALostCopyReachingNoReplicaDoesNotMeanThatNothingWasApplied() throws Exception {
+    RecordingCaller writer = node(4).ask(claim(0));
+    arrivalAt(1);
+
+    List.of(3, 2, 1).forEach(number -> node(number).close());
+
+    assertThat(codeOf(writer)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+  }
+
+  @Test
   void aSessionWithoutAKeyIsNeverOpenedTwice() throws Exception {
     RecordingCaller caller =
         node(4).ask(Request.newBuilder().setOpenSession(OpenSession.getDefaultInstance()));
@@ -186,6 +196,19 @@ class RouterTest {
     Arrival second = arrivalAt(2);
     assertThat(second.request.request().getWrite().getWaitMs()).isLessThan(59_960);
     await("the first copy to stop waiting", first.caller::isGone);
+    second.caller.reply(RESULT);
+    assertThat(caller.await()).isEqualTo(RESULT);
+  }
+
+  @Test
+  void aWaitingClaimWhoseNodeDiesWaitsOnElsewhere() throws Exception {
+    RecordingCaller caller = node(4).ask(claim(60_000));
+    arrivalAt(1);
+
+    node(1).close();
+
+    Arrival second = arrivalAt(2);
+    assertThat(second.request.request().getWrite().getWaitMs()).isPositive();
     second.caller.reply(RESULT);
     assertThat(caller.await()).isEqualTo(RESULT);
   }

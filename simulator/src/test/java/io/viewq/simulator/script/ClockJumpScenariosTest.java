@@ -1,19 +1,20 @@
 package io.viewq.simulator.script;
 
-import org.junit.jupiter.api.BeforeEach;
-import io.viewq.simulator.clients.Call;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.time.Duration;
-import io.viewq.group.NodeId;
-import java.util.Optional;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.viewq.simulator.clients.Queues;
-import io.viewq.protocol.wire.TaskState;
-import org.junit.jupiter.params.provider.ValueSource;
 import static io.viewq.simulator.script.Scenario.A;
 import static io.viewq.simulator.script.Scenario.B;
 import static io.viewq.simulator.script.Scenario.C;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.group.NodeId;
+import io.viewq.protocol.wire.TaskState;
+import io.viewq.simulator.clients.Call;
+import io.viewq.simulator.clients.Queues;
+import java.time.Duration;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One node's wall clock jumps by an hour while a result, a lease and a delay are running. */
 final class ClockJumpScenariosTest extends DeviceStory {
@@ -28,7 +29,8 @@ final class ClockJumpScenariosTest extends DeviceStory {
     dueAt = story.now().plus(TERM);
     claim = robot.write(A, Verbs.claim("leased", TERM));
     story.await(claim);
-    succeed(manager, A, Verbs.enqueue(Queues.PICK, Verbs.task("delayed").setDelayMs(TERM.toMillis())));
+    succeed(
+        manager, A, Verbs.enqueue(Queues.PICK, Verbs.task("delayed").setDelayMs(TERM.toMillis())));
   }
 
   @ParameterizedTest

@@ -1,33 +1,34 @@
 package io.viewq.simulator.script;
 
-import java.util.ArrayList;
-import io.viewq.group.Checkpoint;
-import io.viewq.protocol.wire.ClaimedTask;
-import java.time.Duration;
-import io.viewq.group.log.Entry;
-import io.viewq.protocol.wire.ErrorCode;
-import io.viewq.group.Incarnation;
-import io.viewq.simulator.observe.Observation.Installing;
-import io.viewq.simulator.cluster.Interception;
-import java.util.List;
-import io.viewq.group.message.Message;
-import io.viewq.group.NodeId;
-import io.viewq.simulator.observe.Operation;
-import io.viewq.simulator.cluster.Packet;
-import java.util.function.Predicate;
-import io.viewq.protocol.wire.QueueInfo;
-import io.viewq.simulator.clients.Queues;
-import io.viewq.protocol.wire.Reply;
-import io.viewq.simulator.cluster.Setup;
-import io.viewq.simulator.observe.Observation.Started;
-import io.viewq.group.View;
-import io.viewq.protocol.wire.Write;
 import static io.viewq.simulator.script.Scenario.A;
 import static io.viewq.simulator.script.Scenario.B;
 import static io.viewq.simulator.script.Scenario.C;
 import static io.viewq.simulator.script.Scenario.D;
 import static io.viewq.simulator.script.Scenario.E;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.group.Checkpoint;
+import io.viewq.group.Incarnation;
+import io.viewq.group.NodeId;
+import io.viewq.group.View;
+import io.viewq.group.log.Entry;
+import io.viewq.group.message.Message;
+import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.QueueInfo;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Write;
+import io.viewq.simulator.clients.Queues;
+import io.viewq.simulator.cluster.Interception;
+import io.viewq.simulator.cluster.Packet;
+import io.viewq.simulator.cluster.Setup;
+import io.viewq.simulator.observe.Observation.Installing;
+import io.viewq.simulator.observe.Observation.Started;
+import io.viewq.simulator.observe.Operation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
 
 /** The cast, and the recurring steps, of the stories about disks, sessions and leases. */
 abstract class DeviceStory {
@@ -122,7 +123,8 @@ abstract class DeviceStory {
   static boolean appends(Packet packet, View.Cause cause) {
     return packet.message() instanceof Message.Append append
         && append.entries().stream()
-            .anyMatch(it -> it instanceof Entry.ViewChange change && change.view().cause() == cause);
+            .anyMatch(
+                it -> it instanceof Entry.ViewChange change && change.view().cause() == cause);
   }
 
   /** Returns the incarnation under which the node last started. */

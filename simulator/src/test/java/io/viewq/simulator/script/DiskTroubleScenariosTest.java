@@ -1,23 +1,24 @@
 package io.viewq.simulator.script;
 
-import io.viewq.simulator.clients.Call;
-import io.viewq.protocol.wire.ClaimedTask;
-import java.time.Duration;
-import io.viewq.protocol.wire.ErrorCode;
-import java.util.List;
-import io.viewq.group.NodeId;
-import io.viewq.simulator.observe.Operation;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.viewq.simulator.clients.Queues;
-import java.util.stream.Stream;
-import io.viewq.protocol.wire.TaskState;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import static io.viewq.simulator.script.Scenario.A;
 import static io.viewq.simulator.script.Scenario.B;
 import static io.viewq.simulator.script.Scenario.C;
 import static io.viewq.simulator.script.Scenario.D;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.group.NodeId;
+import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.TaskState;
+import io.viewq.simulator.clients.Call;
+import io.viewq.simulator.clients.Queues;
+import io.viewq.simulator.observe.Operation;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Disks that stall or fill up, but forget nothing. */
 final class DiskTroubleScenariosTest extends DeviceStory {

@@ -1,22 +1,23 @@
 package io.viewq.simulator.script;
 
-import io.viewq.simulator.clients.Call;
-import io.viewq.dispatch.store.Cursor;
-import java.time.Duration;
-import io.viewq.group.Invariant;
-import java.util.List;
-import io.viewq.dispatch.store.MemoryStore;
-import io.viewq.simulator.cluster.Node;
-import io.viewq.group.NodeId;
-import java.util.Optional;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.viewq.dispatch.store.Table;
-import org.junit.jupiter.params.provider.ValueSource;
 import static io.viewq.simulator.script.Scenario.A;
 import static io.viewq.simulator.script.Scenario.B;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.viewq.dispatch.store.Cursor;
+import io.viewq.dispatch.store.MemoryStore;
+import io.viewq.dispatch.store.Table;
+import io.viewq.group.Invariant;
+import io.viewq.group.NodeId;
+import io.viewq.simulator.clients.Call;
+import io.viewq.simulator.cluster.Node;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A fault that no checksum sees, as of memory or of the program, changes one replica's state. */
 final class DivergenceScenariosTest extends DeviceStory {
@@ -30,7 +31,9 @@ final class DivergenceScenariosTest extends DeviceStory {
     story.crash(wrong);
     changeStoredText(node, "payload of x", "payload of X");
     story.start(wrong);
-    story.runUntil("A is the sequencer", () -> story.sequencer().equals(Optional.of(A)) && story.isReady(wrong));
+    story.runUntil(
+        "A is the sequencer",
+        () -> story.sequencer().equals(Optional.of(A)) && story.isReady(wrong));
 
     Call claim = robot.claim(B);
     assertStops(wrong, () -> story.runFor(Duration.ofSeconds(3)));

@@ -1,31 +1,32 @@
 package io.viewq.simulator.script;
 
-import java.nio.ByteBuffer;
-import org.junit.jupiter.params.provider.CsvSource;
-import io.viewq.storage.disk.DiskFile;
-import java.time.Duration;
-import java.io.IOException;
-import io.viewq.group.Incarnation;
-import io.viewq.simulator.cluster.Interception;
-import java.util.List;
-import io.viewq.group.message.Message;
-import io.viewq.simulator.cluster.Node;
-import io.viewq.group.NodeId;
-import io.viewq.simulator.cluster.Packet;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.function.Predicate;
-import io.viewq.simulator.disk.SimulatedDisk;
-import io.viewq.protocol.wire.TaskState;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.viewq.group.View;
 import static io.viewq.simulator.script.Scenario.A;
 import static io.viewq.simulator.script.Scenario.B;
 import static io.viewq.simulator.script.Scenario.C;
 import static io.viewq.simulator.script.Scenario.D;
 import static io.viewq.simulator.script.Scenario.E;
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.group.Incarnation;
+import io.viewq.group.NodeId;
+import io.viewq.group.View;
+import io.viewq.group.message.Message;
+import io.viewq.protocol.wire.TaskState;
+import io.viewq.simulator.cluster.Interception;
+import io.viewq.simulator.cluster.Node;
+import io.viewq.simulator.cluster.Packet;
+import io.viewq.simulator.disk.SimulatedDisk;
+import io.viewq.storage.disk.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A disk that has lost an acknowledged write must not complete a majority that lacks it. */
 final class ForgetfulDiskScenariosTest extends DeviceStory {
@@ -211,10 +212,12 @@ final class ForgetfulDiskScenariosTest extends DeviceStory {
 
   /** Runs until C's rebuild is stuck at that stage, and returns what holds it there. */
   private Interception rebuildCUntil(Rebuild stage) {
-    List<Packet> admission = watch(packet -> packet.to().equals(C) && appends(packet, View.Cause.JOINED));
+    List<Packet> admission =
+        watch(packet -> packet.to().equals(C) && appends(packet, View.Cause.JOINED));
     Predicate<Packet> goesFurther =
         switch (stage) {
-          case HALF_A_SNAPSHOT -> it -> it.message() instanceof Message.Chunk chunk && chunk.chunk() > 5;
+          case HALF_A_SNAPSHOT ->
+              it -> it.message() instanceof Message.Chunk chunk && chunk.chunk() > 5;
           case SNAPSHOT_INSTALLED -> _ -> !snapshotsInstalledOn(C).isEmpty();
           case ADMISSION_LOGGED -> it -> !admission.isEmpty() && !admission.contains(it);
         };

@@ -1,30 +1,30 @@
 package io.viewq.simulator.script;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import io.viewq.simulator.clients.Call;
-import io.viewq.protocol.wire.ClaimedTask;
-import io.viewq.protocol.wire.Configure;
-import java.time.Duration;
-import java.util.EnumSet;
-import io.viewq.protocol.wire.ErrorCode;
-import java.util.List;
-import io.viewq.group.message.Message;
-import io.viewq.group.NodeId;
-import io.viewq.protocol.wire.OnOverdue;
-import io.viewq.simulator.observe.Operation;
-import io.viewq.simulator.cluster.Packet;
-import io.viewq.simulator.clients.Queues;
-import io.viewq.protocol.wire.Reply;
-import java.util.Set;
-import io.viewq.protocol.wire.TaskState;
-import org.junit.jupiter.api.Test;
 import static io.viewq.simulator.script.Scenario.A;
-import static io.viewq.simulator.script.Scenario.B;
 import static io.viewq.simulator.script.Scenario.C;
 import static io.viewq.simulator.script.Scenario.D;
 import static io.viewq.simulator.script.Scenario.E;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.group.NodeId;
+import io.viewq.group.message.Message;
+import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.Configure;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.OnOverdue;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.TaskState;
+import io.viewq.simulator.clients.Call;
+import io.viewq.simulator.clients.Queues;
+import io.viewq.simulator.cluster.Packet;
+import io.viewq.simulator.observe.Operation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
 
 /** Who gets a task, and who ends the hold on it, when several try at once or a device is gone. */
 final class HolderScenariosTest extends DeviceStory {
@@ -88,7 +88,8 @@ final class HolderScenariosTest extends DeviceStory {
   @Test
   void aTaskTakenByAVanishedDeviceIsFoundUnderItsWorker() {
     Copy parked = park(robot.prepare(Verbs.claim().setWaitMs(WAIT_MILLIS)), C);
-    List<Packet> woken = watch(packet -> packet.from().equals(C) && packet.message() instanceof Message.Submit);
+    List<Packet> woken =
+        watch(packet -> packet.from().equals(C) && packet.message() instanceof Message.Submit);
     enqueue(A, "x");
     story.runUntil("the claim is on its way to the sequencer", () -> !woken.isEmpty());
 
@@ -116,7 +117,8 @@ final class HolderScenariosTest extends DeviceStory {
     boolean cancelled = !story.await(cancel).hasFailure();
     story.runFor(Duration.ofMillis(200));
 
-    assertThat(story.stateOf(id, E)).isEqualTo(completed ? TaskState.COMPLETED : TaskState.CANCELLED);
+    assertThat(story.stateOf(id, E))
+        .isEqualTo(completed ? TaskState.COMPLETED : TaskState.CANCELLED);
     if (completed) {
       assertThat(released).isFalse();
       return cancelled ? Winner.COMPLETION_OF_A_MARKED_TASK : Winner.COMPLETION;

@@ -1,16 +1,17 @@
 package io.viewq.simulator.script;
 
-import org.junit.jupiter.api.BeforeEach;
-import java.time.Duration;
-import java.util.stream.Stream;
-import io.viewq.protocol.wire.TaskState;
-import org.junit.jupiter.api.Test;
-import io.viewq.group.View;
 import static io.viewq.simulator.script.Scenario.A;
 import static io.viewq.simulator.script.Scenario.B;
 import static io.viewq.simulator.script.Scenario.C;
 import static io.viewq.simulator.script.Scenario.D;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.group.View;
+import io.viewq.protocol.wire.TaskState;
+import java.time.Duration;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** A lease would run out during an outage, or soon after it. */
 final class LeaseGraceScenariosTest extends DeviceStory {

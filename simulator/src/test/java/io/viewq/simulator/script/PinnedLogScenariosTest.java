@@ -1,20 +1,21 @@
 package io.viewq.simulator.script;
 
-import io.viewq.group.Checkpoint;
-import io.viewq.protocol.wire.Configure;
-import java.time.Duration;
-import io.viewq.storage.log.LogLimits;
-import io.viewq.group.NodeId;
-import io.viewq.simulator.clients.Queues;
-import io.viewq.simulator.cluster.Setup;
-import io.viewq.simulator.disk.SimulatedDisk;
-import io.viewq.protocol.wire.TaskState;
-import org.junit.jupiter.api.Test;
 import static io.viewq.simulator.script.Scenario.A;
 import static io.viewq.simulator.script.Scenario.B;
 import static io.viewq.simulator.script.Scenario.C;
 import static io.viewq.simulator.script.Scenario.D;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.group.Checkpoint;
+import io.viewq.group.NodeId;
+import io.viewq.protocol.wire.Configure;
+import io.viewq.protocol.wire.TaskState;
+import io.viewq.simulator.clients.Queues;
+import io.viewq.simulator.cluster.Setup;
+import io.viewq.simulator.disk.SimulatedDisk;
+import io.viewq.storage.log.LogLimits;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
 
 /** Two groups share each node's log. The second is never used. */
 final class PinnedLogScenariosTest extends DeviceStory {
@@ -22,13 +23,24 @@ final class PinnedLogScenariosTest extends DeviceStory {
 
   PinnedLogScenariosTest() {
     super(
-        new Setup(5, 2, PLAIN.tuning(), PLAIN.logLimits(), PLAIN.retryWindowMillis(),
-            PLAIN.cacheBytes(), PLAIN.saveMillis(), PLAIN.linkMicros(), PLAIN.syncMicros()));
+        new Setup(
+            5,
+            2,
+            PLAIN.tuning(),
+            PLAIN.logLimits(),
+            PLAIN.retryWindowMillis(),
+            PLAIN.cacheBytes(),
+            PLAIN.saveMillis(),
+            PLAIN.linkMicros(),
+            PLAIN.syncMicros()));
   }
 
   @Test
   void neitherOldTasksNorAQuietGroupPinTheLog() {
-    succeed(manager, A, Verbs.configure(Configure.newBuilder().setQueue(Queues.PICK).setMaxAttempts(1)));
+    succeed(
+        manager,
+        A,
+        Verbs.configure(Configure.newBuilder().setQueue(Queues.PICK).setMaxAttempts(1)));
     hold("overdue", Duration.ofMillis(100));
     succeed(robot, A, Verbs.requeue(hold("dead", Duration.ofHours(1))));
     long dayMillis = Duration.ofDays(1).toMillis();

@@ -1,24 +1,25 @@
 package io.viewq.simulator.script;
 
-import org.junit.jupiter.api.BeforeEach;
-import io.viewq.simulator.clients.Call;
-import java.time.Duration;
-import org.junit.jupiter.params.provider.EnumSource;
-import io.viewq.group.Incarnation;
-import java.util.List;
-import io.viewq.group.message.Message;
-import io.viewq.simulator.cluster.Node;
-import io.viewq.simulator.cluster.Packet;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.viewq.protocol.wire.Reply;
-import java.util.stream.Stream;
-import io.viewq.protocol.wire.TaskState;
-import org.junit.jupiter.api.Test;
-import io.viewq.group.View;
 import static io.viewq.simulator.script.Scenario.A;
 import static io.viewq.simulator.script.Scenario.D;
 import static io.viewq.simulator.script.Scenario.E;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.group.Incarnation;
+import io.viewq.group.View;
+import io.viewq.group.message.Message;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.TaskState;
+import io.viewq.simulator.clients.Call;
+import io.viewq.simulator.cluster.Node;
+import io.viewq.simulator.cluster.Packet;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** All five machines lose power. Each story begins just after a claim has been acknowledged. */
 final class PowerCutScenariosTest extends DeviceStory {
@@ -39,7 +40,8 @@ final class PowerCutScenariosTest extends DeviceStory {
         case SECOND_PROMISE -> message instanceof Message.Promise it && it.asking() == 2;
         case VIEW_SENT -> !viewsSent.isEmpty();
         case VIEW_SYNCED -> message instanceof Message.Ack it && it.match() >= endOf(viewsSent);
-        case VIEW_STABLE -> message instanceof Message.Append it && it.stableIndex() >= endOf(viewsSent);
+        case VIEW_STABLE ->
+            message instanceof Message.Append it && it.stableIndex() >= endOf(viewsSent);
       };
     }
 

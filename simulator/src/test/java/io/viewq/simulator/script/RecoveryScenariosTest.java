@@ -1,26 +1,27 @@
 package io.viewq.simulator.script;
 
-import org.junit.jupiter.api.BeforeEach;
-import io.viewq.protocol.wire.ClaimedTask;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.time.Duration;
-import org.junit.jupiter.params.provider.EnumSource;
-import io.viewq.protocol.wire.ErrorCode;
-import java.util.List;
-import io.viewq.simulator.cluster.Node;
-import io.viewq.group.NodeId;
-import io.viewq.simulator.observe.Operation;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.Stream;
-import io.viewq.protocol.wire.TaskState;
-import org.junit.jupiter.api.Test;
-import io.viewq.group.View;
 import static io.viewq.simulator.script.Scenario.A;
 import static io.viewq.simulator.script.Scenario.B;
 import static io.viewq.simulator.script.Scenario.C;
 import static io.viewq.simulator.script.Scenario.D;
 import static io.viewq.simulator.script.Scenario.E;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.group.NodeId;
+import io.viewq.group.View;
+import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.TaskState;
+import io.viewq.simulator.cluster.Node;
+import io.viewq.simulator.observe.Operation;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * A, B and C lose their disks while D and E cannot be reached, and an operator has them go on. That
@@ -133,7 +134,8 @@ final class RecoveryScenariosTest extends DeviceStory {
     }
 
     assertThat(story.send(before, A).awaitError()).isEqualTo(ErrorCode.SESSION_EXPIRED);
-    assertThat(story.await(manager.claim(A)).getFailure().getCode()).isEqualTo(ErrorCode.SESSION_EXPIRED);
+    assertThat(story.await(manager.claim(A)).getFailure().getCode())
+        .isEqualTo(ErrorCode.SESSION_EXPIRED);
   }
 
   @Test
@@ -156,7 +158,8 @@ final class RecoveryScenariosTest extends DeviceStory {
     story.dismissCheckers();
     switch (loss) {
       case EMPTY_DISKS -> story.wipe(A, B, C);
-      case OLD_DISKS -> Stream.of(A, B, C).forEach(it -> story.node(it).rollBack(backups.get(it.number() - 1)));
+      case OLD_DISKS ->
+          Stream.of(A, B, C).forEach(it -> story.node(it).rollBack(backups.get(it.number() - 1)));
     }
     story.reboot(A, B, C);
     story.start(A, B, C);
@@ -164,7 +167,8 @@ final class RecoveryScenariosTest extends DeviceStory {
 
     assertThat(story.node(A).recover(0)).isTrue();
     story.runUntil("A, B and C serve", () -> Stream.of(A, B, C).allMatch(story::isReady));
-    assertThat(story.node(A).delivered(0).views()).anyMatch(it -> it.view().cause() == View.Cause.RECOVERED);
+    assertThat(story.node(A).delivered(0).views())
+        .anyMatch(it -> it.view().cause() == View.Cause.RECOVERED);
     return story.openSession("device");
   }
 
@@ -183,4 +187,3 @@ final class RecoveryScenariosTest extends DeviceStory {
     }
   }
 }
-

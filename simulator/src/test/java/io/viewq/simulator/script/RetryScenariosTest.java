@@ -1,21 +1,22 @@
 package io.viewq.simulator.script;
 
-import io.viewq.simulator.clients.Call;
-import io.viewq.group.Checkpoint;
-import io.viewq.protocol.wire.ClaimedTask;
-import java.time.Duration;
-import io.viewq.simulator.cluster.Interception;
-import java.util.List;
-import io.viewq.simulator.observe.Operation;
-import io.viewq.simulator.clients.Queues;
-import io.viewq.protocol.wire.Reply;
-import io.viewq.protocol.wire.TaskState;
-import org.junit.jupiter.api.Test;
-import io.viewq.group.View;
 import static io.viewq.simulator.script.Scenario.A;
 import static io.viewq.simulator.script.Scenario.B;
 import static io.viewq.simulator.script.Scenario.C;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.group.Checkpoint;
+import io.viewq.group.View;
+import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.TaskState;
+import io.viewq.simulator.clients.Call;
+import io.viewq.simulator.clients.Queues;
+import io.viewq.simulator.cluster.Interception;
+import io.viewq.simulator.observe.Operation;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 /** Copies of one operation that meet a flush, or a replica that lags. */
 final class RetryScenariosTest extends DeviceStory {
@@ -40,7 +41,9 @@ final class RetryScenariosTest extends DeviceStory {
         .isEqualTo(before.position() + 3);
     assertThat(retry.getReplayed()).isTrue();
     assertThat(retry.getPosition()).isEqualTo(before.position() + 1);
-    assertThat(retry.getClaims().getTasksList()).extracting(ClaimedTask::getId).containsExactly("x");
+    assertThat(retry.getClaims().getTasksList())
+        .extracting(ClaimedTask::getId)
+        .containsExactly("x");
     assertThat(story.stateOf("y", C)).isEqualTo(TaskState.READY);
     story.finish();
   }

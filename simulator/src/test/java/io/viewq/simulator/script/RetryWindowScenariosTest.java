@@ -1,18 +1,19 @@
 package io.viewq.simulator.script;
 
-import org.junit.jupiter.api.BeforeEach;
-import io.viewq.simulator.clients.Call;
-import java.time.Duration;
-import io.viewq.protocol.wire.ErrorCode;
-import io.viewq.group.NodeId;
-import io.viewq.simulator.clients.Queues;
-import io.viewq.protocol.wire.Reply;
-import io.viewq.protocol.wire.TaskState;
-import org.junit.jupiter.api.Test;
 import static io.viewq.simulator.script.Scenario.A;
 import static io.viewq.simulator.script.Scenario.B;
 import static io.viewq.simulator.script.Scenario.C;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.group.NodeId;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.TaskState;
+import io.viewq.simulator.clients.Call;
+import io.viewq.simulator.clients.Queues;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** A claim is retried around the end of its ten minutes, long after its task was completed. */
 final class RetryWindowScenariosTest extends DeviceStory {
@@ -72,11 +73,13 @@ final class RetryWindowScenariosTest extends DeviceStory {
   @Test
   void afterTheSessionHasExpired() {
     coldStartAfter(SESSION_LIFE.minusSeconds(10));
-    assertThat(story.resend(claim, B).getFailure().getCode()).isEqualTo(ErrorCode.OPERATION_EXPIRED);
+    assertThat(story.resend(claim, B).getFailure().getCode())
+        .isEqualTo(ErrorCode.OPERATION_EXPIRED);
     enqueue(A, "keeps the manager's session alive");
     runTo(claimedAt.plus(SESSION_LIFE).plusSeconds(5));
 
-    assertThat(story.await(robot.claim(A)).getFailure().getCode()).isEqualTo(ErrorCode.SESSION_EXPIRED);
+    assertThat(story.await(robot.claim(A)).getFailure().getCode())
+        .isEqualTo(ErrorCode.SESSION_EXPIRED);
     enqueue(A, "z");
     story.openSession("robot");
     assertRefusedEverywhere(ErrorCode.SESSION_EXPIRED);
@@ -88,7 +91,8 @@ final class RetryWindowScenariosTest extends DeviceStory {
       Reply replay = story.resend(claim, node);
       assertThat(replay.getReplayed()).isTrue();
       assertThat(replay.getClaims()).isEqualTo(claim.decision().reply().getClaims());
-      assertThat(replay.getClaims().getTasks(0).getPayload()).isEqualTo(Verbs.task("x").getPayload());
+      assertThat(replay.getClaims().getTasks(0).getPayload())
+          .isEqualTo(Verbs.task("x").getPayload());
     }
 
     runTo(claimedAt.plus(JUST_OUTSIDE));

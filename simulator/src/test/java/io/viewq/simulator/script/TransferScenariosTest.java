@@ -1,24 +1,25 @@
 package io.viewq.simulator.script;
 
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeEach;
-import io.viewq.simulator.clients.Call;
-import java.time.Duration;
-import io.viewq.simulator.cluster.Interception;
-import java.util.List;
-import io.viewq.storage.log.LogLimits;
-import io.viewq.group.message.Message;
-import io.viewq.group.NodeId;
-import io.viewq.simulator.cluster.Packet;
-import io.viewq.simulator.clients.Queues;
-import io.viewq.protocol.wire.Reply;
-import org.junit.jupiter.api.Test;
-import io.viewq.group.View;
 import static io.viewq.simulator.script.Scenario.A;
 import static io.viewq.simulator.script.Scenario.B;
 import static io.viewq.simulator.script.Scenario.C;
 import static io.viewq.simulator.script.Scenario.E;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.group.NodeId;
+import io.viewq.group.View;
+import io.viewq.group.message.Message;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.simulator.clients.Call;
+import io.viewq.simulator.clients.Queues;
+import io.viewq.simulator.cluster.Interception;
+import io.viewq.simulator.cluster.Packet;
+import io.viewq.storage.log.LogLimits;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** C has lost its disk, and copies a snapshot over a slow link while the group goes on. */
 final class TransferScenariosTest extends DeviceStory {
@@ -80,8 +81,10 @@ final class TransferScenariosTest extends DeviceStory {
     for (int flushes = 0; flushes < 2; flushes++) {
       NodeId sequencer = story.sequencer().orElseThrow();
       Interception appends =
-          story.intercept(it -> it.from().equals(sequencer) && it.message() instanceof Message.Append);
-      story.runUntil("another is the sequencer", () -> !story.sequencer().orElse(sequencer).equals(sequencer));
+          story.intercept(
+              it -> it.from().equals(sequencer) && it.message() instanceof Message.Append);
+      story.runUntil(
+          "another is the sequencer", () -> !story.sequencer().orElse(sequencer).equals(sequencer));
       appends.lift();
       fill(E, 50);
     }

@@ -7,16 +7,16 @@ import io.viewq.protocol.wire.ClaimTask;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Complete;
 import io.viewq.protocol.wire.Configure;
-import java.time.Duration;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.GetQueue;
 import io.viewq.protocol.wire.GetWorker;
 import io.viewq.protocol.wire.NewTask;
-import io.viewq.simulator.clients.Queues;
 import io.viewq.protocol.wire.Release;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Requeue;
 import io.viewq.protocol.wire.Write;
+import io.viewq.simulator.clients.Queues;
+import java.time.Duration;
 
 /** The commands and reads of the stories about devices. */
 final class Verbs {
