@@ -66,6 +66,11 @@ public final class Session {
     return opened.getHeldList();
   }
 
+  /** Whether {@link #held} has only the oldest claims: it ends at 100,000 tasks or 16 MiB. */
+  public boolean isHeldTruncated() {
+    return opened.getHeldTruncated();
+  }
+
   /** Adds one task, whose ID the cluster chooses. */
   public Operation<EnqueuedTask> enqueue(String queue, String payload) {
     NewTask.Builder task = NewTask.newBuilder().setPayload(ByteString.copyFromUtf8(payload));

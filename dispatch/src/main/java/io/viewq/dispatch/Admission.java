@@ -1,35 +1,61 @@
 package io.viewq.dispatch;
 
 import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Write;
 
-/**
- * The bounds on what one replica has under way. Enqueues and reads each get only a part, so that
- * together they cannot starve claims and completions. Waiting claims, which stay for long, have
- * bounds of their own, and so can always be multicast once they are admitted.
- */
+/** The bounds on what one replica has under way: its own, and those that it shares with others. */
 final class Admission {
+  /** Of waiting claims, and of all other requests together. */
   static final int MAX_REQUESTS = 1 << 16;
-  static final int MAX_WAITING_CLAIMS = 1 << 16;
+
   private static final long MAX_BYTES = 16 << 20;
-  private static final double ENQUEUE_SHARE = 0.375;
-  private static final double READ_SHARE = 0.25;
 
-  private final Budget requests = new Budget(MAX_REQUESTS, MAX_BYTES);
-  private final Budget enqueues = requests.share(ENQUEUE_SHARE);
-  private final Budget reads = requests.share(READ_SHARE);
-  private final Budget waitingClaims = new Budget(MAX_WAITING_CLAIMS, MAX_BYTES);
+  /**
+   * A group may always take this much heap. Without a quorum, what a group has multicast stays
+   * under way, and that must not shut out the groups that can serve.
+   */
+  private static final long ASSURED_HEAP_BYTES = 1 << 20;
 
-  Budget budgetFor(Request request) {
-    if (Call.isWaitingClaim(request)) {
-      return waitingClaims;
-    }
-    if (Call.isRead(request)) {
-      return reads;
-    }
-    return request.getWrite().hasEnqueue() ? enqueues : requests;
+  /** A request is held decoded, as a message in a bundle, and as an entry of the log. */
+  private static final int COPIES = 3;
+
+  private static final int CALL_HEAP_BYTES = 768;
+  private static final int PART_HEAP_BYTES = 192;
+
+  private final Budgets own = new Budgets(MAX_REQUESTS, MAX_BYTES);
+  private final Budgets shared;
+  private long heapBytes;
+
+  Admission(RequestMemory memory) {
+    this.shared = memory.budgets;
+  }
+
+  boolean hasRoomFor(Request request) {
+    return own.of(request).hasRoom()
+        && (shared.of(request).hasRoom() || heapBytes + heapBytesOf(request) <= ASSURED_HEAP_BYTES);
   }
 
   boolean hasRoomToWait() {
-    return waitingClaims.hasRoom();
+    return own.hasRoomToWait() && shared.hasRoomToWait();
+  }
+
+  void take(Request request) {
+    int heap = heapBytesOf(request);
+    own.of(request).take(request.getSerializedSize());
+    shared.of(request).take(heap);
+    heapBytes += heap;
+  }
+
+  void giveBack(Request request) {
+    int heap = heapBytesOf(request);
+    own.of(request).giveBack(request.getSerializedSize());
+    shared.of(request).giveBack(heap);
+    heapBytes -= heap;
+  }
+
+  private static int heapBytesOf(Request request) {
+    Write write = request.getWrite();
+    int parts = write.getEnqueue().getTasksCount() + write.getClaim().getQueuesCount();
+    return CALL_HEAP_BYTES + PART_HEAP_BYTES * parts + COPIES * request.getSerializedSize();
   }
 }

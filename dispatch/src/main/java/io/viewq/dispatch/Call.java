@@ -19,19 +19,19 @@ final class Call {
 
   private final ValidRequest valid;
   private final Caller caller;
-  private final Budget budget;
+  private final Admission admission;
   private final long waitEndMillis;
 
   private boolean multicast;
   private boolean answered;
   private boolean over;
 
-  Call(ValidRequest valid, Caller caller, Budget budget, long nowMillis) {
+  Call(ValidRequest valid, Caller caller, Admission admission, long nowMillis) {
     this.valid = valid;
     this.caller = caller;
-    this.budget = budget;
+    this.admission = admission;
     this.waitEndMillis = nowMillis + (isWaitingClaim(request()) ? write().getWaitMs() : 0);
-    budget.take(request().getSerializedSize());
+    admission.take(request());
   }
 
   static boolean isWaitingClaim(Request request) {
@@ -109,7 +109,7 @@ final class Call {
   void end() {
     Invariant.check(!over, "a call ended twice");
     over = true;
-    budget.giveBack(request().getSerializedSize());
+    admission.giveBack(request());
   }
 
   private void answer(Reply reply) {

@@ -41,19 +41,31 @@ public final class Dispatcher implements Application {
   /** Completes on the dispatcher's thread, once the latest restore has been committed. */
   private CompletableFuture<Void> restored = CompletableFuture.completedFuture(null);
 
+  /** Makes a dispatcher that is alone on its thread, and so needs no bounds but its own. */
+  public Dispatcher(DispatchConfig config, Store store, Group group, Clock clock, Executor thread) {
+    this(config, store, group, clock, thread, new RequestMemory(Long.MAX_VALUE / 2));
+  }
+
   /**
    * Resumes from the store's checkpoint.
    *
    * @param thread runs a task on the dispatcher's thread, later, and then {@link #drain}
+   * @param memory the same for all the dispatchers of that thread
    */
-  public Dispatcher(DispatchConfig config, Store store, Group group, Clock clock, Executor thread) {
+  public Dispatcher(
+      DispatchConfig config,
+      Store store,
+      Group group,
+      Clock clock,
+      Executor thread,
+      RequestMemory memory) {
     Waiters waiters = new Waiters();
     this.store = store;
     this.group = group;
     this.thread = thread;
     this.standing = new Standing(clock);
     this.state = new StateMachine(config, store, waiters);
-    this.service = new Service(state, waiters, standing, group, clock);
+    this.service = new Service(state, waiters, standing, new Admission(memory), group, clock);
     this.attester = new Attester(state, group, clock);
     this.reportedPosition = state.checkpoint().position();
   }
@@ -80,6 +92,9 @@ public final class Dispatcher implements Application {
       group.applied(checkpoint);
     }
     service.drain();
+    if (service.hasReadsToAnswer()) {
+      thread.execute(() -> {}); // The host drains after each task.
+    }
   }
 
   /** Sets whether enqueues are refused for lack of disk space. */

@@ -1,5 +1,6 @@
 package io.viewq.dispatch;
 
+import io.viewq.group.Clock;
 import io.viewq.group.Group;
 import io.viewq.protocol.wire.Reply;
 import java.util.ArrayDeque;
@@ -11,15 +12,20 @@ import java.util.function.Supplier;
  * they arrived. Those that arrive together share a barrier; none may use one that began earlier.
  */
 final class Reads {
+  /** Small reads can have large answers, and a run of them must not hold up ticks or deliveries. */
+  private static final long TURN_MILLIS = 10;
+
   private record Read(long barrier, Call call, Supplier<Reply> answer) {}
 
   private final Group group;
+  private final Clock clock;
   private final ArrayDeque<Read> waiting = new ArrayDeque<>();
 
   private long requested;
   private long passed;
 
-  Reads(Group group) {
+  Reads(Group group, Clock clock) {
+    this.clock = clock;
     this.group = group;
   }
 
@@ -38,11 +44,24 @@ final class Reads {
     passed = Math.max(passed, barrier);
   }
 
+  boolean hasPassed() {
+    return !waiting.isEmpty() && waiting.getFirst().barrier() <= passed;
+  }
+
+  /** Answers the reads whose barrier has passed, for one turn. */
   void answerPassed() {
-    while (!waiting.isEmpty() && waiting.getFirst().barrier() <= passed) {
-      Read read = waiting.removeFirst();
-      read.call().finish(read.answer().get());
+    if (!hasPassed()) {
+      return;
     }
+    long endMillis = clock.monotonicMillis() + TURN_MILLIS;
+    do {
+      Read read = waiting.removeFirst();
+      if (read.call().isAbandoned()) {
+        read.call().end();
+      } else {
+        read.call().finish(read.answer().get());
+      }
+    } while (hasPassed() && clock.monotonicMillis() < endMillis);
   }
 
   void giveUp(Predicate<Call> hopeless) {

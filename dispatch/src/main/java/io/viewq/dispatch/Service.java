@@ -24,7 +24,7 @@ final class Service {
   private final Standing standing;
   private final StateMachine state;
   private final Waiters waiters;
-  private final Admission admission = new Admission();
+  private final Admission admission;
   private final Flights flights;
   private final Reads reads;
 
@@ -34,13 +34,20 @@ final class Service {
   private boolean diskLow;
   private long nextPurgeMillis = Long.MIN_VALUE;
 
-  Service(StateMachine state, Waiters waiters, Standing standing, Group group, Clock clock) {
+  Service(
+      StateMachine state,
+      Waiters waiters,
+      Standing standing,
+      Admission admission,
+      Group group,
+      Clock clock) {
+    this.admission = admission;
     this.clock = clock;
     this.standing = standing;
     this.waiters = waiters;
     this.state = state;
     this.flights = new Flights(group, this::lose);
-    this.reads = new Reads(group);
+    this.reads = new Reads(group, clock);
   }
 
   void setDiskLow(boolean diskLow) {
@@ -48,15 +55,15 @@ final class Service {
   }
 
   void submit(ValidRequest request, Caller caller) {
-    Budget budget = admission.budgetFor(request.request());
+
     if (standing.isOut()) {
       caller.reply(Refusals.NO_QUORUM);
-    } else if (!budget.hasRoom()) {
+    } else if (!admission.hasRoomFor(request.request())) {
       caller.reply(Refusals.OVERLOADED);
     } else if (diskLow && addsTasks(request.request())) {
       caller.reply(Refusals.DISK_FULL);
     } else {
-      pending.add(new Call(request, caller, budget, clock.monotonicMillis()));
+      pending.add(new Call(request, caller, admission, clock.monotonicMillis()));
     }
   }
 
@@ -66,7 +73,8 @@ final class Service {
     if (calls.isEmpty()) {
       return;
     }
-    Reply reply = outcome.reply();
+    // A reply can take megabytes to build, so none is built for a caller that has left.
+    Reply reply = calls.size() == 1 && calls.getFirst().isAbandoned() ? null : outcome.reply();
     if (reply == null) {
       calls.forEach(this::waitOn);
       return;
@@ -120,6 +128,11 @@ final class Service {
       // ticks.
       sendTimerIfDueBy(state.checkpoint().timeMillis());
     }
+  }
+
+  /** Whether {@link #drain} has left reads for its next call. */
+  boolean hasReadsToAnswer() {
+    return !standing.isRestoring() && reads.hasPassed();
   }
 
   private void route(Call call) {

@@ -6,6 +6,7 @@ import io.viewq.dispatch.sessions.SessionTable;
 import io.viewq.dispatch.sessions.Verdict;
 import io.viewq.dispatch.store.Store;
 import io.viewq.dispatch.tasks.TaskBoard;
+import io.viewq.dispatch.tasks.Wording;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Invariant;
 import io.viewq.group.View;
@@ -16,6 +17,7 @@ import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Resolve;
 import io.viewq.protocol.wire.Resolved;
 import io.viewq.protocol.wire.SessionOpened;
+import io.viewq.protocol.wire.WorkerInfo;
 import io.viewq.protocol.wire.Write;
 import java.util.List;
 
@@ -99,8 +101,9 @@ final class StateMachine {
   /** Answers a read, with leases counted from that group time. */
   Reply read(Request request, long nowMillis) {
     Reply.Builder reply = board.read(request, nowMillis);
-    boolean malformed = reply.getFailure().getCode() == ErrorCode.INVALID_REQUEST;
-    return reply.setPosition(malformed ? 0 : checkpoint.position()).build();
+    ErrorCode code = reply.getFailure().getCode();
+    boolean isResult = code != ErrorCode.INVALID_REQUEST && code != ErrorCode.TOO_LARGE;
+    return Wording.explained(reply.setPosition(isResult ? checkpoint.position() : 0).build());
   }
 
   /** Returns a result as a retry gets it, with the tasks that it no longer holds by now. */
@@ -189,7 +192,7 @@ final class StateMachine {
               : () -> Refusals.OUT_OF_ORDER;
       case Verdict.Done done ->
           done.fingerprint() == message.fingerprint()
-              ? () -> replay(zone, done.reply())
+              ? () -> replay(zone, Wording.explained(done.reply()))
               : () -> Refusals.MISMATCH;
       case Verdict.Barred barred -> () -> Refusals.of(barred);
     };
@@ -211,7 +214,19 @@ final class StateMachine {
     sessions.remember(
         session, write.getSeq(), message.fingerprint(), result, checkpoint.elapsedMillis());
     listener.decided(write.getSession(), write.getSeq());
-    return () -> result;
+    spillResults();
+    return () -> Wording.explained(result);
+  }
+
+  /**
+   * One delivery of small claims can have gigabytes of results, and no write-back can split it. So
+   * results go to the store early, under the old checkpoint. That is safe, as nothing stored refers
+   * to them yet, and delivering again after a crash writes the same bytes under the same keys.
+   */
+  private void spillResults() {
+    if (sessions.needsSpill()) {
+      store.write(writtenBack, sessions::spill);
+    }
   }
 
   private Outcome resolve(String zone, Resolve resolve, long position) {
@@ -222,7 +237,9 @@ final class StateMachine {
         yield () -> resolved(Resolved.newBuilder(), position);
       }
       case Verdict.Done done ->
-          () -> resolved(Resolved.newBuilder().setOriginal(done.reply()), position);
+          () ->
+              resolved(
+                  Resolved.newBuilder().setOriginal(Wording.explained(done.reply())), position);
       case Verdict.Barred.ABORTED -> () -> resolved(Resolved.newBuilder(), position);
       case Verdict.Barred barred -> () -> Refusals.of(barred);
     };
@@ -240,16 +257,19 @@ final class StateMachine {
     if (opened.superseded() != null) {
       listener.superseded(opened.superseded());
     }
-    return () ->
-        Reply.newBuilder()
-            .setPosition(position)
-            .setReplayed(opened.replayed())
-            .setSessionOpened(
-                SessionOpened.newBuilder()
-                    .setSession(opened.session())
-                    .setWorker(opened.worker())
-                    .addAllHeld(board.held(zone, opened.worker(), checkpoint.timeMillis())))
-            .build();
+    return () -> {
+      WorkerInfo worker = board.worker(zone, opened.worker(), checkpoint.timeMillis());
+      return Reply.newBuilder()
+          .setPosition(position)
+          .setReplayed(opened.replayed())
+          .setSessionOpened(
+              SessionOpened.newBuilder()
+                  .setSession(opened.session())
+                  .setWorker(opened.worker())
+                  .addAllHeld(worker.getHeldList())
+                  .setHeldTruncated(worker.getHeldTruncated()))
+          .build();
+    };
   }
 
   /**

@@ -162,7 +162,7 @@ class WaitingClaimsTest extends GroupScenario {
 
   @Test
   void waitersAreBoundedApartFromOtherRequests() {
-    List<Client> waiters = waiters(b, Admission.MAX_WAITING_CLAIMS);
+    List<Client> waiters = waiters(b, Admission.MAX_REQUESTS);
 
     assertThat(b.send(robot.claim(WAIT)).error()).isEqualTo(ErrorCode.OVERLOADED);
     assertThat(b.send(robot.claim()).tasks()).isEmpty();

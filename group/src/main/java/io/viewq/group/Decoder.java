@@ -51,6 +51,13 @@ public final class Decoder {
     }
   }
 
+  /** Reads a number that cannot be negative, such as an index. */
+  public long natural() {
+    long value = number();
+    require(value >= 0, "a number is negative");
+    return value;
+  }
+
   /** Reads a number from 0 to {@code max}. */
   public int upTo(int max) {
     long value = number();

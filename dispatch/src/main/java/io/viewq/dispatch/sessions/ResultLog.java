@@ -28,6 +28,9 @@ final class ResultLog {
   /** Long enough for range deletions to be rare, and short beside the usual retry window. */
   private static final long SLICE_MILLIS = 30_000;
 
+  /** Far more than a delivery of ordinary results takes, so that those never spill. */
+  private static final long SPILL_BYTES = 8 << 20;
+
   private static final long DIGEST_MULTIPLIER = 0x9E3779B97F4A7C15L;
   private static final Key TAIL = Key.tagged(Tags.RESULT_TAIL).build();
 
@@ -105,6 +108,14 @@ final class ResultLog {
 
   boolean needsWriteBack() {
     return cache.needsWriteBack();
+  }
+
+  boolean needsSpill() {
+    return cache.unwrittenBytes() > SPILL_BYTES;
+  }
+
+  void spill(Changes changes) {
+    cache.writeBack(changes);
   }
 
   /** Hands over new blocks, and drops those that have left the window since the last call. */

@@ -101,6 +101,16 @@ public final class SessionTable {
     return cache.needsWriteBack() || log.needsWriteBack();
   }
 
+  /** Whether results have piled up so far that they cannot wait for the next write-back. */
+  public boolean needsSpill() {
+    return log.needsSpill();
+  }
+
+  /** Hands over the finished blocks of results alone. The store has them before the next call. */
+  public void spill(Changes changes) {
+    log.spill(changes);
+  }
+
   /** Looks for a few expired sessions, for the next write-back to delete. */
   public void sweep(long nowMillis) {
     sessions.sweep(store, nowMillis);

@@ -39,6 +39,10 @@ public final class RowCache {
     return dirty.bytes > capacityBytes / 2;
   }
 
+  public long unwrittenBytes() {
+    return dirty.bytes;
+  }
+
   /** Drops the least recently used clean rows until the cache is within its budget. */
   public void trim() {
     while (clean.bytes + dirty.bytes > capacityBytes && clean.next instanceof Slot<?> oldest) {

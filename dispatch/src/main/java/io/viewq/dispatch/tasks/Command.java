@@ -98,15 +98,11 @@ record Command(Tables tables, Lifecycle lifecycle, String zone, String worker, l
   }
 
   private Claims.Builder claimTask(ClaimTask claim) throws Refusal {
-    String rule = "Only a ready task can be claimed.";
-    Task task = unfinished(claim.getTask(), rule);
+
+    Task task = unfinished(claim.getTask());
     QueueSettings settings = tables.queues().of(task).settings;
-    if (task.state != TaskState.READY) {
-      throw unavailable(task, rule);
-    } else if (holderOfLock(task.lock) != null) {
-      throw unavailable(task, "Its lock is held; try again when that is free.");
-    } else if (settings.getPaused()) {
-      throw unavailable(task, "Its queue is paused; try again when that is resumed.");
+    if (task.state != TaskState.READY || holderOfLock(task.lock) != null || settings.getPaused()) {
+      throw unavailable(task);
     }
     return Claims.newBuilder()
         .addTasks(take(task, claim.hasLeaseMs() ? claim.getLeaseMs() : settings.getLeaseMs()));
@@ -144,26 +140,26 @@ record Command(Tables tables, Lifecycle lifecycle, String zone, String worker, l
   }
 
   private Changed.Builder cancel(Cancel cancel) throws Refusal {
-    Task task = unfinished(cancel.getTask(), "A finished task cannot be cancelled.");
+    Task task = unfinished(cancel.getTask());
     lifecycle.cancel(task, nowMillis);
     return stateOf(task).setCancelRequested(true);
   }
 
   private Changed.Builder release(Release release) throws Refusal {
-    String rule = "Only a claimed, overdue or dead task can be released.";
-    Task task = unfinished(release.getTask(), rule);
+
+    Task task = unfinished(release.getTask());
     if (!task.isHeld() && task.state != TaskState.DEAD) {
-      throw unavailable(task, rule);
+      throw unavailable(task);
     }
     lifecycle.release(task, release.hasReason() ? release.getReason() : null, nowMillis);
     return stateOf(task);
   }
 
   private Changed.Builder update(Update update) throws Refusal {
-    String rule = "Only a ready or delayed task can be updated.";
-    Task task = unfinished(update.getTask(), rule);
+
+    Task task = unfinished(update.getTask());
     if (task.state != TaskState.READY && task.state != TaskState.DELAYED) {
-      throw unavailable(task, rule);
+      throw unavailable(task);
     }
     lifecycle.update(
         task,
@@ -186,19 +182,22 @@ record Command(Tables tables, Lifecycle lifecycle, String zone, String worker, l
 
   private Task heldWith(String id, long token) throws Refusal {
     Task task = tables.live().find(zone, id);
+    if (task == null) {
+      finished(id); // A task that is not remembered either is refused as unknown.
+    }
     if (task == null || !task.isHeldWith(token)) {
-      throw Refusal.staleToken(task == null ? finished(id).getState() : task.state);
+      throw Refusal.staleToken();
     }
     return task;
   }
 
-  /** Returns the task, or refuses a finished one by citing the rule. */
-  private Task unfinished(String id, String rule) throws Refusal {
+  /** Returns the task, or refuses a finished one. */
+  private Task unfinished(String id) throws Refusal {
     Task task = tables.live().find(zone, id);
     if (task == null) {
       TaskInfo info = finished(id);
       throw Refusal.unavailable(
-          info.getState(), holderOfLock(info.hasLock() ? info.getLock() : null), rule);
+          info.getState(), holderOfLock(info.hasLock() ? info.getLock() : null));
     }
     return task;
   }
@@ -207,9 +206,9 @@ record Command(Tables tables, Lifecycle lifecycle, String zone, String worker, l
     return tables.finished().require(zone, id, nowMillis);
   }
 
-  private Refusal unavailable(Task task, String rule) {
+  private Refusal unavailable(Task task) {
     String holder = task.isHeld() ? task.holder : holderOfLock(task.lock);
-    return Refusal.unavailable(task.state, holder, rule);
+    return Refusal.unavailable(task.state, holder);
   }
 
   private @Nullable String holderOfLock(@Nullable String lock) {

@@ -60,8 +60,12 @@ final class Queues {
   }
 
   /** Describes the zone's queues, by name. */
-  List<QueueInfo> describeAll(String zone) {
-    return indexes.all(Keys.queuesOf(zone)).stream()
+  List<QueueInfo> describeAll(String zone, int limit) throws Refusal {
+    List<IndexEntry> entries = indexes.list(Keys.queuesOf(zone), Rank.LOWEST, limit + 1);
+    if (entries.size() > limit) {
+      throw Refusal.tooManyQueues(limit);
+    }
+    return entries.stream()
         .map(entry -> Linked.row(rows.peek(entry.target()), entry.target()).describe())
         .sorted(Comparator.comparing(QueueInfo::getQueue))
         .toList();

@@ -17,6 +17,11 @@ import java.util.List;
 final class Reads {
   private static final int DEFAULT_PAGE_TASKS = 100;
 
+  // These lists have no pages. Their limits keep a reply within what nodes pass to each other.
+  static final int MAX_HELD_TASKS = 100_000;
+  static final int MAX_HELD_BYTES = 16 << 20;
+  static final int MAX_QUEUES = 50_000;
+
   private final Tables tables;
 
   Reads(Tables tables) {
@@ -30,7 +35,8 @@ final class Reads {
       case GET_TASK -> reply.setTask(task(zone, request.getGetTask().getTask(), nowMillis));
       case GET_QUEUE -> reply.setQueue(queue(zone, request.getGetQueue().getQueue()));
       case LIST_QUEUES ->
-          reply.setQueues(QueueList.newBuilder().addAllQueues(tables.queues().describeAll(zone)));
+          reply.setQueues(
+              QueueList.newBuilder().addAllQueues(tables.queues().describeAll(zone, MAX_QUEUES)));
       case LIST_TASKS -> reply.setTasks(page(zone, request.getListTasks()));
       case GET_WORKER ->
           reply.setWorker(worker(zone, request.getGetWorker().getWorker(), nowMillis));
@@ -38,14 +44,20 @@ final class Reads {
     };
   }
 
-  List<ClaimedTask> held(String zone, String worker, long nowMillis) {
-    return tables.indexes().all(Keys.heldBy(zone, worker)).stream()
-        .map(entry -> tables.live().asClaim(tables.live().peek(entry), nowMillis))
-        .toList();
-  }
-
-  private WorkerInfo.Builder worker(String zone, String worker, long nowMillis) {
-    return WorkerInfo.newBuilder().setWorker(worker).addAllHeld(held(zone, worker, nowMillis));
+  /** Too long a list is cut, not refused, or the worker could not open a session to work it off. */
+  WorkerInfo worker(String zone, String worker, long nowMillis) {
+    WorkerInfo.Builder info = WorkerInfo.newBuilder().setWorker(worker);
+    int bytes = 0;
+    for (IndexEntry entry :
+        tables.indexes().list(Keys.heldBy(zone, worker), Rank.LOWEST, MAX_HELD_TASKS + 1)) {
+      if (info.getHeldCount() == MAX_HELD_TASKS || bytes >= MAX_HELD_BYTES) {
+        return info.setHeldTruncated(true).build();
+      }
+      ClaimedTask task = tables.live().asClaim(tables.live().peek(entry), nowMillis);
+      info.addHeld(task);
+      bytes += task.getSerializedSize();
+    }
+    return info.build();
   }
 
   private TaskInfo task(String zone, String id, long nowMillis) throws Refusal {

@@ -6,46 +6,45 @@ import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.TaskState;
 import org.jspecify.annotations.Nullable;
 
-/** Ends a request before it has changed anything. It has no stack trace, so refusing is cheap. */
+/**
+ * Ends a request before it has changed anything. It has no stack trace, so refusing is cheap. Those
+ * that can be a write's result hold only facts, for {@link Wording} to explain.
+ */
 final class Refusal extends Exception {
   private static final long serialVersionUID = 1;
 
   private final Failure failure;
 
-  private Refusal(ErrorCode code, String message, Failure.Builder details) {
-    super(message, null, false, false);
-    this.failure = details.setCode(code).setMessage(message).build();
+  private Refusal(ErrorCode code, Failure.Builder details) {
+    super(code.name(), null, false, false);
+    this.failure = details.setCode(code).build();
   }
 
   static Refusal notFound() {
-    return new Refusal(
-        ErrorCode.TASK_NOT_FOUND,
-        "The zone has no such task, or it finished too long ago. Check the id and the zone.",
-        Failure.newBuilder());
+    return new Refusal(ErrorCode.TASK_NOT_FOUND, Failure.newBuilder());
   }
 
-  static Refusal staleToken(TaskState state) {
-    return new Refusal(
-        ErrorCode.STALE_TOKEN,
-        "The task is %s, and this is not its current token. Stop working on it."
-            .formatted(Outcomes.nameOf(state)),
-        Failure.newBuilder());
+  static Refusal staleToken() {
+    return new Refusal(ErrorCode.STALE_TOKEN, Failure.newBuilder());
   }
 
-  static Refusal unavailable(TaskState state, @Nullable String holder, String rule) {
+  static Refusal unavailable(TaskState state, @Nullable String holder) {
     Failure.Builder details = Failure.newBuilder().setState(state);
     if (holder != null) {
       details.setHolder(holder);
     }
-    return new Refusal(
-        ErrorCode.TASK_UNAVAILABLE, "The task is " + Outcomes.nameOf(state) + ". " + rule, details);
+    return new Refusal(ErrorCode.TASK_UNAVAILABLE, details);
   }
 
   static Refusal badCursor() {
-    return new Refusal(
-        ErrorCode.INVALID_REQUEST,
-        "`after` is not a cursor of this listing. Pass the `next` of the previous page.",
-        Failure.newBuilder());
+    String message =
+        "`after` is not a cursor of this listing. Pass the `next` of the previous page.";
+    return new Refusal(ErrorCode.INVALID_REQUEST, Failure.newBuilder().setMessage(message));
+  }
+
+  static Refusal tooManyQueues(int limit) {
+    String message = "The zone has over " + limit + " queues, too many to list. Get each by name.";
+    return new Refusal(ErrorCode.TOO_LARGE, Failure.newBuilder().setMessage(message));
   }
 
   Reply.Builder reply() {

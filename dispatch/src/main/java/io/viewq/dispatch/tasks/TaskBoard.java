@@ -4,11 +4,10 @@ import io.viewq.dispatch.store.Changes;
 import io.viewq.dispatch.store.RowCache;
 import io.viewq.dispatch.store.Store;
 import io.viewq.protocol.Limits;
-import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.WorkerInfo;
 import io.viewq.protocol.wire.Write;
-import java.util.List;
 
 /**
  * The tasks, queues, locks and holders of one group's zones. What it answers depends only on the
@@ -67,9 +66,9 @@ public final class TaskBoard {
   }
 
   /** Returns what the worker holds. */
-  public List<ClaimedTask> held(String zone, String worker, long nowMillis) {
+  public WorkerInfo worker(String zone, String worker, long nowMillis) {
     cache.trim();
-    return reads.held(zone, worker, nowMillis);
+    return reads.worker(zone, worker, nowMillis);
   }
 
   /** Whether the token is the task's current one. */

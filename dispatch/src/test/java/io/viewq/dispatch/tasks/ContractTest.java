@@ -146,7 +146,7 @@ class ContractTest {
       board.zone = zone;
       board.enqueue("pick", task("a").setLock("pallet"), task("a"));
       assertThat(ids(board.claim(10, "pick"))).containsExactly("a");
-      assertThat(board.board.held(zone, "robot", 0)).hasSize(1);
+      assertThat(board.board.worker(zone, "robot", 0).getHeldList()).hasSize(1);
       assertThat(board.read(ListQueues.newBuilder()).getQueues().getQueuesCount()).isEqualTo(1);
     }
   }

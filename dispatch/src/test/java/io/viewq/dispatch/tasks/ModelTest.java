@@ -140,7 +140,7 @@ class ModelTest {
   }
 
   private void checkWorker(String worker) {
-    assertThat(harried.board.held(harried.zone, worker, harried.nowMillis))
+    assertThat(harried.board.worker(harried.zone, worker, harried.nowMillis).getHeldList())
         .isEqualTo(reference.held(worker));
   }
 

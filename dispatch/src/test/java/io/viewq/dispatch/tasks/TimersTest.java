@@ -45,7 +45,8 @@ class TimersTest {
     board.enqueue("pick", task("a").setLock("pallet"), task("b").setLock("pallet"));
     ClaimedTask claim = takeFor(100);
     board.pass(60);
-    assertThat(board.board.held("zone", "robot", 60).getFirst().getLeaseMs()).isEqualTo(40);
+    assertThat(board.board.worker("zone", "robot", 60).getHeldList().getFirst().getLeaseMs())
+        .isEqualTo(40);
     board.pass(40);
     assertThat(board.state("a")).isEqualTo(CLAIMED);
     board.pass(1);

@@ -1,5 +1,8 @@
 package io.viewq.group.message;
 
+import static java.util.Objects.requireNonNullElse;
+
+import io.viewq.group.Checkpoint;
 import io.viewq.group.Decoder;
 import io.viewq.group.Encoder;
 import io.viewq.group.log.Bundle;
@@ -116,9 +119,9 @@ final class MessageCodec {
                   in.number(),
                   in.number());
           case ACK -> ack(in);
-          case MISMATCH -> new Mismatch(ack(in), outline(in), in.number());
+          case MISMATCH -> new Mismatch(ack(in), outline(in), in.natural());
           case BARRIER_REQUEST -> new BarrierRequest(in.number());
-          case BARRIER_REPLY -> new BarrierReply(in.number(), in.number());
+          case BARRIER_REPLY -> new BarrierReply(in.number(), in.natural());
           case ATTESTATION -> new Attestation(mark(in), in.number(), in.number());
           case PROBE -> new Probe(report(in), in.flag(), in.flag());
           case HANDOVER -> new Handover(in.epoch(), in.text());
@@ -128,8 +131,8 @@ final class MessageCodec {
           case FETCH -> new Fetch(in.epoch(), mark(in), outline(in));
           case FETCHED -> new Fetched(in.epoch(), mark(in), entries(in));
           case NEEDS_SNAPSHOT -> new NeedsSnapshot(in.epoch(), in.list(Decoder::node));
-          case CHUNK_REQUEST -> new ChunkRequest(in.number(), in.number());
-          case CHUNK -> new Chunk(in.number(), in.number(), in.flag() ? in.bytes() : null);
+          case CHUNK_REQUEST -> new ChunkRequest(in.number(), in.natural());
+          case CHUNK -> chunk(in);
         });
   }
 
@@ -150,12 +153,20 @@ final class MessageCodec {
     return bundle;
   }
 
+  private static Chunk chunk(Decoder in) {
+    Chunk chunk = new Chunk(in.number(), in.natural(), in.flag() ? in.bytes() : null);
+    if (chunk.chunk() == 0) {
+      var _ = Checkpoint.decode(requireNonNullElse(chunk.bytes(), new byte[0]));
+    }
+    return chunk;
+  }
+
   private static Encoder write(Encoder out, Mark mark) {
     return out.epoch(mark.epoch()).number(mark.index());
   }
 
   private static Mark mark(Decoder in) {
-    return new Mark(in.epoch(), in.number());
+    return new Mark(in.epoch(), in.natural());
   }
 
   private static Encoder write(Encoder out, List<Entry> entries) {
@@ -177,7 +188,7 @@ final class MessageCodec {
         in.number(),
         in.incarnation(),
         in.choice(STANDINGS),
-        in.number(),
+        in.natural(),
         in.upTo(Integer.MAX_VALUE));
   }
 
@@ -187,7 +198,11 @@ final class MessageCodec {
   }
 
   private static LogOutline outline(Decoder in) {
-    return new LogOutline(in.number(), in.number(), in.number(), in.list(Decoder::view));
+    LogOutline log =
+        new LogOutline(in.natural(), in.natural(), in.natural(), in.list(Decoder::view));
+    Decoder.require(
+        Math.max(log.floor(), log.stable()) <= log.last(), "a log ends before its stable part");
+    return log;
   }
 
   private static Encoder write(Encoder out, Report report) {

@@ -15,6 +15,11 @@ public record Sizing(int applyThreads, int clientThreads, long cacheBytes) {
     }
   }
 
+  /** Returns the heap for requests under way, over all groups: as much as for cached rows. */
+  public long requestBytes() {
+    return cacheBytes;
+  }
+
   /**
    * Fits the JVM's cores and heap. The properties {@code viewq.applyThreads} and {@code
    * viewq.clientThreads} override the numbers of threads.

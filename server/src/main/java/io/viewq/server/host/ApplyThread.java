@@ -3,6 +3,7 @@ package io.viewq.server.host;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.viewq.dispatch.Dispatcher;
+import io.viewq.dispatch.RequestMemory;
 import io.viewq.server.loop.Agenda;
 import io.viewq.server.loop.Budget;
 import io.viewq.server.loop.Outbox;
@@ -41,12 +42,18 @@ final class ApplyThread implements Executor, AutoCloseable {
   private final Agenda work = new Agenda();
   private final Agenda output = new Agenda();
   private final List<Runnable> tickers = new ArrayList<>();
+  private final RequestMemory requestMemory;
   private final Outbox inbound;
   private final Outbox outbound;
   private final Thread thread;
   private volatile boolean isClosed;
 
-  ApplyThread(String name, OrderingThread ordering, Consumer<Throwable> failed) {
+  ApplyThread(
+      String name,
+      OrderingThread ordering,
+      RequestMemory requestMemory,
+      Consumer<Throwable> failed) {
+    this.requestMemory = requestMemory;
     thread = Threads.create(name, this::run, failed);
     inbound = new Outbox(ordering.loop().output(), this);
     outbound = new Outbox(output, ordering.loop());
@@ -60,6 +67,10 @@ final class ApplyThread implements Executor, AutoCloseable {
   /** Returns where this thread puts its calls to the ordering thread. */
   Outbox outbound() {
     return outbound;
+  }
+
+  RequestMemory requestMemory() {
+    return requestMemory;
   }
 
   Agenda work() {

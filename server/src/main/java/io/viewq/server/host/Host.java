@@ -1,6 +1,7 @@
 package io.viewq.server.host;
 
 import io.viewq.dispatch.DispatchConfig;
+import io.viewq.dispatch.RequestMemory;
 import io.viewq.group.Status;
 import io.viewq.group.replica.Replica;
 import io.viewq.server.api.Backend.ReplicaState;
@@ -36,7 +37,8 @@ public final class Host implements AutoCloseable {
   public Host(Surroundings node, Sizing sizing, IoLoop loop) {
     ordering = new OrderingThread(loop, node);
     for (int i = 0; i < sizing.applyThreads(); i++) {
-      applyThreads.add(new ApplyThread("apply-" + i, ordering, node.failed()));
+      RequestMemory memory = new RequestMemory(sizing.requestBytes() / sizing.applyThreads());
+      applyThreads.add(new ApplyThread("apply-" + i, ordering, memory, node.failed()));
     }
     groups = recoverGroups(node, sizing);
     byNumber = new HostedGroup[node.cluster().groups()];

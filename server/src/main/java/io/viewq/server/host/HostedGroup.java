@@ -53,7 +53,8 @@ public final class HostedGroup {
             node.storage().store(group),
             new ToReplica(),
             clock,
-            task -> execute(_ -> task.run()));
+            task -> execute(_ -> task.run()),
+            apply.requestMemory());
     this.replica = new ReplicaHost(group, node, ordering, new ToDispatcher());
     apply.onTick(() -> touch().tick());
   }

@@ -2,7 +2,9 @@ package io.viewq.server.relay;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.netty.buffer.ByteBuf;
+import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.group.Group;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.server.peer.BadFrameException;
@@ -36,10 +38,7 @@ sealed interface RelayFrame {
     switch (this) {
       case Ask(_, boolean insists, ValidRequest request) -> {
         byte[] body = request.request().toByteArray();
-        begin(link, 1, 1 + Long.BYTES + body.length)
-            .writeBoolean(insists)
-            .writeLong(request.fingerprint())
-            .writeBytes(body);
+        begin(link, 1, 1 + body.length).writeBoolean(insists).writeBytes(body);
       }
       case Cancel _ -> begin(link, 2, 0);
       case Answer(_, int sequencer, Reply reply) -> {
@@ -68,11 +67,21 @@ sealed interface RelayFrame {
     }
   }
 
-  /** The asking node has validated the request, and is trusted as it is with groups' messages. */
+  /** Validates again: one bad request in a group's log would stop every replica, at every start. */
   private static ValidRequest decodeRequest(ByteBuffer frame)
       throws InvalidProtocolBufferException {
-    long fingerprint = frame.getLong();
-    return new ValidRequest(Request.parseFrom(frame), fingerprint);
+    if (frame.remaining() > Group.MAX_MESSAGE_BYTES) {
+      throw new BadFrameException("it passed on a request of " + frame.remaining() + " bytes");
+    }
+    Request request = Request.parseFrom(frame);
+    if (request.hasDescribeCluster() || request.hasAbandon()) {
+      throw new BadFrameException("it passed on a request that is for no group");
+    }
+    try {
+      return ValidRequest.of(request);
+    } catch (InvalidRequestException e) {
+      throw new BadFrameException("it passed on an invalid request", e);
+    }
   }
 
   private ByteBuf begin(Link link, int kind, int restBytes) {

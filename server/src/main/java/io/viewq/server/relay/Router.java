@@ -154,7 +154,8 @@ public final class Router implements AutoCloseable {
 
     @Override
     public void sequencerSeen(int group, int sequencer) {
-      sequencersSeen.set(group, sequencer);
+      boolean isReplica = placement.replicasOf(group).contains(new NodeId(sequencer));
+      sequencersSeen.set(group, isReplica ? sequencer : 0);
     }
   }
 }

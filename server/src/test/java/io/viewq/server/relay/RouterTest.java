@@ -5,6 +5,7 @@ import static io.viewq.server.TestClusters.next;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.dispatch.Caller;
+import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.NodeId;
 import io.viewq.protocol.Replies;
@@ -35,7 +36,7 @@ import org.junit.jupiter.api.Test;
 
 /** One group, on n1, n2 and n3, whose replicas the test plays. n4 has none. */
 class RouterTest {
-  private static final long FINGERPRINT = 77;
+
   private static final Reply RESULT = Reply.newBuilder().setPosition(9).build();
   private static final Reply NO_QUORUM = Replies.failure(ErrorCode.NO_QUORUM, "none");
 
@@ -63,7 +64,7 @@ class RouterTest {
 
     RecordingCaller ask(Request.Builder request) {
       RecordingCaller caller = new RecordingCaller();
-      router.submit(new ValidRequest(request.setZone("z").build(), FINGERPRINT), caller);
+      router.submit(valid(request), caller);
       return caller;
     }
 
@@ -117,7 +118,7 @@ class RouterTest {
     node(1).isServing = false;
     RecordingCaller caller = node(4).ask(claim(0));
     Arrival arrival = arrivalAt(2);
-    assertThat(arrival.request.fingerprint()).isEqualTo(FINGERPRINT);
+    assertThat(arrival.request.fingerprint()).isEqualTo(valid(claim(0)).fingerprint());
     arrival.caller.reply(RESULT);
     assertThat(caller.await()).isEqualTo(RESULT);
 
@@ -236,8 +237,16 @@ class RouterTest {
     return caller.await().getFailure().getCode();
   }
 
+  private static ValidRequest valid(Request.Builder request) {
+    try {
+      return ValidRequest.of(request.setZone("z").build());
+    } catch (InvalidRequestException e) {
+      throw new AssertionError(e);
+    }
+  }
+
   private static Request.Builder claim(int waitMillis) {
-    return Request.newBuilder()
-        .setWrite(Write.newBuilder().setWaitMs(waitMillis).setClaim(Claim.getDefaultInstance()));
+    Write.Builder write = Write.newBuilder().setSession("s").setSeq(1).setWaitMs(waitMillis);
+    return Request.newBuilder().setWrite(write.setClaim(Claim.newBuilder().addQueues("pick")));
   }
 }

@@ -58,6 +58,10 @@ final class JsonWriter {
     return present ? put(name, value) : this;
   }
 
+  JsonWriter putIfSet(String name, boolean flag) {
+    return flag ? put(name, true) : this;
+  }
+
   JsonWriter putNull(String name) {
     out.writeNullProperty(name);
     return this;

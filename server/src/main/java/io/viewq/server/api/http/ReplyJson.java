@@ -89,7 +89,8 @@ public final class ReplyJson {
       case SESSION_OPENED ->
           json.put("session", reply.getSessionOpened().getSession())
               .put("worker", reply.getSessionOpened().getWorker())
-              .objects("held", reply.getSessionOpened().getHeldList(), ReplyJson::claim);
+              .objects("held", reply.getSessionOpened().getHeldList(), ReplyJson::claim)
+              .putIfSet("held_truncated", reply.getSessionOpened().getHeldTruncated());
       case RESOLVED -> resolved(json, reply.getResolved());
       case TASK -> task(json, reply.getTask());
       case QUEUE -> queue(json, reply.getQueue());
@@ -99,7 +100,8 @@ public final class ReplyJson {
               .putIf(reply.getTasks().hasNext(), "next", reply.getTasks().getNext());
       case WORKER ->
           json.put("worker", reply.getWorker().getWorker())
-              .objects("held", reply.getWorker().getHeldList(), ReplyJson::claim);
+              .objects("held", reply.getWorker().getHeldList(), ReplyJson::claim)
+              .putIfSet("held_truncated", reply.getWorker().getHeldTruncated());
       case CLUSTER, KIND_NOT_SET ->
           throw new IllegalArgumentException("No zone replies with " + reply.getKindCase());
     }

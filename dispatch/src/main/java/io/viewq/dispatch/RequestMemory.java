@@ -1,0 +1,14 @@
+package io.viewq.dispatch;
+
+/**
+ * The heap that requests under way may take, over all the dispatchers of one thread. Each group's
+ * own bounds are set for a busy group, and add up to more than a heap.
+ */
+public final class RequestMemory {
+  final Budgets budgets;
+
+  /** Waiting claims may take that much, and so may all other requests together. */
+  public RequestMemory(long heapBytes) {
+    budgets = new Budgets(Integer.MAX_VALUE, heapBytes);
+  }
+}

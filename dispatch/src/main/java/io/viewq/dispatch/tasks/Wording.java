@@ -1,0 +1,49 @@
+package io.viewq.dispatch.tasks;
+
+import io.viewq.group.Invariant;
+import io.viewq.protocol.wire.Failure;
+import io.viewq.protocol.wire.Reply;
+
+/**
+ * Puts the board's refusals into words as they are sent. Results are stored and hashed without
+ * words, so replicas whose versions word a refusal differently still agree.
+ */
+public final class Wording {
+  private Wording() {}
+
+  /** Returns the board's reply with a message, if it is a refusal that lacks one. */
+  public static Reply explained(Reply reply) {
+    Failure failure = reply.getFailure();
+    return reply.hasFailure() && failure.getMessage().isEmpty()
+        ? reply.toBuilder().setFailure(failure.toBuilder().setMessage(messageOf(failure))).build()
+        : reply;
+  }
+
+  private static String messageOf(Failure failure) {
+    return switch (failure.getCode()) {
+      case TASK_NOT_FOUND ->
+          "The zone has no such task, or it finished too long ago. Check the id and the zone.";
+      case STALE_TOKEN ->
+          "This is not the task's current token, so the task is no longer held with it. Stop working on it.";
+      case TASK_UNAVAILABLE ->
+          "The task is " + Outcomes.nameOf(failure.getState()) + ". " + adviceOn(failure);
+      default -> throw new Invariant.Violation(failure.getCode() + " has no message");
+    };
+  }
+
+  /** Fits every verb, since {@code resolve} repeats the message without knowing the verb. */
+  private static String adviceOn(Failure failure) {
+    return switch (failure.getState()) {
+      case READY ->
+          failure.hasHolder()
+              ? "It cannot be claimed while its lock is held, and there is no claim to release."
+              : "It cannot be claimed while its queue is paused, and there is no claim to release.";
+      case DELAYED -> "Until its delay ends, it can only be updated or cancelled.";
+      case CLAIMED, OVERDUE -> "To claim or update it, release it from its holder first.";
+      case DEAD -> "To claim or update it, revive it with `release` first.";
+      case COMPLETED, CANCELLED -> "A finished task cannot be changed.";
+      case TASK_STATE_UNSPECIFIED, UNRECOGNIZED ->
+          throw new Invariant.Violation("an unavailable task has no state");
+    };
+  }
+}

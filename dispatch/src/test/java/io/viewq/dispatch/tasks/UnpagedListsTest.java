@@ -1,0 +1,54 @@
+package io.viewq.dispatch.tasks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.protocol.wire.Configure;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.GetQueue;
+import io.viewq.protocol.wire.ListQueues;
+import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.WorkerInfo;
+import org.junit.jupiter.api.Test;
+
+class UnpagedListsTest {
+  private final TestBoard board = new TestBoard(60_000, 256 << 20);
+
+  @Test
+  void queuesAreListedUpToTheLimitAndThenOnlyByName() {
+    for (int i = 0; i < Reads.MAX_QUEUES; i++) {
+      board.apply(Configure.newBuilder().setQueue("q" + i));
+    }
+    assertThat(board.read(ListQueues.newBuilder()).getQueues().getQueuesCount())
+        .isEqualTo(Reads.MAX_QUEUES);
+
+    board.apply(Configure.newBuilder().setQueue("last").setPaused(true));
+
+    assertThat(board.read(ListQueues.newBuilder()).getFailure().getCode())
+        .isEqualTo(ErrorCode.TOO_LARGE);
+    assertThat(
+            board.read(GetQueue.newBuilder().setQueue("last")).getQueue().getSettings().getPaused())
+        .isTrue();
+  }
+
+  @Test
+  void heldTasksAreListedUpToTheLimitAndThenMarkedAsCut() {
+    hold(Reads.MAX_HELD_TASKS);
+    assertThat(held().getHeldTruncated()).isFalse();
+
+    hold(1);
+
+    assertThat(held().getHeldTruncated()).isTrue();
+    assertThat(held().getHeldCount()).isEqualTo(Reads.MAX_HELD_TASKS);
+  }
+
+  private void hold(int tasks) {
+    for (int i = 0; i < tasks; i++) {
+      board.enqueue("pick", NewTask.newBuilder());
+      board.claim(1, "pick");
+    }
+  }
+
+  private WorkerInfo held() {
+    return board.board.worker(board.zone, board.worker, 0);
+  }
+}
