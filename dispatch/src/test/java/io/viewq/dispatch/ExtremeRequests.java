@@ -25,6 +25,7 @@ import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Update;
 import io.viewq.protocol.wire.Write;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 
@@ -142,7 +143,7 @@ final class ExtremeRequests {
   private Write.Builder command(Write.Builder write, Hold hold) {
     String task = hold.task();
     return switch (random.nextInt(15)) {
-      case 0, 1, 2 -> write.setEnqueue(enqueue());
+      case 0, 1, 2 -> write.setEnqueue(rarely() ? bulk() : enqueue());
       case 3, 4, 5 -> write.setClaim(claim()).setWaitMs(rarely() ? Limits.WAIT_MILLIS : 0);
       case 6 -> write.setClaimTask(ClaimTask.newBuilder().setTask(task).setLeaseMs(lease()));
       case 7, 8 ->
@@ -177,6 +178,16 @@ final class ExtremeRequests {
                   .setMaxAttempts(random.nextBoolean() ? 1 : Integer.MAX_VALUE)
                   .setOnOverdueValue(random.nextInt(2)));
     };
+  }
+
+  /** Tasks that nothing holds back, so that claims and listings can fill their replies. */
+  private Enqueue.Builder bulk() {
+    int payloadBytes = Limits.REQUEST_BYTES / Limits.TASKS_PER_REQUEST - 8;
+    NewTask task =
+        NewTask.newBuilder().setPayload(ByteString.copyFromUtf8("1".repeat(payloadBytes))).build();
+    return Enqueue.newBuilder()
+        .setQueue(name())
+        .addAllTasks(Collections.nCopies(Limits.TASKS_PER_REQUEST, task));
   }
 
   /** Replies go to the same few queues as tasks, which makes chains and loops of them. */

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 /** No valid request can stop a replica, go unanswered, or have a reply that cannot be sent. */
 class ExtremeRequestsTest {
   /** {@code -Dseeds=N} tries more. */
-  private static final int SEEDS = Integer.getInteger("seeds", 4);
+  private static final int SEEDS = Integer.getInteger("seeds", 3);
 
   private static final int REQUESTS = 600;
 

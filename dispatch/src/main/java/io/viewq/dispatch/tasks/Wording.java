@@ -27,7 +27,7 @@ public final class Wording {
           "This is not the task's current token, so the task is no longer held with it. Stop working on it.";
       case TASK_UNAVAILABLE ->
           "The task is " + Outcomes.nameOf(failure.getState()) + ". " + adviceOn(failure);
-      default -> throw new Invariant.Violation(failure.getCode() + " has no message");
+      default -> throw new Invariant.Violation(failure.getCode().name() + " has no message");
     };
   }
 

@@ -66,13 +66,17 @@ record Chunk(
   private static List<Row> decodeRows(ByteBuffer bytes) {
     List<Row> rows = new ArrayList<>();
     while (bytes.hasRemaining()) {
-      rows.add(new Row(TABLES.get(bytes.get()), decodeBytes(bytes), decodeBytes(bytes)));
+      byte table = bytes.get();
+      if (table < 0 || table >= TABLES.size()) {
+        throw new IllegalArgumentException("a snapshot's row is of the unknown table " + table);
+      }
+      rows.add(new Row(TABLES.get(table), decodeBytes(bytes), decodeBytes(bytes)));
     }
     return rows;
   }
 
   private static byte[] decodeBytes(ByteBuffer bytes) {
-    int length = bytes.getInt();
+    int length = bytes.remaining() < Integer.BYTES ? -1 : bytes.getInt();
     if (length < 0 || length > bytes.remaining()) {
       throw new IllegalArgumentException("a row overruns its snapshot's chunk");
     }
