@@ -61,9 +61,7 @@ class NodeTest {
       start(number, "first");
     }
     awaitReady();
-    OpenSession open = OpenSession.newBuilder().setWorker("w").setKey("k").build();
-    String session =
-        decide(4, Request.newBuilder().setOpenSession(open)).getSessionOpened().getSession();
+    String session = openSession(4);
     Reply first = decide(4, enqueue(session, 1));
     assertThat(first.hasEnqueued()).isTrue();
 
@@ -90,6 +88,35 @@ class NodeTest {
   }
 
   @Test
+  void aRecoveryFromEmptyDisksServesAndRebuildsTheAbsentReplica() throws Exception {
+    for (int number = 1; number <= 4; number++) {
+      start(number, "first");
+    }
+    awaitReady();
+    String lost = openSession(3);
+    for (int seq = 1; seq <= 20; seq++) {
+      decide(3, enqueue(lost, seq));
+    }
+    nodes.remove(3).stop();
+    nodes.remove(2).close();
+    nodes.remove(1).close();
+    start(1, "second");
+    start(2, "second");
+
+    await("the operator's word", () -> nodes.get(1).backend().recover().join().contains(0));
+    assertThat(decide(1, enqueue(openSession(1), 1)).hasEnqueued()).isTrue();
+    start(3, "first");
+    awaitReady();
+    nodes.remove(3).close();
+    start(3, "first");
+    awaitReady();
+
+    assertThat(decide(3, countTasks()).getQueue().getReady()).isOne();
+    assertThat(decide(3, enqueue(lost, 1)).getFailure().getCode())
+        .isEqualTo(ErrorCode.SESSION_EXPIRED);
+  }
+
+  @Test
   void aNodeThatCannotHaveItsPortSaysSoAndLetsGoOfTheRest() throws Exception {
     NodeConfig config = new NodeConfig(new NodeId(1), cluster);
     try (ServerSocket squatter = new ServerSocket()) {
@@ -109,6 +136,11 @@ class NodeTest {
 
   private void awaitReady() throws InterruptedException {
     await("ready", () -> nodes.values().stream().allMatch(node -> node.backend().isReady()));
+  }
+
+  private String openSession(int node) throws Exception {
+    OpenSession open = OpenSession.newBuilder().setWorker("w").setKey("k").build();
+    return decide(node, Request.newBuilder().setOpenSession(open)).getSessionOpened().getSession();
   }
 
   /** Repeats a request, as a client would, until it has a final answer. */
