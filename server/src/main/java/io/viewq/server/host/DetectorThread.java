@@ -4,6 +4,7 @@ import io.viewq.group.NodeId;
 import io.viewq.group.detector.FailureDetector;
 import io.viewq.group.detector.Health;
 import io.viewq.group.detector.Heartbeat;
+import io.viewq.group.detector.StallWatch;
 import io.viewq.server.loop.IoLoop;
 import io.viewq.server.peer.BadFrameException;
 import io.viewq.server.peer.Link;
@@ -12,9 +13,15 @@ import io.viewq.server.peer.PeerPort;
 import io.viewq.server.peer.Purpose;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs the failure detector on a thread and links of its own, which no load can hold up. */
 final class DetectorThread implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(DetectorThread.class);
+
   private final Surroundings node;
   private final OrderingThread ordering;
   private final List<StallWatch> watches;
@@ -42,6 +49,11 @@ final class DetectorThread implements AutoCloseable {
 
   PeerPort.Acceptor acceptor() {
     return mesh.acceptor();
+  }
+
+  static StallWatch watch(String subject, LongSupplier progress, BooleanSupplier hasWork) {
+    return new StallWatch(
+        progress, hasWork, () -> LOG.warn("{} has made no progress for a second", subject));
   }
 
   boolean isStuck() {

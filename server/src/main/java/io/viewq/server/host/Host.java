@@ -3,6 +3,7 @@ package io.viewq.server.host;
 import io.viewq.dispatch.DispatchConfig;
 import io.viewq.dispatch.RequestMemory;
 import io.viewq.group.Status;
+import io.viewq.group.detector.StallWatch;
 import io.viewq.group.replica.Replica;
 import io.viewq.server.api.Backend.ReplicaState;
 import io.viewq.server.config.ClusterConfig;
@@ -159,11 +160,12 @@ public final class Host implements AutoCloseable {
 
   private List<StallWatch> stallWatches(SharedLog log) {
     List<StallWatch> watches = new ArrayList<>();
-    watches.add(new StallWatch("the log's disk", log::syncs, () -> log.oldestWaitMillis() > 0));
+    watches.add(
+        DetectorThread.watch("the log's disk", log::syncs, () -> log.oldestWaitMillis() > 0));
     // These threads always have work, since they tick.
-    watches.add(new StallWatch("the ordering thread", ordering.loop()::progress, () -> true));
+    watches.add(DetectorThread.watch("the ordering thread", ordering.loop()::progress, () -> true));
     for (ApplyThread apply : applyThreads) {
-      watches.add(new StallWatch("an apply thread", apply::progress, () -> true));
+      watches.add(DetectorThread.watch("an apply thread", apply::progress, () -> true));
     }
     return watches;
   }

@@ -3,6 +3,7 @@ package io.viewq.server.host;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.group.NodeId;
+import io.viewq.group.detector.StallWatch;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -16,7 +17,7 @@ class HealthTest {
   void onlyWorkWithoutProgressIsAStall() {
     AtomicLong progress = new AtomicLong();
     AtomicBoolean hasWork = new AtomicBoolean();
-    StallWatch watch = new StallWatch("it", progress::get, hasWork::get);
+    StallWatch watch = DetectorThread.watch("it", progress::get, hasWork::get);
     assertThat(isStuckAfter(3 * StallWatch.STALL_TICKS, watch)).isFalse();
 
     hasWork.set(true);

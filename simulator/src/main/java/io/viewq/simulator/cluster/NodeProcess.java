@@ -5,11 +5,13 @@ import io.viewq.group.NodeId;
 import io.viewq.group.detector.FailureDetector;
 import io.viewq.group.detector.Health;
 import io.viewq.group.detector.Heartbeat;
+import io.viewq.group.detector.StallWatch;
 import io.viewq.group.message.Message;
 import io.viewq.group.replica.Replica;
 import io.viewq.storage.DataDirectory;
 import io.viewq.storage.identity.Owner;
 import io.viewq.storage.log.LogHost;
+import io.viewq.storage.log.SharedLog;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,9 +22,6 @@ import java.util.function.Consumer;
 final class NodeProcess {
   private static final int USUAL_CPU_MICROS = 40;
 
-  /** A node calls itself stuck when a write has waited this long for its sync. */
-  private static final int STUCK_MILLIS = 1_000;
-
   final Node node;
   final Lane ordering;
   final Lane applying;
@@ -31,6 +30,7 @@ final class NodeProcess {
   final DataDirectory directory;
   private final Lane watching;
   private final FailureDetector detector;
+  private final StallWatch diskWatch;
   private final List<Lane> lanes = new ArrayList<>();
   private final List<GroupHost> hosts = new ArrayList<>();
   private boolean alive;
@@ -48,6 +48,12 @@ final class NodeProcess {
     LogHost logHost =
         new LogHost(ordering, newDiskLane(), newDiskLane(), newDiskLane(), node.clock, node::fail);
     directory = openDirectory(node, logHost);
+    SharedLog log = directory.log();
+    diskWatch =
+        new StallWatch(
+            log::syncs,
+            () -> log.oldestWaitMillis() > 0,
+            () -> node.world.trace().reach("disk found stuck"));
     List<NodeId> peers = setup.nodes().stream().filter(id -> !id.equals(node.id())).toList();
     long processId = node.dice.generator().nextLong();
     detector = new FailureDetector(node.id(), processId, peers, node.clock, new Verdicts());
@@ -146,7 +152,7 @@ final class NodeProcess {
   }
 
   private Health health() {
-    return new Health(directory.log().oldestWaitMillis() > STUCK_MILLIS, node.isDiskFull());
+    return new Health(diskWatch.tick(), node.isDiskFull());
   }
 
   private void tickReplicas() {
