@@ -107,8 +107,7 @@ public final class Simulation {
   }
 
   private CheckFailure timeout(String expectation) {
-    return new CheckFailure(
-        "waited in vain until " + expectation,
-        clients.undecided() + " operations undecided" + cluster.describe());
+    return CheckFailure.timeout(
+        expectation, clients.undecided() + " operations undecided" + cluster.describe());
   }
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -23,6 +24,19 @@ final class SeedsTest {
     if (outcome.failure() != null) {
       throw new AssertionError("replay with: " + outcome.replayCommand(), outcome.failure());
     }
+  }
+
+  /** A seed tells another story once the code changes, so each finding is also a scenario. */
+  @ParameterizedTest
+  @CsvSource(
+      textBlock =
+          """
+          345,  a replica was ready before its admission was durable
+          487,  a replica was ready before its admission was durable
+          3782, a replica was ready before its admission was durable
+          """)
+  void aSeedThatOnceFailedPasses(long seed) {
+    everyPromiseHolds(seed);
   }
 
   @ParameterizedTest

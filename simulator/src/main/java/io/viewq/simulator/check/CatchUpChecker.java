@@ -20,7 +20,6 @@ import java.util.Set;
 final class CatchUpChecker extends Checker {
   private record Voter(ReplicaId replica, Incarnation incarnation) {}
 
-  private final Map<ReplicaId, Incarnation> incarnations = new HashMap<>();
   private final Set<Voter> discredited = new HashSet<>();
   private final Map<Voter, Long> headAtBirth = new HashMap<>();
 
@@ -51,12 +50,11 @@ final class CatchUpChecker extends Checker {
 
   private void checkStart(Voter voter) {
     require(!discredited.contains(voter), "a node kept its incarnation without proof", voter);
-    incarnations.put(voter.replica, voter.incarnation);
     headAtBirth.putIfAbsent(voter, history.head(voter.replica.group()).position());
   }
 
   private void checkVoter(ReplicaId replica) {
-    Voter voter = new Voter(replica, requireNonNull(incarnations.get(replica)));
+    Voter voter = new Voter(replica, history.incarnationOf(replica));
     Checkpoint reached = history.reachedBy(replica);
     Optional<Incarnation> seat =
         reached.view().map(view -> view.roster().incarnationOf(replica.node()));

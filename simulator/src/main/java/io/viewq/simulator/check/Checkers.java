@@ -17,6 +17,9 @@ public final class Checkers implements Observer {
         List.of(
             new TotalOrderChecker(history),
             new DurabilityChecker(history, setup.majority()),
+            new WordChecker(history),
+            new StabilityChecker(history, setup.majority()),
+            new FlushChecker(history, setup.size()),
             new PrimaryViewChecker(history, setup.majority()),
             new CatchUpChecker(history),
             new SenderOrderChecker(history),

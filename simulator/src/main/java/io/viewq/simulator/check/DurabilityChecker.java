@@ -4,11 +4,14 @@ import io.viewq.group.Checkpoint;
 import io.viewq.group.NodeId;
 import io.viewq.simulator.observe.Observation;
 import io.viewq.simulator.observe.Observation.Delivered;
+import io.viewq.simulator.observe.Observation.DiskHarmed;
 import io.viewq.simulator.observe.Observation.Logged;
+import io.viewq.simulator.observe.Observation.Started;
 import io.viewq.simulator.observe.Observation.Synced;
 import io.viewq.simulator.observe.Observation.ViewDelivered;
 import io.viewq.simulator.observe.ReplicaId;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -29,6 +32,8 @@ final class DurabilityChecker extends Checker {
   private final int majority;
   private final Map<Slot, Entry> logged = new HashMap<>();
   private final Map<Entry, Set<NodeId>> syncedBy = new HashMap<>();
+  private final Map<NodeId, Long> disks = new HashMap<>();
+  private final Set<Long> harmedDisks = new HashSet<>();
 
   DurabilityChecker(History history, int majority) {
     super(history);
@@ -38,6 +43,8 @@ final class DurabilityChecker extends Checker {
   @Override
   public void observe(Observation observation) {
     switch (observation) {
+      case Started started -> checkDisk(started.replica().node(), started.incarnation().disk());
+      case DiskHarmed(var node) -> harmedDisks.add(disks.get(node));
       case Logged entry -> logged.put(new Slot(entry.replica(), entry.index()), Entry.of(entry));
       case Synced(var entry) ->
           syncedBy
@@ -47,6 +54,15 @@ final class DurabilityChecker extends Checker {
       case ViewDelivered delivered -> check(delivered.replica(), delivered.after());
       default -> {}
     }
+  }
+
+  /** The others would rebuild such a node, and so hide the loss until it struck a majority. */
+  private void checkDisk(NodeId node, long disk) {
+    Long before = disks.put(node, disk);
+    require(
+        before == null || before == disk || harmedDisks.contains(before),
+        "a node lost its data although its disk was sound",
+        node);
   }
 
   private void check(ReplicaId replica, Checkpoint after) {

@@ -3,6 +3,7 @@ package io.viewq.simulator.check;
 import static java.util.Objects.requireNonNull;
 
 import io.viewq.group.Checkpoint;
+import io.viewq.group.Incarnation;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
@@ -70,6 +71,7 @@ final class History implements Observer {
   private final LongSupplier nowMillis;
   private final Map<Integer, NavigableMap<Long, Step>> steps = new HashMap<>();
   private final Map<ReplicaId, Checkpoint> reached = new LinkedHashMap<>();
+  private final Map<ReplicaId, Incarnation> incarnations = new HashMap<>();
   private final Map<MessageId, Long> multicastMillis = new HashMap<>();
   private final Map<Integer, Departure> departures = new HashMap<>();
   private final Map<Integer, Fate> fates = new LinkedHashMap<>();
@@ -81,7 +83,10 @@ final class History implements Observer {
   @Override
   public void observe(Observation observation) {
     switch (observation) {
-      case Started started -> reached.put(started.replica(), started.saved());
+      case Started started -> {
+        reached.put(started.replica(), started.saved());
+        incarnations.put(started.replica(), started.incarnation());
+      }
       case Installing(var replica, var checkpoint) -> reached.put(replica, checkpoint);
       case Delivered delivered -> advance(delivered.replica(), delivered.after());
       case ViewDelivered delivered -> advance(delivered.replica(), delivered.after());
@@ -139,6 +144,11 @@ final class History implements Observer {
 
   Checkpoint reachedBy(ReplicaId replica) {
     return reached.getOrDefault(replica, Checkpoint.ORIGIN);
+  }
+
+  /** Returns the incarnation as which the replica last started. */
+  Incarnation incarnationOf(ReplicaId replica) {
+    return requireNonNull(incarnations.get(replica));
   }
 
   boolean areReplicasLevel() {

@@ -3,10 +3,13 @@ package io.viewq.simulator.cluster;
 import io.viewq.group.NodeId;
 import io.viewq.group.detector.Heartbeat;
 import io.viewq.group.message.Message;
+import io.viewq.group.message.Standing;
 import io.viewq.group.message.Transport;
 import io.viewq.simulator.core.Dice;
 import io.viewq.simulator.core.Scheduler;
 import io.viewq.simulator.core.Trace;
+import io.viewq.simulator.observe.Observation.Acknowledged;
+import io.viewq.simulator.observe.Observation.Promised;
 import io.viewq.simulator.observe.ReplicaId;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -107,6 +110,7 @@ public final class Network {
     return new Transport() {
       @Override
       public void send(NodeId to, Message message) {
+        reportWord(sender, message);
         Network.this.send(new Packet(sender.node(), to, sender.group(), message));
       }
 
@@ -115,6 +119,19 @@ public final class Network {
         return link(sender.node(), to).bytesInFlight < LINK_BUFFER_BYTES;
       }
     };
+  }
+
+  /** A replica is bound by what it says, whether or not that arrives. */
+  private void reportWord(ReplicaId sender, Message message) {
+    switch (message) {
+      case Message.Ack ack ->
+          cluster.world.report(
+              new Acknowledged(sender, ack.epoch(), ack.match(), ack.standing() == Standing.VOTER));
+      case Message.Mismatch mismatch -> reportWord(sender, mismatch.ack());
+      case Message.Promise promise ->
+          cluster.world.report(new Promised(sender, promise.report().promised()));
+      default -> {}
+    }
   }
 
   void send(NodeId from, NodeId to, Heartbeat heartbeat) {

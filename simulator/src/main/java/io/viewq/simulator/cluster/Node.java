@@ -11,6 +11,7 @@ import io.viewq.simulator.core.Dice;
 import io.viewq.simulator.core.World;
 import io.viewq.simulator.disk.SimulatedDisk;
 import io.viewq.simulator.disk.SimulatedWitness;
+import io.viewq.simulator.observe.Observation.DiskHarmed;
 import io.viewq.simulator.observe.Observation.ProofLost;
 import io.viewq.storage.disk.DiskFullException;
 import io.viewq.storage.identity.RefusedException;
@@ -248,6 +249,7 @@ public final class Node {
   private void tamper(String fault) {
     crash();
     world.trace().fault(id, fault);
+    world.report(new DiskHarmed(id));
   }
 
   private void announce(boolean begins, String fault) {

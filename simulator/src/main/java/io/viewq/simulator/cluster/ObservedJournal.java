@@ -1,9 +1,13 @@
 package io.viewq.simulator.cluster;
 
+import io.viewq.group.Decoder;
 import io.viewq.group.Journal;
+import io.viewq.group.log.Entry;
 import io.viewq.simulator.core.World;
 import io.viewq.simulator.observe.Observation.Logged;
+import io.viewq.simulator.observe.Observation.StateSynced;
 import io.viewq.simulator.observe.Observation.Synced;
+import io.viewq.simulator.observe.Observation.ViewLogged;
 import io.viewq.simulator.observe.ReplicaId;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,18 +15,23 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Reports what a replica writes to the real log, and when the log calls it durable. */
 final class ObservedJournal implements Journal {
+  private static final int STATE_VERSION = 1;
+
   private final World world;
   private final ReplicaId id;
   private final Journal journal;
   private final List<Logged> unsynced = new ArrayList<>();
+  private @Nullable StateSynced unsyncedState;
 
   ObservedJournal(World world, ReplicaId id, Journal journal) {
     this.world = world;
     this.id = id;
     this.journal = journal;
+    journal.recoveredState().map(this::describe).ifPresent(world::report);
     if (journal.firstIndex() <= journal.lastIndex()) {
       long index = journal.firstIndex();
       for (Iterator<byte[]> recovered = journal.replay(index); recovered.hasNext(); index++) {
@@ -35,6 +44,11 @@ final class ObservedJournal implements Journal {
     Logged logged = new Logged(id, index, Arrays.hashCode(entry));
     world.report(logged);
     return logged;
+  }
+
+  private StateSynced describe(byte[] state) {
+    Decoder in = new Decoder(state).version(STATE_VERSION, "a replica's state");
+    return new StateSynced(id, in.epoch(), in.incarnation());
   }
 
   @Override
@@ -64,6 +78,9 @@ final class ObservedJournal implements Journal {
       world.trace().print(id, () -> "discards its log from " + index);
     }
     unsynced.add(log(index, entry));
+    if (Entry.decode(entry) instanceof Entry.ViewChange change) {
+      world.report(new ViewLogged(id, change.view()));
+    }
     journal.append(index, entry);
   }
 
@@ -74,16 +91,20 @@ final class ObservedJournal implements Journal {
 
   @Override
   public void saveState(byte[] state) {
+    unsyncedState = describe(state);
     journal.saveState(state);
   }
 
   @Override
   public void sync(Runnable synced) {
     List<Logged> covered = List.copyOf(unsynced);
+    Optional<StateSynced> state = Optional.ofNullable(unsyncedState);
     unsynced.clear();
+    unsyncedState = null;
     journal.sync(
         () -> {
           covered.forEach(entry -> world.report(new Synced(entry)));
+          state.ifPresent(world::report);
           synced.run();
         });
   }

@@ -1,6 +1,7 @@
 package io.viewq.simulator.faults;
 
 import io.viewq.group.NodeId;
+import io.viewq.group.message.Message;
 import io.viewq.simulator.cluster.Cluster;
 import io.viewq.simulator.cluster.Interception;
 import io.viewq.simulator.cluster.Node;
@@ -28,6 +29,7 @@ public final class Nemesis {
   private final Ambushes ambushes;
   private final Partitions partitions;
   private final Churn churn;
+  private final Attrition attrition;
   private final Consumer<NodeId> feed;
   private final List<Fault> mix;
   private final Weather climate;
@@ -50,6 +52,7 @@ public final class Nemesis {
     ambushes = new Ambushes(world, this::strike);
     partitions = new Partitions(dice, cluster.setup().nodes());
     churn = new Churn(world, cluster.network(), partitions, feed);
+    attrition = new Attrition(world, cluster, partitions, feed);
     mix = dice.pick(dice.spread(2, Fault.values().length + 1), List.of(Fault.values()));
     climate = dice.chance(0.4) ? Weather.FAIR : Weather.draw(dice, 0.1);
     // Members are removed only after seconds, which takes faults that are long and so must be few.
@@ -74,13 +77,15 @@ public final class Nemesis {
 
   /** Returns how long it should run to get through a fair number of faults. */
   public int campaignMillis() {
-    return Math.min(5_000 + gapMillis * dice.between(5, 20), 60_000);
+    int leastMillis = mix.contains(Fault.ATTRITION) ? Attrition.ROUND_MILLIS : 5_000;
+    return Math.min(leastMillis + gapMillis * dice.between(5, 20), 60_000);
   }
 
   /** Injects nothing more, and leaves the healing to its caller. */
   public void stop() {
     active = false;
     churn.stop();
+    attrition.stop();
   }
 
   private void injectNext() {
@@ -121,6 +126,8 @@ public final class Nemesis {
       case ONE_WAY_PARTITION -> partition("one-way partition", partitions.oneWay(node.id()));
       case BROKEN_LINKS -> partition("broken links", partitions.partial(node.id()));
       case CHURN -> churn.begin(cluster.sequencer(0).orElse(node).id());
+      case ATTRITION -> attrition.begin();
+      case POSTHUMOUS_PROMISE -> outlivePromise(node);
       case CENSORSHIP -> censor(node.id());
       case STORM -> storm();
       case STALLED_DISK -> forAWhile(node::setDiskStalled);
@@ -143,6 +150,26 @@ public final class Nemesis {
     ambushes.arm();
     ambushes.arm();
     inject(dice.pick(List.of(Fault.CRASH, Fault.ISOLATION, Fault.WIPED_DISK, Fault.REBOOT)), node);
+  }
+
+  /** Causes a flush, holds it up at one node, and has another forget what it has just promised. */
+  private void outlivePromise(Node slow) {
+    Interception wedges =
+        new Interception(
+            cluster.network(),
+            packet -> packet.to().equals(slow.id()) && packet.message() instanceof Message.Wedge);
+    after(longestMillis, wedges::release);
+    ambushes.atNextPromise(
+        promiser -> {
+          after(dice.spread(1, 50), () -> forget(cluster.node(promiser)));
+          after(dice.spread(10, 900), wedges::release);
+        });
+    inject(dice.pick(List.of(Fault.POWER_CUT, Fault.ISOLATION)), cluster.sequencer(0).orElse(slow));
+  }
+
+  private void forget(Node node) {
+    inject(dice.pick(List.of(Fault.REBOOT, Fault.WIPED_DISK, Fault.OLD_DISK)), node);
+    after(dice.spread(1, 100), node::start);
   }
 
   private void strike(NodeId victim) {
@@ -183,7 +210,7 @@ public final class Nemesis {
   }
 
   private void takeImage() {
-    if (mix.contains(Fault.OLD_DISK)) {
+    if (mix.contains(Fault.OLD_DISK) || mix.contains(Fault.POSTHUMOUS_PROMISE)) {
       Node node = dice.pick(cluster.nodes());
       images.computeIfAbsent(node.id(), _ -> new ArrayList<>()).add(node.image());
       after(dice.between(0, IMAGE_INTERVAL_MILLIS / cluster.setup().size()), this::takeImage);

@@ -32,6 +32,10 @@ final class Partitions {
   List<Cut> split(NodeId node) {
     List<NodeId> side = new ArrayList<>(dice.pick(Math.max(0, nodes.size() / 2 - 1), nodes));
     side.add(node);
+    return around(side);
+  }
+
+  List<Cut> around(List<NodeId> side) {
     return where(cut -> side.contains(cut.from) != side.contains(cut.to));
   }
 

@@ -1,6 +1,7 @@
 package io.viewq.simulator.observe;
 
 import io.viewq.group.Checkpoint;
+import io.viewq.group.Epoch;
 import io.viewq.group.Incarnation;
 import io.viewq.group.NodeId;
 import io.viewq.group.Status;
@@ -22,6 +23,9 @@ public sealed interface Observation {
 
   /** A node rebooted or had its disk replaced, so nothing vouches for what it has stored. */
   record ProofLost(NodeId node) implements Observation {}
+
+  /** A node's disk was wiped, replaced or damaged. */
+  record DiskHarmed(NodeId node) implements Observation {}
 
   record Multicast(ReplicaId replica, MessageId message) implements Observation {}
 
@@ -47,6 +51,20 @@ public sealed interface Observation {
 
   /** An entry that was logged has become durable. */
   record Synced(Logged entry) implements Observation {}
+
+  /** A replica's log holds a view, perhaps not durably. */
+  record ViewLogged(ReplicaId replica, View view) implements Observation {}
+
+  /** A replica's disk holds this promise, and says that this incarnation was admitted. */
+  record StateSynced(ReplicaId replica, Epoch promised, Incarnation admitted)
+      implements Observation {}
+
+  /** A replica told a sequencer that it holds that epoch's log up to the index. */
+  record Acknowledged(ReplicaId replica, Epoch epoch, long index, boolean asVoter)
+      implements Observation {}
+
+  /** A replica told a candidate that it will acknowledge no older epoch. */
+  record Promised(ReplicaId replica, Epoch epoch) implements Observation {}
 
   record Requested(Attempt attempt) implements Observation {}
 

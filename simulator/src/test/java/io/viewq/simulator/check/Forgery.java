@@ -16,6 +16,7 @@ import io.viewq.protocol.wire.Write;
 import io.viewq.simulator.observe.Attempt;
 import io.viewq.simulator.observe.MessageId;
 import io.viewq.simulator.observe.Observation;
+import io.viewq.simulator.observe.Observation.Acknowledged;
 import io.viewq.simulator.observe.Observation.Answered;
 import io.viewq.simulator.observe.Observation.Delivered;
 import io.viewq.simulator.observe.Observation.Logged;
@@ -24,6 +25,7 @@ import io.viewq.simulator.observe.Observation.Requested;
 import io.viewq.simulator.observe.Observation.Started;
 import io.viewq.simulator.observe.Observation.Synced;
 import io.viewq.simulator.observe.Observation.ViewDelivered;
+import io.viewq.simulator.observe.Observation.ViewLogged;
 import io.viewq.simulator.observe.Operation;
 import io.viewq.simulator.observe.ReplicaId;
 import java.util.HashMap;
@@ -52,6 +54,8 @@ final class Forgery {
       see(new Started(replica, replica.node().number(), SEATED, Checkpoint.ORIGIN));
       sync(replica, 1);
     }
+    see(new ViewLogged(A, view(1, 1, Epoch.NONE, View.Cause.FAILOVER, A, B, C)));
+    see(new Acknowledged(B, Epoch.NONE, 1, true));
     List.of(A, B, C).forEach(replica -> deliverView(replica, 1, A, B, C));
   }
 
@@ -94,23 +98,20 @@ final class Forgery {
 
   void deliverView(ReplicaId replica, long id, ReplicaId... members) {
     long next = history.reachedBy(replica).position() + 1;
-    List<NodeId> nodes = Stream.of(members).map(ReplicaId::node).toList();
-    Roster roster = new Roster(nodes.stream().map(node -> new Roster.Seat(node, SEATED)).toList());
-    View view =
-        new View(
-            id,
-            next,
-            Epoch.NONE,
-            nodes.getFirst(),
-            nodes,
-            roster,
-            View.Cause.FAILOVER,
-            "",
-            true,
-            0,
-            0);
+    deliver(replica, view(id, next, Epoch.NONE, View.Cause.FAILOVER, members));
+  }
+
+  void deliver(ReplicaId replica, View view) {
+    long next = view.index();
     var views = List.of(new Checkpoint.DeliveredView(view, next, 0));
     see(new ViewDelivered(replica, view, new Checkpoint(next, next, nowMillis, 0, views)));
+  }
+
+  /** Returns a view whose sequencer is its first member. */
+  static View view(long id, long index, Epoch epoch, View.Cause cause, ReplicaId... members) {
+    List<NodeId> nodes = Stream.of(members).map(ReplicaId::node).toList();
+    Roster roster = new Roster(nodes.stream().map(node -> new Roster.Seat(node, SEATED)).toList());
+    return new View(id, index, epoch, nodes.getFirst(), nodes, roster, cause, "", true, 0, 0);
   }
 
   Attempt ask(Request.Builder request) {

@@ -1,0 +1,119 @@
+package io.viewq.simulator.check;
+
+import io.viewq.group.Epoch;
+import io.viewq.group.Incarnation;
+import io.viewq.group.NodeId;
+import io.viewq.group.View;
+import io.viewq.simulator.observe.Observation;
+import io.viewq.simulator.observe.Observation.Promised;
+import io.viewq.simulator.observe.Observation.ProofLost;
+import io.viewq.simulator.observe.Observation.ViewDelivered;
+import io.viewq.simulator.observe.Observation.ViewLogged;
+import io.viewq.simulator.observe.ReplicaId;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Promises 5 and 7, as they bind a flush: it is judged by who had really promised when its view was
+ * appended. The view's members do not show that, since they include the absent.
+ */
+final class FlushChecker extends Checker {
+  /** The promises for one epoch, up to the moment that its view was appended. */
+  private static final class Poll {
+    final Map<NodeId, Incarnation> answered = new TreeMap<>();
+
+    /** Those who answered and cannot have forgotten it since. */
+    final Set<NodeId> bound = new TreeSet<>();
+
+    int mostBoundAtOnce;
+    boolean closed;
+  }
+
+  private final int size;
+  private final int majority;
+  private final Map<Epoch, Poll> polls = new HashMap<>();
+
+  FlushChecker(History history, int size) {
+    super(history);
+    this.size = size;
+    majority = size / 2 + 1;
+  }
+
+  @Override
+  public void observe(Observation observation) {
+    switch (observation) {
+      case Promised(var replica, var epoch) -> answer(pollOf(epoch), replica);
+      case ProofLost(var node) -> polls.values().forEach(poll -> poll.bound.remove(node));
+      case ViewLogged(var replica, var view) -> close(pollOf(view.epoch()), replica, view);
+      case ViewDelivered(var replica, var view, var after) when history.isNews(replica, after) ->
+          history
+              .head(replica.group())
+              .view()
+              .filter(previous -> !previous.epoch().equals(view.epoch()))
+              .ifPresent(previous -> check(pollOf(view.epoch()), previous, view));
+      default -> {}
+    }
+  }
+
+  private Poll pollOf(Epoch epoch) {
+    return polls.computeIfAbsent(epoch, _ -> new Poll());
+  }
+
+  private void answer(Poll poll, ReplicaId replica) {
+    if (!poll.closed) {
+      poll.answered.putIfAbsent(replica.node(), history.incarnationOf(replica));
+      poll.bound.add(replica.node());
+      poll.mostBoundAtOnce = Math.max(poll.mostBoundAtOnce, poll.bound.size());
+    }
+  }
+
+  private void close(Poll poll, ReplicaId candidate, View view) {
+    if (poll.closed) {
+      return;
+    }
+    poll.closed = true;
+    poll.answered.put(candidate.node(), history.incarnationOf(candidate));
+    int neededAtOnce =
+        switch (view.cause()) {
+          case COLD_START -> Math.min(majority + 1, size);
+          case FULL_ROSTER -> size;
+          default -> 0;
+        };
+    Set<NodeId> answered = poll.answered.keySet();
+    require(
+        answered.size() >= neededAtOnce,
+        "too few disks answered to outvote an old one",
+        view,
+        answered);
+    // The candidate was bound throughout.
+    require(
+        poll.mostBoundAtOnce + 1 >= neededAtOnce,
+        "a wider flush counted a promise that may have been forgotten",
+        view,
+        answered);
+  }
+
+  private void check(Poll poll, View previous, View view) {
+    if (view.cause() == View.Cause.RECOVERED) {
+      return;
+    }
+    Set<NodeId> answered = poll.answered.keySet();
+    require(
+        2 * previous.members().stream().filter(answered::contains).count()
+            > previous.members().size(),
+        "a flush lacked a majority of the previous view",
+        previous,
+        view,
+        answered);
+    if (view.cause() == View.Cause.FAILOVER || view.cause() == View.Cause.HANDOVER) {
+      long voters =
+          previous.roster().seats().stream()
+              .filter(seat -> seat.incarnation().equals(poll.answered.get(seat.node())))
+              .count();
+      require(voters >= majority, "a flush lacked a majority of voters", previous, view, answered);
+    }
+  }
+}
