@@ -200,9 +200,14 @@ public final class Node {
 
   /** Kills the process and damages its disk. */
   public void flipBit() {
+    diskToDamage().flipBit();
+  }
+
+  /** Kills the process, and returns its disk for the caller to flip bits in. */
+  public SimulatedDisk diskToDamage() {
     tamper("flipped bit");
     unreliable = true;
-    disk.flipBit();
+    return disk;
   }
 
   /** Ends every lasting fault, and starts the process if it is down. */

@@ -234,7 +234,7 @@ final class ForgetfulDiskScenariosTest extends DeviceStory {
 
   /** Damages the text in each segment that has it, and returns how many those are. */
   private int flipBitInLog(NodeId node, String text) throws IOException {
-    SimulatedDisk disk = story.node(node).disk();
+    SimulatedDisk disk = story.node(node).diskToDamage();
     int damaged = 0;
     for (String name : disk.list("log")) {
       try (DiskFile segment = disk.open("log/" + name)) {
