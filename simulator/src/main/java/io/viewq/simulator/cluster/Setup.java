@@ -51,6 +51,19 @@ public record Setup(
         dice.spread(100, 10_000));
   }
 
+  public Setup with(Tuning changed) {
+    return new Setup(
+        size,
+        groups,
+        changed,
+        logLimits,
+        retryWindowMillis,
+        cacheBytes,
+        saveMillis,
+        linkMicros,
+        syncMicros);
+  }
+
   public int majority() {
     return size / 2 + 1;
   }

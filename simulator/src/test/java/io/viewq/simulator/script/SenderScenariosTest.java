@@ -10,13 +10,16 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.group.Tuning;
 import io.viewq.group.View;
 import io.viewq.group.View.Cause;
+import io.viewq.group.message.Message.Ack;
 import io.viewq.group.message.Message.Submit;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.simulator.clients.Call;
 import io.viewq.simulator.cluster.Interception;
+import io.viewq.simulator.cluster.Setup;
 import io.viewq.simulator.observe.MessageId;
 import io.viewq.simulator.observe.Observation.Delivered;
 import io.viewq.simulator.observe.Observation.Multicast;
@@ -26,7 +29,10 @@ import org.junit.jupiter.api.Test;
 
 /** A sender's messages are delivered once, in order, and only while it is a member. */
 final class SenderScenariosTest {
-  private final Scenario story = Scenario.ofFive();
+  /** Room for a few bundles, so that a handful of unstable writes makes the next one wait. */
+  private static final Tuning NARROW = new Tuning(256, 256, 1 << 20);
+
+  private final Scenario story = Scenario.founded(Setup.plain(5).with(NARROW));
   private final Session device = story.openSession("device");
 
   @Test
@@ -51,6 +57,46 @@ final class SenderScenariosTest {
     assertThat(story.views().getLast().members()).contains(B);
     removal.release();
     assertNeverDelivered(x);
+  }
+
+  @Test
+  void nobodyDeliversAMessageThatWasWaitingForItsPlaceWhenItsSenderWasRemoved() {
+    Interception ghost = story.intercept(packets().from(B).of(Submit.class));
+    MessageId x = multicastFromBAndCrash(ghost);
+    story.runFor(ofMillis(7_700));
+    Interception acks = story.intercept(packets().of(Ack.class));
+    device.enqueue(A, "w".repeat(100));
+    device.enqueue(C, "y".repeat(100));
+    device.enqueue(D, "z".repeat(100));
+    story.runFor(ofMillis(20));
+    long endBefore = story.syncedIndex(A);
+
+    ghost.release();
+    story.runFor(ofMillis(20));
+    assertThat(story.syncedIndex(A)).as("the window is full").isEqualTo(endBefore);
+    story.runUntil("A orders the removal", () -> story.syncedIndex(A) > endBefore);
+    acks.release();
+
+    story.awaitView(A, C, D, E);
+    assertThat(story.views().getLast().index()).isEqualTo(endBefore + 1);
+    assertNeverDelivered(x);
+  }
+
+  @Test
+  void aRemovedMemberThatLivesSendsItsMessageAgainOnlyOnceItHasRejoined() {
+    story.partition(B);
+    device.enqueue(B, "x");
+    story.awaitSent("B multicasts x", packets().from(B).of(Submit.class));
+    MessageId x = story.seen(Multicast.class).getLast().message();
+    story.awaitView(A, C, D, E);
+
+    story.finish();
+    View rejoined = story.views().getLast();
+    assertThat(rejoined.cause()).isEqualTo(Cause.JOINED);
+    assertThat(story.seen(Delivered.class))
+        .filteredOn(delivered -> delivered.messages().contains(x))
+        .hasSize(5)
+        .allMatch(delivered -> delivered.after().index() > rejoined.index());
   }
 
   @Test
