@@ -5,6 +5,7 @@ import io.viewq.protocol.Zones;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.server.loop.IoLoop;
+import io.viewq.server.loop.ReplyBacklog;
 import io.viewq.server.peer.BadFrameException;
 import io.viewq.server.peer.Link;
 import java.nio.ByteBuffer;
@@ -16,11 +17,13 @@ final class Guest implements Link.Listener {
   private final IoLoop loop;
   private final Replicas replicas;
   private final int groups;
+  private final ReplyBacklog backlog;
   // Bounded by the dispatchers, which refuse claims when too many wait.
   private final Map<Long, RemoteCaller> waitingClaims = new HashMap<>();
   private volatile boolean hasLeft;
 
-  Guest(IoLoop loop, Replicas replicas, int groups) {
+  Guest(IoLoop loop, Replicas replicas, int groups, ReplyBacklog backlog) {
+    this.backlog = backlog;
     this.loop = loop;
     this.replicas = replicas;
     this.groups = groups;
@@ -76,10 +79,12 @@ final class Guest implements Link.Listener {
 
     @Override
     public void reply(Reply reply) {
+      Reply queued = backlog.add(reply);
       loop.execute(
           () -> {
+            backlog.remove(queued);
             waitingClaims.remove(id);
-            new RelayFrame.Answer(id, replicas.sequencerOf(group), reply).sendOn(link);
+            new RelayFrame.Answer(id, replicas.sequencerOf(group), queued).sendOn(link);
           });
     }
 

@@ -8,6 +8,7 @@ import io.viewq.protocol.Zones;
 import io.viewq.server.config.Placement;
 import io.viewq.server.loop.Budget;
 import io.viewq.server.loop.IoLoop;
+import io.viewq.server.loop.ReplyBacklog;
 import io.viewq.server.peer.Dialer;
 import io.viewq.server.peer.Identity;
 import io.viewq.server.peer.PeerPort;
@@ -41,6 +42,7 @@ public final class Router implements AutoCloseable {
   private final IoLoop loop;
   private final Dialer dialer;
   private final Budget budget = new Budget(ERRAND_BYTES);
+  private final ReplyBacklog backlog = new ReplyBacklog(ERRAND_BYTES);
   private final AtomicIntegerArray sequencersSeen;
   private final LongAdder passedOn = new LongAdder();
   private final Map<NodeId, Route> routes = new HashMap<>();
@@ -64,7 +66,8 @@ public final class Router implements AutoCloseable {
 
   public PeerPort.Acceptor acceptor() {
     return new PeerPort.Acceptor(
-        loop, connection -> connection.open(new Guest(loop, replicas, placement.groups())));
+        loop,
+        connection -> connection.open(new Guest(loop, replicas, placement.groups(), backlog)));
   }
 
   /** See {@link io.viewq.server.api.Backend#submit}. */

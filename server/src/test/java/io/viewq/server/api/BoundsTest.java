@@ -20,6 +20,7 @@ import io.viewq.server.api.HttpSocket.Answer;
 import io.viewq.server.api.connection.PortLimits;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -103,6 +104,25 @@ class BoundsTest {
     second.reply(HUGE_REPLY);
 
     eventually(second.caller()::isGone);
+  }
+
+  @Test
+  void largeRepliesThatComeFasterThanTheyAreSentAreReplacedByAnError() throws Exception {
+    node = new TestPorts(new PortLimits(MANY, 64 << 20, LONG, MANY, MANY));
+    Queue<Call> calls = node.backend.calls;
+    node.backend.afterSubmit =
+        () -> {
+          if (calls.size() == 2) {
+            calls.remove().reply(HUGE_REPLY);
+            calls.remove().reply(HUGE_REPLY);
+          }
+        };
+    NativeSocket client = node.greeted().send(read(1)).send(read(2));
+
+    assertThat(client.receive().hasTask()).isTrue();
+    assertThat(client.receive().getFailure().getCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    client.send(read(3)).send(read(4));
+    assertThat(client.receive().hasTask()).isTrue();
   }
 
   @Test

@@ -35,6 +35,10 @@ final class FakeBackend implements Backend {
 
   final BlockingQueue<Call> calls = new LinkedBlockingQueue<>();
   volatile boolean ready = true;
+
+  /** Runs on the connection's thread after each request, and so holds up its replies. */
+  volatile Runnable afterSubmit = () -> {};
+
   volatile CompletableFuture<List<ReplicaState>> replicas = new CompletableFuture<>();
 
   Call nextCall() throws InterruptedException {
@@ -46,6 +50,7 @@ final class FakeBackend implements Backend {
   @Override
   public void submit(ValidRequest request, Caller caller) {
     calls.add(new Call(request.request(), caller));
+    afterSubmit.run();
   }
 
   @Override

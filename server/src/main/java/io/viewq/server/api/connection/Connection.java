@@ -147,7 +147,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
 
   /** Writes a reply. Returns true for the first since {@link #proceed}, which is then due. */
   final boolean deliver(Exchange exchange) {
-    Reply reply = exchange.answer();
+    Reply reply = exchange.takeReply();
     loop.metrics().answered(port, exchange, reply);
     guarded(
         () -> {

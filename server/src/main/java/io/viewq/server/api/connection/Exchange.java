@@ -29,7 +29,7 @@ public final class Exchange implements Caller {
   @Override
   public void reply(Reply reply) {
     Invariant.check(this.reply == null, "A request got a second reply");
-    this.reply = reply;
+    this.reply = connection.loop().backlog().add(reply);
     connection.loop().post(this);
   }
 
@@ -63,7 +63,11 @@ public final class Exchange implements Caller {
     return startNanos;
   }
 
-  Reply answer() {
-    return requireNonNull(reply);
+  /** Hands the reply over, once, and lets go of it: an exchange may be kept for long. */
+  Reply takeReply() {
+    Reply taken = requireNonNull(reply);
+    reply = Reply.getDefaultInstance();
+    connection.loop().backlog().remove(taken);
+    return taken;
   }
 }

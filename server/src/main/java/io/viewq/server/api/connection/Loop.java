@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.socket.SocketChannel;
 import io.netty.util.concurrent.EventExecutor;
+import io.viewq.server.loop.ReplyBacklog;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -23,10 +24,14 @@ public final class Loop {
   /** Deadlines are counted in sweeps, so a pause of the process is not held against clients. */
   static final int SWEEPS_OF_PATIENCE = 30;
 
+  /** The replies that wait for one loop may take this fraction of what all buffers may. */
+  private static final int BACKLOG_DIVISOR = 4;
+
   private final EventExecutor thread;
   private final PortLimits limits;
   private final Allowance seats;
   private final Allowance buffers;
+  private final ReplyBacklog backlog;
   private final PortMetrics metrics;
   private final Set<Connection> connections = new HashSet<>();
   private final List<Connection> answered = new ArrayList<>();
@@ -47,6 +52,7 @@ public final class Loop {
     this.limits = limits;
     this.seats = seats;
     this.buffers = buffers;
+    this.backlog = new ReplyBacklog(limits.bufferedBytes() / BACKLOG_DIVISOR);
     this.metrics = metrics;
     long periodNanos = limits.patience().toNanos() / SWEEPS_OF_PATIENCE;
     this.sweeps = thread.scheduleWithFixedDelay(this::sweep, periodNanos, periodNanos, NANOSECONDS);
@@ -62,6 +68,10 @@ public final class Loop {
 
   Allowance buffers() {
     return buffers;
+  }
+
+  ReplyBacklog backlog() {
+    return backlog;
   }
 
   void admit(SocketChannel channel, Connections.Factory protocol) {
