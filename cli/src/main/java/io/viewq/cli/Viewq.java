@@ -11,6 +11,7 @@ import io.viewq.cli.admin.RecoverCommand;
 import io.viewq.cli.admin.StatusCommand;
 import io.viewq.cli.bench.BenchCommand;
 import io.viewq.cli.demo.DemoCommand;
+import io.viewq.cli.faults.FaultsCommand;
 import io.viewq.cli.text.Terminal;
 import io.viewq.cli.zone.DeviceCommands;
 import io.viewq.cli.zone.EnqueueCommand;
@@ -53,6 +54,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       UpCommand.class,
       DemoCommand.class,
       BenchCommand.class,
+      FaultsCommand.class,
       StatusCommand.class,
       RecoverCommand.class,
       EnqueueCommand.class,

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Copies and deletes directory trees that no process is writing to. */
-final class Directories {
+public final class Directories {
   private Directories() {}
 
   static void copy(Path from, Path to) throws IOException {
@@ -17,7 +17,7 @@ final class Directories {
     }
   }
 
-  static void delete(Path root) throws IOException {
+  public static void delete(Path root) throws IOException {
     if (Files.exists(root)) {
       for (Path path : parentsFirst(root).reversed()) {
         Files.delete(path);

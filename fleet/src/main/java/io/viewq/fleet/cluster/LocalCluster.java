@@ -72,6 +72,11 @@ public final class LocalCluster implements AutoCloseable {
     if (!Files.exists(directory.resolve(ClusterDirectory.CLIENT_FILE))) {
       ClusterDirectory.create(directory, newConfig(Ports.from(firstPort, shape.nodes()), shape));
     }
+    return open(directory);
+  }
+
+  /** Opens the cluster in a directory, which it leaves in place. */
+  public static LocalCluster open(Path directory) {
     return new LocalCluster(Launcher.current(), directory, false);
   }
 

@@ -92,6 +92,10 @@ public final class LocalNode {
     started().signal("CONT");
   }
 
+  public boolean hasDisk() {
+    return Files.exists(data());
+  }
+
   /** Empties a stopped node's disk. */
   public void wipe() throws IOException {
     requireStopped();

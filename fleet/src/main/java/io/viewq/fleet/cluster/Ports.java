@@ -10,7 +10,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
 /** Chooses the addresses of local nodes. */
-final class Ports {
+public final class Ports {
   private static final int SPACING = 10;
   // Below Linux's ephemeral range, or an outgoing connection could take a stopped node's port.
   private static final int LOWEST = 10_000;
@@ -25,7 +25,8 @@ final class Ports {
         .toList();
   }
 
-  static List<Address> free(int nodes) throws IOException {
+  /** Returns addresses on 127.0.0.1 whose ports are free now. */
+  public static List<Address> free(int nodes) throws IOException {
     for (int i = 0; i < TRIES; i++) {
       int first = ThreadLocalRandom.current().nextInt(LOWEST, HIGHEST - nodes * SPACING);
       List<Address> ports = from(first, nodes);

@@ -1,0 +1,49 @@
+package io.viewq.fleet.audit;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import io.viewq.fleet.audit.Findings.Evidence;
+import io.viewq.fleet.audit.model.Rule;
+import io.viewq.fleet.history.Entry.Fault;
+import io.viewq.fleet.history.Entry.Replica;
+import io.viewq.fleet.history.Entry.Settled;
+import io.viewq.fleet.history.Entry.Trouble;
+import io.viewq.fleet.history.History;
+import io.viewq.fleet.history.Text;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+
+/** Checks a whole record. */
+public final class Audit {
+  private Audit() {}
+
+  public static Findings of(Path record) throws IOException {
+    History history = new History(record);
+    Findings findings = new Findings();
+    history.notes(Fault.class).forEach(_ -> findings.saw(Evidence.FAULTS));
+    for (Trouble trouble : history.notes(Trouble.class)) {
+      findings.violation(
+          Rule.PROGRESS, "at " + Text.time(trouble.atNanos()) + ", " + trouble.what());
+    }
+    long settledNanos =
+        history.notes(Settled.class).stream()
+            .mapToLong(Settled::atNanos)
+            .min()
+            .orElse(Long.MAX_VALUE);
+    if (settledNanos == Long.MAX_VALUE) {
+      findings.violation(Rule.PROGRESS, "the run did not reach its final state");
+    }
+    for (int group : history.groups()) {
+      new GroupAudit(history, findings).check(history.exchanges(group));
+    }
+    Map<Integer, List<Replica>> reports =
+        history.notes(Replica.class).stream().collect(groupingBy(Replica::group));
+    for (int group = 0; group < history.setup().groups(); group++) {
+      new ReplicaAudit(group, history.setup().replicas(), findings)
+          .check(reports.getOrDefault(group, List.of()), settledNanos);
+    }
+    return findings;
+  }
+}

@@ -1,0 +1,173 @@
+package io.viewq.fleet.audit;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.viewq.fleet.audit.Findings.Evidence;
+import io.viewq.fleet.audit.model.Objection;
+import io.viewq.fleet.audit.model.Rule;
+import io.viewq.fleet.audit.model.Step;
+import io.viewq.fleet.audit.model.ZoneModel;
+import io.viewq.fleet.history.Entry.Blackout;
+import io.viewq.fleet.history.Entry.Exchange;
+import io.viewq.fleet.history.Entry.Settled;
+import io.viewq.fleet.history.History;
+import io.viewq.fleet.history.Text;
+import io.viewq.protocol.wire.Request;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Puts one group's exchanges in position order, and checks that order and what happened in it. */
+final class GroupAudit {
+  private record OperationId(String session, long seq) {}
+
+  private final History history;
+  private final Findings findings;
+  private final long windowNanos;
+  private final List<Step> steps = new ArrayList<>();
+  private final Map<String, ZoneModel> models = new HashMap<>();
+
+  /** By zone, the time from which the model cannot know its state. */
+  private final Map<String, Long> unknownFromNanos = new HashMap<>();
+
+  GroupAudit(History history, Findings findings) {
+    this.history = history;
+    this.findings = findings;
+    windowNanos = MILLISECONDS.toNanos(history.setup().retryWindowMillis());
+  }
+
+  void check(List<Exchange> exchanges) {
+    collectSteps(exchanges);
+    steps.sort(
+        Comparator.comparingLong(Step::position)
+            .thenComparing(step -> !step.isWrite())
+            .thenComparingLong(Step::sentNanos));
+    long[] knownByNanos = checkRealTime();
+    for (int i = 0; i < steps.size(); i++) {
+      replay(steps.get(i), knownByNanos[i]);
+    }
+    exchanges.stream()
+        .filter(exchange -> exchange.request().hasWrite() && exchange.reply().getReplayed())
+        .forEach(this::checkRevoked);
+    history.notes(Blackout.class).forEach(this::checkNoneServed);
+    history.notes(Settled.class).forEach(this::checkDelaysEnded);
+  }
+
+  private void collectSteps(List<Exchange> exchanges) {
+    Sessions sessions = new Sessions(windowNanos, findings);
+    Map<OperationId, Operation> operations = new LinkedHashMap<>();
+    for (Exchange exchange : exchanges) {
+      findings.saw(Evidence.EXCHANGES);
+      Request request = exchange.request();
+      if (request.hasWrite() || request.hasResolve()) {
+        operations.computeIfAbsent(idOf(request), _ -> new Operation()).add(exchange);
+      } else if (request.hasOpenSession()) {
+        sessions.add(exchange);
+      } else if (exchange.isAnswered()) {
+        findings.saw(Evidence.READS_ANSWERED);
+        steps.add(
+            new Step(request, exchange.reply(), exchange.sentNanos(), exchange.receivedNanos()));
+      }
+    }
+    steps.addAll(sessions.checkOpenings());
+    for (Operation operation : operations.values()) {
+      operation.check(windowNanos, findings);
+      sessions.check(operation);
+      operation.step().ifPresent(steps::add);
+      if (operation.decision().isEmpty()) {
+        operation.firstLiveCopy().ifPresent(copy -> undecided(operation, copy));
+      }
+    }
+  }
+
+  private static OperationId idOf(Request request) {
+    return request.hasWrite()
+        ? new OperationId(request.getWrite().getSession(), request.getWrite().getSeq())
+        : new OperationId(request.getResolve().getSession(), request.getResolve().getSeq());
+  }
+
+  private void undecided(Operation operation, Exchange copy) {
+    String zone = copy.request().getZone();
+    if (!operation.hasExpired()) {
+      findings.violation(Rule.PROGRESS, "an operation was never decided", copy);
+    } else {
+      findings.saw(Evidence.OPERATIONS_EXPIRED_UNDECIDED);
+      if (!unknownFromNanos.containsKey(zone)) {
+        findings.gap(
+            "%s was replayed only up to %s: an outage outlasted an operation's retry window"
+                .formatted(zone, Text.time(copy.sentNanos())));
+      }
+    }
+    unknownFromNanos.merge(zone, copy.sentNanos(), Math::min);
+  }
+
+  /** Returns, for each step, when a client first heard of it or of any later one. */
+  private long[] checkRealTime() {
+    long[] knownByNanos = new long[steps.size()];
+    Step firstHeard = null;
+    for (int i = steps.size() - 1; i >= 0; i--) {
+      Step step = steps.get(i);
+      // Reads of one position are sorted by sending, so none precedes one that ended before it.
+      if (firstHeard != null && firstHeard.receivedNanos() < step.sentNanos()) {
+        findings.violation(Rule.REAL_TIME, step + ", though earlier " + firstHeard);
+      }
+      if (i > 0 && step.isWrite() && steps.get(i - 1).position() == step.position()) {
+        findings.violation(Rule.REAL_TIME, step + " shares its position with " + steps.get(i - 1));
+      }
+      if (firstHeard == null || step.receivedNanos() < firstHeard.receivedNanos()) {
+        firstHeard = step;
+      }
+      knownByNanos[i] = firstHeard.receivedNanos();
+    }
+    return knownByNanos;
+  }
+
+  private void replay(Step step, long knownByNanos) {
+    String zone = step.request().getZone();
+    if (knownByNanos >= unknownFromNanos.getOrDefault(zone, Long.MAX_VALUE)) {
+      return;
+    }
+    try {
+      models.computeIfAbsent(zone, _ -> new ZoneModel()).take(step, knownByNanos);
+      findings.saw(Evidence.STEPS_REPLAYED_ON_THE_MODEL);
+    } catch (Objection objection) {
+      findings.violation(objection.rule(), objection.getMessage() + ", but " + step);
+      unknownFromNanos.put(zone, Long.MIN_VALUE);
+    }
+  }
+
+  private void checkRevoked(Exchange replay) {
+    ZoneModel model = models.get(replay.request().getZone());
+    if (model == null || unknownFromNanos.containsKey(replay.request().getZone())) {
+      return;
+    }
+    if (replay.reply().getRevokedCount() > 0) {
+      findings.saw(Evidence.REPLAYS_WITH_REVOKED_TASKS);
+    }
+    try {
+      model.checkRevoked(replay);
+    } catch (Objection objection) {
+      findings.violation(objection.rule(), String.valueOf(objection.getMessage()), replay);
+    }
+  }
+
+  private void checkNoneServed(Blackout blackout) {
+    for (Step step : steps) {
+      if (step.sentNanos() > blackout.fromNanos() && step.receivedNanos() < blackout.toNanos()) {
+        findings.violation(Rule.MAJORITY, "most nodes were down, but " + step);
+      }
+    }
+  }
+
+  private void checkDelaysEnded(Settled settled) {
+    for (Step step : steps) {
+      if (step.sentNanos() > settled.atNanos()
+          && step.reply().getQueues().getQueuesList().stream().anyMatch(q -> q.getDelayed() > 0)) {
+        findings.violation(Rule.TIMER, "every delay should have ended, but " + step);
+      }
+    }
+  }
+}

@@ -1,0 +1,145 @@
+package io.viewq.fleet.audit.model;
+
+import static io.viewq.protocol.wire.TaskState.CANCELLED;
+import static io.viewq.protocol.wire.TaskState.CLAIMED;
+import static io.viewq.protocol.wire.TaskState.COMPLETED;
+import static io.viewq.protocol.wire.TaskState.DEAD;
+import static io.viewq.protocol.wire.TaskState.DELAYED;
+import static io.viewq.protocol.wire.TaskState.OVERDUE;
+import static io.viewq.protocol.wire.TaskState.READY;
+
+import com.google.protobuf.ByteString;
+import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.TaskInfo;
+import io.viewq.protocol.wire.TaskState;
+import org.jspecify.annotations.Nullable;
+
+/** A task as last known. If it has a timer that is due, it may have moved on unseen. */
+final class Task {
+  /** A delay or a lease, which cannot end before its time on the recorder's clock. */
+  static final class Timer {
+    final Task task;
+    final long earliestNanos;
+
+    /** The first tick at which it could have ended; 0 until then. */
+    long dueTick;
+
+    Timer(Task task, long earliestNanos) {
+      this.task = task;
+      this.earliestNanos = earliestNanos;
+    }
+  }
+
+  final @Nullable String lock;
+  final @Nullable String replyTo;
+  String id;
+  ByteString payload;
+  Queue queue;
+  long priority;
+  TaskState state = TaskState.TASK_STATE_UNSPECIFIED;
+  int attempt;
+  boolean cancelRequested;
+
+  /** The current or last holder. */
+  String holder = "";
+
+  long token;
+  @Nullable ByteString result;
+  @Nullable Timer timer;
+  // It became ready between these ticks, which differ only if a timer made it so.
+  long readyFromTick;
+  long readyByTick;
+
+  Task(String id, Queue queue, NewTask given) {
+    this.id = id;
+    this.queue = queue;
+    payload = given.getPayload();
+    priority = given.getPriority();
+    lock = given.hasLock() ? given.getLock() : null;
+    replyTo = given.hasReplyTo() ? given.getReplyTo() : null;
+  }
+
+  static boolean isHeld(TaskState state) {
+    return state == CLAIMED || state == OVERDUE;
+  }
+
+  static boolean isFinished(TaskState state) {
+    return state == COMPLETED || state == CANCELLED;
+  }
+
+  boolean isDue() {
+    return timer != null && timer.dueTick > 0;
+  }
+
+  /** Whether the end of its lease would take it from its holder. */
+  boolean canLapse() {
+    return state == CLAIMED && queue.requeuesOverdue();
+  }
+
+  boolean isSurelyAheadOf(Task other) {
+    return priority != other.priority
+        ? priority < other.priority
+        : readyByTick < other.readyFromTick;
+  }
+
+  TaskState stateAfterRequeue(long delayMillis) {
+    if (cancelRequested) {
+      return CANCELLED;
+    }
+    if (attempt >= queue.settings.getMaxAttempts()) {
+      return DEAD;
+    }
+    return delayMillis > 0 ? DELAYED : READY;
+  }
+
+  TaskState stateAfterTimer() {
+    if (state == DELAYED) {
+      return READY;
+    }
+    return canLapse() ? stateAfterRequeue(0) : OVERDUE;
+  }
+
+  ClaimedTask asClaim(long leaseMillis) {
+    ClaimedTask.Builder claim =
+        ClaimedTask.newBuilder()
+            .setId(id)
+            .setQueue(queue.name)
+            .setPayload(payload)
+            .setPriority(priority)
+            .setAttempt(attempt)
+            .setToken(token)
+            .setLeaseMs(leaseMillis);
+    return (lock == null ? claim : claim.setLock(lock)).build();
+  }
+
+  /** Returns what a read must show, which is {@code shown} wherever the API leaves it open. */
+  TaskInfo asInfo(TaskInfo shown) {
+    TaskInfo.Builder info =
+        shown.toBuilder()
+            .setId(id)
+            .setQueue(queue.name)
+            .setState(state)
+            .setPriority(priority)
+            .setAttempt(attempt)
+            .clearPayload()
+            .clearResult();
+    if (state != CANCELLED) {
+      info.setCancelRequested(cancelRequested);
+    }
+    if (isFinished(state)) {
+      return (result == null ? info : info.setResult(result)).build();
+    }
+    info.setPayload(payload).clearLock().clearHolder();
+    if (lock != null) {
+      info.setLock(lock);
+    }
+    return (isHeld(state) ? info.setHolder(holder) : info).build();
+  }
+
+  @Override
+  public String toString() {
+    return "%s (%s in %s, priority %d, last holder '%s')"
+        .formatted(id, state.name(), queue.name, priority, holder);
+  }
+}

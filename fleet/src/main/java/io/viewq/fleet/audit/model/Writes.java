@@ -1,0 +1,199 @@
+package io.viewq.fleet.audit.model;
+
+import static io.viewq.protocol.wire.ErrorCode.STALE_TOKEN;
+import static io.viewq.protocol.wire.ErrorCode.TASK_NOT_FOUND;
+import static io.viewq.protocol.wire.ErrorCode.TASK_UNAVAILABLE;
+import static io.viewq.protocol.wire.TaskState.CANCELLED;
+import static io.viewq.protocol.wire.TaskState.CLAIMED;
+import static io.viewq.protocol.wire.TaskState.COMPLETED;
+import static io.viewq.protocol.wire.TaskState.DEAD;
+import static io.viewq.protocol.wire.TaskState.DELAYED;
+import static io.viewq.protocol.wire.TaskState.READY;
+
+import io.viewq.protocol.wire.Changed;
+import io.viewq.protocol.wire.Complete;
+import io.viewq.protocol.wire.Completed;
+import io.viewq.protocol.wire.Configure;
+import io.viewq.protocol.wire.Configured;
+import io.viewq.protocol.wire.Enqueue;
+import io.viewq.protocol.wire.Enqueued;
+import io.viewq.protocol.wire.EnqueuedTask;
+import io.viewq.protocol.wire.Failure;
+import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Requeue;
+import io.viewq.protocol.wire.TaskState;
+import io.viewq.protocol.wire.Update;
+import io.viewq.protocol.wire.Write;
+
+/** Checks each verb's result, and then does what the verb does. */
+final class Writes {
+  private final Board board;
+  private final Claiming claiming;
+
+  Writes(Board board) {
+    this.board = board;
+    claiming = new Claiming(board);
+  }
+
+  void apply(Write write, String worker, Reply reply) {
+    switch (write.getCommandCase()) {
+      case ENQUEUE -> enqueue(write.getEnqueue(), reply.getEnqueued());
+      case CONFIGURE -> configure(write.getConfigure(), reply.getConfigured());
+      case CLAIM -> {
+        if (!reply.hasClaims()) {
+          throw new Objection(Rule.RESULT, "expected a list of tasks");
+        }
+        claiming.fromQueues(write.getClaim(), worker, reply.getClaims().getTasksList());
+      }
+      default -> onTask(write, worker, reply);
+    }
+  }
+
+  private void enqueue(Enqueue enqueue, Enqueued result) {
+    if (result.getTasksCount() != enqueue.getTasksCount()) {
+      throw new Objection(Rule.RESULT, "expected a result for each task");
+    }
+    for (int i = 0; i < enqueue.getTasksCount(); i++) {
+      NewTask given = enqueue.getTasks(i);
+      String id = given.hasId() ? given.getId() : result.getTasks(i).getId();
+      boolean isNew = board.find(id) == null;
+      if (!isNew && !given.hasId()) {
+        throw new Objection(Rule.RESULT, "the made-up id " + id + " was taken");
+      }
+      Objection.requireSame(
+          EnqueuedTask.newBuilder().setId(id).setCreated(isNew).build(), result.getTasks(i));
+      if (isNew) {
+        board.add(id, enqueue.getQueue(), given);
+      }
+    }
+  }
+
+  private void configure(Configure configure, Configured result) {
+    Queue queue = board.queue(configure.getQueue());
+    queue.configure(configure);
+    Objection.requireSame(
+        Configured.newBuilder().setQueue(queue.name).setSettings(queue.settings).build(), result);
+  }
+
+  private void onTask(Write write, String worker, Reply reply) {
+    Task task = board.find(subject(write));
+    Reply gist = gist(write, reply);
+    if (task == null) {
+      Objection.requireSame(failure(Failure.newBuilder().setCode(TASK_NOT_FOUND)), gist);
+    } else if (gist.getFailure().getCode() == TASK_NOT_FOUND) {
+      throw new Objection(Rule.LOST_TASK, "the zone has " + task);
+    } else if (write.hasClaimTask()) {
+      claiming.scanned(write.getClaimTask(), task, worker, reply);
+    } else {
+      board.explain(task, state -> result(write, task, state).equals(gist));
+      Objection.requireSame(result(write, task, task.state), gist);
+      if (!reply.hasFailure()) {
+        change(write, task, worker, reply);
+      }
+    }
+  }
+
+  private static String subject(Write write) {
+    return switch (write.getCommandCase()) {
+      case CLAIM_TASK -> write.getClaimTask().getTask();
+      case COMPLETE -> write.getComplete().getTask();
+      case REQUEUE -> write.getRequeue().getTask();
+      case EXTEND -> write.getExtend().getTask();
+      case CANCEL -> write.getCancel().getTask();
+      case RELEASE -> write.getRelease().getTask();
+      case UPDATE -> write.getUpdate().getTask();
+      default -> throw new IllegalArgumentException(write.getCommandCase() + " names no task");
+    };
+  }
+
+  /** Leaves out of a reply what is checked elsewhere, and what the API leaves open. */
+  private static Reply gist(Write write, Reply reply) {
+    if (reply.hasFailure()) {
+      return failure(reply.getFailure().toBuilder().clearMessage().clearHolder());
+    }
+    if (reply.hasCompleted() && reply.getCompleted().hasNext() == write.getComplete().hasNext()) {
+      return changed(COMPLETED);
+    }
+    return reply.getChanged().getState() == CANCELLED
+        ? changed(CANCELLED)
+        : Reply.newBuilder().setChanged(reply.getChanged()).build();
+  }
+
+  /** Returns the gist of the result that the write has if the task is in the given state. */
+  private static Reply result(Write write, Task task, TaskState state) {
+    Reply stale = failure(Failure.newBuilder().setCode(STALE_TOKEN));
+    Reply unavailable = failure(Failure.newBuilder().setCode(TASK_UNAVAILABLE).setState(state));
+    boolean held = Task.isHeld(state);
+    return switch (write.getCommandCase()) {
+      case COMPLETE ->
+          held && write.getComplete().getToken() == task.token ? changed(COMPLETED) : stale;
+      case REQUEUE ->
+          held && write.getRequeue().getToken() == task.token
+              ? changed(task.stateAfterRequeue(write.getRequeue().getDelayMs()))
+              : stale;
+      case EXTEND ->
+          held && write.getExtend().getToken() == task.token
+              ? stillHeld(CLAIMED, task.cancelRequested)
+              : stale;
+      case CANCEL ->
+          Task.isFinished(state) ? unavailable : held ? stillHeld(state, true) : changed(CANCELLED);
+      case RELEASE ->
+          held || state == DEAD ? changed(task.cancelRequested ? CANCELLED : READY) : unavailable;
+      default -> state == READY || state == DELAYED ? changed(state) : unavailable;
+    };
+  }
+
+  private void change(Write write, Task task, String worker, Reply reply) {
+    TaskState state = reply.getChanged().getState();
+    switch (write.getCommandCase()) {
+      case COMPLETE -> complete(write.getComplete(), task, worker, reply.getCompleted());
+      case REQUEUE -> {
+        Requeue requeue = write.getRequeue();
+        task.priority = requeue.hasPriority() ? requeue.getPriority() : task.priority;
+        board.move(task, state, state == DELAYED ? requeue.getDelayMs() : 0);
+      }
+      case EXTEND ->
+          board.move(task, CLAIMED, task.queue.leaseMillis(write.getExtend().getLeaseMs()));
+      case CANCEL -> {
+        task.cancelRequested = true;
+        if (state == CANCELLED) {
+          board.move(task, CANCELLED, 0);
+        }
+      }
+      case RELEASE -> {
+        task.attempt = task.state == DEAD ? 0 : task.attempt;
+        board.move(task, state, 0);
+      }
+      default -> {
+        Update update = write.getUpdate();
+        board.refile(
+            task,
+            update.hasQueue() ? board.queue(update.getQueue()) : task.queue,
+            update.hasPriority() ? update.getPriority() : task.priority);
+      }
+    }
+  }
+
+  private void complete(Complete complete, Task task, String worker, Completed result) {
+    task.result = complete.hasResult() ? complete.getResult() : null;
+    board.move(task, COMPLETED, 0);
+    if (complete.hasNext()) {
+      claiming.fromQueues(complete.getNext(), worker, result.getNext().getTasksList());
+    }
+  }
+
+  private static Reply failure(Failure.Builder failure) {
+    return Reply.newBuilder().setFailure(failure).build();
+  }
+
+  private static Reply changed(TaskState state) {
+    return Reply.newBuilder().setChanged(Changed.newBuilder().setState(state)).build();
+  }
+
+  private static Reply stillHeld(TaskState state, boolean cancelRequested) {
+    return Reply.newBuilder()
+        .setChanged(Changed.newBuilder().setState(state).setCancelRequested(cancelRequested))
+        .build();
+  }
+}

@@ -1,0 +1,72 @@
+package io.viewq.fleet.audit.model;
+
+import io.viewq.fleet.audit.model.Board.Span;
+import io.viewq.fleet.history.Entry.Exchange;
+import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.Claims;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * One zone, replayed in position order.
+ *
+ * <p>The end of a lease leaves no trace in a record, so the model relies on the fleet to keep it
+ * unambiguous: a queue's {@code on_overdue} and {@code max_attempts} stay as first set, and tasks
+ * that can lapse have no {@code reply_to} and are never released.
+ */
+public final class ZoneModel {
+  private final Board board = new Board();
+  private final Writes writes = new Writes(board);
+  private final Reads reads = new Reads(board);
+  private final Map<String, String> workerBySession = new HashMap<>();
+  private final Map<String, String> sessionByWorker = new HashMap<>();
+
+  /**
+   * Takes the next step.
+   *
+   * @param byNanos when some client first heard of this position or a later one
+   * @throws Objection if the step's answer is wrong
+   */
+  public void take(Step step, long byNanos) {
+    board.advance(new Span(step.sentNanos(), byNanos));
+    Request request = step.request();
+    if (request.hasWrite()) {
+      writes.apply(request.getWrite(), workerOf(request.getWrite().getSession()), step.reply());
+      return;
+    }
+    reads.check(request, step.reply());
+    if (request.hasOpenSession()) {
+      String session = step.reply().getSessionOpened().getSession();
+      String worker = request.getOpenSession().getWorker();
+      if (workerBySession.putIfAbsent(session, worker) == null) {
+        sessionByWorker.put(worker, session);
+      } else if (step.isWrite()) {
+        throw new Objection(Rule.SESSION, "the session has been issued before");
+      }
+    }
+  }
+
+  /** Checks the {@code revoked} of a replayed claim, once all steps have been taken. */
+  public void checkRevoked(Exchange replay) {
+    Reply reply = replay.reply();
+    Claims claims = reply.hasCompleted() ? reply.getCompleted().getNext() : reply.getClaims();
+    for (ClaimedTask task : claims.getTasksList()) {
+      Span end = board.endOfHold(task.getToken());
+      boolean revoked = reply.getRevokedList().contains(task.getId());
+      if (revoked ? end.fromNanos() > replay.receivedNanos() : end.toNanos() < replay.sentNanos()) {
+        throw new Objection(
+            Rule.REVOKED, task.getId() + (revoked ? " was still held" : " was no longer held"));
+      }
+    }
+  }
+
+  private String workerOf(String session) {
+    String worker = workerBySession.get(session);
+    if (worker == null || !session.equals(sessionByWorker.get(worker))) {
+      throw new Objection(Rule.SESSION, "the session is superseded, or not yet open");
+    }
+    return worker;
+  }
+}

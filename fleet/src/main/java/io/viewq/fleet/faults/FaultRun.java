@@ -1,0 +1,159 @@
+package io.viewq.fleet.faults;
+
+import io.viewq.fleet.FleetException;
+import io.viewq.fleet.cluster.Directories;
+import io.viewq.fleet.cluster.LocalCluster;
+import io.viewq.fleet.cluster.LocalNode;
+import io.viewq.fleet.cluster.Ports;
+import io.viewq.fleet.history.Entry.Fault;
+import io.viewq.fleet.history.Entry.Settled;
+import io.viewq.fleet.history.Entry.Setup;
+import io.viewq.fleet.history.Entry.Trouble;
+import io.viewq.fleet.history.Recorder;
+import io.viewq.fleet.history.Text;
+import io.viewq.fleet.traffic.Traffic;
+import io.viewq.protocol.wire.ClusterMap;
+import io.viewq.server.config.Address;
+import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.config.ClusterDirectory;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/** One run, which leaves its record, and a local cluster's files, in a directory. */
+public final class FaultRun {
+  /** The record's name in the run's directory. */
+  public static final String RECORD = "record.bin";
+
+  private static final int NODES = 5;
+  private static final Duration RECOVERY_LIMIT = Duration.ofSeconds(120);
+  private static final Duration AGREEMENT_LIMIT = Duration.ofSeconds(20);
+
+  /** What to run. The seed fixes the faults and the devices' dice, but not the timing. */
+  public record Plan(long seed, Duration duration, Traffic.Load load) {}
+
+  private interface Weather {
+    void last(long untilNanos, Watcher watcher) throws IOException, InterruptedException;
+  }
+
+  private final Plan plan;
+  private final Path directory;
+  private final PrintWriter progress;
+  private final SplittableRandom dice;
+
+  public FaultRun(Plan plan, Path directory, PrintWriter progress) {
+    this.plan = plan;
+    this.directory = directory;
+    this.progress = progress;
+    dice = new SplittableRandom(plan.seed());
+  }
+
+  /** Runs against a cluster that somebody else breaks, and mends in time for the end. */
+  public void against(ClusterMap cluster) throws IOException, InterruptedException {
+    List<Address> nodes =
+        cluster.getNodesList().stream().map(n -> new Address(n.getHost(), n.getPort())).toList();
+    Setup setup =
+        new Setup(
+            cluster.getGroupsCount(),
+            cluster.getGroups(0).getReplicasCount(),
+            cluster.getRetryWindowMs());
+    try (Recorder recorder = new Recorder(directory.resolve(RECORD), setup)) {
+      record(nodes, setup, recorder, (_, _) -> Thread.sleep(plan.duration()));
+    }
+  }
+
+  /** Runs against five new processes, which are partitioned too if there is a network to cut. */
+  public void locally(int groups, Duration retryWindow, @Nullable PrivateNetwork network)
+      throws IOException, InterruptedException {
+    List<Address> nodes = network == null ? Ports.free(NODES) : network.addresses(NODES);
+    Path home = directory.resolve("cluster");
+    long id = new SecureRandom().nextLong();
+    ClusterDirectory.create(
+        home,
+        new ClusterConfig(
+            id, nodes, groups, NODES, retryWindow, Duration.ofDays(1), /* insecure= */ false));
+    Setup setup = new Setup(groups, NODES, retryWindow.toMillis());
+    Path images = Files.createDirectory(directory.resolve("images"));
+    try (LocalCluster cluster = LocalCluster.open(home);
+        Recorder recorder = new Recorder(directory.resolve(RECORD), setup)) {
+      Saboteur saboteur = new Saboteur(cluster.nodes(), network, images, recorder);
+      try {
+        cluster.start();
+        Schedule schedule = new Schedule(saboteur, dice.split(), what -> announce(recorder, what));
+        record(
+            nodes,
+            setup,
+            recorder,
+            (untilNanos, watcher) -> {
+              while (recorder.nowNanos() < untilNanos) {
+                schedule.playRound(
+                    () -> watcher.awaitReady(RECOVERY_LIMIT, saboteur::requireNoneFailed));
+              }
+            });
+      } finally {
+        for (LocalNode node : cluster.nodes()) {
+          if (node.isRunning()) {
+            node.kill();
+          }
+          node.forgetWitness();
+        }
+        Directories.delete(images);
+      }
+    }
+  }
+
+  private void record(List<Address> nodes, Setup setup, Recorder recorder, Weather weather)
+      throws IOException, InterruptedException {
+    Watcher watcher = new Watcher(nodes, recorder);
+    Thread watching = Thread.ofVirtual().start(watcher::watch);
+    Duration window = Duration.ofMillis(setup.retryWindowMillis());
+    try (Traffic traffic = new Traffic(nodes, window, recorder)) {
+      say(recorder, "the load starts");
+      traffic.start(plan.load(), dice.split());
+      weather.last(recorder.nowNanos() + plan.duration().toNanos(), watcher);
+      say(recorder, "deciding all operations, and reading the final state");
+      require(traffic.finish(RECOVERY_LIMIT), "some requests were never answered");
+      watcher.awaitReady(RECOVERY_LIMIT, () -> {});
+      Thread.sleep(Traffic.DELAYS_END);
+      recorder.add(new Settled(recorder.nowNanos()));
+      require(traffic.readEverything(RECOVERY_LIMIT), "some node did not answer the final reads");
+      stop(watching);
+      watcher.awaitAgreement(setup.replicas(), AGREEMENT_LIMIT);
+    } catch (FleetException e) {
+      recorder.add(new Trouble(recorder.nowNanos(), String.valueOf(e.getMessage())));
+    } finally {
+      stop(watching);
+    }
+  }
+
+  private static void stop(Thread thread) throws InterruptedException {
+    thread.interrupt();
+    thread.join();
+  }
+
+  private static void require(boolean condition, String otherwise) throws FleetException {
+    if (!condition) {
+      throw new FleetException(otherwise);
+    }
+  }
+
+  private void announce(Recorder recorder, String fault) {
+    recorder.add(new Fault(recorder.nowNanos(), fault));
+    say(recorder, fault);
+  }
+
+  // The time of day is for finding the moment in the nodes' logs.
+  private void say(Recorder recorder, String what) {
+    progress.printf(
+        "%s %10s  %s%n",
+        Instant.now().truncatedTo(ChronoUnit.MILLIS), Text.time(recorder.nowNanos()), what);
+  }
+}

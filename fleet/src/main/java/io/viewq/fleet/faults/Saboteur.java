@@ -1,0 +1,166 @@
+package io.viewq.fleet.faults;
+
+import io.viewq.fleet.FleetException;
+import io.viewq.fleet.cluster.Directories;
+import io.viewq.fleet.cluster.LocalNode;
+import io.viewq.fleet.faults.PrivateNetwork.Hop;
+import io.viewq.fleet.history.Entry.Blackout;
+import io.viewq.fleet.history.Recorder;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** Does faults to a local cluster, and undoes them. */
+final class Saboteur {
+  private static final Duration EXIT_LIMIT = Duration.ofSeconds(30);
+  // A signal stops a process's threads one by one.
+  private static final Duration FREEZING = Duration.ofMillis(200);
+
+  private final List<LocalNode> nodes;
+  private final @Nullable PrivateNetwork network;
+  private final Path images;
+  private final Recorder recorder;
+  private final Set<LocalNode> stopped = new LinkedHashSet<>();
+  private final Set<LocalNode> paused = new LinkedHashSet<>();
+  private long blackoutFromNanos = Long.MAX_VALUE;
+
+  Saboteur(
+      List<LocalNode> nodes, @Nullable PrivateNetwork network, Path images, Recorder recorder) {
+    this.nodes = nodes;
+    this.network = network;
+    this.images = images;
+    this.recorder = recorder;
+  }
+
+  List<LocalNode> nodes() {
+    return nodes;
+  }
+
+  boolean canDo(Mishap mishap) {
+    return mishap.harm != Mishap.Harm.NETWORK || network != null;
+  }
+
+  void strike(Mishap mishap, List<LocalNode> victims) throws IOException, InterruptedException {
+    requireNoneFailed();
+    switch (mishap) {
+      case PARTITION -> cut((from, to) -> victims.contains(from) != victims.contains(to));
+      case ONE_WAY_PARTITION -> cut((from, to) -> victims.contains(from) && !victims.contains(to));
+      case PARTIAL_PARTITION -> cut((from, to) -> victims.contains(from) && victims.contains(to));
+      case PAUSE -> pause(victims);
+      case TERMINATE -> terminate(victims);
+      default -> {
+        kill(victims);
+        tamper(mishap, victims);
+      }
+    }
+    if (2 * (stopped.size() + paused.size()) > nodes.size()) {
+      blackoutFromNanos = Math.min(blackoutFromNanos, recorder.nowNanos() + FREEZING.toNanos());
+    }
+  }
+
+  /** Restarts and resumes the nodes, and heals the network. */
+  void mend() throws IOException, InterruptedException {
+    if (blackoutFromNanos < recorder.nowNanos()) {
+      recorder.add(new Blackout(blackoutFromNanos, recorder.nowNanos()));
+    }
+    blackoutFromNanos = Long.MAX_VALUE;
+    cut((_, _) -> false);
+    for (LocalNode node : paused) {
+      node.resume();
+    }
+    for (LocalNode node : stopped) {
+      node.start();
+    }
+    paused.clear();
+    stopped.clear();
+  }
+
+  void requireNoneFailed() throws FleetException {
+    for (LocalNode node : nodes) {
+      if (!stopped.contains(node) && !node.isRunning()) {
+        throw new FleetException(node.name() + " stopped by itself; see " + node.log());
+      }
+    }
+  }
+
+  /** Whether the node has been killed before, which keeps its disk for rolling back to. */
+  boolean hasImage(LocalNode node) {
+    return Files.exists(image(node));
+  }
+
+  private void tamper(Mishap mishap, List<LocalNode> victims) throws IOException {
+    for (LocalNode victim : victims.subList(0, mishap.rolledBack(victims.size()))) {
+      victim.restoreDisk(image(victim));
+    }
+    for (LocalNode victim : victims) {
+      switch (mishap) {
+        case KILL -> {
+          // A node that was wiped a moment ago has no disk to keep.
+          if (victim.hasDisk()) {
+            Directories.delete(image(victim));
+            victim.copyDisk(image(victim));
+          }
+        }
+        case WIPE -> victim.wipe();
+        case REBOOT, REBOOT_ALL, ROLL_BACK_AND_REBOOT, REBOOT_ALL_WITH_ONE_OLD_DISK ->
+            victim.forgetWitness();
+        default -> {}
+      }
+    }
+  }
+
+  private Path image(LocalNode node) {
+    return images.resolve(node.name());
+  }
+
+  private void kill(List<LocalNode> victims) {
+    victims.parallelStream().forEach(LocalNode::kill);
+    victims.forEach(paused::remove);
+    stopped.addAll(victims);
+  }
+
+  private void terminate(List<LocalNode> victims) throws IOException, InterruptedException {
+    List<LocalNode> awake = awake(victims);
+    awake.forEach(LocalNode::terminate);
+    stopped.addAll(awake);
+    for (LocalNode node : awake) {
+      if (!node.awaitExit(EXIT_LIMIT)) {
+        throw new FleetException(node.name() + " did not exit after SIGTERM; see " + node.log());
+      }
+    }
+  }
+
+  private void pause(List<LocalNode> victims) throws IOException, InterruptedException {
+    for (LocalNode node : awake(victims)) {
+      node.pause();
+      paused.add(node);
+    }
+  }
+
+  private List<LocalNode> awake(List<LocalNode> victims) {
+    return victims.stream().filter(v -> !stopped.contains(v) && !paused.contains(v)).toList();
+  }
+
+  private void cut(BiPredicate<LocalNode, LocalNode> isCut)
+      throws IOException, InterruptedException {
+    if (network == null) {
+      return;
+    }
+    List<Hop> hops = new ArrayList<>();
+    for (int from = 0; from < nodes.size(); from++) {
+      for (int to = 0; to < nodes.size(); to++) {
+        if (from != to && isCut.test(nodes.get(from), nodes.get(to))) {
+          hops.add(new Hop(from, to));
+        }
+      }
+    }
+    network.cut(hops);
+  }
+}

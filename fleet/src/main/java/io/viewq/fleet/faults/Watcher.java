@@ -1,0 +1,131 @@
+package io.viewq.fleet.faults;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import io.viewq.fleet.FleetException;
+import io.viewq.fleet.history.Entry.Replica;
+import io.viewq.fleet.history.Entry.View;
+import io.viewq.fleet.history.Recorder;
+import io.viewq.server.config.Address;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Records what nodes say of their replicas, throughout a run, since a wipe erases the evidence. */
+final class Watcher {
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
+  private static final Duration INTERVAL = Duration.ofSeconds(2);
+  private static final Duration POLL = Duration.ofMillis(200);
+  private static final JsonMapper JSON = new JsonMapper();
+
+  /** Ends a wait that has become hopeless. */
+  interface Guard {
+    void check() throws FleetException;
+  }
+
+  private record GroupPage(long delivered, String digest, List<View> views) {}
+
+  private record Listed(int node, int group, View view) {}
+
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final List<Address> nodes;
+  private final Recorder recorder;
+  private final Set<Listed> recorded = new HashSet<>();
+
+  Watcher(List<Address> nodes, Recorder recorder) {
+    this.nodes = nodes;
+    this.recorder = recorder;
+  }
+
+  /** Records until the thread is interrupted. */
+  void watch() {
+    try {
+      while (true) {
+        survey();
+        Thread.sleep(INTERVAL);
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Waits until every node is ready. */
+  void awaitReady(Duration limit, Guard guard) throws InterruptedException, FleetException {
+    long deadlineNanos = recorder.nowNanos() + limit.toNanos();
+    for (Address node : nodes) {
+      while (get(node, "/ready").isEmpty()) {
+        guard.check();
+        if (recorder.nowNanos() > deadlineNanos) {
+          throw new FleetException(
+              "%s was not ready after %d s: %s"
+                  .formatted(node, limit.toSeconds(), get(node, "/v1/node").orElse(null)));
+        }
+        Thread.sleep(POLL);
+      }
+    }
+  }
+
+  /** Records all replicas until those of each group are at one position, or the time is up. */
+  void awaitAgreement(int replicas, Duration limit) throws InterruptedException {
+    long deadlineNanos = recorder.nowNanos() + limit.toNanos();
+    while (!agree(survey(), replicas) && recorder.nowNanos() < deadlineNanos) {
+      Thread.sleep(POLL);
+    }
+  }
+
+  private static boolean agree(List<Replica> reports, int replicas) {
+    return reports.stream()
+        .collect(groupingBy(report -> List.of(report.group(), report.delivered())))
+        .values()
+        .stream()
+        .allMatch(alike -> alike.size() == replicas);
+  }
+
+  private synchronized List<Replica> survey() throws InterruptedException {
+    List<Replica> reports = new ArrayList<>();
+    for (int node = 1; node <= nodes.size(); node++) {
+      Address address = nodes.get(node - 1);
+      for (JsonNode entry : get(address, "/v1/node").orElse(JSON.missingNode()).path("groups")) {
+        int group = entry.required("group").intValue();
+        Optional<JsonNode> page = get(address, "/v1/node/groups/" + group);
+        if (page.isEmpty()) {
+          break;
+        }
+        reports.add(report(node, group, JSON.treeToValue(page.get(), GroupPage.class)));
+      }
+    }
+    reports.forEach(recorder::add);
+    return reports;
+  }
+
+  private Replica report(int node, int group, GroupPage page) {
+    List<View> fresh =
+        page.views().stream().filter(view -> recorded.add(new Listed(node, group, view))).toList();
+    return new Replica(recorder.nowNanos(), node, group, page.delivered(), page.digest(), fresh);
+  }
+
+  private Optional<JsonNode> get(Address node, String path) throws InterruptedException {
+    try {
+      HttpResponse<String> response =
+          http.send(
+              HttpRequest.newBuilder(URI.create("http://" + node + path)).timeout(PATIENCE).build(),
+              HttpResponse.BodyHandlers.ofString());
+      return response.statusCode() == 200
+          ? Optional.of(JSON.readTree(response.body()))
+          : Optional.empty();
+    } catch (IOException _) {
+      return Optional.empty();
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package io.viewq.fleet.history;
+
+import io.viewq.fleet.history.Entry.Exchange;
+import io.viewq.fleet.history.Entry.Setup;
+import io.viewq.protocol.Zones;
+import java.io.BufferedOutputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** Writes a {@link History}, and keeps its clock. Any thread may use it. */
+public final class Recorder implements AutoCloseable {
+  private final long startNanos = System.nanoTime();
+  private final DataOutputStream out;
+  private final int groups;
+
+  public Recorder(Path file, Setup setup) throws IOException {
+    out =
+        new DataOutputStream(
+            new BufferedOutputStream(Files.newOutputStream(file), History.BUFFER_BYTES));
+    groups = setup.groups();
+    out.writeLong(History.FORMAT);
+    add(setup);
+  }
+
+  public long nowNanos() {
+    return System.nanoTime() - startNanos;
+  }
+
+  public void add(Entry entry) {
+    try {
+      if (entry instanceof Exchange exchange) {
+        append(Zones.groupOf(exchange.request().getZone(), groups), History.encode(exchange));
+      } else {
+        append(-1 - History.NOTES.indexOf(entry.getClass()), History.JSON.writeValueAsBytes(entry));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("could not write the record", e);
+    }
+  }
+
+  private synchronized void append(int tag, byte[] body) throws IOException {
+    out.writeInt(tag);
+    out.writeInt(body.length);
+    out.write(body);
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    out.close();
+  }
+}

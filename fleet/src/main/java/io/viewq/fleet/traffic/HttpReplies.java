@@ -1,0 +1,216 @@
+package io.viewq.fleet.traffic;
+
+import static io.viewq.protocol.wire.TaskState.COMPLETED;
+
+import com.google.protobuf.ByteString;
+import io.viewq.protocol.wire.Changed;
+import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.Claims;
+import io.viewq.protocol.wire.Completed;
+import io.viewq.protocol.wire.Configured;
+import io.viewq.protocol.wire.Enqueued;
+import io.viewq.protocol.wire.EnqueuedTask;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Failure;
+import io.viewq.protocol.wire.OnOverdue;
+import io.viewq.protocol.wire.QueueInfo;
+import io.viewq.protocol.wire.QueueList;
+import io.viewq.protocol.wire.QueueSettings;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Resolved;
+import io.viewq.protocol.wire.SessionOpened;
+import io.viewq.protocol.wire.TaskInfo;
+import io.viewq.protocol.wire.TaskPage;
+import io.viewq.protocol.wire.TaskState;
+import io.viewq.protocol.wire.WorkerInfo;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.cfg.JsonNodeFeature;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Reads HTTP answers into the native protocol's messages, so that one checker serves for both. */
+final class HttpReplies {
+  /** Writes a compact payload back as it was read, digits and all. */
+  static final JsonMapper JSON =
+      JsonMapper.builder().enable(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS).build();
+
+  private HttpReplies() {}
+
+  static Reply of(Request request, int status, String text) {
+    JsonNode body = JSON.readTree(text);
+    Reply.Builder reply = envelope(status, body);
+    if (reply.hasFailure()) {
+      return reply.build();
+    }
+    switch (request.getKindCase()) {
+      case WRITE -> addResult(reply, body);
+      case RESOLVE -> reply.setResolved(resolved(body));
+      case OPEN_SESSION ->
+          reply.setSessionOpened(
+              SessionOpened.newBuilder()
+                  .setSession(string(body, "session"))
+                  .setWorker(string(body, "worker"))
+                  .addAllHeld(list(body, "held", HttpReplies::claim)));
+      case GET_TASK -> reply.setTask(task(body));
+      case GET_QUEUE -> reply.setQueue(queue(body));
+      case LIST_QUEUES ->
+          reply.setQueues(
+              QueueList.newBuilder().addAllQueues(list(body, "queues", HttpReplies::queue)));
+      case LIST_TASKS -> {
+        TaskPage.Builder page =
+            TaskPage.newBuilder().addAllTasks(list(body, "tasks", HttpReplies::task));
+        body.optional("next").ifPresent(next -> page.setNext(next.stringValue()));
+        reply.setTasks(page);
+      }
+      default ->
+          reply.setWorker(
+              WorkerInfo.newBuilder()
+                  .setWorker(string(body, "worker"))
+                  .addAllHeld(list(body, "held", HttpReplies::claim)));
+    }
+    return reply.build();
+  }
+
+  private static Reply.Builder envelope(int status, JsonNode body) {
+    Reply.Builder reply =
+        Reply.newBuilder()
+            .setPosition(body.path("position").asLong(0))
+            .setReplayed(body.path("replayed").asBoolean(false));
+    body.path("revoked").forEach(id -> reply.addRevoked(id.stringValue()));
+    return status == 200 ? reply : reply.setFailure(failure(body.required("error")));
+  }
+
+  private static Failure failure(JsonNode error) {
+    Failure.Builder failure =
+        Failure.newBuilder()
+            .setCode(ErrorCode.valueOf(constant(error, "code")))
+            .setMessage(string(error, "message"));
+    error.optional("state").ifPresent(_ -> failure.setState(state(error)));
+    error.optional("holder").ifPresent(holder -> failure.setHolder(holder.stringValue()));
+    return failure.build();
+  }
+
+  private static Resolved resolved(JsonNode body) {
+    if (string(body, "outcome").equals("aborted")) {
+      return Resolved.getDefaultInstance();
+    }
+    JsonNode result = body.required("result");
+    Reply.Builder original = envelope(body.required("status").intValue(), result);
+    if (!original.hasFailure()) {
+      addResult(original, result);
+    }
+    return Resolved.newBuilder().setOriginal(original).build();
+  }
+
+  // By its shape, since the answer to a resolve does not name the verb.
+  private static void addResult(Reply.Builder reply, JsonNode body) {
+    if (body.has("paused")) {
+      reply.setConfigured(
+          Configured.newBuilder().setQueue(string(body, "queue")).setSettings(settings(body)));
+    } else if (body.path("tasks").path(0).has("created")) {
+      reply.setEnqueued(
+          Enqueued.newBuilder().addAllTasks(list(body, "tasks", HttpReplies::enqueued)));
+    } else if (!body.has("state")) {
+      reply.setClaims(claims(body));
+    } else if (state(body) == COMPLETED) {
+      Completed.Builder completed = Completed.newBuilder();
+      reply.setCompleted(body.has("tasks") ? completed.setNext(claims(body)) : completed);
+    } else {
+      Changed.Builder changed = Changed.newBuilder().setState(state(body));
+      body.optional("cancel_requested")
+          .ifPresent(flag -> changed.setCancelRequested(flag.booleanValue()));
+      reply.setChanged(changed);
+    }
+  }
+
+  private static EnqueuedTask enqueued(JsonNode task) {
+    return EnqueuedTask.newBuilder()
+        .setId(string(task, "id"))
+        .setCreated(task.required("created").booleanValue())
+        .build();
+  }
+
+  private static Claims claims(JsonNode body) {
+    return Claims.newBuilder().addAllTasks(list(body, "tasks", HttpReplies::claim)).build();
+  }
+
+  private static ClaimedTask claim(JsonNode task) {
+    ClaimedTask.Builder claim =
+        ClaimedTask.newBuilder()
+            .setId(string(task, "id"))
+            .setQueue(string(task, "queue"))
+            .setPayload(text(task.required("payload")))
+            .setPriority(number(task, "priority"))
+            .setAttempt(task.required("attempt").intValue())
+            .setToken(number(task, "token"))
+            .setLeaseMs(number(task, "lease_ms"));
+    task.optional("lock").ifPresent(lock -> claim.setLock(lock.stringValue()));
+    return claim.build();
+  }
+
+  private static TaskInfo task(JsonNode task) {
+    TaskInfo.Builder info =
+        TaskInfo.newBuilder()
+            .setId(string(task, "id"))
+            .setQueue(string(task, "queue"))
+            .setState(state(task))
+            .setPriority(number(task, "priority"))
+            .setAttempt(task.required("attempt").intValue())
+            .setCancelRequested(task.required("cancel_requested").booleanValue());
+    task.optional("payload").ifPresent(payload -> info.setPayload(text(payload)));
+    task.optional("result").ifPresent(result -> info.setResult(text(result)));
+    task.optional("lock").ifPresent(lock -> info.setLock(lock.stringValue()));
+    task.optional("holder").ifPresent(holder -> info.setHolder(holder.stringValue()));
+    return info.build();
+  }
+
+  private static QueueInfo queue(JsonNode queue) {
+    return QueueInfo.newBuilder()
+        .setQueue(string(queue, "queue"))
+        .setReady(number(queue, "ready"))
+        .setDelayed(number(queue, "delayed"))
+        .setClaimed(number(queue, "claimed"))
+        .setOverdue(number(queue, "overdue"))
+        .setDead(number(queue, "dead"))
+        .setCompleted(number(queue, "completed"))
+        .setCancelled(number(queue, "cancelled"))
+        .setSettings(settings(queue))
+        .build();
+  }
+
+  private static QueueSettings settings(JsonNode queue) {
+    return QueueSettings.newBuilder()
+        .setPaused(queue.required("paused").booleanValue())
+        .setLeaseMs(number(queue, "lease_ms"))
+        .setMaxAttempts(queue.required("max_attempts").intValue())
+        .setOnOverdue(OnOverdue.valueOf(constant(queue, "on_overdue")))
+        .build();
+  }
+
+  private static <T> List<T> list(JsonNode object, String name, Function<JsonNode, T> read) {
+    return object.required(name).valueStream().map(read).toList();
+  }
+
+  private static TaskState state(JsonNode object) {
+    return TaskState.valueOf(constant(object, "state"));
+  }
+
+  private static String constant(JsonNode object, String name) {
+    return string(object, name).toUpperCase(Locale.ROOT);
+  }
+
+  private static String string(JsonNode object, String name) {
+    return object.required(name).stringValue();
+  }
+
+  private static long number(JsonNode object, String name) {
+    return object.required(name).longValue();
+  }
+
+  private static ByteString text(JsonNode value) {
+    return ByteString.copyFrom(JSON.writeValueAsBytes(value));
+  }
+}

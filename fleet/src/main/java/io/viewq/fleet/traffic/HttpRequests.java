@@ -1,0 +1,177 @@
+package io.viewq.fleet.traffic;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import io.viewq.protocol.wire.Claim;
+import io.viewq.protocol.wire.ClaimTask;
+import io.viewq.protocol.wire.Complete;
+import io.viewq.protocol.wire.Configure;
+import io.viewq.protocol.wire.Extend;
+import io.viewq.protocol.wire.ListTasks;
+import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.OpenSession;
+import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Requeue;
+import io.viewq.protocol.wire.Resolve;
+import io.viewq.protocol.wire.Update;
+import io.viewq.protocol.wire.Write;
+import io.viewq.server.config.Address;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpRequest;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+import tools.jackson.databind.util.RawValue;
+
+/** Spells requests as the HTTP API's manual does. */
+final class HttpRequests {
+  private HttpRequests() {}
+
+  static HttpRequest.Builder of(Request request, Address node) {
+    String zone = "http://" + node + "/v1/zones/" + escape(request.getZone()) + "/";
+    return switch (request.getKindCase()) {
+      case WRITE -> {
+        Write write = request.getWrite();
+        String verb = write.hasClaimTask() ? "claim" : word(write.getCommandCase());
+        yield post(zone + verb, write.getSession() + ":" + write.getSeq(), body(write));
+      }
+      case OPEN_SESSION -> {
+        OpenSession open = request.getOpenSession();
+        yield post(zone + "sessions", open.getKey(), new Body().put("worker", open.getWorker()));
+      }
+      case RESOLVE -> {
+        Resolve resolve = request.getResolve();
+        yield post(zone + "resolve", resolve.getSession() + ":" + resolve.getSeq(), new Body());
+      }
+      case GET_TASK -> at(zone + "tasks/" + escape(request.getGetTask().getTask()));
+      case GET_QUEUE -> at(zone + "queues/" + escape(request.getGetQueue().getQueue()));
+      case LIST_QUEUES -> at(zone + "queues");
+      case LIST_TASKS -> at(zone + listing(request.getListTasks()));
+      case GET_WORKER -> at(zone + "workers/" + escape(request.getGetWorker().getWorker()));
+      default -> throw new IllegalArgumentException(request.getKindCase() + " has no zone's path");
+    };
+  }
+
+  private static String listing(ListTasks list) {
+    return "queues/%s/tasks?state=%s&limit=%d%s"
+        .formatted(
+            escape(list.getQueue()),
+            word(list.getState()),
+            list.getLimit(),
+            list.hasAfter() ? "&after=" + escape(list.getAfter()) : "");
+  }
+
+  private static Body body(Write write) {
+    return switch (write.getCommandCase()) {
+      case ENQUEUE ->
+          new Body()
+              .put("queue", write.getEnqueue().getQueue())
+              .put(
+                  "tasks",
+                  write.getEnqueue().getTasksList().stream().map(t -> body(t).fields).toList());
+      case CLAIM -> body(write.getClaim()).put("wait_ms", write.getWaitMs());
+      case CLAIM_TASK -> {
+        ClaimTask claim = write.getClaimTask();
+        yield about(claim.getTask()).putIf(claim.hasLeaseMs(), "lease_ms", claim.getLeaseMs());
+      }
+      case COMPLETE -> {
+        Complete complete = write.getComplete();
+        yield about(complete.getTask())
+            .put("token", complete.getToken())
+            .putIf(complete.hasResult(), "result", raw(complete.getResult()))
+            .putIf(complete.hasNext(), "next", body(complete.getNext()).fields);
+      }
+      case REQUEUE -> {
+        Requeue requeue = write.getRequeue();
+        yield about(requeue.getTask())
+            .put("token", requeue.getToken())
+            .put("delay_ms", requeue.getDelayMs())
+            .putIf(requeue.hasPriority(), "priority", requeue.getPriority());
+      }
+      case EXTEND -> {
+        Extend extend = write.getExtend();
+        yield about(extend.getTask())
+            .put("token", extend.getToken())
+            .putIf(extend.hasLeaseMs(), "lease_ms", extend.getLeaseMs());
+      }
+      case CANCEL -> about(write.getCancel().getTask());
+      case RELEASE -> about(write.getRelease().getTask());
+      case UPDATE -> {
+        Update update = write.getUpdate();
+        yield about(update.getTask())
+            .putIf(update.hasPriority(), "priority", update.getPriority())
+            .putIf(update.hasQueue(), "queue", update.getQueue());
+      }
+      case CONFIGURE -> body(write.getConfigure());
+      case COMMAND_NOT_SET -> throw new IllegalArgumentException("a write has no command");
+    };
+  }
+
+  private static Body body(NewTask task) {
+    return new Body()
+        .putIf(task.hasId(), "id", task.getId())
+        .put("payload", raw(task.getPayload()))
+        .put("priority", task.getPriority())
+        .put("delay_ms", task.getDelayMs())
+        .putIf(task.hasLock(), "lock", task.getLock())
+        .putIf(task.hasReplyTo(), "reply_to", task.getReplyTo());
+  }
+
+  private static Body body(Claim claim) {
+    return new Body()
+        .put("queues", claim.getQueuesList())
+        .putIf(claim.hasMax(), "max", claim.getMax())
+        .putIf(claim.hasLeaseMs(), "lease_ms", claim.getLeaseMs());
+  }
+
+  private static Body body(Configure configure) {
+    return new Body()
+        .put("queue", configure.getQueue())
+        .putIf(configure.hasPaused(), "paused", configure.getPaused())
+        .putIf(configure.hasLeaseMs(), "lease_ms", configure.getLeaseMs())
+        .putIf(configure.hasMaxAttempts(), "max_attempts", configure.getMaxAttempts())
+        .putIf(configure.hasOnOverdue(), "on_overdue", word(configure.getOnOverdue()));
+  }
+
+  private static Body about(String task) {
+    return new Body().put("task", task);
+  }
+
+  private static HttpRequest.Builder at(String url) {
+    return HttpRequest.newBuilder(URI.create(url));
+  }
+
+  private static HttpRequest.Builder post(String url, String key, Body body) {
+    return at(url)
+        .header("Idempotency-Key", key)
+        .POST(
+            HttpRequest.BodyPublishers.ofString(HttpReplies.JSON.writeValueAsString(body.fields)));
+  }
+
+  private static RawValue raw(ByteString json) {
+    return new RawValue(json.toStringUtf8());
+  }
+
+  private static String word(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
+  }
+
+  private static String escape(String name) {
+    return URLEncoder.encode(name, UTF_8).replace("+", "%20");
+  }
+
+  private static final class Body {
+    private final Map<String, Object> fields = new LinkedHashMap<>();
+
+    Body put(String name, Object value) {
+      fields.put(name, value);
+      return this;
+    }
+
+    Body putIf(boolean present, String name, Object value) {
+      return present ? put(name, value) : this;
+    }
+  }
+}
