@@ -23,7 +23,11 @@ public final class GroupClock {
   /** Each hop between whole-millisecond clocks could otherwise gain almost this much. */
   private static final long ROUNDING_MILLIS = 1;
 
-  private static final long WALL_DRIFT_MILLIS = 1_000;
+  /**
+   * How far the wall clock may stray from its anchor. Each restart of all replicas loses this much,
+   * and a retry window has only a second to spare before its results are refused too late.
+   */
+  private static final long WALL_DRIFT_MILLIS = 50;
 
   /** A replica's report, and when it arrived by the monotonic clock. */
   public record Answer(Report report, long receivedMillis) {}
