@@ -76,6 +76,16 @@ class RealProcessesTest {
     }
   }
 
+  @Test
+  void aShortFaultRunKeepsThePromises() {
+    String options = "--no-partitions --seed 1 --duration 12s --groups 2 --devices 24 --rate 300";
+
+    assertThat(viewq(("faults --data " + scratch + " " + options).split(" ", -1)))
+        .contains("Violations: 0")
+        .doesNotContain("Not checked", " 0  faults", " 0  writes applied", " 0  retries replayed");
+    assertThat(scratch).isEmptyDirectory();
+  }
+
   private static void awaitMore(Semaphore answers) throws InterruptedException {
     answers.drainPermits();
     answers.acquire(200);

@@ -72,12 +72,12 @@ public final class LocalCluster implements AutoCloseable {
     if (!Files.exists(directory.resolve(ClusterDirectory.CLIENT_FILE))) {
       ClusterDirectory.create(directory, newConfig(Ports.from(firstPort, shape.nodes()), shape));
     }
-    return open(directory);
+    return open(Launcher.current(), directory);
   }
 
   /** Opens the cluster in a directory, which it leaves in place. */
-  public static LocalCluster open(Path directory) {
-    return new LocalCluster(Launcher.current(), directory, false);
+  public static LocalCluster open(Launcher launcher, Path directory) {
+    return new LocalCluster(launcher, directory, false);
   }
 
   private static ClusterConfig newConfig(List<Address> addresses, Shape shape) {

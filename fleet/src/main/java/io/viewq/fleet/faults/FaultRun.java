@@ -2,6 +2,7 @@ package io.viewq.fleet.faults;
 
 import io.viewq.fleet.FleetException;
 import io.viewq.fleet.cluster.Directories;
+import io.viewq.fleet.cluster.Launcher;
 import io.viewq.fleet.cluster.LocalCluster;
 import io.viewq.fleet.cluster.LocalNode;
 import io.viewq.fleet.cluster.Ports;
@@ -82,7 +83,7 @@ public final class FaultRun {
             id, nodes, groups, NODES, retryWindow, Duration.ofDays(1), /* insecure= */ false));
     Setup setup = new Setup(groups, NODES, retryWindow.toMillis());
     Path images = Files.createDirectory(directory.resolve("images"));
-    try (LocalCluster cluster = LocalCluster.open(home);
+    try (LocalCluster cluster = LocalCluster.open(Launcher.current().shortLived(), home);
         Recorder recorder = new Recorder(directory.resolve(RECORD), setup)) {
       Saboteur saboteur = new Saboteur(cluster.nodes(), network, images, recorder);
       try {

@@ -143,7 +143,7 @@ final class Reads {
     return new Objection(
         rule,
         Stream.of(READY, DELAYED, CLAIMED, OVERDUE, DEAD, COMPLETED, CANCELLED)
-            .map(s -> "%d %s (%d due)".formatted(queue.in(s).size(), s, queue.countDue(s)))
+            .map(s -> queue.in(s).size() + " " + s.name() + " (" + queue.countDue(s) + " due)")
             .collect(joining(", ", queue.name + " has ", "")));
   }
 }
