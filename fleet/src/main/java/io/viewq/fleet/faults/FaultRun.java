@@ -35,7 +35,7 @@ public final class FaultRun {
   public static final String RECORD = "record.bin";
 
   private static final int NODES = 5;
-  private static final Duration RECOVERY_LIMIT = Duration.ofSeconds(120);
+  private static final Duration RECOVERY_LIMIT = Duration.ofMinutes(2);
   private static final Duration AGREEMENT_LIMIT = Duration.ofSeconds(20);
 
   /** What to run. The seed fixes the faults and the devices' dice, but not the timing. */

@@ -16,6 +16,7 @@ public final class Text {
     return String.format(Locale.ROOT, "%.3f s", nanos / 1e9);
   }
 
+  @SuppressWarnings("LiteProtoToString") // Only a shrinker such as R8 would garble it.
   public static String of(MessageLite message) {
     // The first line is a comment that names the class.
     String fields = message.toString().lines().skip(1).map(String::strip).collect(joining(" "));

@@ -86,7 +86,7 @@ final class HttpReplies {
   private static Failure failure(JsonNode error) {
     Failure.Builder failure =
         Failure.newBuilder()
-            .setCode(ErrorCode.valueOf(constant(error, "code")))
+            .setCode(constant(ErrorCode.class, error, "code"))
             .setMessage(string(error, "message"));
     error.optional("state").ifPresent(_ -> failure.setState(state(error)));
     error.optional("holder").ifPresent(holder -> failure.setHolder(holder.stringValue()));
@@ -186,7 +186,7 @@ final class HttpReplies {
         .setPaused(queue.required("paused").booleanValue())
         .setLeaseMs(number(queue, "lease_ms"))
         .setMaxAttempts(queue.required("max_attempts").intValue())
-        .setOnOverdue(OnOverdue.valueOf(constant(queue, "on_overdue")))
+        .setOnOverdue(constant(OnOverdue.class, queue, "on_overdue"))
         .build();
   }
 
@@ -195,11 +195,11 @@ final class HttpReplies {
   }
 
   private static TaskState state(JsonNode object) {
-    return TaskState.valueOf(constant(object, "state"));
+    return constant(TaskState.class, object, "state");
   }
 
-  private static String constant(JsonNode object, String name) {
-    return string(object, name).toUpperCase(Locale.ROOT);
+  private static <E extends Enum<E>> E constant(Class<E> type, JsonNode object, String name) {
+    return Enum.valueOf(type, string(object, name).toUpperCase(Locale.ROOT));
   }
 
   private static String string(JsonNode object, String name) {
