@@ -73,14 +73,19 @@ final class Service {
     if (calls.isEmpty()) {
       return;
     }
-    // A reply can take megabytes to build, so none is built for a caller that has left.
-    Reply reply = calls.size() == 1 && calls.getFirst().isAbandoned() ? null : outcome.reply();
+    // A reply can take megabytes to build, and one delivery can call for thousands. So none is
+    // built for a caller that has left, or whose time is up.
+    Call first = calls.getFirst();
+    if (first.isOverdue(clock.monotonicMillis())) {
+      first.answerUndecided();
+    }
+    Reply reply = calls.size() == 1 && first.isAbandoned() ? null : outcome.reply();
     if (reply == null) {
       calls.forEach(this::waitOn);
       return;
     }
     calls.forEach(waiters::leave);
-    calls.getFirst().finish(reply);
+    first.finish(reply);
     for (int i = 1; i < calls.size(); i++) {
       answerDuplicate(calls.get(i), reply);
     }

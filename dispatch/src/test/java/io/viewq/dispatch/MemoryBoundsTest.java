@@ -3,6 +3,8 @@ package io.viewq.dispatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.viewq.dispatch.sessions.SessionTable;
+import io.viewq.dispatch.sessions.Verdict;
 import io.viewq.dispatch.store.Cursor;
 import io.viewq.dispatch.store.MemoryStore;
 import io.viewq.dispatch.store.Table;
@@ -13,9 +15,11 @@ import io.viewq.protocol.Limits;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.OpenSession;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.SessionOpened;
+import io.viewq.protocol.wire.TaskInfo;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -98,6 +102,34 @@ class MemoryBoundsTest {
     StateMachine restarted = new StateMachine(CONFIG, store, new Waiters());
     assertThat(claimOneTaskAgainAndAgain(restarted)).isEqualTo(before);
     assertThat(restarted.resultDigest()).isEqualTo(crashed.resultDigest());
+  }
+
+  @Test
+  void onlyTheReplicaThatAnswersARetryReadsALargeResult() {
+    MemoryStore store = new MemoryStore();
+    SessionTable table = new SessionTable(store, "", 600_000, 0);
+    String name = table.open("z", OpenSession.getDefaultInstance(), 1, 0).session();
+    Reply large = Reply.newBuilder().setTask(TaskInfo.newBuilder().setPayload(LARGEST)).build();
+    for (long seq = 1; seq <= 2; seq++) {
+      table.remember(
+          ((Verdict.Undecided) table.check("z", name, seq, 0)).session(), seq, 7, large, 0);
+    }
+    store.write(Checkpoint.ORIGIN, changes -> table.writeBack(changes, 0));
+    assertThat(((Verdict.Done) table.check("z", name, 1, 0)).reply()).isEqualTo(large);
+
+    List<byte[]> largeRows = new ArrayList<>();
+    try (Cursor rows = store.scan(Table.RESULTS, new byte[0], new byte[] {-1})) {
+      while (rows.next()) {
+        if (rows.value().length > LARGEST.size()) {
+          largeRows.add(rows.key());
+        }
+      }
+    }
+    store.write(
+        Checkpoint.ORIGIN, changes -> largeRows.forEach(key -> changes.delete(Table.RESULTS, key)));
+
+    assertThat(largeRows).hasSize(2);
+    assertThat(((Verdict.Done) table.check("z", name, 1, 0)).fingerprint()).isEqualTo(7);
   }
 
   /** Applies one delivery, and returns the replies to its claims, as retries get them. */

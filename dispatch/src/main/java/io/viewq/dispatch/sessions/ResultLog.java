@@ -22,8 +22,11 @@ import java.util.zip.CRC32C;
  * the same address on every replica. The unfinished block is kept in a row of its own.
  */
 final class ResultLog {
-  /** A block ends with the record that takes it to this size, or with its slice. */
-  private static final int BLOCK_BYTES = 16 << 10;
+  /**
+   * A block ends with the record that takes it to this size, or with its slice. A record that is
+   * larger has a block to itself, so that reading a small one is always cheap.
+   */
+  static final int BLOCK_BYTES = 16 << 10;
 
   /** Long enough for range deletions to be rare, and short beside the usual retry window. */
   private static final long SLICE_MILLIS = 30_000;
@@ -74,6 +77,9 @@ final class ResultLog {
   long append(byte[] record, long nowMillis) {
     advanceTo(nowMillis);
     emptyAtMillis = (tailSlice + 1) * SLICE_MILLIS + window.lengthMillis();
+    if (record.length > BLOCK_BYTES && tail.position() > 0) {
+      endBlock(Arrays.copyOf(tail.array(), tail.position()));
+    }
     long address = tailNumber * BLOCK_BYTES + tail.position();
     int needed = Integer.BYTES + record.length;
     if (needed > tail.remaining()) {

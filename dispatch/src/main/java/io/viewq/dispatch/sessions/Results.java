@@ -1,9 +1,11 @@
 package io.viewq.dispatch.sessions;
 
+import com.google.protobuf.ByteString;
 import io.viewq.dispatch.store.Changes;
 import io.viewq.dispatch.store.RowCache;
 import io.viewq.dispatch.store.RowReader;
 import io.viewq.dispatch.store.RowWriter;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,9 +48,9 @@ final class Results {
     Chain chain = session.chain;
     if (seq > session.highestSeq()) {
       Decision decision = new Decision(chain.newest(), chain.nextJump(), result);
-      chain.add(seq, nowMillis, log.append(decision.encode(), nowMillis));
+      chain.add(seq, nowMillis, append(decision, nowMillis));
     } else {
-      long address = log.append(new Decision(Link.NONE, Link.NONE, result).encode(), nowMillis);
+      long address = append(new Decision(Link.NONE, Link.NONE, result), nowMillis);
       stragglers.put(name(session, seq), new RecentIndex.Entry(nowMillis, address));
       session.highestStraggler = Math.max(session.highestStraggler, seq);
     }
@@ -74,8 +76,42 @@ final class Results {
     return null;
   }
 
+  /**
+   * A large reply is a record of its own. Every replica reads a decision for each retry and each
+   * {@code resolve}, and a run of those would stall the group if each read megabytes.
+   */
+  private long append(Decision decision, long nowMillis) {
+    RowWriter out = new RowWriter();
+    decision.previous().write(out);
+    decision.jump().write(out);
+    Verdict.Done result = decision.result();
+    if (result != null) {
+      ByteString reply = result.encodedReply().get();
+      out.unsigned(result.fingerprint());
+      if (reply.size() <= ResultLog.BLOCK_BYTES) {
+        out.bytes(reply);
+      } else {
+        out.optionalBytes(null).unsigned(log.append(reply.toByteArray(), nowMillis));
+      }
+    }
+    return log.append(out.finish(), nowMillis);
+  }
+
   private Decision read(long address, long millis) {
-    return Decision.decode(log.read(address, millis));
+    RowReader in = new RowReader(log.read(address, millis));
+    return new Decision(
+        Link.read(in),
+        Link.read(in),
+        in.hasMore() ? new Verdict.Done(in.unsigned(), readReply(in, millis)) : null);
+  }
+
+  private Supplier<ByteString> readReply(RowReader in, long millis) {
+    ByteString small = in.optionalBytes();
+    if (small != null) {
+      return () -> small;
+    }
+    long address = in.unsigned();
+    return () -> ByteString.copyFrom(log.read(address, millis));
   }
 
   private static RecentIndex.Name name(Session session, long seq) {
@@ -87,24 +123,6 @@ final class Results {
   private record Decision(Link previous, Link jump, Verdict.@Nullable Done result) {
     Verdict verdict() {
       return result != null ? result : Verdict.Barred.ABORTED;
-    }
-
-    byte[] encode() {
-      RowWriter out = new RowWriter();
-      previous.write(out);
-      jump.write(out);
-      if (result != null) {
-        out.unsigned(result.fingerprint()).bytes(result.encodedReply());
-      }
-      return out.finish();
-    }
-
-    static Decision decode(byte[] record) {
-      RowReader in = new RowReader(record);
-      Link previous = Link.read(in);
-      Link jump = Link.read(in);
-      return new Decision(
-          previous, jump, in.hasMore() ? new Verdict.Done(in.unsigned(), in.bytes()) : null);
     }
   }
 }

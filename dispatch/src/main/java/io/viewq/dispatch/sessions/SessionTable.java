@@ -76,7 +76,7 @@ public final class SessionTable {
 
   /** Stores the result of an operation that {@link #check} has just found undecided. */
   public void remember(Session session, long seq, long fingerprint, Reply reply, long nowMillis) {
-    results.add(session, seq, new Verdict.Done(fingerprint, reply.toByteString()), nowMillis);
+    results.add(session, seq, new Verdict.Done(fingerprint, reply::toByteString), nowMillis);
     sessions.markActive(session, nowMillis);
   }
 

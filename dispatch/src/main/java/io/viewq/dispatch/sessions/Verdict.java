@@ -4,20 +4,37 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.viewq.protocol.wire.Reply;
 import java.io.UncheckedIOException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** What the deduplication table says of an operation ID. */
 public sealed interface Verdict {
   /** The operation may be applied. The session is valid until the table's next check or open. */
   record Undecided(Session session) implements Verdict {}
 
-  /** The operation was applied. Its reply stays encoded, as only the sender of a retry needs it. */
-  record Done(long fingerprint, ByteString encodedReply) implements Verdict {
+  /**
+   * The operation was applied. Only the sender of a retry needs its reply, so that is fetched on
+   * demand, and before the table next changes.
+   */
+  record Done(long fingerprint, Supplier<ByteString> encodedReply) implements Verdict {
     public Reply reply() {
       try {
-        return Reply.parseFrom(encodedReply);
+        return Reply.parseFrom(encodedReply.get());
       } catch (InvalidProtocolBufferException e) {
         throw new UncheckedIOException("a remembered result is damaged", e);
       }
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Done done
+          && fingerprint == done.fingerprint
+          && encodedReply.get().equals(done.encodedReply.get());
+    }
+
+    @Override
+    public int hashCode() {
+      return Long.hashCode(fingerprint);
     }
   }
 

@@ -180,7 +180,7 @@ class SessionTableModelTest {
       }
     }
     Verdict verdict =
-        abort ? Verdict.Barred.ABORTED : new Verdict.Done(fingerprint, reply.toByteString());
+        abort ? Verdict.Barred.ABORTED : new Verdict.Done(fingerprint, reply::toByteString);
     model.results.put(seq, new Remembered(nowMillis, verdict));
     model.highest = Math.max(model.highest, seq);
     model.activeMillis = nowMillis;

@@ -46,8 +46,7 @@ class SessionTableTest {
 
     for (long seq = 1; seq <= results; seq += 97) {
       calls = stored.store.calls;
-      assertThat(stored.check(session, seq))
-          .isEqualTo(new Verdict.Done(seq, RESULT.toByteString()));
+      assertThat(stored.check(session, seq)).isEqualTo(new Verdict.Done(seq, RESULT::toByteString));
       assertThat(stored.store.calls - calls).isLessThanOrEqualTo(1 + 2 * 17);
     }
   }
