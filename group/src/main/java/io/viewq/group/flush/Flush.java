@@ -75,8 +75,10 @@ public final class Flush {
     return intent.reason;
   }
 
-  public boolean hasTimedOut() {
-    return local.awake().since(progressAt) > GIVE_UP_MILLIS;
+  /** Whether it has stalled, or has lost the replica whose log it must fetch. */
+  public boolean hasFailed() {
+    return local.awake().since(progressAt) > GIVE_UP_MILLIS
+        || (cut != null && !local.suspicions().trusts(cut.holder()));
   }
 
   /** Goes as far as the answers allow, and returns the new epoch's sequencer at the end. */

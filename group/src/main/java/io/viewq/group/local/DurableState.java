@@ -25,10 +25,10 @@ public final class DurableState {
 
   private Epoch promised = Epoch.NONE;
   private Incarnation admitted = Incarnation.NONE;
+  private Incarnation durablyAdmitted = Incarnation.NONE;
   private Mark stableView = Mark.ORIGIN;
   private WallAnchor wallAnchor = new WallAnchor(Epoch.NONE, 0);
   private String divergence = "";
-  private boolean admissionIsDurable;
 
   DurableState(Journal journal, Incarnation incarnation) {
     this.journal = journal;
@@ -41,17 +41,16 @@ public final class DurableState {
     return promised;
   }
 
-  /** Only admission raises this, so a restart during a rebuild cannot make a voter. */
+  /**
+   * Only admission raises this, so a restart during a rebuild cannot make a voter. It rises only
+   * once that is on disk: operators and the founding of a group rely on a voter surviving a power
+   * cut.
+   */
   public Standing standing() {
-    if (admitted.equals(incarnation)) {
+    if (durablyAdmitted.equals(incarnation)) {
       return Standing.VOTER;
     }
-    return admitted.disk() == incarnation.disk() ? Standing.UNPROVEN : Standing.BLANK;
-  }
-
-  /** Whether a crash would leave this a voter. Until then it must not be counted on as rebuilt. */
-  public boolean isDurableVoter() {
-    return admissionIsDurable;
+    return durablyAdmitted.disk() == incarnation.disk() ? Standing.UNPROVEN : Standing.BLANK;
   }
 
   Mark stableView() {
@@ -88,8 +87,8 @@ public final class DurableState {
     }
     stableView = Mark.of(view);
     save();
-    if (seats && !admissionIsDurable) {
-      journal.sync(() -> admissionIsDurable = true);
+    if (seats && standing() != Standing.VOTER) {
+      journal.sync(() -> durablyAdmitted = incarnation);
     }
   }
 
@@ -108,6 +107,7 @@ public final class DurableState {
     Decoder in = new Decoder(bytes).version(VERSION, "a replica's state");
     promised = in.epoch();
     admitted = in.incarnation();
+    durablyAdmitted = admitted;
     stableView = new Mark(in.epoch(), in.number());
     divergence = in.text();
     wallAnchor = in.end(new WallAnchor(in.epoch(), in.number()));

@@ -295,7 +295,7 @@ public final class Replica implements Group {
     Sequencer sequencer = flush.step();
     if (sequencer != null) {
       phase = new Sequencing(sequencer);
-    } else if (flush.hasTimedOut()) {
+    } else if (flush.hasFailed()) {
       giveUp(flush.reason());
     }
   }

@@ -9,6 +9,7 @@ import io.viewq.group.flush.Search;
 import io.viewq.group.local.Local;
 import io.viewq.group.member.Deliverer;
 import io.viewq.group.member.Follower;
+import io.viewq.group.message.Standing;
 import io.viewq.group.replica.Phase.Flushing;
 import io.viewq.group.replica.Phase.Following;
 import io.viewq.group.replica.Phase.Sequencing;
@@ -52,7 +53,7 @@ final class StatusReporter {
     String obstacle = obstacle(phase);
     boolean serving = obstacle == null;
     Role role = role(phase);
-    boolean ready = serving && role != Role.JOINING && local.state().isDurableVoter();
+    boolean ready = serving && role != Role.JOINING && local.state().standing() == Standing.VOTER;
     String waitingFor = obstacle != null ? obstacle : ready ? "" : "admission as a voter";
     NodeId sequencer = sequencer(phase);
     long offsetMillis = local.groupClock().offsetMillis();

@@ -16,7 +16,9 @@ import io.viewq.group.message.Message.Append;
 import io.viewq.simulator.cluster.Interception;
 import io.viewq.simulator.cluster.Setup;
 import io.viewq.simulator.observe.Observation.Multicast;
+import io.viewq.simulator.observe.Observation.ViewDelivered;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -73,6 +75,23 @@ final class FoundingScenariosTest {
 
     assertThat(story.await(story.openSession("device").enqueue(C, "x")).hasEnqueued()).isTrue();
     assertThat(story.logs().holdersOf("x")).containsExactly(C, D, E);
+    assertFoundedOnce();
+  }
+
+  /** Otherwise a power cut would leave it blank, and two lost disks would then be three. */
+  @Test
+  void aGroupIsNotFoundedUntilEveryAdmissionIsOnDisk() {
+    Interception news =
+        story.intercept(packets().to(B).of(Append.class, it -> it.stableIndex() > 0));
+    story.start(A, B, C, D, E);
+    story.runUntil("A delivers the first view", () -> !story.views().isEmpty());
+    story.node(B).setDiskStalled(true);
+    news.lift();
+    story.runFor(ofMillis(500));
+    assertThat(story.seen(ViewDelivered.class)).anyMatch(it -> it.replica().node().equals(B));
+
+    assertThat(story.views()).noneMatch(View::founded);
+    story.node(B).setDiskStalled(false);
     assertFoundedOnce();
   }
 
