@@ -1,12 +1,20 @@
 package io.viewq.cli;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import io.viewq.client.AccessException;
 import io.viewq.client.NoAnswerException;
 import io.viewq.client.ViewqClient;
+import io.viewq.fleet.link.Credentials;
 import io.viewq.protocol.wire.ClusterMap;
+import io.viewq.server.config.ClusterDirectory;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -17,12 +25,17 @@ import tools.jackson.dataformat.toml.TomlMapper;
 /** The options with which a command finds its cluster. */
 public final class ClusterOptions {
   private static final String VARIABLE = "VIEWQ_NODES";
+  private static final String AUTHORITY_VARIABLE = "VIEWQ_CA";
+  private static final String TOKEN_VARIABLE = "VIEWQ_TOKEN";
   private static final List<String> LOCAL_CLUSTER =
       IntStream.range(0, 5).mapToObj(i -> "127.0.0.1:" + (7400 + 10 * i)).toList();
   private static final Duration FIRST_ANSWER = Duration.ofSeconds(3);
 
   @JsonIgnoreProperties(ignoreUnknown = true)
-  private record ClientFile(@Nullable List<String> nodes) {}
+  private record ClientFile(
+      @Nullable List<String> nodes,
+      @Nullable String ca,
+      @JsonProperty("token_file") @Nullable String tokenFile) {}
 
   @Option(
       names = "--nodes",
@@ -37,8 +50,25 @@ public final class ClusterOptions {
   @Option(
       names = "--cluster",
       paramLabel = "DIR",
-      description = "Read the nodes from DIR/client.toml, which 'viewq init' writes.")
+      description =
+          "Read the nodes, authority and token file from DIR/client.toml, which 'viewq init' writes.")
   private @Nullable Path directory;
+
+  @Option(
+      names = "--ca",
+      paramLabel = "FILE",
+      description =
+          "A secure cluster's ca.pem. Default: that of --cluster, else " + AUTHORITY_VARIABLE + ".")
+  private @Nullable Path authority;
+
+  @Option(
+      names = "--token-file",
+      paramLabel = "FILE",
+      description =
+          "Holds the token to present. Default: the token in "
+              + TOKEN_VARIABLE
+              + ", else the file of --cluster.")
+  private @Nullable Path tokenFile;
 
   /** Returns the nodes as {@code host:port}, with their HTTP ports. */
   public List<String> nodes() {
@@ -49,7 +79,11 @@ public final class ClusterOptions {
       return nodes;
     }
     if (directory != null) {
-      return read(directory.resolve("client.toml"));
+      List<String> listed = read(directory).nodes();
+      if (listed == null) {
+        throw usage(directory.resolve(ClusterDirectory.CLIENT_FILE) + " has no 'nodes'");
+      }
+      return listed;
     }
     String listed = System.getenv(VARIABLE);
     return listed == null || listed.isBlank()
@@ -57,10 +91,31 @@ public final class ClusterOptions {
         : Stream.of(listed.split(",")).map(String::strip).toList();
   }
 
+  public Credentials credentials() {
+    Optional<Path> trusted =
+        Optional.ofNullable(authority)
+            .or(
+                () ->
+                    directory == null
+                        ? variable(AUTHORITY_VARIABLE).map(Path::of)
+                        : listed(ClientFile::ca));
+    if (trusted.isEmpty()) {
+      if (tokenFile != null) {
+        throw usage("a token is sent only over TLS; also give --ca or --cluster");
+      }
+      return Credentials.NONE;
+    }
+    try {
+      return Credentials.of(trusted.get(), token());
+    } catch (IOException e) {
+      throw usage("cannot read the authority in " + trusted.get() + ": " + e);
+    }
+  }
+
   /** Returns a client of the cluster, which has not yet tried to reach it. */
   public ViewqClient client() {
     try {
-      return ViewqClient.builder(nodes()).build();
+      return credentials().javaClient(nodes()).build();
     } catch (IllegalArgumentException e) {
       throw new CommandException(ExitCode.USAGE, String.valueOf(e.getMessage()));
     }
@@ -70,6 +125,9 @@ public final class ClusterOptions {
   public static ClusterMap reach(ViewqClient client) {
     try {
       return client.describeCluster().deadline(FIRST_ANSWER).run();
+    } catch (AccessException e) {
+      throw new CommandException(
+          ExitCode.DENIED, e.getMessage() + " See --cluster, --ca and --token-file.");
     } catch (NoAnswerException e) {
       throw new CommandException(
           ExitCode.UNAVAILABLE,
@@ -80,16 +138,44 @@ public final class ClusterOptions {
     }
   }
 
-  private static List<String> read(Path file) {
+  /** A token is never an argument, since other users can read those. */
+  private String token() {
+    return Optional.ofNullable(tokenFile)
+        .map(ClusterOptions::readToken)
+        .or(() -> variable(TOKEN_VARIABLE))
+        .or(() -> listed(ClientFile::tokenFile).map(ClusterOptions::readToken))
+        .orElseThrow(
+            () -> usage("a secure cluster needs a token; give --token-file or " + TOKEN_VARIABLE));
+  }
+
+  /** Returns a file that the cluster's client.toml names. */
+  private Optional<Path> listed(Function<ClientFile, @Nullable String> setting) {
+    return Optional.ofNullable(directory)
+        .flatMap(home -> Optional.ofNullable(setting.apply(read(home))).map(home::resolve));
+  }
+
+  private static Optional<String> variable(String name) {
+    return Optional.ofNullable(System.getenv(name)).filter(value -> !value.isBlank());
+  }
+
+  private static String readToken(Path file) {
     try {
-      List<String> listed = new TomlMapper().readValue(file, ClientFile.class).nodes();
-      if (listed == null) {
-        throw new CommandException(ExitCode.USAGE, file + " has no 'nodes'");
-      }
-      return listed;
-    } catch (JacksonException e) {
-      throw new CommandException(
-          ExitCode.USAGE, "cannot read " + file + ": " + e.getOriginalMessage());
+      return Files.readString(file);
+    } catch (IOException e) {
+      throw usage("cannot read the token in " + file + ": " + e);
     }
+  }
+
+  private static ClientFile read(Path directory) {
+    Path file = directory.resolve(ClusterDirectory.CLIENT_FILE);
+    try {
+      return new TomlMapper().readValue(file, ClientFile.class);
+    } catch (JacksonException e) {
+      throw usage("cannot read " + file + ": " + e.getOriginalMessage());
+    }
+  }
+
+  private static CommandException usage(String message) {
+    return new CommandException(ExitCode.USAGE, message);
   }
 }

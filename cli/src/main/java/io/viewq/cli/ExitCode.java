@@ -12,7 +12,9 @@ public enum ExitCode {
   /** The cluster, or a group of it, is not serving. No task changed. */
   UNAVAILABLE(4),
   /** The operation may or may not have happened. */
-  OUTCOME_UNKNOWN(5);
+  OUTCOME_UNKNOWN(5),
+  /** A certificate or the token is not accepted, or does not allow this. Nothing changed. */
+  DENIED(6);
 
   private final int number;
 

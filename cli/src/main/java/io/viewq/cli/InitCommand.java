@@ -5,6 +5,9 @@ import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.ClusterDirectory;
 import io.viewq.server.config.ConfigException;
 import io.viewq.server.config.Durations;
+import io.viewq.server.config.Protection;
+import io.viewq.server.security.Certificates;
+import io.viewq.server.security.SecureDirectory;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -68,11 +71,23 @@ final class InitCommand implements Runnable {
       description = "Allow hosts other than loopback, with no TLS and no tokens.")
   private boolean insecure;
 
+  @Option(
+      names = "--secure",
+      description =
+          "Use TLS and tokens even if all hosts are loopback. Any others get them anyway.")
+  private boolean secure;
+
+  @Option(
+      names = "--certificates",
+      paramLabel = "DIR",
+      description = "Use ca.pem, n1.pem, n1.key, n2.pem, ... from DIR, and create no authority.")
+  private Optional<Path> certificates;
+
   @Override
   public void run() {
     try {
       ClusterConfig cluster = cluster();
-      report(cluster, ClusterDirectory.create(directory, cluster));
+      report(cluster, write(cluster));
     } catch (ConfigException e) {
       throw new CommandException(ExitCode.USAGE, String.valueOf(e.getMessage()));
     } catch (IOException e) {
@@ -81,15 +96,41 @@ final class InitCommand implements Runnable {
     }
   }
 
+  private List<Path> write(ClusterConfig cluster) throws IOException {
+    if (!cluster.isSecure()) {
+      return ClusterDirectory.create(directory, cluster);
+    }
+    return SecureDirectory.create(
+        directory,
+        cluster,
+        certificates.isPresent()
+            ? Certificates.in(certificates.get())
+            : Certificates.generated(cluster));
+  }
+
+  private Protection protectionOf(List<Address> addresses) {
+    boolean asked = secure || certificates.isPresent();
+    if (asked && insecure) {
+      throw new ConfigException("--insecure cannot go with --secure or --certificates");
+    }
+    if (insecure) {
+      return Protection.INSECURE;
+    }
+    return !asked && addresses.stream().allMatch(Address::isLoopback)
+        ? Protection.LOOPBACK
+        : Protection.SECURE;
+  }
+
   private ClusterConfig cluster() {
+    List<Address> addresses = nodes.stream().map(Address::parse).toList();
     return new ClusterConfig(
         new SecureRandom().nextLong(),
-        nodes.stream().map(Address::parse).toList(),
+        addresses,
         groups,
         replicas.orElse(ClusterConfig.defaultReplicas(nodes.size())),
         Durations.parse(retryWindow),
         Durations.parse(keepFinished),
-        insecure);
+        protectionOf(addresses));
   }
 
   private void report(ClusterConfig cluster, List<Path> homes) {
@@ -98,6 +139,16 @@ final class InitCommand implements Runnable {
     out.println("It serves once every node has been started, each on its own host:");
     for (int i = 0; i < homes.size(); i++) {
       out.printf("  viewq node %s    # %s%n", homes.get(i), cluster.nodes().get(i));
+    }
+    if (cluster.isSecure()) {
+      out.printf(
+          """
+          It uses TLS and tokens. Give each host its own directory only, and keep the rest safe:
+          whoever has %1$s/keys can make tokens. Clients need %1$s/ca.pem and a token:
+            viewq status --cluster %1$s    # uses admin.token
+            viewq token %1$s --role device --name robot-1
+          """,
+          directory);
     }
   }
 }

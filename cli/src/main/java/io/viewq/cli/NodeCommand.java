@@ -5,6 +5,7 @@ import io.viewq.server.config.ConfigException;
 import io.viewq.server.config.NodeConfig;
 import io.viewq.server.config.NodeFile;
 import io.viewq.server.config.Sizing;
+import io.viewq.server.security.NodeSecurity;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
@@ -50,7 +51,12 @@ final class NodeCommand implements Callable<Integer> {
     Path path = data.orElse(directory.resolve("data"));
     try {
       NodeConfig config = NodeFile.read(directory);
-      return Node.start(config, path, Sizing.ofThisMachine(), NodeCommand::crash);
+      return Node.start(
+          config,
+          NodeSecurity.read(directory, config),
+          path,
+          Sizing.ofThisMachine(),
+          NodeCommand::crash);
     } catch (ConfigException e) {
       throw new CommandException(ExitCode.USAGE, String.valueOf(e.getMessage()));
     } catch (FileSystemException e) {

@@ -3,6 +3,7 @@ package io.viewq.cli;
 import io.viewq.fleet.cluster.LocalCluster;
 import io.viewq.fleet.cluster.LocalNode;
 import io.viewq.server.config.Address;
+import io.viewq.server.config.ClusterDirectory;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -39,27 +40,34 @@ final class UpCommand implements Callable<Integer> {
       cluster.start();
       for (LocalNode node : cluster.nodes()) {
         out.printf(
-            "  %s  http://%s  process %d  log %s%n",
-            node.name(), node.address(), node.pid(), node.log());
+            "  %s  %s://%s  process %d  log %s%n",
+            node.name(), cluster.credentials().scheme(), node.address(), node.pid(), node.log());
       }
-      suggest(cluster.nodes().getFirst().address(), out);
+      suggest(cluster, out);
       watch(cluster, out);
     }
     return ExitCode.OK.number();
   }
 
-  private void suggest(Address first, PrintWriter out) {
-    String where = first.port() == FIRST_PORT ? "" : " --cluster " + directory;
+  private void suggest(LocalCluster cluster, PrintWriter out) {
+    Address first = cluster.nodes().getFirst().address();
+    boolean secure = cluster.config().isSecure();
+    String where = first.port() == FIRST_PORT && !secure ? "" : " --cluster " + directory;
+    String curl =
+        secure
+            ? "--cacert %s https://%s/ready"
+                .formatted(directory.resolve(ClusterDirectory.AUTHORITY_FILE), first)
+            : "http://%s/v1/node".formatted(first);
     out.printf(
         """
 
         The cluster is ready. In another terminal, try:
           ./viewq status%1$s
           ./viewq bench --cluster %2$s
-          curl http://%3$s/v1/node
+          curl %3$s
         Kill a node's process to see a failover. Ctrl-C stops the cluster and keeps its data.
         """,
-        where, directory, first);
+        where, directory, curl);
   }
 
   /** Returns when no node is left. A node that ends stays down, as whoever killed it intends. */

@@ -23,6 +23,7 @@ import io.viewq.protocol.wire.OnOverdue;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.server.config.ConfigException;
 import io.viewq.server.config.Durations;
+import io.viewq.server.security.Role;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -50,6 +51,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     scope = CommandLine.ScopeType.INHERIT,
     subcommands = {
       InitCommand.class,
+      TokenCommand.class,
       NodeCommand.class,
       UpCommand.class,
       DemoCommand.class,
@@ -103,6 +105,7 @@ public final class Viewq {
             .registerConverter(TaskState.class, oneOf(READY, DELAYED, CLAIMED, OVERDUE, DEAD))
             .registerConverter(OnOverdue.class, oneOf(OnOverdue.HOLD, OnOverdue.REQUEUE))
             .registerConverter(Duration.class, converter(Durations::parse))
+            .registerConverter(Role.class, converter(Role::parse))
             .registerConverter(OperationId.class, converter(OperationId::parse))
             .setParameterExceptionHandler((e, _) -> onBadUsage(err, e))
             .setExecutionExceptionHandler((e, _, _) -> onFailure(err, e))

@@ -53,7 +53,9 @@ class RealProcessesTest {
     try (LocalCluster cluster =
             LocalCluster.temporary(
                 Launcher.current().shortLived(), scratch, new LocalCluster.Shape(3, 2));
-        Connector connector = new HttpConnector(cluster.config().nodes(), workload.devices(), 1)) {
+        Connector connector =
+            new HttpConnector(
+                cluster.config().nodes(), cluster.credentials(), workload.devices(), 1)) {
       cluster.start();
       Fleet fleet = new Fleet(workload, connector, Duration.ofSeconds(60));
       Fleet.Load load = fleet.saturate(_ -> answers.release());

@@ -13,6 +13,7 @@ import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.SessionOpened;
 import io.viewq.server.api.Backend;
+import io.viewq.server.api.Backend.ReplicaState;
 import io.viewq.server.api.ClientPorts;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -42,7 +43,7 @@ final class ScriptedNode implements Backend, AutoCloseable {
         port = probe.getLocalPort();
       }
       try {
-        ports = ClientPorts.open("127.0.0.1", port, this, new PrometheusRegistry(), loops);
+        ports = ClientPorts.open("127.0.0.1", port, this, new PrometheusRegistry(), loops, null);
       } catch (IOException nextPortTaken) {
         // Try another pair.
       }

@@ -1,6 +1,7 @@
 package io.viewq.client;
 
 import io.viewq.client.engine.Address;
+import io.viewq.client.engine.Credentials;
 import io.viewq.client.engine.Engine;
 import io.viewq.client.engine.Settings;
 import io.viewq.protocol.wire.ClusterMap;
@@ -11,6 +12,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,6 +95,8 @@ public final class ViewqClient implements AutoCloseable {
   public static final class Builder {
     private final List<Address> seeds = new ArrayList<>();
     private @Nullable IoThreads threads;
+    private @Nullable SSLContext trust;
+    private @Nullable Supplier<String> token;
     private int maxPending = 65_536;
     private boolean standby = true;
     private Duration minHedgeDelay = Duration.ofMillis(50);
@@ -102,6 +107,28 @@ public final class ViewqClient implements AutoCloseable {
       for (String node : nodes) {
         seeds.add(Address.parse(node));
       }
+    }
+
+    /**
+     * Uses TLS, as a secure cluster requires, and checks each node's host name. See {@link Trust}.
+     */
+    public Builder tls(SSLContext trust) {
+      this.trust = trust;
+      return this;
+    }
+
+    /** Presents this token, from {@code viewq token}, to each node. It needs {@link #tls}. */
+    public Builder token(String token) {
+      return token(() -> token);
+    }
+
+    /**
+     * Asks for the token at each new connection, so that it can be replaced before it expires. The
+     * supplier runs on the I/O thread, and must neither block nor throw.
+     */
+    public Builder token(Supplier<String> token) {
+      this.token = token;
+      return this;
     }
 
     /** Runs the client on one of these threads, not on a thread of its own. */
@@ -140,7 +167,14 @@ public final class ViewqClient implements AutoCloseable {
     /** Returns a new client at once; its first call connects. May be called many times. */
     public ViewqClient build() {
       return new ViewqClient(
-          new Settings(seeds, maxPending, standby, minHedgeDelay, pingInterval), threads);
+          new Settings(
+              seeds,
+              new Credentials(trust, token),
+              maxPending,
+              standby,
+              minHedgeDelay,
+              pingInterval),
+          threads);
     }
 
     private static void require(boolean condition, String message) {

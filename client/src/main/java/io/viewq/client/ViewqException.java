@@ -27,6 +27,9 @@ public class ViewqException extends RuntimeException {
       case SESSION_SUPERSEDED:
       case SESSION_EXPIRED:
         return new SessionEndedException(reply);
+      case UNAUTHENTICATED:
+      case FORBIDDEN:
+        return new AccessException(reply);
       default:
         return new ViewqException(reply);
     }

@@ -14,7 +14,13 @@ import org.jspecify.annotations.Nullable;
 final class Flights {
   /** Writes that agree in all of this would be answered alike, so they can share one message. */
   private record Copy(
-      LogMessage.Kind kind, String zone, String session, long seq, long after, long fingerprint) {}
+      LogMessage.Kind kind,
+      String zone,
+      String actingAs,
+      String session,
+      long seq,
+      long after,
+      long fingerprint) {}
 
   private record Flight(long tag, @Nullable Copy copy, List<Call> calls) {}
 
@@ -98,6 +104,7 @@ final class Flights {
     return new Copy(
         kind,
         call.zone(),
+        call.request().getActingAs(),
         write.getSession(),
         write.getSeq(),
         write.getAfter(),

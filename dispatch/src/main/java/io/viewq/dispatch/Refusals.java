@@ -12,6 +12,14 @@ final class Refusals {
       Replies.failure(
           ErrorCode.OPERATION_MISMATCH,
           "This operation ID belongs to a different operation. Use a new SEQ for a new one.");
+  static final Reply FOREIGN_SESSION =
+      Replies.failure(
+          ErrorCode.FORBIDDEN,
+          "The session is another worker's. Open one with this token, and use that.");
+  static final Reply FOREIGN_CLAIM =
+      Replies.failure(
+          ErrorCode.FORBIDDEN,
+          "Another worker holds the task. Only a supervisor can take it away, with release.");
   static final Reply OUT_OF_ORDER =
       Replies.failure(
           ErrorCode.OUT_OF_ORDER,

@@ -160,7 +160,7 @@ final class Service {
       call.end();
     } else if (clock.monotonicMillis() >= call.waitEndMillis()) {
       flights.send(Kind.REQUEST, call);
-    } else if (state.wouldFindNothing(call.zone(), call.write(), groupMillis())) {
+    } else if (state.wouldFindNothing(call.request(), groupMillis())) {
       waiters.park(call);
     } else {
       flights.send(Kind.PROBE, call);

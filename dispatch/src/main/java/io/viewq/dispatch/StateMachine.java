@@ -83,6 +83,9 @@ final class StateMachine {
       return Outcome.NONE;
     }
     Request request = message.request();
+    if (Ownership.usesForeignSession(request, sessions, checkpoint.elapsedMillis())) {
+      return () -> Refusals.FOREIGN_SESSION;
+    }
     return switch (request.getKindCase()) {
       case WRITE -> write(message, position);
       case RESOLVE -> resolve(request.getZone(), request.getResolve(), position);
@@ -123,9 +126,12 @@ final class StateMachine {
   }
 
   /** Whether a claim would be applied, and find no task, if it were ordered at that group time. */
-  boolean wouldFindNothing(String zone, Write claim, long nowMillis) {
+  boolean wouldFindNothing(Request request, long nowMillis) {
+    String zone = request.getZone();
+    Write claim = request.getWrite();
     long elapsedMillis = checkpoint.elapsedMillis() + (nowMillis - checkpoint.timeMillis());
     return claim.getClaim().getQueuesList().stream().allMatch(queue -> claimable(zone, queue) == 0)
+        && !Ownership.usesForeignSession(request, sessions, checkpoint.elapsedMillis())
         && sessions.check(zone, claim.getSession(), claim.getSeq(), elapsedMillis)
             instanceof Verdict.Undecided(Session session)
         && isInOrder(session, claim);
@@ -199,6 +205,9 @@ final class StateMachine {
   }
 
   private Outcome execute(Session session, LogMessage message, long position) {
+    if (Ownership.usesForeignClaim(message.request(), board)) {
+      return () -> Refusals.FOREIGN_CLAIM;
+    }
     String zone = message.request().getZone();
     Write write = message.request().getWrite();
     Reply result =

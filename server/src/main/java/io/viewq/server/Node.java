@@ -8,6 +8,7 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.viewq.group.Clock;
+import io.viewq.group.Invariant;
 import io.viewq.server.api.Backend;
 import io.viewq.server.api.ClientPorts;
 import io.viewq.server.config.Address;
@@ -20,6 +21,7 @@ import io.viewq.server.peer.Identity;
 import io.viewq.server.peer.PeerPort;
 import io.viewq.server.peer.Purpose;
 import io.viewq.server.relay.Router;
+import io.viewq.server.security.NodeSecurity;
 import io.viewq.storage.NodeStorage;
 import io.viewq.storage.StorageConfig;
 import io.viewq.storage.identity.Owner;
@@ -32,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,15 +55,26 @@ public final class Node implements AutoCloseable {
   /**
    * Recovers the data directory and begins to serve. The node is ready once it has found its peers.
    *
+   * @param security what {@link NodeSecurity#read} returned; the node closes it
    * @param failed told, on any thread, of a bug or a broken disk. It must end the process: to the
    *     rest of the cluster that is only a crash, while going on might give a wrong answer
    * @throws IOException with a message for the operator, if the directory or a port cannot be had
    */
-  public static Node start(NodeConfig config, Path data, Sizing sizing, Consumer<Throwable> failed)
+  public static Node start(
+      NodeConfig config,
+      @Nullable NodeSecurity security,
+      Path data,
+      Sizing sizing,
+      Consumer<Throwable> failed)
       throws IOException {
+    Invariant.check(
+        config.cluster().isSecure() == (security != null), "a secure node needs its keys");
     Deque<Runnable> closers = new ArrayDeque<>();
+    if (security != null) {
+      closers.push(security.tls()::close);
+    }
     try {
-      return new Node(config, data, sizing, failed, closers);
+      return new Node(config, security, data, sizing, failed, closers);
     } catch (IOException e) {
       closers.forEach(Runnable::run);
       throw e;
@@ -69,6 +83,7 @@ public final class Node implements AutoCloseable {
 
   private Node(
       NodeConfig config,
+      @Nullable NodeSecurity security,
       Path data,
       Sizing sizing,
       Consumer<Throwable> failed,
@@ -77,7 +92,9 @@ public final class Node implements AutoCloseable {
     this.config = config;
     this.closers = closers;
     Clock clock = new SystemClock();
-    Identity identity = new Identity(config, new SecureRandom().nextLong());
+    Identity identity =
+        new Identity(
+            config, new SecureRandom().nextLong(), security == null ? null : security.tls());
     IoLoop ordering = new IoLoop("ordering", failed);
     closers.push(ordering::close);
 
@@ -103,13 +120,16 @@ public final class Node implements AutoCloseable {
     Address address = config.address();
     String listenHost = config.local(address.port()).getHostString();
     PrometheusRegistry metrics = NodeMetrics.of(host, router, storage);
-    clientPorts = ClientPorts.open(listenHost, address.port(), backend, metrics, loops);
+    ClientPorts.Secured secured =
+        security == null ? null : new ClientPorts.Secured(security, sizing.handshakeThreads());
+    clientPorts = ClientPorts.open(listenHost, address.port(), backend, metrics, loops, secured);
 
     host.start();
     router.start();
     LOG.info(
-        "{} serves HTTP on {}, the native protocol on port {} and its peers on port {}",
+        "{} serves {} on {}, the native protocol on port {} and its peers on port {}",
         config.self(),
+        security == null ? "HTTP" : "HTTPS",
         address,
         address.nativePort(),
         address.peerPort());

@@ -131,7 +131,7 @@ class NodeTest {
   private void start(int number, String disk) throws IOException {
     NodeConfig config = new NodeConfig(new NodeId(number), cluster);
     Path data = disks.resolve(disk + number);
-    nodes.put(number, Node.start(config, data, new Sizing(2, 1, 4 << 20), failures::add));
+    nodes.put(number, Node.start(config, null, data, new Sizing(2, 1, 1, 4 << 20), failures::add));
   }
 
   private void awaitReady() throws InterruptedException {

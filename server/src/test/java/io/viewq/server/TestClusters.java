@@ -7,6 +7,7 @@ import io.viewq.group.NodeId;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.NodeConfig;
+import io.viewq.server.config.Protection;
 import io.viewq.server.peer.Identity;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -25,16 +26,21 @@ public final class TestClusters {
 
   /** Returns a cluster on loopback addresses of its own, so that test runs can overlap. */
   public static ClusterConfig cluster(int nodes, int groups, int replicas) {
+    return cluster(nodes, groups, replicas, Protection.LOOPBACK);
+  }
+
+  public static ClusterConfig cluster(int nodes, int groups, int replicas, Protection protection) {
     String subnet = "127.%d.%d.".formatted(1 + RANDOM.nextInt(250), RANDOM.nextInt(250));
     List<Address> addresses =
         IntStream.rangeClosed(1, nodes).mapToObj(n -> new Address(subnet + n, 17_400)).toList();
     Duration window = Duration.ofMinutes(10);
-    return new ClusterConfig(RANDOM.nextLong(), addresses, groups, replicas, window, window, false);
+    return new ClusterConfig(
+        RANDOM.nextLong(), addresses, groups, replicas, window, window, protection);
   }
 
   /** Returns the identity of a process that has just started. */
   public static Identity identity(ClusterConfig cluster, int node) {
-    return new Identity(new NodeConfig(new NodeId(node), cluster), RANDOM.nextLong());
+    return new Identity(new NodeConfig(new NodeId(node), cluster), RANDOM.nextLong(), null);
   }
 
   public static <T> T next(BlockingQueue<T> queue) throws InterruptedException {

@@ -1,12 +1,14 @@
 package io.viewq.cli.admin;
 
 import io.viewq.cli.ClusterOptions;
+import io.viewq.cli.CommandException;
+import io.viewq.cli.ExitCode;
 import io.viewq.client.ViewqClient;
+import io.viewq.fleet.link.Credentials;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.NodeAddress;
+import io.viewq.server.config.Address;
 import java.net.ConnectException;
-import java.net.URI;
-import java.net.URISyntaxException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -35,16 +37,18 @@ final class Nodes implements AutoCloseable {
   private record RecoverPage(List<Integer> groups) {}
 
   private final ClusterMap map;
-  private final HttpClient http =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final Credentials credentials;
+  private final HttpClient http;
 
-  private Nodes(ClusterMap map) {
+  private Nodes(ClusterMap map, Credentials credentials) {
+    this.credentials = credentials;
+    this.http = credentials.httpClient();
     this.map = map;
   }
 
   static Nodes of(ClusterOptions cluster) {
     try (ViewqClient client = cluster.client()) {
-      return new Nodes(ClusterOptions.reach(client));
+      return new Nodes(ClusterOptions.reach(client), cluster.credentials());
     }
   }
 
@@ -56,7 +60,7 @@ final class Nodes implements AutoCloseable {
   List<NodeReport> reports() {
     List<CompletableFuture<NodeReport>> reports =
         map.getNodesList().stream().map(this::report).toList();
-    return reports.stream().map(CompletableFuture::join).toList();
+    return reports.stream().map(Nodes::await).toList();
   }
 
   /** Vouches for the disks of the groups that wait at a node, and returns those groups. */
@@ -86,13 +90,22 @@ final class Nodes implements AutoCloseable {
   private CompletableFuture<NodeReport> report(NodeAddress node) {
     return fetch(request(node, "/v1/node"), NodePage.class)
         .thenApply(page -> new NodeReport(node, "", page.groups()))
-        .exceptionally(failure -> new NodeReport(node, describe(failure), List.of()));
+        .exceptionally(
+            failure -> {
+              rethrowDenial(failure);
+              return new NodeReport(node, describe(failure), List.of());
+            });
   }
 
   private <T> CompletableFuture<T> fetch(HttpRequest.Builder request, Class<T> page) {
     return http.sendAsync(request.timeout(TIMEOUT).build(), BodyHandlers.ofByteArray())
         .thenApply(
             response -> {
+              if (response.statusCode() == 401 || response.statusCode() == 403) {
+                throw new CommandException(
+                    ExitCode.DENIED,
+                    JSON.readTree(response.body()).at("/error/message").asString());
+              }
               if (response.statusCode() != 200) {
                 throw new IllegalStateException("HTTP status " + response.statusCode());
               }
@@ -100,12 +113,23 @@ final class Nodes implements AutoCloseable {
             });
   }
 
-  private static HttpRequest.Builder request(NodeAddress node, String path) {
+  private HttpRequest.Builder request(NodeAddress node, String path) {
+    return credentials.request(new Address(node.getHost(), node.getPort()), path);
+  }
+
+  private static NodeReport await(CompletableFuture<NodeReport> report) {
     try {
-      return HttpRequest.newBuilder(
-          new URI("http", null, node.getHost(), node.getPort(), path, null, null));
-    } catch (URISyntaxException e) {
-      throw new IllegalArgumentException(e);
+      return report.join();
+    } catch (CompletionException e) {
+      rethrowDenial(e);
+      throw e;
+    }
+  }
+
+  /** A node that refuses the token is not down, and must not be reported so. */
+  static void rethrowDenial(Throwable failure) {
+    if (failure.getCause() instanceof CommandException denial) {
+      throw denial;
     }
   }
 }

@@ -105,6 +105,7 @@ public final class RecoverCommand implements Callable<Integer> {
       }
       return groups;
     } catch (CompletionException e) {
+      Nodes.rethrowDenial(e);
       out.println(Terminal.escape(node.name() + " did not answer: " + Nodes.describe(e)));
       return List.of();
     }

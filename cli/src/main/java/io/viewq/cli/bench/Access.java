@@ -2,6 +2,7 @@ package io.viewq.cli.bench;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.viewq.fleet.link.Connector;
+import io.viewq.fleet.link.Credentials;
 import io.viewq.fleet.link.HttpConnector;
 import io.viewq.fleet.link.NativeConnector;
 import io.viewq.server.config.Address;
@@ -32,9 +33,9 @@ record Access(boolean http, int connections, int threads) {
     }
   }
 
-  Connector connect(List<Address> nodes, int devices) {
+  Connector connect(List<Address> nodes, Credentials credentials, int devices) {
     return http
-        ? new HttpConnector(nodes, connections, threads)
-        : new NativeConnector(nodes, devices, connections, threads);
+        ? new HttpConnector(nodes, credentials, connections, threads)
+        : new NativeConnector(nodes, credentials, devices, connections, threads);
   }
 }

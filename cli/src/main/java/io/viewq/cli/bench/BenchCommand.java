@@ -6,6 +6,7 @@ import io.viewq.cli.ExitCode;
 import io.viewq.client.ViewqClient;
 import io.viewq.fleet.cluster.Launcher;
 import io.viewq.fleet.cluster.LocalCluster;
+import io.viewq.fleet.link.Credentials;
 import io.viewq.fleet.load.Workload;
 import io.viewq.server.config.Address;
 import java.io.IOException;
@@ -67,7 +68,7 @@ public final class BenchCommand implements Callable<Integer> {
   @ArgGroup(exclusive = false, heading = "%nThe temporary cluster:%n")
   private @Nullable Temporary temporary;
 
-  @ArgGroup(heading = "%nOr a running cluster, if one of these is given:%n")
+  @ArgGroup(exclusive = false, heading = "%nOr a running cluster, if one of these is given:%n")
   private @Nullable ClusterOptions running;
 
   /** The options of a temporary cluster. */
@@ -83,22 +84,26 @@ public final class BenchCommand implements Callable<Integer> {
         paramLabel = "DIR",
         description = "A directory on the disk to measure (default: /var/tmp).")
     Path parent = LocalCluster.SCRATCH;
+
+    @Option(names = "--secure", description = "Give it TLS and tokens.")
+    boolean secure;
   }
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (temporary != null && running != null) {
-      throw usage("--servers, --groups and --data do not apply to a running cluster");
+      throw usage("--servers, --groups, --data and --secure do not apply to a running cluster");
     }
     Plan plan = checked(this::plan);
     return running == null
         ? onTemporary(plan, temporary == null ? new Temporary() : temporary)
-        : run(plan, nodesOf(running), null);
+        : run(plan, nodesOf(running), running.credentials(), null);
   }
 
-  private int run(Plan plan, List<Address> nodes, @Nullable LocalCluster local)
+  private int run(
+      Plan plan, List<Address> nodes, Credentials credentials, @Nullable LocalCluster local)
       throws IOException, InterruptedException {
-    Report report = new Run(plan, nodes, local, progress()).execute();
+    Report report = new Run(plan, nodes, credentials, local, progress()).execute();
     PrintWriter out = spec.commandLine().getOut();
     if (json) {
       out.println(new JsonMapper().writeValueAsString(report));
@@ -117,11 +122,12 @@ public final class BenchCommand implements Callable<Integer> {
     if (!Files.isDirectory(options.parent)) {
       throw usage(options.parent + " is not a directory; name one with --data");
     }
-    LocalCluster.Shape shape = checked(() -> new LocalCluster.Shape(options.nodes, options.groups));
+    LocalCluster.Shape shape =
+        checked(() -> new LocalCluster.Shape(options.nodes, options.groups, options.secure));
     try (LocalCluster cluster = LocalCluster.temporary(Launcher.current(), options.parent, shape)) {
       progress().printf("Starting %d nodes with %d groups%n", shape.nodes(), shape.groups());
       cluster.start();
-      int exitCode = run(plan, cluster.config().nodes(), cluster);
+      int exitCode = run(plan, cluster.config().nodes(), cluster.credentials(), cluster);
       cluster.requireRunning();
       return exitCode;
     }

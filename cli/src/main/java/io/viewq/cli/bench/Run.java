@@ -4,6 +4,7 @@ import io.viewq.fleet.cluster.Inspector;
 import io.viewq.fleet.cluster.LocalCluster;
 import io.viewq.fleet.cluster.Usage;
 import io.viewq.fleet.link.Connector;
+import io.viewq.fleet.link.Credentials;
 import io.viewq.fleet.load.Fleet;
 import io.viewq.fleet.load.Verdict;
 import io.viewq.fleet.measure.Figures;
@@ -22,13 +23,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param local the cluster's processes, if they are this one's children
  */
-record Run(Plan plan, List<Address> nodes, @Nullable LocalCluster local, PrintWriter progress) {
+record Run(
+    Plan plan,
+    List<Address> nodes,
+    Credentials credentials,
+    @Nullable LocalCluster local,
+    PrintWriter progress) {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
   private record Reading(Usage servers, Usage driver) {}
 
   Report execute() throws IOException, InterruptedException {
-    try (Connector connector = plan.access().connect(nodes, plan.workload().devices())) {
+    try (Connector connector =
+        plan.access().connect(nodes, credentials, plan.workload().devices())) {
       progress.printf(
           "Opening %,d sessions and enqueueing %,d tasks%n",
           plan.workload().devices(), plan.workload().backlog());
@@ -40,7 +47,7 @@ record Run(Plan plan, List<Address> nodes, @Nullable LocalCluster local, PrintWr
     progress.printf(
         "Warming up for %s, then measuring for %s%n",
         Durations.format(plan.warmup()), Durations.format(plan.duration()));
-    Inspector inspector = new Inspector(nodes);
+    Inspector inspector = new Inspector(nodes, credentials);
     Map<Integer, Inspector.View> views = inspector.views();
     Measurement measurement =
         new Measurement(System.nanoTime() + plan.warmup().toNanos(), plan.duration());

@@ -56,7 +56,11 @@ public final class DemoCommand implements Callable<Integer> {
       cluster.start();
       try (Connector connector =
           new NativeConnector(
-              cluster.config().nodes(), WORKLOAD.devices(), /* clients= */ 1, /* threads= */ 1)) {
+              cluster.config().nodes(),
+              cluster.credentials(),
+              WORKLOAD.devices(),
+              /* clients= */ 1,
+              /* threads= */ 1)) {
         verdict = play(cluster, new Fleet(WORKLOAD, connector, PATIENCE), narrator);
       }
       cluster.requireRunning();

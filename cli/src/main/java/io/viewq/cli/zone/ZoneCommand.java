@@ -87,6 +87,7 @@ abstract class ZoneCommand implements Runnable {
   private static ExitCode exitCodeOf(ViewqException failure) {
     return switch (failure.code()) {
       case INVALID_REQUEST, TOO_LARGE -> ExitCode.USAGE;
+      case UNAUTHENTICATED, FORBIDDEN -> ExitCode.DENIED;
       case OPERATION_EXPIRED, SESSION_EXPIRED -> ExitCode.OUTCOME_UNKNOWN;
       case OUTCOME_UNKNOWN ->
           failure instanceof OutcomeUnknownException

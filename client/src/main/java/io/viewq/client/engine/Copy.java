@@ -7,11 +7,16 @@ import io.viewq.protocol.wire.Request;
 
 /** One sending of an exchange's request. */
 final class Copy {
+  // It belongs to no exchange, and differs from a ping's, so that its refusal is not taken for
+  // one's.
+  private static final long ABANDON_ID = 2;
+
   final Request request;
   final Route route;
   final Link link;
   final long sentAt = EventLoop.now();
   private final Connection connection;
+  private final long number;
   private boolean abandoned;
 
   private Copy(Request request, Route route, Link link, Connection connection) {
@@ -19,6 +24,7 @@ final class Copy {
     this.route = route;
     this.link = link;
     this.connection = connection;
+    this.number = connection.lastSent();
   }
 
   static Copy send(Request request, Route route, Link link) {
@@ -34,12 +40,25 @@ final class Copy {
     return !link.uses(connection);
   }
 
+  /** Whether its node may have taken it, or may yet. */
+  boolean mayArrive() {
+    return connection.mayDeliver(number);
+  }
+
+  /** Notes that its node refused its token, and so took nothing more from its connection. */
+  void markUnauthenticated() {
+    connection.markRefusedFrom(number);
+  }
+
   /** Ends the copy's wait for a task, if it is waiting. */
   void abandon() {
     if (waitMillis() > 0 && !abandoned && !isLost()) {
       abandoned = true;
       connection.send(
-          Request.newBuilder().setAbandon(Abandon.newBuilder().setId(request.getId())).build());
+          Request.newBuilder()
+              .setId(ABANDON_ID)
+              .setAbandon(Abandon.newBuilder().setId(request.getId()))
+              .build());
     }
   }
 }

@@ -38,7 +38,9 @@ final class Courier implements Link.Listener {
     HedgeDelay delay = new HedgeDelay(settings.minHedgeDelayMillis);
     this.hedgeDelay = delay;
     this.alarm = new Alarm(loop, this::reviewAll);
-    this.router = new Router(loop, settings, address -> new Link(loop, address, delay, this));
+    this.router =
+        new Router(
+            loop, settings, address -> new Link(loop, address, settings.credentials, delay, this));
     this.sender = new Sender(loop, settings, router, order, delay, alarm, pending::size);
   }
 
@@ -121,6 +123,15 @@ final class Courier implements Link.Listener {
   }
 
   @Override
+  public void onUnauthenticated(Reply refusal) {
+    Exchange exchange = pending.get(Exchange.numberOf(refusal));
+    Copy latest = exchange == null ? null : exchange.copy;
+    if (latest != null && latest.request.getId() == refusal.getId()) {
+      latest.markUnauthenticated();
+    }
+  }
+
+  @Override
   public void onLinkLost() {
     if (!pending.isEmpty()) {
       alarm.ringNow();
@@ -144,7 +155,26 @@ final class Courier implements Link.Listener {
     }
   }
 
+  /** Ends the exchanges that no node will take with this client's trust and token. */
+  private void failRejected() {
+    for (Exchange exchange : new ArrayList<>(pending.values())) {
+      String rejection = router.routeTo(exchange.request().getZone()).rejection();
+      if (rejection == null || exchange.isReported()) {
+        continue;
+      }
+      if (exchange.request().hasWrite() && exchange.mayArrive()) {
+        giveUp(exchange, rejection);
+      } else {
+        finish(exchange);
+        exchange.report(Replies.failure(ErrorCode.UNAUTHENTICATED, rejection));
+      }
+    }
+  }
+
   private void reviewAll() {
+    if (router.hasRejectedLink()) {
+      failRejected();
+    }
     List<Exchange> expired = new ArrayList<>();
     for (Exchange exchange : pending.values()) {
       if (loop.polledAt() >= exchange.deadline) {

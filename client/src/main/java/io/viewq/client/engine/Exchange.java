@@ -38,6 +38,7 @@ public final class Exchange {
   private long number;
   private long startedAt;
   private int copies;
+  private boolean earlierCopyMayArrive;
 
   State state = State.HELD;
   long deadline = EventLoop.NEVER;
@@ -100,6 +101,16 @@ public final class Exchange {
       next.setWrite(write.toBuilder().setAfter(after));
     }
     return next.build();
+  }
+
+  void setCopy(Copy latest) {
+    earlierCopyMayArrive = mayArrive();
+    copy = latest;
+  }
+
+  /** Whether some node may have taken a copy, or may yet. */
+  boolean mayArrive() {
+    return earlierCopyMayArrive || (copy != null && copy.mayArrive());
   }
 
   /** From now on, asks for the operation to be ruled out if it has not happened. */

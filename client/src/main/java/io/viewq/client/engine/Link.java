@@ -3,6 +3,7 @@ package io.viewq.client.engine;
 import io.viewq.client.io.Connection;
 import io.viewq.client.io.EventLoop;
 import io.viewq.protocol.wire.DescribeCluster;
+import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import java.io.IOException;
@@ -14,6 +15,8 @@ final class Link implements Connection.Listener {
   interface Listener {
     void onReply(Link from, Reply reply);
 
+    void onUnauthenticated(Reply refusal);
+
     void onLinkLost();
   }
 
@@ -23,6 +26,8 @@ final class Link implements Connection.Listener {
 
   // A new connection needs a look-up and a handshake before the round trip that is being timed.
   private static final int HANDSHAKE_ALLOWANCE = 4;
+  // TLS adds a round trip or two, and arithmetic that a slow device notices.
+  private static final int TLS_HANDSHAKE_ALLOWANCE = 8;
   private static final long MIN_RECONNECT_MILLIS = 50;
   private static final long DEAD_AFTER_MILLIS = 10_000;
   private static final long UNWANTED_AFTER_MILLIS = 12_000;
@@ -32,12 +37,14 @@ final class Link implements Connection.Listener {
 
   private final EventLoop loop;
   private final Address address;
+  private final Credentials credentials;
   private final HedgeDelay hedgeDelay;
   private final Listener listener;
 
   private @Nullable Connection connection;
   private boolean greeted;
   private boolean pinging;
+  private long pingNumber;
   private long heardAt;
   // When the node was first asked for something that it can answer at once, since it was heard.
   private long owedSince = EventLoop.NEVER;
@@ -45,8 +52,16 @@ final class Link implements Connection.Listener {
   private int failures;
   private long reconnectAt;
   private @Nullable String lastFailure;
+  // Whether the last failure was that one end did not accept the other.
+  private boolean rejected;
 
-  Link(EventLoop loop, Address address, HedgeDelay hedgeDelay, Listener listener) {
+  Link(
+      EventLoop loop,
+      Address address,
+      Credentials credentials,
+      HedgeDelay hedgeDelay,
+      Listener listener) {
+    this.credentials = credentials;
     this.loop = loop;
     this.address = address;
     this.hedgeDelay = hedgeDelay;
@@ -72,6 +87,16 @@ final class Link implements Connection.Listener {
     return loop.polledAt() >= silentAt();
   }
 
+  /** Whether the last attempt to connect ended over a certificate or the token. */
+  boolean isRejected() {
+    return rejected && !isOpen();
+  }
+
+  /** Whether nothing is to be hoped of the node for now. */
+  boolean isFailing() {
+    return isOpen() ? isSilent() : lastFailure != null;
+  }
+
   boolean uses(Connection other) {
     return other.equals(connection);
   }
@@ -82,8 +107,10 @@ final class Link implements Connection.Listener {
     if (connection != null) {
       return connection;
     }
-    Connection opened = Connection.open(loop, address.host, address.nativePort(), this);
+    Connection opened =
+        Connection.open(loop, address.host, address.nativePort(), credentials.trust, this);
     connection = opened;
+    credentials.presentOn(opened);
     ping();
     return opened;
   }
@@ -108,6 +135,7 @@ final class Link implements Connection.Listener {
       if (!pinging) {
         pinging = true;
         connection.send(PING);
+        pingNumber = connection.lastSent();
       }
     }
   }
@@ -159,15 +187,49 @@ final class Link implements Connection.Listener {
   @Override
   public void onFrame(byte[] bytes, int offset, int length) throws IOException {
     Reply reply = Reply.parser().parseFrom(bytes, offset, length);
+    if (reply.getFailure().getCode() == ErrorCode.UNAUTHENTICATED) {
+      onUnauthenticated(reply);
+      return;
+    }
     greeted = true;
     failures = 0;
     lastFailure = null;
+    rejected = false;
     pinging &= reply.getId() != PING.getId();
     listener.onReply(this, reply);
   }
 
   @Override
   public void onLost(String cause) {
+    fail(cause, /* isRejection= */ false);
+  }
+
+  @Override
+  public void onTlsRefused(String cause) {
+    fail(
+        "TLS failed ("
+            + cause
+            + "). Check that the cluster is secure, that its authority is trusted and that the host's name is right.",
+        /* isRejection= */ true);
+  }
+
+  /**
+   * A token that has expired since it was accepted may have a successor, which the next try uses.
+   */
+  private void onUnauthenticated(Reply refusal) {
+    if (connection != null) {
+      if (!greeted) {
+        connection.markRefusedFrom(1);
+      } else if (refusal.getId() == PING.getId()) {
+        connection.markRefusedFrom(pingNumber);
+      }
+      listener.onUnauthenticated(refusal);
+      fail(refusal.getFailure().getMessage(), /* isRejection= */ !greeted);
+    }
+  }
+
+  private void fail(String cause, boolean isRejection) {
+    rejected = isRejection;
     lastFailure = cause;
     reconnectAt = EventLoop.now() + Backoff.millis(++failures, MIN_RECONNECT_MILLIS);
     close();
@@ -188,6 +250,10 @@ final class Link implements Connection.Listener {
   private long silentAt() {
     return owedSince == EventLoop.NEVER
         ? EventLoop.NEVER
-        : owedSince + hedgeDelay.millis() * (greeted ? 1 : HANDSHAKE_ALLOWANCE);
+        : owedSince + hedgeDelay.millis() * (greeted ? 1 : handshakeAllowance());
+  }
+
+  private int handshakeAllowance() {
+    return credentials.trust == null ? HANDSHAKE_ALLOWANCE : TLS_HANDSHAKE_ALLOWANCE;
   }
 }

@@ -62,6 +62,20 @@ final class Route {
     return first(this::isPromising) != null;
   }
 
+  /**
+   * Returns why the nodes and this client do not accept each other, if trying on is futile: half of
+   * them say so, and the rest are failing. One node's bad certificate is only that node's failure.
+   */
+  @Nullable String rejection() {
+    List<Link> nodes = replicas.isEmpty() ? seeds : replicas;
+    Link rejected = first(nodes, Link::isRejected);
+    boolean futile =
+        rejected != null
+            && 2 * nodes.stream().filter(Link::isRejected).count() >= nodes.size()
+            && first(link -> !link.isFailing()) == null;
+    return rejected != null && futile ? rejected.problem() : null;
+  }
+
   void avoid(Link link) {
     avoidedUntil.put(link, EventLoop.now() + AVOID_MILLIS);
   }

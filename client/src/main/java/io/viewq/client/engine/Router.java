@@ -89,6 +89,10 @@ final class Router {
     links.values().forEach(Link::close);
   }
 
+  boolean hasRejectedLink() {
+    return links.values().stream().anyMatch(Link::isRejected);
+  }
+
   /** Says what is wrong with some of the nodes. */
   List<String> problems() {
     return links.values().stream()

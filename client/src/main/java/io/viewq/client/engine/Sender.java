@@ -111,7 +111,7 @@ final class Sender {
       link.ping();
     }
     Copy copy = Copy.send(exchange.nextCopy(), route, link);
-    exchange.copy = copy;
+    exchange.setCopy(copy);
     exchange.state = State.SENT;
     alarm.ringBy(copy.sentAt + hedgeDelay.millis());
     return true;

@@ -6,6 +6,7 @@ import java.util.List;
 /** What the client's builder collected. */
 public final class Settings {
   final List<Address> seeds;
+  final Credentials credentials;
   final int maxPending;
   final boolean standby;
   final long minHedgeDelayMillis;
@@ -13,11 +14,13 @@ public final class Settings {
 
   public Settings(
       List<Address> seeds,
+      Credentials credentials,
       int maxPending,
       boolean standby,
       Duration minHedgeDelay,
       Duration pingInterval) {
     this.seeds = seeds;
+    this.credentials = credentials;
     this.maxPending = maxPending;
     this.standby = standby;
     this.minHedgeDelayMillis = minHedgeDelay.toMillis();

@@ -7,9 +7,15 @@ import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
-/** One TCP connection that carries frames. It takes them from the start, and never blocks. */
+/**
+ * One TCP connection that carries frames, with or without TLS. It takes them from the start, and
+ * never blocks.
+ */
 public final class Connection {
   /** Hears from the connection on its loop, never from within {@link #send} or {@link #close}. */
   public interface Listener {
@@ -20,6 +26,9 @@ public final class Connection {
     void onFrame(byte[] bytes, int offset, int length) throws IOException;
 
     void onLost(String cause);
+
+    /** Comes in place of {@link #onLost} if the two ends do not accept each other's TLS. */
+    void onTlsRefused(String cause);
   }
 
   private final EventLoop loop;
@@ -27,25 +36,55 @@ public final class Connection {
   private final FrameReader reader = new FrameReader();
   private final FrameWriter writer = new FrameWriter();
   private @Nullable SocketChannel channel;
+  private @Nullable TlsChannel tls;
   // Set once connected.
   private @Nullable SelectionKey key;
   private boolean flushDue = true;
   private boolean closed;
+  private long sent;
+  private long firstRefused = Long.MAX_VALUE;
 
   private Connection(EventLoop loop, Listener listener) {
     this.loop = loop;
     this.listener = listener;
   }
 
-  public static Connection open(EventLoop loop, String host, int port, Listener listener) {
+  /** Begins to connect, in plain text if there is no {@code trust}. */
+  public static Connection open(
+      EventLoop loop, String host, int port, @Nullable SSLContext trust, Listener listener) {
     Connection connection = new Connection(loop, listener);
-    Resolver.resolve(host, port, address -> loop.execute(() -> connection.connect(address)));
+    Offload.LOOKUPS.execute(
+        () -> {
+          InetSocketAddress address = new InetSocketAddress(host, port);
+          if (trust == null) {
+            loop.execute(() -> connection.connect(address, null));
+          } else {
+            Offload.HANDSHAKES.execute(() -> connection.prepareTls(trust, host, address));
+          }
+        });
     return connection;
+  }
+
+  /** Returns the number of the last message that was sent, counting from 1. */
+  public long lastSent() {
+    return sent;
+  }
+
+  /** Notes that the node has taken neither that message nor any after it. */
+  public void markRefusedFrom(long message) {
+    firstRefused = Math.min(firstRefused, message);
+  }
+
+  /** Whether the node may have taken, or may yet take, that message. */
+  public boolean mayDeliver(long message) {
+    boolean hasWritten = key != null && (tls == null || tls.isEstablished());
+    return !closed || (hasWritten && message < firstRefused);
   }
 
   /** Queues a message for the end of the loop's turn. Callers bound the {@link #backlog}. */
   public void send(MessageLite message) {
     writer.add(message);
+    sent++;
     if (!flushDue) {
       flushDue = true;
       loop.flushAtEndOfTurn(this);
@@ -68,7 +107,16 @@ public final class Connection {
     }
   }
 
-  private void connect(InetSocketAddress address) {
+  private void prepareTls(SSLContext trust, String host, InetSocketAddress address) {
+    try {
+      SSLEngine engine = TlsChannel.newEngine(trust, host, address.getPort());
+      loop.execute(() -> connect(address, engine));
+    } catch (SSLException | RuntimeException e) {
+      loop.execute(() -> fail(new SSLException(e)));
+    }
+  }
+
+  private void connect(InetSocketAddress address, @Nullable SSLEngine engine) {
     if (closed) {
       return;
     }
@@ -78,6 +126,7 @@ public final class Connection {
       }
       SocketChannel opened = SocketChannel.open();
       channel = opened;
+      tls = engine == null ? null : new TlsChannel(loop, opened, engine, () -> resume(opened));
       opened.configureBlocking(false);
       opened.setOption(StandardSocketOptions.TCP_NODELAY, true);
       SelectionKey registered = opened.register(loop.selector, SelectionKey.OP_CONNECT, this);
@@ -114,8 +163,34 @@ public final class Connection {
     }
     try {
       // While the socket is full, it is the selector that asks for the next flush.
-      flushDue = !writer.writeTo((SocketChannel) key.channel(), loop.scratch);
-      key.interestOps(SelectionKey.OP_READ | (flushDue ? SelectionKey.OP_WRITE : 0));
+      if (tls == null) {
+        flushDue = !writer.writeTo((SocketChannel) key.channel(), loop.scratch);
+        key.interestOps(SelectionKey.OP_READ | (flushDue ? SelectionKey.OP_WRITE : 0));
+      } else {
+        key.interestOps(flushThrough(tls));
+      }
+    } catch (IOException e) {
+      fail(e);
+    }
+  }
+
+  /** Returns what to wait for next. During the handshake, each read asks for the next flush. */
+  private int flushThrough(TlsChannel secured) throws IOException {
+    flushDue =
+        secured.isComputing()
+            || !secured.flush()
+            || !writer.writeTo(secured, loop.scratch)
+            || secured.hasUnsent();
+    return secured.isComputing()
+        ? 0
+        : SelectionKey.OP_READ | (secured.hasUnsent() ? SelectionKey.OP_WRITE : 0);
+  }
+
+  private void resume(SocketChannel socket) {
+    try {
+      if (!closed) {
+        read(socket);
+      }
     } catch (IOException e) {
       fail(e);
     }
@@ -127,20 +202,44 @@ public final class Connection {
   }
 
   private void read(SocketChannel socket) throws IOException {
+    if (tls != null) {
+      tls.read(this::received);
+      if (flushDue || tls.isComputing() || tls.hasUnsent()) {
+        loop.flushAtEndOfTurn(this);
+      }
+      return;
+    }
     int count = socket.read(ByteBuffer.wrap(loop.scratch));
     if (count < 0) {
       throw new IOException("closed by the other end");
     }
-    if (count > 0) {
+    received(loop.scratch, count);
+  }
+
+  private void received(byte[] bytes, int count) throws IOException {
+    if (count > 0 && !closed) {
       listener.onSignOfLife();
-      reader.accept(loop.scratch, count, listener);
+      reader.accept(bytes, count, listener);
     }
   }
 
   private void fail(IOException e) {
-    if (!closed) {
-      close();
-      listener.onLost(e.getMessage() == null ? e.toString() : e.getMessage());
+    if (closed) {
+      return;
     }
+    close();
+    if (e instanceof SSLException && (tls == null || !tls.isEstablished())) {
+      listener.onTlsRefused(describe(rootOf(e)));
+    } else {
+      listener.onLost(describe(e));
+    }
+  }
+
+  private static Throwable rootOf(Throwable failure) {
+    return failure.getCause() == null ? failure : rootOf(failure.getCause());
+  }
+
+  private static String describe(Throwable failure) {
+    return failure.getMessage() == null ? failure.toString() : failure.getMessage();
   }
 }

@@ -32,6 +32,11 @@ public final class EventLoop {
   /** Shared by the loop's connections, so that an idle one holds no buffer. */
   final byte[] scratch = new byte[SCRATCH_BYTES];
 
+  /** The same for what TLS has yet to decrypt, and has just encrypted. */
+  final byte[] cipherInput = new byte[SCRATCH_BYTES];
+
+  final byte[] cipherOutput = new byte[SCRATCH_BYTES];
+
   final Selector selector;
 
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();

@@ -46,6 +46,9 @@ class FramesTest {
     public void onSignOfLife() {}
 
     @Override
+    public void onTlsRefused(String cause) {}
+
+    @Override
     public void onLost(String cause) {}
   }
 

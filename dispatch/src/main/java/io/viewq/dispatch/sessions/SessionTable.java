@@ -9,6 +9,7 @@ import io.viewq.dispatch.store.Store;
 import io.viewq.dispatch.store.Table;
 import io.viewq.protocol.wire.OpenSession;
 import io.viewq.protocol.wire.Reply;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One group's sessions and deduplication table. What it answers depends only on the calls of {@link
@@ -67,6 +68,13 @@ public final class SessionTable {
       return decided;
     }
     return session.superseded ? Verdict.Barred.SUPERSEDED : new Verdict.Undecided(session);
+  }
+
+  /** Returns the worker of a session, or null if the session is unknown or has expired. */
+  public @Nullable String workerOf(String zone, String sessionName, long nowMillis) {
+    cache.trim();
+    Session session = sessions.find(zone, sessionName, nowMillis);
+    return session == null ? null : session.worker();
   }
 
   /** Whether the SEQ has been applied or aborted, or has expired. */

@@ -8,6 +8,7 @@ import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.WorkerInfo;
 import io.viewq.protocol.wire.Write;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The tasks, queues, locks and holders of one group's zones. What it answers depends only on the
@@ -73,9 +74,14 @@ public final class TaskBoard {
 
   /** Whether the token is the task's current one. */
   public boolean isHeldWith(String zone, String task, long token) {
+    return holderWith(zone, task, token) != null;
+  }
+
+  /** Returns the worker that holds the task, or null unless it is held with this token. */
+  public @Nullable String holderWith(String zone, String task, long token) {
     cache.trim();
     Task found = tables.live().find(zone, task);
-    return found != null && found.isHeldWith(token);
+    return found != null && found.isHeldWith(token) ? found.holder : null;
   }
 
   /** Returns about how many tasks claims on the queue could take now; 0 only if there is none. */

@@ -44,10 +44,14 @@ public record ValidRequest(Request request, long fingerprint) {
       case LIST_TASKS -> checkListing(request.getListTasks());
       case DESCRIBE_CLUSTER -> Fields.allKnown(request.getDescribeCluster());
       case ABANDON -> Fields.allKnown(request.getAbandon());
+      case AUTHENTICATE -> Fields.allKnown(request.getAuthenticate());
       case KIND_NOT_SET -> throw invalid("The request asks for nothing. Set one of its kinds.");
     }
-    if (!request.hasDescribeCluster() && !request.hasAbandon()) {
+    if (!request.hasDescribeCluster() && !request.hasAbandon() && !request.hasAuthenticate()) {
       Fields.name("zone", request.getZone());
+    }
+    if (!request.getActingAs().isEmpty()) {
+      Fields.name("acting_as", request.getActingAs());
     }
     return new ValidRequest(request, fingerprint);
   }

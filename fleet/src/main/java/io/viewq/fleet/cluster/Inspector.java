@@ -1,10 +1,9 @@
 package io.viewq.fleet.cluster;
 
+import io.viewq.fleet.link.Credentials;
 import io.viewq.server.config.Address;
 import java.io.IOException;
-import java.net.URI;
 import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
@@ -17,8 +16,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** Asks nodes, local or remote, about their groups. Nodes that do not answer are passed over. */
 public final class Inspector {
   private static final Duration PATIENCE = Duration.ofSeconds(2);
-  private static final HttpClient HTTP =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
   private static final JsonMapper JSON = new JsonMapper();
 
   /** A group's members and sequencer. */
@@ -35,11 +33,16 @@ public final class Inspector {
 
   private final List<Address> nodes;
 
-  public Inspector(List<Address> nodes) {
+  private final Credentials credentials;
+  private final HttpClient http;
+
+  public Inspector(List<Address> nodes, Credentials credentials) {
+    this.credentials = credentials;
+    this.http = credentials.httpClient();
     this.nodes = nodes;
   }
 
-  static boolean isReady(Address node) throws InterruptedException {
+  boolean isReady(Address node) throws InterruptedException {
     return get(node, "/ready").isPresent();
   }
 
@@ -81,17 +84,17 @@ public final class Inspector {
     return changes;
   }
 
-  private static <T> Optional<T> get(Address node, String path, Class<T> type)
+  private <T> Optional<T> get(Address node, String path, Class<T> type)
       throws InterruptedException {
     return get(node, path).map(body -> JSON.readValue(body, type));
   }
 
-  private static Optional<String> get(Address node, String path) throws InterruptedException {
+  private Optional<String> get(Address node, String path) throws InterruptedException {
     try {
-      URI uri = URI.create("http://" + node + path);
+
       HttpResponse<String> response =
-          HTTP.send(
-              HttpRequest.newBuilder(uri).timeout(PATIENCE).build(),
+          http.send(
+              credentials.request(node, path).timeout(PATIENCE).build(),
               HttpResponse.BodyHandlers.ofString());
       return response.statusCode() == 200 ? Optional.of(response.body()) : Optional.empty();
     } catch (IOException _) {

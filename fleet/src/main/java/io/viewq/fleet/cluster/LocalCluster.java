@@ -1,10 +1,14 @@
 package io.viewq.fleet.cluster;
 
 import io.viewq.fleet.FleetException;
+import io.viewq.fleet.link.Credentials;
 import io.viewq.protocol.Zones;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.ClusterDirectory;
+import io.viewq.server.config.Protection;
+import io.viewq.server.security.Certificates;
+import io.viewq.server.security.SecureDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -30,8 +34,8 @@ public final class LocalCluster implements AutoCloseable {
   private static final Duration START_LIMIT = Duration.ofSeconds(90);
   private static final Duration STOP_LIMIT = Duration.ofSeconds(10);
 
-  /** The size of a new cluster. */
-  public record Shape(int nodes, int groups) {
+  /** The size of a new cluster, and whether it has TLS and tokens. */
+  public record Shape(int nodes, int groups, boolean secure) {
     public static final Shape DEFAULT = new Shape(5, 64);
     private static final int MAX_NODES = 1_000;
 
@@ -40,20 +44,28 @@ public final class LocalCluster implements AutoCloseable {
         throw new IllegalArgumentException("a local cluster has 1 to " + MAX_NODES + " nodes");
       }
     }
+
+    public Shape(int nodes, int groups) {
+      this(nodes, groups, /* secure= */ false);
+    }
   }
 
   private final Path directory;
   private final boolean temporary;
   private final List<LocalNode> nodes = new ArrayList<>();
+  private final Credentials credentials;
+  private final Inspector inspector;
   private boolean closed;
 
-  private LocalCluster(Launcher launcher, Path directory, boolean temporary) {
+  private LocalCluster(Launcher launcher, Path directory, boolean temporary) throws IOException {
     this.directory = directory;
     this.temporary = temporary;
     nodes.add(new LocalNode(launcher, directory.resolve("n1")));
     for (int number = 2; number <= config().nodes().size(); number++) {
       nodes.add(new LocalNode(launcher, directory.resolve("n" + number)));
     }
+    credentials = config().isSecure() ? Credentials.ofOperator(directory) : Credentials.NONE;
+    inspector = new Inspector(config().nodes(), credentials);
     Runtime.getRuntime().addShutdownHook(new Thread(this::close, "cluster-cleanup"));
   }
 
@@ -62,7 +74,7 @@ public final class LocalCluster implements AutoCloseable {
       throws IOException {
     ClusterConfig config = newConfig(Ports.free(shape.nodes()), shape);
     Path directory = Files.createTempDirectory(parent, "viewq-");
-    ClusterDirectory.create(directory, config);
+    create(directory, config);
     return new LocalCluster(launcher, directory, true);
   }
 
@@ -70,7 +82,7 @@ public final class LocalCluster implements AutoCloseable {
   public static LocalCluster lasting(Path directory, Shape shape, int firstPort)
       throws IOException {
     if (!Files.exists(directory.resolve(ClusterDirectory.CLIENT_FILE))) {
-      ClusterDirectory.create(directory, newConfig(Ports.from(firstPort, shape.nodes()), shape));
+      create(directory, newConfig(Ports.from(firstPort, shape.nodes()), shape));
     }
     return open(Launcher.current(), directory);
   }
@@ -78,6 +90,14 @@ public final class LocalCluster implements AutoCloseable {
   /** Opens the cluster in a directory, which it leaves in place. */
   public static LocalCluster open(Launcher launcher, Path directory) {
     return new LocalCluster(launcher, directory, false);
+  }
+
+  private static void create(Path directory, ClusterConfig config) throws IOException {
+    if (config.isSecure()) {
+      SecureDirectory.create(directory, config, Certificates.generated(config));
+    } else {
+      ClusterDirectory.create(directory, config);
+    }
   }
 
   private static ClusterConfig newConfig(List<Address> addresses, Shape shape) {
@@ -88,7 +108,7 @@ public final class LocalCluster implements AutoCloseable {
         ClusterConfig.defaultReplicas(shape.nodes()),
         Duration.ofMinutes(10),
         Duration.ofHours(24),
-        /* insecure= */ false);
+        shape.secure() ? Protection.SECURE : Protection.LOOPBACK);
   }
 
   public ClusterConfig config() {
@@ -100,7 +120,11 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   public Inspector inspector() {
-    return new Inspector(config().nodes());
+    return inspector;
+  }
+
+  public Credentials credentials() {
+    return credentials;
   }
 
   /** Starts the nodes that are not running, and waits until all are ready. */
@@ -112,7 +136,7 @@ public final class LocalCluster implements AutoCloseable {
     }
     Instant deadline = Instant.now().plus(START_LIMIT);
     for (LocalNode node : nodes) {
-      while (!Inspector.isReady(node.address())) {
+      while (!inspector.isReady(node.address())) {
         // It may be waiting for another node, so the failure of any ends the wait.
         requireRunning();
         if (Instant.now().isAfter(deadline)) {

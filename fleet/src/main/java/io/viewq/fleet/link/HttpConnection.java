@@ -22,6 +22,7 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.ssl.SslContext;
 import io.netty.util.NetUtil;
 import io.viewq.fleet.FleetException;
 import io.viewq.protocol.Limits;
@@ -44,10 +45,11 @@ final class HttpConnection {
   /** A request; {@code key} is its Idempotency-Key. */
   record Request(HttpMethod method, String path, @Nullable String key, byte[] body) {}
 
-  private record Call(Request request, CompletableFuture<byte[]> result) {}
+  private record Call(Request request, String authorization, CompletableFuture<byte[]> result) {}
 
   private final EventLoop loop;
   private final List<InetSocketAddress> nodes;
+  private final @Nullable SslContext tls;
   // Only the head is in flight. Bounded by the devices that share the connection.
   private final Queue<Call> calls = new ArrayDeque<>();
   private int node;
@@ -55,15 +57,17 @@ final class HttpConnection {
   private @Nullable Channel channel;
   private @Nullable Future<?> deadline;
 
-  HttpConnection(EventLoop loop, List<InetSocketAddress> nodes, int firstNode) {
+  HttpConnection(
+      EventLoop loop, List<InetSocketAddress> nodes, int firstNode, @Nullable SslContext tls) {
+    this.tls = tls;
     this.loop = loop;
     this.nodes = nodes;
     this.node = firstNode;
   }
 
   /** Returns the body of a 200, or fails with that of a final refusal. */
-  CompletableFuture<byte[]> call(Request request) {
-    Call call = new Call(request, new CompletableFuture<>());
+  CompletableFuture<byte[]> call(Request request, String authorization) {
+    Call call = new Call(request, authorization, new CompletableFuture<>());
     loop.execute(
         () -> {
           calls.add(call);
@@ -94,6 +98,7 @@ final class HttpConnection {
   }
 
   private ChannelFuture connect() {
+    InetSocketAddress remote = nodes.get(node);
     return new Bootstrap()
         .group(loop)
         .channel(NioSocketChannel.class)
@@ -101,6 +106,12 @@ final class HttpConnection {
             new ChannelInitializer<>() {
               @Override
               protected void initChannel(Channel opened) {
+                if (tls != null) {
+                  opened
+                      .pipeline()
+                      .addLast(
+                          tls.newHandler(opened.alloc(), remote.getHostString(), remote.getPort()));
+                }
                 opened
                     .pipeline()
                     .addLast(
@@ -109,7 +120,7 @@ final class HttpConnection {
                         new Responses());
               }
             })
-        .connect(nodes.get(node));
+        .connect(remote);
   }
 
   private void write(Channel to) {
@@ -125,6 +136,10 @@ final class HttpConnection {
         .set(HttpHeaderNames.HOST, NetUtil.toSocketAddressString(nodes.get(node)))
         .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
         .setInt(HttpHeaderNames.CONTENT_LENGTH, request.body().length);
+    String authorization = calls.element().authorization();
+    if (!authorization.isEmpty()) {
+      message.headers().set(HttpHeaderNames.AUTHORIZATION, authorization);
+    }
     if (request.key() != null) {
       message.headers().set("Idempotency-Key", request.key());
     }

@@ -19,37 +19,46 @@ final class HttpLink implements Link {
   private static final JsonMapper JSON = new JsonMapper();
 
   private final HttpConnection connection;
+  private final String authorization;
   private final String zonePath;
   private final String session;
   private final AtomicLong lastSeq = new AtomicLong();
 
-  private HttpLink(HttpConnection connection, String zonePath, String session) {
+  private HttpLink(
+      HttpConnection connection, String authorization, String zonePath, String session) {
     this.connection = connection;
+    this.authorization = authorization;
     this.zonePath = zonePath;
     this.session = session;
   }
 
-  static CompletableFuture<Link> open(HttpConnection connection, String zone, String worker) {
+  static CompletableFuture<Link> open(
+      HttpConnection connection, String authorization, String zone, String worker) {
     String zonePath = "/v1/zones/" + zone + "/";
     // With no key, a late copy of this request would supersede the session that its retry opened.
     return connection
-        .call(post(zonePath + "sessions", worker, JSON.createObjectNode().put("worker", worker)))
+        .call(
+            post(zonePath + "sessions", worker, JSON.createObjectNode().put("worker", worker)),
+            authorization)
         .thenApply(body -> JSON.readTree(body).required("session").stringValue())
-        .thenApply(session -> new HttpLink(connection, zonePath, session));
+        .thenApply(session -> new HttpLink(connection, authorization, zonePath, session));
   }
 
   @Override
   public CompletableFuture<Answer> send(Operation operation) {
     String path = zonePath + operation.verb().name().toLowerCase(Locale.ROOT);
     return connection
-        .call(post(path, session + ":" + lastSeq.incrementAndGet(), encode(operation)))
+        .call(
+            post(path, session + ":" + lastSeq.incrementAndGet(), encode(operation)), authorization)
         .thenApply(body -> decode(operation, JSON.readTree(body)));
   }
 
   @Override
   public CompletableFuture<Counts> count(String queue) {
     return connection
-        .call(new Request(HttpMethod.GET, zonePath + "queues/" + queue, null, new byte[0]))
+        .call(
+            new Request(HttpMethod.GET, zonePath + "queues/" + queue, null, new byte[0]),
+            authorization)
         .thenApply(body -> counts(JSON.readTree(body)));
   }
 

@@ -12,30 +12,47 @@ import java.util.stream.Stream;
  * another share a client, and so a thread, which spares them contending for their zone's ledger.
  */
 public final class NativeConnector implements Connector {
+  private final List<String> nodes;
+  private final Credentials credentials;
   private final IoThreads threads;
-  private final List<ViewqClient> clients;
   private final int devices;
+
+  /** Empty if each device has its own client, and with it its own token. */
+  private final List<ViewqClient> shared;
+
   private long opened;
 
-  public NativeConnector(List<Address> nodes, int devices, int clients, int threads) {
+  public NativeConnector(
+      List<Address> nodes, Credentials credentials, int devices, int clients, int threads) {
+    this.nodes = nodes.stream().map(Address::toString).toList();
+    this.credentials = credentials;
     this.devices = devices;
     this.threads = new IoThreads(threads);
-    ViewqClient.Builder builder =
-        ViewqClient.builder(nodes.stream().map(Address::toString).toList())
-            .threads(this.threads)
-            // The fleet bounds its own calls, at about one for each device.
-            .maxPending(Integer.MAX_VALUE);
-    this.clients = Stream.generate(builder::build).limit(clients).toList();
+    this.shared =
+        Stream.generate(() -> newClient(credentials))
+            .limit(clients < devices ? clients : 0)
+            .toList();
   }
 
   @Override
   public CompletableFuture<Link> open(String zone, String worker) {
-    ViewqClient client = clients.get((int) (opened++ * clients.size() / devices));
-    return client.zone(zone).openSession(worker).start().thenApply(NativeLink::new);
+    CompletableFuture<ViewqClient> client =
+        shared.isEmpty()
+            ? credentials.ofWorker(worker).thenApply(this::newClient)
+            : CompletableFuture.completedFuture(
+                shared.get((int) (opened++ * shared.size() / devices)));
+    return client
+        .thenCompose(through -> through.zone(zone).openSession(worker).start())
+        .thenApply(NativeLink::new);
   }
 
   @Override
   public void close() {
     threads.close();
+  }
+
+  private ViewqClient newClient(Credentials own) {
+    // The fleet bounds its own calls, at about one for each device.
+    return own.javaClient(nodes).threads(threads).maxPending(Integer.MAX_VALUE).build();
   }
 }

@@ -42,7 +42,7 @@ class HttpConnectorTest {
             node(_ -> {}),
             node(exchange -> reply(exchange, 200, REPLAYED_CLAIM)));
 
-    try (Connector connector = new HttpConnector(nodes, 1, 1)) {
+    try (Connector connector = new HttpConnector(nodes, Credentials.NONE, 1, 1)) {
       Answer answer = connector.open("z", "w").get().send(new Operation.Claim("q")).get();
 
       assertThat(claimKeys).hasSizeGreaterThanOrEqualTo(4).containsOnly("s:1");
@@ -55,7 +55,7 @@ class HttpConnectorTest {
   void reportsAFinalRefusal() throws Exception {
     List<Address> nodes = List.of(node(exchange -> reply(exchange, 410, "session_expired")));
 
-    try (Connector connector = new HttpConnector(nodes, 1, 1)) {
+    try (Connector connector = new HttpConnector(nodes, Credentials.NONE, 1, 1)) {
       Link link = connector.open("z", "w").get();
 
       assertThatThrownBy(link.send(new Operation.Claim("q"))::get)

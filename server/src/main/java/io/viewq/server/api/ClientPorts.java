@@ -18,15 +18,20 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.viewq.protocol.Framing;
 import io.viewq.server.api.binary.NativeConnection;
 import io.viewq.server.api.connection.Connections;
+import io.viewq.server.api.connection.Handshakes;
 import io.viewq.server.api.connection.PortLimits;
 import io.viewq.server.api.http.HttpApi;
 import io.viewq.server.api.http.HttpConnection;
+import io.viewq.server.security.Gate;
+import io.viewq.server.security.NodeSecurity;
+import io.viewq.server.security.TokenVerifier;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** A node's HTTP port, and the native port above it. */
 public final class ClientPorts implements AutoCloseable {
@@ -46,10 +51,27 @@ public final class ClientPorts implements AutoCloseable {
   private final List<Channel> listeners = new CopyOnWriteArrayList<>();
   private final EventLoopGroup loops;
   private final Connections connections;
+  private final @Nullable Handshakes handshakes;
 
-  private ClientPorts(EventLoopGroup loops, Connections connections) {
+  /**
+   * What the ports of a secure cluster need.
+   *
+   * @param handshakeThreads how many threads the ports start for TLS handshakes
+   */
+  public record Secured(NodeSecurity security, int handshakeThreads) {}
+
+  private ClientPorts(
+      EventLoopGroup loops,
+      PortLimits limits,
+      PrometheusRegistry registry,
+      @Nullable Secured secured) {
     this.loops = loops;
-    this.connections = connections;
+    this.connections = new Connections(loops, limits, registry);
+    this.handshakes =
+        secured == null
+            ? null
+            : new Handshakes(
+                secured.security().tls(), secured.handshakeThreads(), connections, limits);
   }
 
   /**
@@ -58,12 +80,18 @@ public final class ClientPorts implements AutoCloseable {
    * @param registry gains the ports' own metrics, and is what {@code /metrics} shows
    * @param loops epoll event loops for the connections; the caller shuts them down after {@link
    *     #close}. Accepting has a thread of its own.
+   * @param secured null for plain text without tokens
    * @throws IOException with a message for the operator, if a port cannot be had
    */
   public static ClientPorts open(
-      String host, int port, Backend backend, PrometheusRegistry registry, EventLoopGroup loops)
+      String host,
+      int port,
+      Backend backend,
+      PrometheusRegistry registry,
+      EventLoopGroup loops,
+      @Nullable Secured secured)
       throws IOException {
-    return open(host, port, backend, registry, loops, PortLimits.standard());
+    return open(host, port, backend, registry, loops, secured, PortLimits.standard());
   }
 
   static ClientPorts open(
@@ -72,17 +100,23 @@ public final class ClientPorts implements AutoCloseable {
       Backend backend,
       PrometheusRegistry registry,
       EventLoopGroup loops,
+      @Nullable Secured secured,
       PortLimits limits)
       throws IOException {
     InetAddress address = InetAddress.getByName(host);
     InetSocketAddress httpAddress = new InetSocketAddress(address, port);
     HttpApi api = new HttpApi(httpAddress, backend, registry);
-    ClientPorts ports = new ClientPorts(loops, new Connections(loops, limits, registry));
+    ClientPorts ports = new ClientPorts(loops, limits, registry, secured);
+    TokenVerifier tokens = secured == null ? null : secured.security().tokens();
     try {
-      ports.listen(httpAddress, (channel, loop) -> new HttpConnection(channel, loop, backend, api));
+      ports.listen(
+          httpAddress,
+          (channel, loop) -> new HttpConnection(channel, loop, new Gate(tokens), backend, api),
+          HttpConnection.plainTextRefusal());
       ports.listen(
           new InetSocketAddress(address, port + Framing.PORT_OFFSET),
-          (channel, loop) -> new NativeConnection(channel, loop, backend));
+          (channel, loop) -> new NativeConnection(channel, loop, new Gate(tokens), backend),
+          NativeConnection.plainTextRefusal());
       return ports;
     } catch (IOException e) {
       ports.close();
@@ -103,15 +137,19 @@ public final class ClientPorts implements AutoCloseable {
   @Override
   public void close() {
     stopAccepting();
+    if (handshakes != null) {
+      handshakes.close();
+    }
     acceptor.shutdownGracefully(0, CLOSING_GRACE.toMillis(), MILLISECONDS).awaitUninterruptibly();
     connections.close(CLOSING_GRACE);
   }
 
-  private void listen(InetSocketAddress address, Connections.Factory protocol) throws IOException {
+  private void listen(InetSocketAddress address, Connections.Factory protocol, byte[] plainRefusal)
+      throws IOException {
+    ServerBootstrap port =
+        handshakes == null ? plain(protocol) : handshakes.secure(acceptor, protocol, plainRefusal);
     ChannelFuture bound =
-        new ServerBootstrap()
-            .group(acceptor, loops)
-            .channel(EpollServerSocketChannel.class)
+        port.channel(EpollServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
             .childOption(ChannelOption.TCP_NODELAY, true)
@@ -119,13 +157,6 @@ public final class ClientPorts implements AutoCloseable {
             .childOption(EpollChannelOption.TCP_KEEPIDLE, PROBE_AFTER_SECONDS)
             .childOption(EpollChannelOption.TCP_KEEPINTVL, PROBE_INTERVAL_SECONDS)
             .childOption(EpollChannelOption.TCP_KEEPCNT, PROBES)
-            .childHandler(
-                new ChannelInitializer<SocketChannel>() {
-                  @Override
-                  protected void initChannel(SocketChannel channel) {
-                    connections.admit(channel, protocol);
-                  }
-                })
             .bind(address)
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {
@@ -135,5 +166,17 @@ public final class ClientPorts implements AutoCloseable {
           bound.cause());
     }
     listeners.add(bound.channel());
+  }
+
+  private ServerBootstrap plain(Connections.Factory protocol) {
+    return new ServerBootstrap()
+        .group(acceptor, loops)
+        .childHandler(
+            new ChannelInitializer<SocketChannel>() {
+              @Override
+              protected void initChannel(SocketChannel channel) {
+                connections.admit(channel, protocol);
+              }
+            });
   }
 }

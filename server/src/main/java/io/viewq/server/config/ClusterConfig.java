@@ -13,7 +13,6 @@ import java.util.List;
  * @param id drawn at random when the cluster is created
  * @param nodes the addresses of n1, n2 and so on
  * @param replicas of each group
- * @param insecure whether hosts other than loopback may run without TLS or tokens
  */
 public record ClusterConfig(
     long id,
@@ -22,12 +21,12 @@ public record ClusterConfig(
     int replicas,
     Duration retryWindow,
     Duration keepFinished,
-    boolean insecure) {
+    Protection protection) {
   public static final int MAX_GROUPS = 4096;
 
   public ClusterConfig {
     nodes = List.copyOf(nodes);
-    checkAddresses(nodes, insecure);
+    checkAddresses(nodes, protection);
     if (groups < 1 || groups > MAX_GROUPS) {
       throw new ConfigException("groups is %d, but must be 1 to %d".formatted(groups, MAX_GROUPS));
     }
@@ -51,6 +50,10 @@ public record ClusterConfig(
   /** Returns the id as people and clients see it. */
   public String name() {
     return HexFormat.of().toHexDigits(id);
+  }
+
+  public boolean isSecure() {
+    return protection == Protection.SECURE;
   }
 
   public boolean contains(NodeId node) {
@@ -79,7 +82,7 @@ public record ClusterConfig(
             Durations.format(keepFinished));
   }
 
-  private static void checkAddresses(List<Address> nodes, boolean insecure) {
+  private static void checkAddresses(List<Address> nodes, Protection protection) {
     if (nodes.isEmpty()) {
       throw new ConfigException("a cluster needs at least one node");
     }
@@ -87,11 +90,11 @@ public record ClusterConfig(
       if (node.ip().filter(InetAddress::isAnyLocalAddress).isPresent()) {
         throw new ConfigException(node + " names no host; give the address that peers should dial");
       }
-      if (!insecure && !node.isLoopback()) {
+      if (protection == Protection.LOOPBACK && !node.isLoopback()) {
         throw new ConfigException(
             node
-                + " is not a loopback address, and viewq has no TLS or tokens yet. If everyone"
-                + " on that network is trusted, create the cluster with --insecure");
+                + " is not a loopback address, and this cluster has no TLS or tokens. Create it"
+                + " anew for that host, or with --insecure if everyone on the network is trusted");
       }
     }
     List<Address> sorted =

@@ -11,11 +11,22 @@ import java.util.stream.Stream;
 /** What {@code viewq init} writes: a directory for each node, and a file for clients. */
 public final class ClusterDirectory {
   public static final String CLIENT_FILE = "client.toml";
+  public static final String AUTHORITY_FILE = "ca.pem";
+  public static final String ADMIN_TOKEN_FILE = "admin.token";
+
+  private static final String SECURE_CLIENT_SETTINGS =
+      """
+
+      # Whom to trust for the nodes' certificates, and the token to present. Relative to this file.
+      ca = "%s"
+      token_file = "%s"
+      """
+          .formatted(AUTHORITY_FILE, ADMIN_TOKEN_FILE);
 
   private ClusterDirectory() {}
 
   /**
-   * Writes a new cluster's files, and returns the nodes' directories.
+   * Writes a new cluster's settings, but no keys, and returns the nodes' directories.
    *
    * @throws ConfigException if the directory holds anything already
    */
@@ -33,7 +44,9 @@ public final class ClusterDirectory {
     }
     Files.writeString(
         directory.resolve(CLIENT_FILE),
-        "# The nodes' HTTP addresses.\n" + NodeFile.nodesSetting(cluster));
+        "# The nodes' HTTP addresses.\n"
+            + NodeFile.nodesSetting(cluster)
+            + (cluster.isSecure() ? SECURE_CLIENT_SETTINGS : ""));
     return homes;
   }
 

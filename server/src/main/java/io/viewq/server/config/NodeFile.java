@@ -14,6 +14,7 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.exc.UnrecognizedPropertyException;
+import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.dataformat.toml.TomlMapper;
 
 /** Reads and writes the {@code node.toml} in a node's directory. */
@@ -41,8 +42,17 @@ public final class NodeFile {
       int replicas,
       String retryWindow,
       String keepFinished,
+      boolean secure,
       boolean insecure,
-      List<String> nodes) {}
+      List<String> nodes) {
+
+    Protection protection() {
+      if (secure && insecure) {
+        throw new ConfigException("secure and insecure cannot both be true");
+      }
+      return secure ? Protection.SECURE : insecure ? Protection.INSECURE : Protection.LOOPBACK;
+    }
+  }
 
   private NodeFile() {}
 
@@ -83,6 +93,8 @@ public final class NodeFile {
         retry_window = "%s"
         keep_finished = "%s"
 
+        # TLS on every port, and tokens, with the certificate and keys in this directory.
+        secure = %b
         # Allows hosts other than loopback to run without TLS or tokens.
         insecure = %b
 
@@ -97,7 +109,8 @@ public final class NodeFile {
                 cluster.replicas(),
                 Durations.format(cluster.retryWindow()),
                 Durations.format(cluster.keepFinished()),
-                cluster.insecure(),
+                cluster.isSecure(),
+                cluster.protection() == Protection.INSECURE,
                 nodesSetting(cluster));
     Files.writeString(directory.resolve(NAME), text);
   }
@@ -115,7 +128,9 @@ public final class NodeFile {
       throw new ConfigException(
           "its version is %d, but this viewq reads version %d".formatted(version, VERSION));
     }
-    Fields fields = TOML.readValue(text, Fields.class);
+    ObjectNode defaults = TOML.createObjectNode().put("secure", false);
+    Fields fields =
+        TOML.treeToValue(defaults.setAll(TOML.readValue(text, ObjectNode.class)), Fields.class);
     if (!fields.clusterId().matches("[0-9a-f]{16}")) {
       throw new ConfigException("cluster_id must be 16 hexadecimal digits");
     }
@@ -128,7 +143,7 @@ public final class NodeFile {
             fields.replicas(),
             Durations.parse(fields.retryWindow()),
             Durations.parse(fields.keepFinished()),
-            fields.insecure()));
+            fields.protection()));
   }
 
   /** The library knows the line of a syntax error, and the key of any other. */

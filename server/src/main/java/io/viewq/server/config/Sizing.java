@@ -5,13 +5,16 @@ package io.viewq.server.config;
  *
  * @param cacheBytes heap for cached rows, shared out among the node's groups
  */
-public record Sizing(int applyThreads, int clientThreads, long cacheBytes) {
+public record Sizing(int applyThreads, int clientThreads, int handshakeThreads, long cacheBytes) {
   /** More threads than this would each get smaller batches, and wake more often for them. */
   private static final int MOST_THREADS = 4;
 
+  /** Enough to shake hands with a dead node's devices in a fraction of a second. */
+  private static final int MOST_HANDSHAKE_THREADS = 8;
+
   public Sizing {
-    if (applyThreads < 1 || clientThreads < 1) {
-      throw new ConfigException("a node needs at least one apply thread and one client thread");
+    if (applyThreads < 1 || clientThreads < 1 || handshakeThreads < 1) {
+      throw new ConfigException("a node needs at least one thread of each kind");
     }
   }
 
@@ -21,8 +24,8 @@ public record Sizing(int applyThreads, int clientThreads, long cacheBytes) {
   }
 
   /**
-   * Fits the JVM's cores and heap. The properties {@code viewq.applyThreads} and {@code
-   * viewq.clientThreads} override the numbers of threads.
+   * Fits the JVM's cores and heap. The properties {@code viewq.applyThreads}, {@code
+   * viewq.clientThreads} and {@code viewq.handshakeThreads} override the numbers of threads.
    */
   public static Sizing ofThisMachine() {
     Runtime runtime = Runtime.getRuntime();
@@ -30,6 +33,9 @@ public record Sizing(int applyThreads, int clientThreads, long cacheBytes) {
     return new Sizing(
         Integer.getInteger("viewq.applyThreads", threads),
         Integer.getInteger("viewq.clientThreads", threads),
+        Integer.getInteger(
+            "viewq.handshakeThreads",
+            Math.clamp(runtime.availableProcessors() / 2, 1, MOST_HANDSHAKE_THREADS)),
         runtime.maxMemory() / 8);
   }
 }

@@ -3,6 +3,7 @@ package io.viewq.server.peer;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -77,9 +78,20 @@ public final class Dialer {
               .channel(EpollSocketChannel.class)
               .option(ChannelOption.TCP_NODELAY, true)
               .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-              .handler(new HelloReader(loop, this::greeted, this::complain));
+              .handler(
+                  new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                      awaitHello(channel);
+                    }
+                  });
       ChannelFuture connecting = bootstrap.connect(remote, identity.config().local(0));
       var _ = connecting.addListener(_ -> loop.execute(() -> sayHello(connecting)));
+    }
+
+    private void awaitHello(Channel channel) {
+      identity.secureDialled(channel);
+      channel.pipeline().addLast(new HelloReader(loop, this::greeted, this::complain));
     }
 
     private void sayHello(ChannelFuture connecting) {
@@ -93,7 +105,7 @@ public final class Dialer {
     }
 
     private void greeted(Channel channel, Hello hello) {
-      identity.check(hello);
+      identity.check(channel, hello);
       if (!hello.from().equals(peer) || hello.purpose() != purpose) {
         throw new BadFrameException("the node there answers as " + hello.from());
       }

@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.viewq.server.loop.IoLoop;
+import io.viewq.server.security.Tls;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -54,6 +55,8 @@ final class HelloReader extends ByteToMessageDecoder {
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     switch (cause) {
       case BadFrameException bad -> objected.accept(String.valueOf(bad.getMessage()));
+      case Throwable _ when Tls.isFailure(cause) ->
+          objected.accept("TLS failed: " + Tls.describe(cause));
       case IOException _ -> {}
       default -> loop.fail(cause);
     }

@@ -5,9 +5,11 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.DecoderException;
 import io.viewq.group.NodeId;
 import io.viewq.server.loop.Agenda;
 import io.viewq.server.loop.IoLoop;
+import io.viewq.server.security.Tls;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -177,6 +179,7 @@ public final class Link {
       switch (cause) {
         case BadFrameException bad -> closeBecause(bad.getMessage());
         case IOException _ -> close();
+        case DecoderException _ when Tls.isFailure(cause) -> closeBecause(Tls.describe(cause));
         default -> loop.fail(cause);
       }
     }

@@ -91,12 +91,13 @@ public final class PeerPort implements AutoCloseable {
     String host = channel.remoteAddress().getHostString();
     Consumer<String> objected =
         why -> complaints.log("refused a peer connection from %s: %s".formatted(host, why));
+    identity.secureAccepted(channel);
     channel.pipeline().addLast(new HelloReader(loop, this::greeted, objected));
   }
 
   private void greeted(Channel channel, Hello hello) {
     try {
-      identity.check(hello);
+      identity.check(channel, hello);
     } catch (BadFrameException refusal) {
       answer(channel, hello); // So that the other end can log the cause too.
       throw refusal;

@@ -41,7 +41,7 @@ class BoundsTest {
 
   @Test
   void aConnectionIsNotReadWhileItHasTooManyRequestsInFlight() throws Exception {
-    node = new TestPorts(new PortLimits(MANY, PLENTY, LONG, 2, MANY));
+    node = new TestPorts(new PortLimits(MANY, PLENTY, LONG, MANY, LONG, 2, MANY));
     node.greeted().send(read(1)).send(read(2)).send(read(3));
     Call first = node.backend.nextCall();
     node.backend.nextCall();
@@ -55,7 +55,7 @@ class BoundsTest {
 
   @Test
   void waitingClaimsHaveABoundOfTheirOwn() throws Exception {
-    node = new TestPorts(new PortLimits(MANY, PLENTY, LONG, 1, 2));
+    node = new TestPorts(new PortLimits(MANY, PLENTY, LONG, MANY, LONG, 1, 2));
     NativeSocket client = node.greeted();
 
     client.send(waitingClaim(1)).send(waitingClaim(2)).send(waitingClaim(3)).send(ping(4));
@@ -67,7 +67,7 @@ class BoundsTest {
 
   @Test
   void noRequestIsTakenBehindUnreadReplies() throws Exception {
-    node = new TestPorts(new PortLimits(MANY, PLENTY, LONG, MANY, MANY));
+    node = new TestPorts(new PortLimits(MANY, PLENTY, LONG, MANY, LONG, MANY, MANY));
     NativeSocket client = node.greeted().send(read(1));
     node.backend.nextCall().reply(HUGE_REPLY);
     eventually(() -> node.gauge(BUFFERED) > 0);
@@ -82,7 +82,7 @@ class BoundsTest {
 
   @Test
   void aClientThatNeverReadsIsDropped() throws Exception {
-    node = new TestPorts(new PortLimits(MANY, PLENTY, SHORT, MANY, MANY));
+    node = new TestPorts(new PortLimits(MANY, PLENTY, SHORT, MANY, LONG, MANY, MANY));
     node.greeted().send(read(1));
     Call call = node.backend.nextCall();
 
@@ -93,7 +93,7 @@ class BoundsTest {
 
   @Test
   void unreadRepliesCountAgainstTheNodesBuffers() throws Exception {
-    node = new TestPorts(new PortLimits(MANY, 1 << 20, LONG, MANY, MANY));
+    node = new TestPorts(new PortLimits(MANY, 1 << 20, LONG, MANY, LONG, MANY, MANY));
     node.greeted().send(read(1)).send(read(2));
     Call first = node.backend.nextCall();
     Call second = node.backend.nextCall();
@@ -127,7 +127,7 @@ class BoundsTest {
 
   @Test
   void slowRequestsAreCutOffButIdleAndWaitingConnectionsAreNot() throws Exception {
-    node = new TestPorts(new PortLimits(MANY, PLENTY, SHORT, MANY, MANY));
+    node = new TestPorts(new PortLimits(MANY, PLENTY, SHORT, MANY, LONG, MANY, MANY));
     HttpSocket idle = node.http();
     node.http().send(write("claim", "{\"queues\":[\"q\"],\"wait_ms\":9000}") + head("GET /live"));
     Call waiting = node.backend.nextCall();
@@ -146,7 +146,7 @@ class BoundsTest {
 
   @Test
   void aWaitingClaimEndsAsSoonAsItsReplyCouldNotBeSent() throws Exception {
-    node = new TestPorts(new PortLimits(MANY, PLENTY, SHORT, MANY, MANY));
+    node = new TestPorts(new PortLimits(MANY, PLENTY, SHORT, MANY, LONG, MANY, MANY));
     NativeSocket client = node.greeted().send(waitingClaim(1));
     Call claim = node.backend.nextCall();
     client.out.writeInt(9);
@@ -159,7 +159,7 @@ class BoundsTest {
 
   @Test
   void whenBuffersAreFullLargeRequestsAreRefusedAndSmallOnesPass() throws Exception {
-    node = new TestPorts(new PortLimits(MANY, 1, LONG, MANY, MANY));
+    node = new TestPorts(new PortLimits(MANY, 1, LONG, MANY, LONG, MANY, MANY));
     String unfinished = head("POST /live", "Content-Length: 999999") + " ".repeat(6_000);
     HttpSocket hog = node.http().send(unfinished);
     eventually(() -> node.gauge(BUFFERED) > 0);
@@ -177,7 +177,7 @@ class BoundsTest {
 
   @Test
   void aConnectionBeyondTheLimitIsClosed() throws Exception {
-    node = new TestPorts(new PortLimits(1, PLENTY, LONG, MANY, MANY));
+    node = new TestPorts(new PortLimits(1, PLENTY, LONG, MANY, LONG, MANY, MANY));
     NativeSocket first = node.greeted();
 
     assertThat(node.http().isAtEnd()).isTrue();
@@ -212,7 +212,8 @@ class BoundsTest {
     node.ports.stopAccepting();
 
     assertThat(client.send(ping(1)).receive().hasCluster()).isTrue();
-    ClientPorts.open("127.0.0.1", node.port, node.backend, new PrometheusRegistry(), node.loops)
+    ClientPorts.open(
+            "127.0.0.1", node.port, node.backend, new PrometheusRegistry(), node.loops, null)
         .close();
   }
 
@@ -223,7 +224,12 @@ class BoundsTest {
     assertThatThrownBy(
             () ->
                 ClientPorts.open(
-                    "127.0.0.1", node.port, node.backend, new PrometheusRegistry(), node.loops))
+                    "127.0.0.1",
+                    node.port,
+                    node.backend,
+                    new PrometheusRegistry(),
+                    node.loops,
+                    null))
         .isInstanceOf(IOException.class)
         .hasMessageContaining("127.0.0.1:" + node.port);
   }

@@ -36,11 +36,15 @@ final class TestPorts implements AutoCloseable {
   }
 
   TestPorts(PortLimits limits) {
+    this(limits, null);
+  }
+
+  TestPorts(PortLimits limits, ClientPorts.Secured secured) {
     for (int attempt = 1; ports == null; attempt++) {
       try {
         port = freePort();
         registry = new PrometheusRegistry();
-        ports = ClientPorts.open("127.0.0.1", port, backend, registry, loops, limits);
+        ports = ClientPorts.open("127.0.0.1", port, backend, registry, loops, secured, limits);
       } catch (IOException e) {
         if (attempt == BIND_ATTEMPTS) {
           throw new UncheckedIOException(e);
@@ -98,7 +102,7 @@ final class TestPorts implements AutoCloseable {
     assertThat(gauge("viewq_client_buffered_bytes")).isZero();
   }
 
-  private Socket connect(int to) throws IOException {
+  Socket connect(int to) throws IOException {
     Socket socket = new Socket(InetAddress.ofLiteral("127.0.0.1"), to);
     socket.setSoTimeout(PATIENCE_SECONDS * 1_000);
     socket.setTcpNoDelay(true);

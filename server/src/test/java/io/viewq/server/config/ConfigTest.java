@@ -28,7 +28,7 @@ class ConfigTest {
         replicas,
         Duration.ofMillis(1500),
         Duration.ofHours(24),
-        insecure);
+        insecure ? Protection.INSECURE : Protection.LOOPBACK);
   }
 
   @Test

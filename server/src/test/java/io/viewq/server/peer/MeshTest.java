@@ -185,7 +185,13 @@ class MeshTest {
 
   private ClusterConfig withAnotherWindow() {
     return new ClusterConfig(
-        cluster.id(), cluster.nodes(), 1, 3, Duration.ofSeconds(5), cluster.keepFinished(), false);
+        cluster.id(),
+        cluster.nodes(),
+        1,
+        3,
+        Duration.ofSeconds(5),
+        cluster.keepFinished(),
+        cluster.protection());
   }
 
   private static byte[] hello(Identity from, int to) {

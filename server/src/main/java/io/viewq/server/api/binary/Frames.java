@@ -39,7 +39,7 @@ final class Frames {
       return switch (this) {
         case REQUEST ->
             switch (field) {
-              case Request.ZONE_FIELD_NUMBER -> null;
+              case Request.ZONE_FIELD_NUMBER, Request.ACTING_AS_FIELD_NUMBER -> null;
               case Request.WRITE_FIELD_NUMBER -> WRITE;
               default -> FLAT;
             };

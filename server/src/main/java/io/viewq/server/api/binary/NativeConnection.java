@@ -5,6 +5,7 @@ import static io.viewq.dispatch.validation.InvalidRequestException.tooLarge;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
@@ -22,6 +23,8 @@ import io.viewq.server.api.connection.Drop;
 import io.viewq.server.api.connection.Exchange;
 import io.viewq.server.api.connection.Loop;
 import io.viewq.server.api.connection.Port;
+import io.viewq.server.security.Gate;
+import io.viewq.server.security.Grant;
 
 /** One connection of the native protocol, with many requests in flight. */
 public final class NativeConnection extends Connection {
@@ -31,6 +34,7 @@ public final class NativeConnection extends Connection {
   /** The {@code id} of a failure that concerns the connection, or a frame without a legible id. */
   private static final long NO_REQUEST = 0;
 
+  private final Gate gate;
   private final Backend backend;
 
   /**
@@ -44,9 +48,22 @@ public final class NativeConnection extends Connection {
   private boolean greeted;
   private long bytesToSkip;
 
-  public NativeConnection(SocketChannel channel, Loop loop, Backend backend) {
+  public NativeConnection(SocketChannel channel, Loop loop, Gate gate, Backend backend) {
     super(channel, loop, Port.NATIVE);
+    this.gate = gate;
     this.backend = backend;
+  }
+
+  /** Returns all that a client without TLS gets from a port that has it. */
+  public static byte[] plainTextRefusal() {
+    Reply refusal =
+        Replies.failure(
+            ErrorCode.UNAUTHENTICATED,
+            "This cluster needs TLS and a token. Give the client its ca.pem and a token.");
+    ReplyFrame frame = new ReplyFrame(NO_REQUEST, 0, refusal);
+    ByteBuf bytes = Unpooled.buffer(Integer.BYTES + frame.size()).writeInt(Framing.PREAMBLE);
+    frame.writeTo(bytes);
+    return ByteBufUtil.getBytes(bytes);
   }
 
   @Override
@@ -140,15 +157,21 @@ public final class NativeConnection extends Connection {
   private void serve(Request request) {
     Exchange exchange = new Exchange(this, request);
     try {
+      Grant grant =
+          request.hasAuthenticate()
+              ? gate.present(request.getAuthenticate().getToken())
+              : gate.grant();
       ValidRequest valid = ValidRequest.of(request);
-      if (request.hasAbandon()) {
+      if (request.hasAuthenticate()) {
+        write(request.getId(), 0, Reply.getDefaultInstance());
+      } else if (request.hasAbandon()) {
         abandon(request.getAbandon().getId());
       } else if (exchange.waits()) {
-        startWaiting(valid, exchange);
+        startWaiting(grant.permit(valid), exchange);
       } else if (request.hasDescribeCluster()) {
         track(exchange).reply(Reply.newBuilder().setCluster(backend.clusterMap()).build());
       } else {
-        backend.submit(valid, track(exchange));
+        backend.submit(grant.permit(valid), track(exchange));
       }
     } catch (InvalidRequestException e) {
       refuse(request.getId(), e.reply());
@@ -184,6 +207,9 @@ public final class NativeConnection extends Connection {
   private void refuse(long id, Reply failure) {
     loop().metrics().refused(Port.NATIVE, failure.getFailure().getCode());
     write(id, 0, failure);
+    if (failure.getFailure().getCode() == ErrorCode.UNAUTHENTICATED) {
+      finish(Drop.UNAUTHENTICATED);
+    }
   }
 
   private void write(long id, int sequencer, Reply reply) {

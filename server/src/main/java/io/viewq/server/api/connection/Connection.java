@@ -8,6 +8,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.viewq.group.Invariant;
 import io.viewq.protocol.wire.Reply;
+import io.viewq.server.security.Tls;
 import java.io.IOException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -284,7 +285,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void fail(Throwable cause) {
-    if (cause instanceof IOException) {
+    if (cause instanceof IOException || Tls.isFailure(cause)) {
       close();
     } else if (cause instanceof Invariant.Violation) {
       // Netty would only log it, and the node must stop.

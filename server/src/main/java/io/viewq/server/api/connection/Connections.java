@@ -18,12 +18,17 @@ public final class Connections {
     Connection create(SocketChannel channel, Loop loop);
   }
 
+  final EventLoopGroup threads;
+  final Allowance seats;
+  final PortMetrics metrics;
+
   private final IdentityHashMap<EventExecutor, Loop> loops = new IdentityHashMap<>();
 
   public Connections(EventLoopGroup threads, PortLimits limits, PrometheusRegistry registry) {
-    Allowance seats = new Allowance(limits.connections());
+    this.threads = threads;
+    seats = new Allowance(limits.connections());
     Allowance buffers = new Allowance(limits.bufferedBytes());
-    PortMetrics metrics = new PortMetrics(registry, seats, buffers);
+    metrics = new PortMetrics(registry, seats, buffers);
     for (EventExecutor thread : threads) {
       loops.put(thread, new Loop(thread, limits, seats, buffers, metrics));
     }

@@ -3,6 +3,10 @@ package io.viewq.server.api.connection;
 /** Why the node ended a connection. */
 public enum Drop {
   TOO_MANY_CONNECTIONS,
+  PLAIN_TEXT,
+  FAILED_HANDSHAKE,
+  SLOW_HANDSHAKE,
+  UNAUTHENTICATED,
   BUFFERS_FULL,
   SLOW_REQUEST,
   NOT_READING,

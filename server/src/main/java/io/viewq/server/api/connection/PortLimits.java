@@ -11,6 +11,8 @@ import java.time.Duration;
  * @param bufferedBytes of unfinished requests and unsent replies, over all connections; beyond it,
  *     a connection that needs more is dropped
  * @param patience how long one request may take to arrive, and a reply to be read
+ * @param handshakes TLS handshakes in progress; beyond it, the oldest is closed
+ * @param handshakePatience how long one may take
  * @param requestsInFlight on one native connection; beyond it, the node stops reading
  * @param waitingClaims on one native connection; one more is refused as overloaded
  */
@@ -18,12 +20,16 @@ public record PortLimits(
     int connections,
     long bufferedBytes,
     Duration patience,
+    int handshakes,
+    Duration handshakePatience,
     int requestsInFlight,
     int waitingClaims) {
 
   private static final int MAX_CONNECTIONS = 100_000;
   private static final long MAX_BUFFERED_BYTES = 256L << 20;
   private static final Duration PATIENCE = Duration.ofSeconds(60);
+  private static final int HANDSHAKES = 16_384;
+  private static final Duration HANDSHAKE_PATIENCE = Duration.ofSeconds(10);
   private static final int REQUESTS_IN_FLIGHT = 16_384;
   private static final int WAITING_CLAIMS = 65_536;
 
@@ -36,6 +42,8 @@ public record PortLimits(
         (int) Math.min(MAX_CONNECTIONS, files - files / 8),
         Math.min(MAX_BUFFERED_BYTES, Runtime.getRuntime().maxMemory() / 4),
         PATIENCE,
+        HANDSHAKES,
+        HANDSHAKE_PATIENCE,
         REQUESTS_IN_FLIGHT,
         WAITING_CLAIMS);
   }

@@ -39,7 +39,7 @@ enum Verb {
       case LIST_TASKS -> LIST_TASKS;
       case GET_WORKER -> GET_WORKER;
       case DESCRIBE_CLUSTER -> DESCRIBE_CLUSTER;
-      case ABANDON, KIND_NOT_SET -> UNKNOWN;
+      case ABANDON, AUTHENTICATE, KIND_NOT_SET -> UNKNOWN;
     };
   }
 

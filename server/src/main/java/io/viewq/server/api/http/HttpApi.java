@@ -1,10 +1,14 @@
 package io.viewq.server.api.http;
 
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.server.api.Backend;
+import io.viewq.server.security.Gate;
+import io.viewq.server.security.Grant;
+import io.viewq.server.security.Permission;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +20,8 @@ public final class HttpApi {
   private static final List<String> ZONES = List.of("v1", "zones");
   private static final List<String> GROUPS = List.of("v1", "node", "groups");
 
+  private static final String BEARER = "Bearer ";
+
   private final BrowserGuard guard;
   private final NodePages pages;
 
@@ -24,13 +30,16 @@ public final class HttpApi {
     this.pages = new NodePages(backend, registry);
   }
 
-  Route route(Received received) throws InvalidRequestException {
+  Route route(Received received, Gate gate) throws InvalidRequestException {
     String objection = guard.objectionTo(received.head().headers());
     if (objection != null) {
       return new Route.Done(Errors.of(ErrorCode.FORBIDDEN, objection));
     }
     Target target = Target.parse(received.head().uri());
-    Endpoint endpoint = find(target.path());
+    Endpoint endpoint = findProbe(target.path());
+    if (endpoint == null) {
+      endpoint = find(target.path(), gate.present(tokenOf(received)));
+    }
     if (endpoint == null) {
       return new Route.Done(
           Errors.notFound(
@@ -42,24 +51,35 @@ public final class HttpApi {
     return endpoint.route(received, target);
   }
 
-  private @Nullable Endpoint find(List<String> path) {
+  /** Finds the paths that need no token, since load balancers and supervisors have none. */
+  private @Nullable Endpoint findProbe(List<String> path) {
+    return switch (path.size() == 1 ? path.getFirst() : "") {
+      case "live" -> page(pages::live);
+      case "ready" -> page(pages::ready);
+      default -> null;
+    };
+  }
+
+  private @Nullable Endpoint find(List<String> path, Grant grant) throws InvalidRequestException {
     if (isBelow(ZONES, path)) {
       String zone = path.get(ZONES.size());
+      grant.requireZone(zone);
       List<String> rest = path.subList(ZONES.size() + 1, path.size());
       return rest.isEmpty()
           ? new Endpoint(HttpMethod.GET, (_, _) -> new Route.Done(pages.placement(zone)))
           : ZoneRoutes.find(zone, rest);
     }
     if (isBelow(GROUPS, path) && path.size() == GROUPS.size() + 1) {
-      return slowPage(() -> pages.group(path.getLast()));
+      return monitoring(grant, () -> pages.group(path.getLast()));
     }
     return switch (String.join("/", path)) {
-      case "live" -> page(pages::live);
-      case "ready" -> page(pages::ready);
-      case "metrics" -> slowPage(pages::metrics);
+      case "metrics" -> monitoring(grant, pages::metrics);
       case "v1/cluster" -> page(pages::cluster);
-      case "v1/node" -> slowPage(pages::node);
-      case "v1/node/recover" -> new Endpoint(HttpMethod.POST, this::recover);
+      case "v1/node" -> monitoring(grant, pages::node);
+      case "v1/node/recover" -> {
+        grant.require(Permission.RECOVER);
+        yield new Endpoint(HttpMethod.POST, this::recover);
+      }
       default -> null;
     };
   }
@@ -75,8 +95,17 @@ public final class HttpApi {
     return new Endpoint(HttpMethod.GET, (_, _) -> new Route.Done(page.get()));
   }
 
-  private static Endpoint slowPage(Supplier<CompletableFuture<Response>> page) {
+  private static Endpoint monitoring(Grant grant, Supplier<CompletableFuture<Response>> page)
+      throws InvalidRequestException {
+    grant.require(Permission.MONITOR);
     return new Endpoint(HttpMethod.GET, (_, _) -> new Route.Pending(page.get()));
+  }
+
+  private static String tokenOf(Received received) {
+    String header = received.head().headers().get(HttpHeaderNames.AUTHORIZATION, "");
+    return header.regionMatches(/* ignoreCase= */ true, 0, BEARER, 0, BEARER.length())
+        ? header.substring(BEARER.length()).strip()
+        : "";
   }
 
   private static boolean isBelow(List<String> prefix, List<String> path) {

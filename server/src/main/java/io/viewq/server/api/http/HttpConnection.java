@@ -1,6 +1,8 @@
 package io.viewq.server.api.http;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
@@ -16,11 +18,13 @@ import io.viewq.server.api.connection.Drop;
 import io.viewq.server.api.connection.Exchange;
 import io.viewq.server.api.connection.Loop;
 import io.viewq.server.api.connection.Port;
+import io.viewq.server.security.Gate;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One HTTP connection. It serves one request at a time, so pipelined ones keep their order. */
 public final class HttpConnection extends Connection {
+  private final Gate gate;
   private final Backend backend;
   private final HttpApi api;
   private final RequestReader reader =
@@ -31,10 +35,21 @@ public final class HttpConnection extends Connection {
 
   private boolean currentWaits;
 
-  public HttpConnection(SocketChannel channel, Loop loop, Backend backend, HttpApi api) {
+  public HttpConnection(SocketChannel channel, Loop loop, Gate gate, Backend backend, HttpApi api) {
     super(channel, loop, Port.HTTP);
+    this.gate = gate;
     this.backend = backend;
     this.api = api;
+  }
+
+  /** Returns all that a client without TLS gets from a port that has it. */
+  public static byte[] plainTextRefusal() {
+    Response response =
+        Errors.of(
+            ErrorCode.INVALID_REQUEST, "This port takes only TLS. Use https://, not http://.");
+    ByteBuf bytes = Unpooled.buffer();
+    response.writeHead(bytes::ensureWritable, /* keepAlive= */ false);
+    return ByteBufUtil.getBytes(bytes.writeBytes(response.body()));
   }
 
   @Override
@@ -88,7 +103,7 @@ public final class HttpConnection extends Connection {
     current = received.head();
     currentWaits = false;
     try {
-      switch (api.route(received)) {
+      switch (api.route(received, gate)) {
         case Route.Call(Request request) -> submit(request);
         case Route.Done(Response response) -> respond(response);
         case Route.Pending(CompletableFuture<Response> future) -> {
@@ -101,7 +116,7 @@ public final class HttpConnection extends Connection {
   }
 
   private void submit(Request request) throws InvalidRequestException {
-    ValidRequest valid = ValidRequest.of(request);
+    ValidRequest valid = gate.grant().permit(ValidRequest.of(request));
     Exchange exchange = new Exchange(this, request);
     currentWaits = exchange.waits();
     backend.submit(valid, exchange);

@@ -32,7 +32,9 @@ public final class ReplyJson {
       long seconds = Math.ceilDiv(reply.getFailure().getRetryAfterMs(), MILLIS_PER_SECOND);
       return response.with("Retry-After", Long.toString(Math.max(1, seconds)));
     }
-    return response;
+    return status.equals(HttpResponseStatus.UNAUTHORIZED)
+        ? response.with("WWW-Authenticate", "Bearer")
+        : response;
   }
 
   private static HttpResponseStatus statusOf(Reply reply) {

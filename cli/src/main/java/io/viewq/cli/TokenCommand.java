@@ -1,0 +1,101 @@
+package io.viewq.cli;
+
+import io.viewq.cli.text.Terminal;
+import io.viewq.server.security.Grant;
+import io.viewq.server.security.Role;
+import io.viewq.server.security.SecretFiles;
+import io.viewq.server.security.TokenIssuer;
+import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code viewq token}. */
+@Command(
+    name = "token",
+    description = "Issues tokens for a secure cluster, which need not be running.")
+@SuppressWarnings("NullAway.Init") // Picocli sets the fields.
+final class TokenCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+
+  @Parameters(paramLabel = "DIR", description = "The directory from init, with its keys.")
+  private Path directory;
+
+  @Option(
+      names = "--role",
+      required = true,
+      paramLabel = "ROLE",
+      description = "device, producer, supervisor, admin or read-only.")
+  private Role role;
+
+  @Option(
+      names = "--name",
+      required = true,
+      paramLabel = "NAME",
+      description =
+          "Whose it is. The bearer may act as the worker NAME, and as NAME/anything."
+              + " Repeat it to get a token for each, one a line.")
+  private List<String> names;
+
+  @Option(
+      names = "--zones",
+      paramLabel = "PREFIX",
+      description = "Only for the zones whose names begin with PREFIX (default: all).")
+  private String zonePrefix = "";
+
+  @Option(
+      names = "--expires",
+      paramLabel = "DURATION",
+      description = "How long it is good for, such as 720h (default: for ever).")
+  private Optional<Duration> lifetime;
+
+  @Option(
+      names = "--out",
+      paramLabel = "FILE",
+      description = "Write to a new file that only you can read, instead of printing.")
+  private Optional<Path> file;
+
+  @Override
+  public Integer call() throws IOException {
+    TokenIssuer issuer = TokenIssuer.of(directory);
+    List<Grant> grants = names.stream().map(this::grantFor).toList();
+    String tokens =
+        grants.parallelStream().map(issuer::issue).collect(Collectors.joining("\n", "", "\n"));
+    if (file.isPresent()) {
+      write(file.get(), tokens);
+    } else {
+      spec.commandLine().getOut().print(tokens);
+    }
+    for (Grant grant : grants) {
+      spec.commandLine()
+          .getErr()
+          .println(
+              Terminal.escape(
+                  "Issued token %s to %s %s.".formatted(grant.id(), role, grant.name())));
+    }
+    return ExitCode.OK.number();
+  }
+
+  private Grant grantFor(String name) {
+    Grant grant = Grant.of(role, name).inZones(zonePrefix);
+    return lifetime.map(Instant.now()::plus).map(grant::until).orElse(grant);
+  }
+
+  private static void write(Path file, String tokens) throws IOException {
+    try {
+      SecretFiles.write(file, tokens);
+    } catch (FileAlreadyExistsException _) {
+      throw new CommandException(ExitCode.USAGE, file + " exists; choose another, or remove it");
+    }
+  }
+}

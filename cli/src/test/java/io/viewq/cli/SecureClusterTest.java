@@ -1,0 +1,369 @@
+package io.viewq.cli;
+
+import static io.viewq.cli.CommandTest.run;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.viewq.cli.CommandTest.Outcome;
+import io.viewq.client.AccessException;
+import io.viewq.client.Call;
+import io.viewq.client.OperationId;
+import io.viewq.client.Session;
+import io.viewq.client.ViewqClient;
+import io.viewq.client.ViewqException;
+import io.viewq.client.Zone;
+import io.viewq.fleet.link.Credentials;
+import io.viewq.group.NodeId;
+import io.viewq.protocol.Framing;
+import io.viewq.protocol.wire.Claim;
+import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.ClusterMap;
+import io.viewq.protocol.wire.Configure;
+import io.viewq.protocol.wire.EnqueuedTask;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Update;
+import io.viewq.server.Node;
+import io.viewq.server.config.Address;
+import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.config.NodeConfig;
+import io.viewq.server.config.NodeFile;
+import io.viewq.server.config.Sizing;
+import io.viewq.server.security.Grant;
+import io.viewq.server.security.NodeSecurity;
+import io.viewq.server.security.Role;
+import io.viewq.server.security.TokenIssuer;
+import io.viewq.storage.identity.MappedWitness;
+import io.viewq.storage.identity.Owner;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Five secure nodes in one process. The only group is on n1, n2 and n3, so the others relay. */
+@Timeout(120)
+class SecureClusterTest {
+  private static final List<Throwable> FAILURES = new CopyOnWriteArrayList<>();
+  private static final Map<Integer, Node> NODES = new TreeMap<>();
+
+  @TempDir private static Path scratch;
+  private static Path directory;
+  private static ClusterConfig cluster;
+
+  private final List<ViewqClient> clients = new ArrayList<>();
+
+  @BeforeAll
+  static void start() throws Exception {
+    SecureRandom random = new SecureRandom();
+    String subnet = "127.%d.%d.".formatted(1 + random.nextInt(250), random.nextInt(250));
+    List<String> nodes = IntStream.rangeClosed(1, 5).mapToObj(n -> subnet + n + ":17400").toList();
+    directory = scratch.resolve("cluster");
+    run(
+        "init",
+        directory.toString(),
+        "--secure",
+        "--groups=1",
+        "--replicas=3",
+        "--nodes",
+        String.join(",", nodes));
+    cluster = NodeFile.read(directory.resolve("n1")).cluster();
+    for (int number = 1; number <= 5; number++) {
+      startNode(number);
+    }
+    awaitReady();
+  }
+
+  @AfterAll
+  static void noNodeFailed() throws IOException {
+    NODES.values().forEach(Node::close);
+    for (int number : NODES.keySet()) {
+      MappedWitness.delete(new Owner(cluster.name(), new NodeId(number)));
+    }
+    assertThat(FAILURES).isEmpty();
+  }
+
+  @AfterEach
+  void closeClients() {
+    clients.forEach(ViewqClient::close);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "device, open resolve claim complete requeue extend queues",
+    "producer, open resolve enqueue cancel update queues worker",
+    "supervisor, open resolve claim complete requeue extend enqueue cancel update release configure queues worker",
+    "admin, open resolve claim complete requeue extend enqueue cancel update release configure queues worker impersonate",
+    "read-only, queues worker"
+  })
+  void eachRoleMayDoItsOwnJobOnly(String role, String expected) throws IOException {
+    ViewqClient client = client(token(role, "w", "--zones=roles-"));
+    Zone zone = client.zone("roles-" + role);
+    ClaimedTask task = ClaimedTask.newBuilder().setId("a").setToken(1).build();
+    Supplier<Session> session = () -> zone.openSession("w").run();
+    Map<String, Supplier<Call<?>>> calls = new TreeMap<>();
+    calls.put("open", zone::openSession);
+    calls.put("impersonate", () -> zone.openSession("other"));
+    calls.put("resolve", () -> zone.resolve(OperationId.parse("s:1")));
+    calls.put("claim", () -> session.get().claim("q"));
+    calls.put("complete", () -> session.get().complete(task));
+    calls.put("requeue", () -> session.get().requeue(task, Duration.ZERO));
+    calls.put("extend", () -> session.get().extend(task));
+    calls.put("enqueue", () -> session.get().enqueue("q", "1"));
+    calls.put("cancel", () -> session.get().cancel("a"));
+    calls.put(
+        "update",
+        () -> session.get().update(Update.newBuilder().setTask("a").setPriority(1).build()));
+    calls.put("release", () -> session.get().release("a"));
+    calls.put(
+        "configure", () -> session.get().configure(Configure.newBuilder().setQueue("q").build()));
+    calls.put("queues", zone::queues);
+    calls.put("worker", () -> zone.heldBy("other"));
+    calls.put("elsewhere", () -> client.zone("rolesx").queues());
+
+    assertThat(calls.keySet().stream().filter(name -> isAllowed(calls.get(name))))
+        .containsExactlyInAnyOrder(expected.split(" ", -1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 5})
+  void aDeviceCannotActAsAnother(int node) throws Exception {
+    String zone = "bay-" + node;
+    client(token("producer", "wms")).zone(zone).openSession().run().enqueue("q", "1").run();
+    Session victim = client(token("device", "robot-1")).zone(zone).openSession("robot-1").run();
+    ClaimedTask task = victim.claim("q").run().getFirst();
+    String token = token("device", "robot-10");
+    String own = client(token).zone(zone).openSession("robot-10").run().id();
+    String claim = "{\"queues\":[\"q\"]}";
+    String holding = "{\"task\":\"%s\",\"token\":%d}".formatted(task.getId(), task.getToken());
+    Credentials other = credentials(token);
+
+    try (HttpClient http = other.httpClient()) {
+      Poster post =
+          (verb, key, body) ->
+              http.send(
+                      other
+                          .request(
+                              cluster.addressOf(new NodeId(node)), "/v1/zones/" + zone + "/" + verb)
+                          .header("Idempotency-Key", key)
+                          .POST(HttpRequest.BodyPublishers.ofString(body))
+                          .build(),
+                      HttpResponse.BodyHandlers.discarding())
+                  .statusCode();
+      assertThat(
+              List.of(
+                  post.status("sessions", "k", "{\"worker\":\"robot-1\"}"),
+                  post.status("claim", victim.id() + ":1", claim),
+                  post.status("claim", victim.id() + ":2", claim),
+                  post.status(
+                      "claim", victim.id() + ":2", "{\"queues\":[\"q\"],\"wait_ms\":60000}"),
+                  post.status("resolve", victim.id() + ":1", "{}"),
+                  post.status("resolve", victim.id() + ":2", "{}"),
+                  post.status("complete", own + ":1", holding),
+                  post.status("requeue", own + ":1", holding),
+                  post.status("extend", own + ":1", holding)))
+          .containsOnly(403);
+      assertThat(post.status("claim", own + ":1", claim))
+          .as("an ID that was only refused")
+          .isEqualTo(200);
+
+      assertThat(victim.complete(task).wholeReply().run().getReplayed()).isFalse();
+      assertThat(post.status("complete", own + ":2", holding)).as("a stale token").isEqualTo(409);
+    }
+  }
+
+  @Test
+  void largeOperationsSurviveAFailover() throws Exception {
+    ViewqClient client = client(token("supervisor", "boss"));
+    Session session = client.zone("failover").openSession().run();
+    String payload = '"' + "x".repeat(200_000) + '"';
+    int sequencer = session.enqueue("q", payload).wholeReply().run().getSequencer();
+    List<CompletableFuture<EnqueuedTask>> sent =
+        Stream.generate(() -> session.enqueue("q", payload).start()).limit(39).toList();
+
+    NODES.get(sequencer).close();
+
+    assertThat(sent).allMatch(enqueued -> enqueued.join().getCreated());
+    startNode(sequencer);
+    awaitReady();
+    assertThat(session.zone().queue("q").run().getReady()).isEqualTo(40);
+    assertThat(
+            session
+                .claim(Duration.ZERO, Claim.newBuilder().addQueues("q").setMax(10).build())
+                .run())
+        .hasSize(10)
+        .allMatch(task -> task.getPayload().toStringUtf8().equals(payload));
+  }
+
+  @Test
+  void aClientThatCannotGetInFailsWithoutADeadline() throws IOException {
+    Path other = scratch.resolve("other");
+    run("init", other.toString(), "--secure", "--nodes=127.0.0.1:7400");
+    String token = token("admin", "a");
+
+    assertDenied(Credentials.of(other.resolve("ca.pem"), token), "TLS failed");
+    assertDenied(credentials(Files.readString(other.resolve("admin.token"))), "not this cluster's");
+    assertDenied(credentials(token("admin", "a", "--expires=0s")), "expired");
+    assertDenied(credentials(""), "needs a bearer token");
+    assertDenied(Credentials.NONE, "needs TLS");
+  }
+
+  @Test
+  void aNodeMustHaveTheNameByWhichItWasDialled() throws IOException {
+    Address first = cluster.nodes().getFirst();
+    try (ServerSocket proxy = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"));
+        Socket toNode = new Socket(first.host(), first.nativePort())) {
+      String alias = "127.0.0.1:" + (proxy.getLocalPort() - Framing.PORT_OFFSET);
+      clients.add(credentials(token("admin", "a")).javaClient(List.of(alias)).build());
+      CompletableFuture<ClusterMap> answer = clients.getLast().describeCluster().start();
+      try (Socket fromClient = proxy.accept()) {
+        forward(fromClient, toNode);
+        forward(toNode, fromClient);
+
+        assertThatThrownBy(answer::join)
+            .cause()
+            .isInstanceOf(AccessException.class)
+            .hasMessageContaining("No subject alternative names matching IP address 127.0.0.1");
+      }
+    }
+  }
+
+  @Test
+  void anExpiredTokenStopsWorkingOnOpenConnectionsUnlessItIsReplaced() throws Exception {
+    TokenIssuer issuer = TokenIssuer.of(directory);
+    Instant expiry = Instant.now().plusSeconds(4);
+    String first = issuer.issue(Grant.of(Role.PRODUCER, "wms").until(expiry));
+    String second = issuer.issue(Grant.of(Role.PRODUCER, "wms"));
+    AtomicReference<String> token = new AtomicReference<>(first);
+    try (ViewqClient client = credentials("").javaClient(addresses()).token(token::get).build()) {
+      Session session = client.zone("renewal").openSession().run();
+      Session stale = client(first).zone("renewal").openSession().run();
+      token.set(second);
+      Thread.sleep(Duration.between(Instant.now(), expiry));
+
+      assertThat(session.enqueue("q", "1").run().getCreated()).isTrue();
+      assertThatThrownBy(stale.enqueue("q", "2")::run)
+          .isInstanceOf(AccessException.class)
+          .hasMessageContaining("expired");
+      assertThat(session.zone().queue("q").run().getReady()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void theCommandsUseTheClientFileOrAnyOtherToken() {
+    String admin = "--cluster=" + directory;
+    Path file = scratch.resolve("robot.token");
+    token("device", "robot-1", "--out=" + file);
+    String robot = "--token-file=" + file;
+
+    assertThat(run("enqueue", "cli", "q", "7", admin).exitCode()).isZero();
+    assertThat(run("status", admin).exitCode()).isZero();
+    assertThat(
+            run(
+                    "claim",
+                    "cli",
+                    "q",
+                    "--nodes=" + addresses().getLast(),
+                    "--ca=" + directory.resolve("ca.pem"),
+                    robot)
+                .exitCode())
+        .isZero();
+    for (Outcome denied :
+        List.of(
+            run("release", "cli", "a", admin, robot),
+            run("status", admin, robot),
+            run("queues", "cli", "--nodes=" + addresses().getLast()))) {
+      assertThat(denied.exitCode()).as("%s", denied).isEqualTo(ExitCode.DENIED.number());
+    }
+  }
+
+  private interface Poster {
+    int status(String verb, String key, String body) throws Exception;
+  }
+
+  private static void forward(Socket from, Socket to) {
+    Thread.startVirtualThread(
+        new FutureTask<>(() -> from.getInputStream().transferTo(to.getOutputStream())));
+  }
+
+  private static boolean isAllowed(Supplier<Call<?>> call) {
+    try {
+      call.get().run();
+      return true;
+    } catch (ViewqException e) {
+      return !(e instanceof AccessException && e.code() == ErrorCode.FORBIDDEN);
+    }
+  }
+
+  private static void assertDenied(Credentials credentials, String cause) {
+    try (ViewqClient client = credentials.javaClient(addresses()).build()) {
+      assertThatThrownBy(client.zone("z").openSession()::run)
+          .isInstanceOf(AccessException.class)
+          .hasMessageContaining(cause);
+    }
+  }
+
+  private static String token(String role, String name, String... options) {
+    Stream<String> command =
+        Stream.of("token", directory.toString(), "--role", role, "--name", name);
+    return run(Stream.concat(command, Stream.of(options)).toArray(String[]::new)).out();
+  }
+
+  private ViewqClient client(String token) throws IOException {
+    clients.add(credentials(token).javaClient(addresses()).build());
+    return clients.getLast();
+  }
+
+  private static Credentials credentials(String token) throws IOException {
+    return Credentials.of(directory.resolve("ca.pem"), token);
+  }
+
+  private static List<String> addresses() {
+    return cluster.nodes().stream().map(Address::toString).toList();
+  }
+
+  private static void startNode(int number) throws IOException {
+    Path home = directory.resolve("n" + number);
+    NodeConfig config = NodeFile.read(home);
+    NODES.put(
+        number,
+        Node.start(
+            config,
+            NodeSecurity.read(home, config),
+            home.resolve("data"),
+            new Sizing(1, 1, 1, 4 << 20),
+            FAILURES::add));
+  }
+
+  private static void awaitReady() throws InterruptedException {
+    while (!NODES.values().stream().allMatch(node -> node.backend().isReady())) {
+      Thread.sleep(10);
+    }
+  }
+}

@@ -1,0 +1,142 @@
+package io.viewq.cli;
+
+import static io.viewq.cli.CommandTest.run;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.cli.CommandTest.Outcome;
+import io.viewq.server.config.NodeFile;
+import io.viewq.server.config.Protection;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
+import java.util.List;
+import java.util.Map;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SecureInitTest {
+  private static final String NODES = "192.0.2.1:7400,db.example:7400,[2001:db8::1]:7400";
+
+  @TempDir private Path scratch;
+
+  @ParameterizedTest
+  @CsvSource({
+    "127.0.0.1:7400, --groups=1, LOOPBACK",
+    "127.0.0.1:7400, --secure, SECURE",
+    "192.0.2.1:7400, --insecure, INSECURE"
+  })
+  void theHostsAndFlagsDecide(String nodes, String flag, Protection expected) {
+    init("c", nodes, flag);
+
+    assertThat(NodeFile.read(scratch.resolve("c/n1")).cluster().protection()).isEqualTo(expected);
+    assertThat(Files.exists(scratch.resolve("c/admin.token")))
+        .isEqualTo(expected == Protection.SECURE);
+  }
+
+  @Test
+  void secretsAreTheOwnersAloneAndNodesGetOnlyTheirOwn() throws IOException {
+    Outcome created = init("c", NODES, "--groups=1");
+    Path cluster = scratch.resolve("c");
+    Outcome issued =
+        run(
+            "token",
+            cluster.toString(),
+            "--role=device",
+            "--name=r",
+            "--out=" + cluster.resolve("r.token"));
+
+    for (String secret :
+        List.of("admin.token", "r.token", "keys/ca.key", "keys/token.key", "n2/node.key")) {
+      Path file = cluster.resolve(secret);
+      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+          .isEqualTo("rw-------");
+      assertThat(created.toString() + issued).doesNotContain(Files.readString(file).strip());
+    }
+    assertThat(cluster.resolve("n2").toFile().list())
+        .containsExactlyInAnyOrder("node.toml", "ca.pem", "node.pem", "node.key", "token.pub");
+  }
+
+  @Test
+  void ownCertificatesAreCheckedBeforeAnythingIsWritten() throws Exception {
+    Path own = Files.createDirectory(scratch.resolve("own"));
+    selfSign(own, "db.example");
+    String flag = "--certificates=" + own;
+    init("other", "db.example:7400", "--secure");
+
+    assertThat(init("good", "db.example:7400", flag).exitCode()).isZero();
+    assertThat(scratch.resolve("good/keys/ca.key")).doesNotExist();
+    assertThat(init("c", "192.0.2.1:7400", flag).err()).contains("does not list 192.0.2.1");
+    assertThat(init("c", "db.example:7400,db.example:7410", flag).err())
+        .contains("n2.pem", "missing");
+    Files.copy(
+        scratch.resolve("other/ca.pem"),
+        own.resolve("ca.pem"),
+        StandardCopyOption.REPLACE_EXISTING);
+    assertThat(init("c", "db.example:7400", flag).err()).contains("certification path");
+    Files.copy(
+        scratch.resolve("other/n1/node.key"),
+        own.resolve("n1.key"),
+        StandardCopyOption.REPLACE_EXISTING);
+    assertThat(init("c", "db.example:7400", flag).err()).contains("n1 cannot use");
+    assertThat(scratch.resolve("c")).doesNotExist();
+  }
+
+  @Test
+  void mistakesAreNamed() {
+    init("plain", "127.0.0.1:7400", "--groups=1");
+    String plain = scratch.resolve("plain").toString();
+
+    assertThat(run("token", plain, "--role=device", "--name=r").err()).contains("secure cluster");
+    assertThat(run("token", plain, "--role=robot", "--name=r").err()).contains("read-only");
+    assertThat(run("init", plain, "--nodes=" + NODES, "--secure", "--insecure").err())
+        .contains("cannot go with");
+    assertThat(run("status", "--cluster", plain, "--token-file=t").err()).contains("only over TLS");
+  }
+
+  /** Writes what an operator might bring: an RSA key in PKCS #1, and no name but the host's. */
+  @SuppressWarnings("JavaUtilDate") // The library takes nothing else.
+  private static void selfSign(Path directory, String host) throws Exception {
+    KeyPairGenerator generator = KeyPairGenerator.getInstance("RSA");
+    generator.initialize(2048);
+    KeyPair keys = generator.generateKeyPair();
+    X500Name name = new X500Name("CN=" + host);
+    Date end = Date.from(Instant.now().plus(Duration.ofDays(1)));
+    Object certificate =
+        new JcaX509v3CertificateBuilder(
+                name, BigInteger.ONE, new Date(0), end, name, keys.getPublic())
+            .addExtension(
+                Extension.subjectAlternativeName,
+                false,
+                new GeneralNames(new GeneralName(GeneralName.dNSName, host)))
+            .build(new JcaContentSignerBuilder("SHA256withRSA").build(keys.getPrivate()));
+    for (var file :
+        Map.of("ca.pem", certificate, "n1.pem", certificate, "n1.key", keys.getPrivate())
+            .entrySet()) {
+      try (JcaPEMWriter writer =
+          new JcaPEMWriter(Files.newBufferedWriter(directory.resolve(file.getKey())))) {
+        writer.writeObject(file.getValue());
+      }
+    }
+  }
+
+  private Outcome init(String directory, String nodes, String flag) {
+    return run("init", scratch.resolve(directory).toString(), "--nodes", nodes, flag);
+  }
+}

@@ -1,0 +1,16 @@
+package io.viewq.client;
+
+import io.viewq.protocol.wire.Reply;
+
+/**
+ * The cluster and this client do not accept each other's certificate or token ({@code
+ * UNAUTHENTICATED}), or the token does not allow the call ({@code FORBIDDEN}). No operation was
+ * applied, and trying again with the same settings will not help.
+ */
+public final class AccessException extends ViewqException {
+  private static final long serialVersionUID = 1;
+
+  AccessException(Reply reply) {
+    super(reply);
+  }
+}

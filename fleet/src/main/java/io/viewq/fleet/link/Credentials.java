@@ -1,0 +1,118 @@
+package io.viewq.fleet.link;
+
+import io.netty.handler.ssl.OpenSslSessionContext;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.viewq.client.Trust;
+import io.viewq.client.ViewqClient;
+import io.viewq.server.config.Address;
+import io.viewq.server.config.ClusterDirectory;
+import io.viewq.server.security.Grant;
+import io.viewq.server.security.Role;
+import io.viewq.server.security.TokenIssuer;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/** What this project's own clients need in order to get into a cluster. */
+public final class Credentials {
+  /** For a cluster that is not secure. */
+  public static final Credentials NONE = new Credentials(null, "", null);
+
+  private record Authority(Path file, SSLContext trust) {}
+
+  private final @Nullable Authority authority;
+  private final String token;
+  private final @Nullable TokenIssuer issuer;
+
+  private Credentials(@Nullable Authority authority, String token, @Nullable TokenIssuer issuer) {
+    this.authority = authority;
+    this.token = token;
+    this.issuer = issuer;
+  }
+
+  /** Trusts the authority in a PEM file, and presents one token for all workers. */
+  public static Credentials of(Path authority, String token) throws IOException {
+    try (InputStream pem = Files.newInputStream(authority)) {
+      return new Credentials(new Authority(authority, Trust.only(pem)), token.strip(), null);
+    }
+  }
+
+  /** Uses all that {@code viewq init} wrote for a secure cluster, so each worker has its token. */
+  public static Credentials ofOperator(Path directory) throws IOException {
+    Credentials admin =
+        of(
+            directory.resolve(ClusterDirectory.AUTHORITY_FILE),
+            Files.readString(directory.resolve(ClusterDirectory.ADMIN_TOKEN_FILE)));
+    return new Credentials(admin.authority, admin.token, TokenIssuer.of(directory));
+  }
+
+  public String scheme() {
+    return authority == null ? "http" : "https";
+  }
+
+  public ViewqClient.Builder javaClient(List<String> nodes) {
+    ViewqClient.Builder builder = ViewqClient.builder(nodes);
+    return authority == null ? builder : builder.tls(authority.trust()).token(token);
+  }
+
+  public HttpClient httpClient() {
+    HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+    return (authority == null ? builder : builder.sslContext(authority.trust())).build();
+  }
+
+  public HttpRequest.Builder request(Address node, String path) {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(URI.create(scheme() + "://" + node + path));
+    return authority == null ? request : request.header("Authorization", authorization());
+  }
+
+  /**
+   * Returns those of one simulated device. It also enqueues, so it takes a supervisor's role.
+   * Signing takes a millisecond, which is spread over the cores.
+   */
+  CompletableFuture<Credentials> ofWorker(String worker) {
+    return issuer == null
+        ? CompletableFuture.completedFuture(this)
+        : CompletableFuture.supplyAsync(
+            () ->
+                new Credentials(authority, issuer.issue(Grant.of(Role.SUPERVISOR, worker)), null));
+  }
+
+  /** Returns the value of the Authorization header, or "" if there is to be none. */
+  String authorization() {
+    return authority == null ? "" : "Bearer " + token;
+  }
+
+  /**
+   * Returns Netty's TLS, if any. It resumes no session, as devices could not resume each other's.
+   */
+  @Nullable SslContext nettyTls() {
+    if (authority == null) {
+      return null;
+    }
+    try {
+      SslContext context =
+          SslContextBuilder.forClient()
+              .sslProvider(SslProvider.OPENSSL_REFCNT)
+              .trustManager(authority.file().toFile())
+              .endpointIdentificationAlgorithm("HTTPS")
+              .build();
+      ((OpenSslSessionContext) context.sessionContext()).setSessionCacheEnabled(false);
+      return context;
+    } catch (SSLException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

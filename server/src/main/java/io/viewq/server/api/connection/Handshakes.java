@@ -1,0 +1,213 @@
+package io.viewq.server.api.connection;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.util.ReferenceCountUtil;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.Future;
+import io.viewq.server.security.Tls;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+
+/**
+ * Runs clients' TLS handshakes on threads of their own, and only then moves each connection to a
+ * loop that serves requests. However many clients arrive, those that are connected lose no time.
+ */
+public final class Handshakes implements AutoCloseable {
+  private static final int WAITING_PER_THREAD = 32;
+
+  /** Every TLS connection begins with this byte, and no HTTP or native one does. */
+  private static final byte HANDSHAKE_RECORD = 0x16;
+
+  private final Tls tls;
+  private final Connections connections;
+  private final EventLoopGroup threads;
+  private final int maxWaiting;
+  private final int maxPerThread;
+  private final Duration patience;
+
+  /** Each thread's handshakes, oldest first. */
+  private final IdentityHashMap<EventExecutor, SequencedSet<Handshake>> inProgress =
+      new IdentityHashMap<>();
+
+  public Handshakes(Tls tls, int threadCount, Connections connections, PortLimits limits) {
+    this.tls = tls;
+    this.connections = connections;
+    this.threads =
+        new MultiThreadIoEventLoopGroup(
+            threadCount,
+            new DefaultThreadFactory("handshake", /* daemon= */ true),
+            EpollIoHandler.newFactory());
+    this.maxWaiting = threadCount * WAITING_PER_THREAD;
+    this.maxPerThread = Math.ceilDiv(limits.handshakes(), threadCount);
+    this.patience = limits.handshakePatience();
+    threads.forEach(thread -> inProgress.put(thread, new LinkedHashSet<>()));
+  }
+
+  /**
+   * Returns a port that has TLS in front of its protocol.
+   *
+   * @param plainRefusal tells a client that sends plain text what is wrong, in its own protocol
+   */
+  public ServerBootstrap secure(
+      EventLoopGroup acceptor, Connections.Factory protocol, byte[] plainRefusal) {
+    return new ServerBootstrap()
+        .group(acceptor, threads)
+        .handler(
+            new ChannelInitializer<>() {
+              @Override
+              protected void initChannel(Channel listener) {
+                listener.pipeline().addLast(new AcceptPacer(listener, maxWaiting));
+              }
+            })
+        .childHandler(
+            new ChannelInitializer<SocketChannel>() {
+              @Override
+              protected void initChannel(SocketChannel channel) {
+                AcceptPacer pacer = channel.parent().pipeline().get(AcceptPacer.class);
+                if (pacer != null) { // The port may have been closed since.
+                  pacer.takenUp();
+                }
+                channel.pipeline().addLast(new Handshake(channel, protocol, plainRefusal));
+              }
+            });
+  }
+
+  /** Closes the connections that have not finished their handshakes. */
+  @Override
+  public void close() {
+    threads.shutdownGracefully(0, 0, MILLISECONDS).awaitUninterruptibly();
+  }
+
+  /** The last handler of one connection until that has moved. It keeps requests that come early. */
+  private final class Handshake extends ChannelInboundHandlerAdapter {
+    private final SocketChannel channel;
+    private final Connections.Factory protocol;
+    private final byte[] plainRefusal;
+    private final SequencedSet<Handshake> siblings;
+    private final Future<?> deadline;
+
+    // Bounded by what one pass of a loop reads, on either side of the move.
+    private final List<Object> early = new ArrayList<>(1);
+    private boolean hasSpoken;
+    private boolean isOver;
+
+    Handshake(SocketChannel channel, Connections.Factory protocol, byte[] plainRefusal) {
+      this.channel = channel;
+      this.protocol = protocol;
+      this.plainRefusal = plainRefusal;
+      this.siblings = requireNonNull(inProgress.get(channel.eventLoop()));
+      this.deadline =
+          channel
+              .eventLoop()
+              .schedule(() -> drop(Drop.SLOW_HANDSHAKE), patience.toMillis(), MILLISECONDS);
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+      siblings.add(this);
+      if (!connections.seats.take(1)) {
+        drop(Drop.TOO_MANY_CONNECTIONS);
+      } else if (siblings.size() > maxPerThread) {
+        siblings.getFirst().drop(Drop.SLOW_HANDSHAKE);
+      }
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      ByteBuf bytes = (ByteBuf) message;
+      if (hasSpoken) {
+        early.add(bytes);
+      } else if (bytes.getByte(bytes.readerIndex()) == HANDSHAKE_RECORD) {
+        hasSpoken = true; // Until now it has cost no TLS state.
+        channel.pipeline().addFirst(tls.acceptClient(channel.alloc())).fireChannelRead(bytes);
+      } else {
+        bytes.release();
+        var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(plainRefusal));
+        drop(Drop.PLAIN_TEXT);
+      }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+      if (event instanceof SslHandshakeCompletionEvent outcome) {
+        if (!outcome.isSuccess()) {
+          drop(Drop.FAILED_HANDSHAKE);
+        } else if (end()) {
+          var _ = channel.deregister().addListener(_ -> move());
+        }
+      }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      drop(Drop.FAILED_HANDSHAKE);
+    }
+
+    @Override
+    public void handlerRemoved(ChannelHandlerContext context) {
+      end();
+      early.forEach(ReferenceCountUtil::release);
+    }
+
+    private void move() {
+      if (channel.isOpen()) {
+        EventLoop target = connections.threads.next();
+        target.execute(
+            () -> {
+              var _ = target.register(channel).addListener(_ -> arrive());
+            });
+      }
+    }
+
+    private void arrive() {
+      if (channel.isActive()) {
+        List<Object> requests = List.copyOf(early);
+        early.clear();
+        ChannelHandlerContext decrypted = channel.pipeline().remove(this).context(SslHandler.class);
+        connections.admit(channel, protocol);
+        requests.forEach(decrypted::fireChannelRead);
+        decrypted.fireChannelReadComplete();
+      }
+    }
+
+    private void drop(Drop reason) {
+      if (end()) {
+        connections.metrics.dropped(reason);
+      }
+      var _ = channel.close();
+    }
+
+    /** Gives up the handshake's place, and returns whether it still had one. */
+    private boolean end() {
+      if (isOver) {
+        return false;
+      }
+      isOver = true;
+      deadline.cancel(false);
+      siblings.remove(this);
+      connections.seats.giveBack(1);
+      return true;
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package io.viewq.server.security;
+
+import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.config.ClusterDirectory;
+import io.viewq.server.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/** Where a new cluster's certificates come from. All are PEM text. */
+public interface Certificates {
+  /** A node's certificate, followed by any intermediate ones, and its private key. */
+  record Issued(String chain, String key) {
+    @Override
+    public String toString() {
+      return chain;
+    }
+  }
+
+  /** Returns the certificates of the authorities that nodes and clients are to trust. */
+  String authority() throws IOException;
+
+  /** Returns the authority's private key, if it is the cluster's own. */
+  Optional<String> authorityKey() throws IOException;
+
+  Issued issue(NodeConfig node) throws IOException;
+
+  /** Returns a new authority, for this cluster alone. */
+  static Certificates generated(ClusterConfig cluster) throws IOException {
+    return new OwnAuthority(cluster);
+  }
+
+  /** Returns the operator's own: {@code ca.pem}, {@code n1.pem}, {@code n1.key} and so on. */
+  static Certificates in(Path directory) {
+    return new Certificates() {
+      @Override
+      public String authority() throws IOException {
+        return Files.readString(directory.resolve(ClusterDirectory.AUTHORITY_FILE));
+      }
+
+      @Override
+      public Optional<String> authorityKey() {
+        return Optional.empty();
+      }
+
+      @Override
+      public Issued issue(NodeConfig node) throws IOException {
+        Path chain = directory.resolve(node.self() + ".pem");
+        Path key = directory.resolve(node.self() + ".key");
+        Tls.load(node, directory.resolve(ClusterDirectory.AUTHORITY_FILE), chain, key).close();
+        return new Issued(Files.readString(chain), Files.readString(key));
+      }
+    };
+  }
+}

@@ -1,0 +1,51 @@
+package io.viewq.server.security;
+
+import io.viewq.dispatch.validation.InvalidRequestException;
+import io.viewq.protocol.wire.ErrorCode;
+import org.jspecify.annotations.Nullable;
+
+/** Who is at the other end of one client connection. */
+public final class Gate {
+  private static final int MAX_TOKEN_CHARS = 4 << 10;
+
+  private final @Nullable TokenVerifier verifier;
+  private TokenVerifier.@Nullable Verified presented;
+
+  /** Makes a gate that takes the verifier's tokens, or that lets everyone in if there is none. */
+  public Gate(@Nullable TokenVerifier verifier) {
+    this.verifier = verifier;
+  }
+
+  /** Takes a token in place of the last. The empty one stands for none. */
+  public Grant present(String token) throws InvalidRequestException {
+    if (verifier != null) {
+      presented = token.length() > MAX_TOKEN_CHARS ? null : verifier.verify(token, presented);
+      if (presented == null && !token.isEmpty()) {
+        throw unauthenticated(
+            "The token is damaged, or is not this cluster's. Issue one with 'viewq token'.");
+      }
+    }
+    return grant();
+  }
+
+  /** Returns what the last token allows now. */
+  public Grant grant() throws InvalidRequestException {
+    if (verifier == null) {
+      return Grant.UNLIMITED;
+    }
+    if (presented == null) {
+      throw unauthenticated("This cluster needs a bearer token. Issue one with 'viewq token'.");
+    }
+    Grant grant = presented.grant();
+    if (verifier.hasLapsed(grant)) {
+      throw unauthenticated(
+          "The token expired at %s. Issue another with 'viewq token'."
+              .formatted(grant.expiry().orElseThrow()));
+    }
+    return grant;
+  }
+
+  private static InvalidRequestException unauthenticated(String message) {
+    return new InvalidRequestException(ErrorCode.UNAUTHENTICATED, message);
+  }
+}

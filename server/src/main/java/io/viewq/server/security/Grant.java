@@ -1,0 +1,128 @@
+package io.viewq.server.security;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.viewq.dispatch.Ownership;
+import io.viewq.dispatch.validation.Fields;
+import io.viewq.dispatch.validation.InvalidRequestException;
+import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.protocol.Limits;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.OpenSession;
+import io.viewq.protocol.wire.Request;
+import io.viewq.server.config.ConfigException;
+import java.security.SecureRandom;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.Optional;
+
+/**
+ * What a token says, and so what its bearer may do. It holds no secret.
+ *
+ * @param id tells the token from all others
+ * @param name the bearer may act as the worker of this name, and as those named {@code NAME/...}
+ * @param zonePrefix the bearer may use the zones whose names begin with it
+ */
+public record Grant(
+    String id, Role role, String name, String zonePrefix, Optional<Instant> expiry) {
+  /** For every client of a cluster that has no tokens. */
+  static final Grant UNLIMITED = new Grant("none", Role.ADMIN, "anyone", "", Optional.empty());
+
+  /** Leaves room in a worker's name for a separator and a made-up part. */
+  private static final int MAX_NAME_BYTES = Limits.NAME_BYTES - 20;
+
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  public Grant {
+    try {
+      Fields.name("name", name);
+      if (!zonePrefix.isEmpty()) {
+        Fields.name("zones", zonePrefix);
+      }
+    } catch (InvalidRequestException e) {
+      throw new ConfigException(String.valueOf(e.getMessage()), e);
+    }
+    if (name.indexOf(Ownership.SEPARATOR) >= 0 || name.getBytes(UTF_8).length > MAX_NAME_BYTES) {
+      throw new ConfigException(
+          "a token's name has at most %d bytes, and no '%c'"
+              .formatted(MAX_NAME_BYTES, Ownership.SEPARATOR));
+    }
+  }
+
+  /** Returns a grant with a new id, for all zones and all time. */
+  public static Grant of(Role role, String name) {
+    return new Grant(randomWord(), role, name, "", Optional.empty());
+  }
+
+  public Grant inZones(String prefix) {
+    return new Grant(id, role, name, prefix, expiry);
+  }
+
+  public Grant until(Instant end) {
+    return new Grant(id, role, name, zonePrefix, Optional.of(end));
+  }
+
+  /**
+   * Returns the request as it may be submitted. Whose a session or a claim is, only the zone's
+   * group knows, so the request takes the bearer's name there.
+   */
+  public ValidRequest permit(ValidRequest valid) throws InvalidRequestException {
+    Request request = valid.request();
+    require(Permission.neededBy(request));
+    requireZone(request.getZone());
+    if (request.hasGetWorker() && !Ownership.owns(name, request.getGetWorker().getWorker())) {
+      require(Permission.READ_ANY_WORKER);
+    }
+    if (role.has(Permission.ACT_AS_ANY_WORKER)) {
+      return valid;
+    }
+    Request.Builder confined = request.toBuilder().setActingAs(name);
+    if (request.hasOpenSession()) {
+      confined.setOpenSession(confine(request.getOpenSession()));
+    }
+    return new ValidRequest(confined.build(), valid.fingerprint());
+  }
+
+  public void require(Permission permission) throws InvalidRequestException {
+    if (!role.has(permission)) {
+      throw forbidden(
+          "A token with the role %s may not %s. Use one with another role."
+              .formatted(role, permission.phrase));
+    }
+    if (permission == Permission.RECOVER && !zonePrefix.isEmpty()) {
+      throw forbidden("Recovery concerns all zones. Use an admin's token without a zone prefix.");
+    }
+  }
+
+  public void requireZone(String zone) throws InvalidRequestException {
+    if (!zone.startsWith(zonePrefix)) {
+      throw forbidden(
+          "This token is only for zones whose names begin with '%s'.".formatted(zonePrefix));
+    }
+  }
+
+  /** A made-up name follows from the key, if there is one, so that opening stays safe to repeat. */
+  private OpenSession confine(OpenSession opening) throws InvalidRequestException {
+    if (opening.getWorker().isEmpty()) {
+      String word =
+          opening.hasKey()
+              ? HexFormat.of().formatHex(Sha256.of(opening.getKey()), 0, Long.BYTES)
+              : randomWord();
+      return opening.toBuilder().setWorker(name + Ownership.SEPARATOR + word).build();
+    }
+    if (!Ownership.owns(name, opening.getWorker())) {
+      throw forbidden(
+          "This token may act only as the worker '%1$s', or as one named '%1$s/...'."
+              .formatted(name));
+    }
+    return opening;
+  }
+
+  private static String randomWord() {
+    return HexFormat.of().toHexDigits(RANDOM.nextLong());
+  }
+
+  private static InvalidRequestException forbidden(String message) {
+    return new InvalidRequestException(ErrorCode.FORBIDDEN, message);
+  }
+}

@@ -1,0 +1,59 @@
+package io.viewq.server.security;
+
+import io.viewq.server.config.Address;
+import io.viewq.server.config.NodeConfig;
+import java.net.InetAddress;
+import java.security.cert.CertificateParsingException;
+import java.security.cert.X509Certificate;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which node a certificate belongs to. It must name the node's host exactly, since a wildcard would
+ * fit all nodes. A {@code viewq:} URI, if it has one, tells apart the nodes that share a host.
+ */
+final class NodeNames {
+  private static final String SCHEME = "viewq:";
+
+  // The kinds of subject alternative name, from RFC 5280.
+  private static final int DNS_NAME = 2;
+  private static final int URI_NAME = 6;
+  private static final int IP_ADDRESS = 7;
+
+  private NodeNames() {}
+
+  static String uriOf(NodeConfig node) {
+    return SCHEME + "//" + node.cluster().name() + "/" + node.self();
+  }
+
+  /** Returns why the certificate is not the node's, or null if it is. */
+  static @Nullable String objectionTo(X509Certificate certificate, NodeConfig node)
+      throws CertificateParsingException {
+    Address address = node.address();
+    boolean namesHost =
+        names(certificate, DNS_NAME).anyMatch(address.host()::equalsIgnoreCase)
+            || names(certificate, IP_ADDRESS)
+                .map(InetAddress::ofLiteral)
+                .anyMatch(ip -> address.ip().equals(Optional.of(ip)));
+    if (!namesHost) {
+      return "the certificate does not list %s, the host of %s, as a subject alternative name"
+          .formatted(address.host(), node.self());
+    }
+    List<String> nodes =
+        names(certificate, URI_NAME).filter(uri -> uri.startsWith(SCHEME)).toList();
+    return nodes.isEmpty() || nodes.contains(uriOf(node))
+        ? null
+        : "the certificate belongs to %s, not to %s".formatted(nodes.getFirst(), uriOf(node));
+  }
+
+  private static Stream<String> names(X509Certificate certificate, int kind)
+      throws CertificateParsingException {
+    return Stream.ofNullable(certificate.getSubjectAlternativeNames())
+        .flatMap(Collection::stream)
+        .filter(name -> name.getFirst().equals(kind))
+        .map(name -> (String) name.get(1));
+  }
+}

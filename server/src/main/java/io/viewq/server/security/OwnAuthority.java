@@ -1,0 +1,140 @@
+package io.viewq.server.security;
+
+import io.viewq.server.config.Address;
+import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.config.NodeConfig;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.NoSuchAlgorithmException;
+import java.security.PublicKey;
+import java.security.SecureRandom;
+import java.security.cert.CertificateException;
+import java.security.spec.ECGenParameterSpec;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Date;
+import java.util.List;
+import java.util.Optional;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+
+/** A new certificate authority for one cluster. Its keys are P-256: cheap, and known everywhere. */
+final class OwnAuthority implements Certificates {
+  /** An expiry stops a warehouse, so it is far off. */
+  private static final Duration LIFETIME = Duration.ofDays(3_650);
+
+  /** For hosts and devices whose clocks are behind. */
+  private static final Duration BACKDATING = Duration.ofDays(1);
+
+  private static final int SERIAL_BITS = 127;
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  private final KeyPair keys = newKeys();
+  private final X500Name name;
+  private final String certificate;
+
+  OwnAuthority(ClusterConfig cluster) throws IOException {
+    name = new X500Name("CN=viewq cluster " + cluster.name());
+    certificate =
+        sign(
+            begin(name, keys.getPublic())
+                .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign)));
+  }
+
+  @Override
+  public String authority() {
+    return certificate;
+  }
+
+  @Override
+  public Optional<String> authorityKey() throws IOException {
+    return Optional.of(Pem.of(keys.getPrivate()));
+  }
+
+  @Override
+  public Issued issue(NodeConfig node) throws IOException {
+    KeyPair nodeKeys = newKeys();
+    KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
+    String chain =
+        sign(
+            begin(new X500Name("CN=" + node.self()), nodeKeys.getPublic())
+                .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
+                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
+                .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
+                .addExtension(Extension.subjectAlternativeName, false, namesOf(node)));
+    return new Issued(chain, Pem.of(nodeKeys.getPrivate()));
+  }
+
+  private static GeneralNames namesOf(NodeConfig node) {
+    Address address = node.address();
+    List<GeneralName> names = new ArrayList<>();
+    names.add(new GeneralName(GeneralName.uniformResourceIdentifier, NodeNames.uriOf(node)));
+    address
+        .ip()
+        .ifPresent(ip -> names.add(new GeneralName(GeneralName.iPAddress, ip.getHostAddress())));
+    if (address.ip().isEmpty()) {
+      names.add(new GeneralName(GeneralName.dNSName, address.host()));
+    } else if (address.isLoopback()) {
+      names.add(new GeneralName(GeneralName.dNSName, "localhost"));
+    }
+    return new GeneralNames(names.toArray(GeneralName[]::new));
+  }
+
+  @SuppressWarnings("JavaUtilDate") // The library takes nothing else.
+  private X509v3CertificateBuilder begin(X500Name subject, PublicKey key) throws IOException {
+    Instant now = Instant.now();
+    try {
+      JcaX509ExtensionUtils ids = new JcaX509ExtensionUtils();
+      return new JcaX509v3CertificateBuilder(
+              name,
+              new BigInteger(SERIAL_BITS, RANDOM),
+              Date.from(now.minus(BACKDATING)),
+              Date.from(now.plus(LIFETIME)),
+              subject,
+              key)
+          .addExtension(Extension.subjectKeyIdentifier, false, ids.createSubjectKeyIdentifier(key))
+          .addExtension(
+              Extension.authorityKeyIdentifier,
+              false,
+              ids.createAuthorityKeyIdentifier(keys.getPublic()));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK has SHA-1", e);
+    }
+  }
+
+  private String sign(X509v3CertificateBuilder unsigned) throws IOException {
+    try {
+      var signer = new JcaContentSignerBuilder("SHA256withECDSA").build(keys.getPrivate());
+      return Pem.of(new JcaX509CertificateConverter().getCertificate(unsigned.build(signer)));
+    } catch (CertificateException | OperatorCreationException e) {
+      throw new IllegalStateException("cannot sign a certificate", e);
+    }
+  }
+
+  private static KeyPair newKeys() {
+    try {
+      KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+      generator.initialize(new ECGenParameterSpec("secp256r1"));
+      return generator.generateKeyPair();
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("every JDK has P-256", e);
+    }
+  }
+}

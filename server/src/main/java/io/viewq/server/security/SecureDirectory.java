@@ -1,0 +1,70 @@
+package io.viewq.server.security;
+
+import static java.util.Objects.requireNonNull;
+
+import io.viewq.group.NodeId;
+import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.config.ClusterDirectory;
+import io.viewq.server.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.NoSuchAlgorithmException;
+import java.security.PrivateKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** What {@code viewq init} writes for a secure cluster: its settings, certificates and keys. */
+public final class SecureDirectory {
+  private static final String AUTHORITY_KEY_FILE = "keys/ca.key";
+
+  private SecureDirectory() {}
+
+  /** Returns the nodes' directories. Nothing is written if a certificate is unfit. */
+  public static List<Path> create(Path directory, ClusterConfig cluster, Certificates certificates)
+      throws IOException {
+    List<Certificates.Issued> issued = new ArrayList<>();
+    for (int number = 1; number <= cluster.nodes().size(); number++) {
+      issued.add(certificates.issue(new NodeConfig(new NodeId(number), cluster)));
+    }
+    String authority = certificates.authority();
+    KeyPair tokenKeys = newTokenKeys();
+
+    List<Path> homes = ClusterDirectory.create(directory, cluster);
+    for (int i = 0; i < homes.size(); i++) {
+      Path home = homes.get(i);
+      Files.writeString(home.resolve(ClusterDirectory.AUTHORITY_FILE), authority);
+      Files.writeString(home.resolve(NodeSecurity.CHAIN_FILE), issued.get(i).chain());
+      SecretFiles.write(home.resolve(NodeSecurity.KEY_FILE), issued.get(i).key());
+      Files.writeString(home.resolve(NodeSecurity.TOKEN_KEY_FILE), Pem.of(tokenKeys.getPublic()));
+    }
+    Files.writeString(directory.resolve(ClusterDirectory.AUTHORITY_FILE), authority);
+    writeOperatorsSecrets(directory, certificates.authorityKey(), tokenKeys.getPrivate());
+    return homes;
+  }
+
+  private static void writeOperatorsSecrets(
+      Path directory, Optional<String> authorityKey, PrivateKey tokenKey) throws IOException {
+    Path tokenKeyFile = directory.resolve(TokenIssuer.KEY_FILE);
+    Files.createDirectory(requireNonNull(tokenKeyFile.getParent()));
+    SecretFiles.write(tokenKeyFile, Pem.of(tokenKey));
+    if (authorityKey.isPresent()) {
+      SecretFiles.write(directory.resolve(AUTHORITY_KEY_FILE), authorityKey.get());
+    }
+    String token = new TokenIssuer(tokenKey).issue(Grant.of(Role.ADMIN, "admin"));
+    SecretFiles.write(directory.resolve(ClusterDirectory.ADMIN_TOKEN_FILE), token + "\n");
+  }
+
+  static KeyPair newTokenKeys() {
+    try {
+      KeyPairGenerator generator = KeyPairGenerator.getInstance(TokenFormat.KEY_ALGORITHM);
+      generator.initialize(TokenFormat.KEY_BITS);
+      return generator.generateKeyPair();
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK has RSA", e);
+    }
+  }
+}

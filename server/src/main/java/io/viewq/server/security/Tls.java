@@ -1,0 +1,182 @@
+package io.viewq.server.security;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.NotSslRecordException;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
+import io.netty.util.ReferenceCountUtil;
+import io.viewq.group.NodeId;
+import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.config.ConfigException;
+import io.viewq.server.config.NodeConfig;
+import java.io.File;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateParsingException;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
+
+/** One node's TLS, on BoringSSL. Each connection asks for its handler here, on any thread. */
+public final class Tls implements AutoCloseable {
+  private static final String TLS_1_3 = "TLSv1.3";
+
+  /** Android has had nothing newer before its version 10, and scanners last long. */
+  private static final String TLS_1_2 = "TLSv1.2";
+
+  /** All have forward secrecy. For TLS 1.3, BoringSSL offers its own three in any case. */
+  private static final List<String> CIPHERS =
+      List.of(
+          "TLS_AES_128_GCM_SHA256",
+          "TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256",
+          "TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256",
+          "TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256",
+          "TLS_ECDHE_RSA_WITH_CHACHA20_POLY1305_SHA256");
+
+  private final ClusterConfig cluster;
+  private final SslContext fromClients;
+  private final SslContext fromPeers;
+  private final SslContext toPeers;
+
+  private Tls(ClusterConfig cluster, File authority, File chain, File key) throws SSLException {
+    this.cluster = cluster;
+    fromClients = build(SslContextBuilder.forServer(chain, key).protocols(TLS_1_3, TLS_1_2));
+    fromPeers =
+        build(
+            SslContextBuilder.forServer(chain, key)
+                .trustManager(authority)
+                .clientAuth(ClientAuth.REQUIRE)
+                .protocols(TLS_1_3));
+    // Both ends check the other's name by one rule, in objectionTo, once they know who it claims to
+    // be.
+    toPeers =
+        build(
+            SslContextBuilder.forClient()
+                .keyManager(chain, key)
+                .trustManager(authority)
+                .endpointIdentificationAlgorithm(null)
+                .protocols(TLS_1_3));
+  }
+
+  /**
+   * Reads the node's PEM files.
+   *
+   * @throws ConfigException unless its peers would accept it with them
+   */
+  static Tls load(NodeConfig node, Path authority, Path chain, Path key) {
+    for (Path file : List.of(authority, chain, key)) {
+      if (!Files.isReadable(file)) {
+        throw new ConfigException(
+            "%s needs %s, which is missing or unreadable".formatted(node.self(), file));
+      }
+    }
+    String problem;
+    try {
+      Tls tls = new Tls(node.cluster(), authority.toFile(), chain.toFile(), key.toFile());
+      problem = tls.rehearse(node.self());
+      if (problem == null) {
+        return tls;
+      }
+      tls.close();
+    } catch (SSLException | IllegalArgumentException e) {
+      problem = describe(e);
+    }
+    throw new ConfigException(
+        "%s cannot use %s with the key %s and the authority %s: %s"
+            .formatted(node.self(), chain, key, authority, problem));
+  }
+
+  public SslHandler acceptClient(ByteBufAllocator allocator) {
+    return handler(fromClients, allocator);
+  }
+
+  public SslHandler acceptPeer(ByteBufAllocator allocator) {
+    return handler(fromPeers, allocator);
+  }
+
+  public SslHandler dialPeer(ByteBufAllocator allocator) {
+    return handler(toPeers, allocator);
+  }
+
+  /** Returns why the other end of a peer connection is not that node, or null if it is. */
+  public @Nullable String objectionTo(Channel channel, NodeId claimed) {
+    try {
+      Certificate[] chain =
+          channel.pipeline().get(SslHandler.class).engine().getSession().getPeerCertificates();
+      return NodeNames.objectionTo((X509Certificate) chain[0], new NodeConfig(claimed, cluster));
+    } catch (SSLPeerUnverifiedException | CertificateParsingException e) {
+      return describe(e);
+    }
+  }
+
+  /** Whether a channel's exception comes from what the other end sent to its TLS. */
+  public static boolean isFailure(Throwable thrown) {
+    return thrown instanceof SSLException
+        || (thrown instanceof DecoderException && thrown.getCause() instanceof SSLException);
+  }
+
+  /** Says what went wrong, without the bytes that Netty quotes, which could hold a token. */
+  public static String describe(Throwable failure) {
+    if (failure instanceof NotSslRecordException) {
+      return "it does not speak TLS";
+    }
+    Throwable cause = failure.getCause();
+    return cause == null ? String.valueOf(failure.getMessage()) : describe(cause);
+  }
+
+  /** Frees the contexts once the last connection has closed. */
+  @Override
+  public void close() {
+    List.of(fromClients, fromPeers, toPeers).forEach(ReferenceCountUtil::release);
+  }
+
+  /**
+   * Shakes hands with itself, and returns what its peers would object to. That also loads the code,
+   * which would otherwise hold up the heartbeats' thread at its first connection.
+   */
+  private @Nullable String rehearse(NodeId self) {
+    EmbeddedChannel dialler = new EmbeddedChannel(dialPeer(ByteBufAllocator.DEFAULT));
+    EmbeddedChannel acceptor = new EmbeddedChannel(acceptPeer(ByteBufAllocator.DEFAULT));
+    try {
+      while (!dialler.outboundMessages().isEmpty()) {
+        pass(dialler, acceptor);
+        pass(acceptor, dialler);
+      }
+      return objectionTo(acceptor, self);
+    } catch (DecoderException e) {
+      return describe(e);
+    } finally {
+      for (EmbeddedChannel channel : List.of(dialler, acceptor)) {
+        var _ = channel.pipeline().close();
+        channel.releaseOutbound();
+      }
+    }
+  }
+
+  private static void pass(EmbeddedChannel from, EmbeddedChannel to) {
+    while (!from.outboundMessages().isEmpty()) {
+      to.writeInbound(from.outboundMessages().remove());
+    }
+  }
+
+  private static SslContext build(SslContextBuilder builder) throws SSLException {
+    // Counting references frees a closed connection's native memory at once, with no finalizer.
+    return builder.sslProvider(SslProvider.OPENSSL_REFCNT).ciphers(CIPHERS).build();
+  }
+
+  private static SslHandler handler(SslContext context, ByteBufAllocator allocator) {
+    SslHandler handler = context.newHandler(allocator);
+    handler.setHandshakeTimeoutMillis(0); // Each port has a deadline of its own.
+    handler.setCloseNotifyFlushTimeoutMillis(1); // Closing must not wait for the other end to read.
+    return handler;
+  }
+}

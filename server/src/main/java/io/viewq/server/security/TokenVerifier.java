@@ -1,0 +1,55 @@
+package io.viewq.server.security;
+
+import java.nio.ByteBuffer;
+import java.security.PublicKey;
+import java.time.InstantSource;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
+
+/** Checks tokens for all of a node's connections, and remembers the good ones. For any thread. */
+public final class TokenVerifier {
+  /** One for each value of a digest's first two bytes. A newcomer replaces the last. */
+  private static final int SLOTS = 1 << Character.SIZE;
+
+  /** Holds the token's digest only, so that comparing reveals nothing and a heap dump no token. */
+  record Verified(byte[] digest, Grant grant) {
+    boolean isFor(byte[] other) {
+      return Arrays.equals(digest, other);
+    }
+  }
+
+  private final PublicKey key;
+  private final InstantSource clock;
+  private final AtomicReferenceArray<@Nullable Verified> recent = new AtomicReferenceArray<>(SLOTS);
+
+  TokenVerifier(PublicKey key, InstantSource clock) {
+    this.key = key;
+    this.clock = clock;
+  }
+
+  /** Returns null if the token is not this cluster's. {@code likely} is tried first. */
+  @Nullable Verified verify(String token, @Nullable Verified likely) {
+    byte[] digest = Sha256.of(token);
+    if (likely != null && likely.isFor(digest)) {
+      return likely;
+    }
+    int slot = ByteBuffer.wrap(digest).getChar();
+    Verified known = recent.get(slot);
+    if (known != null && known.isFor(digest)) {
+      return known;
+    }
+    Grant grant = TokenFormat.read(token, key);
+    if (grant == null) {
+      return null;
+    }
+    Verified verified = new Verified(digest, grant);
+    recent.set(slot, verified);
+    return verified;
+  }
+
+  /** Asked for each request, since a connection may outlive its token. */
+  boolean hasLapsed(Grant grant) {
+    return grant.expiry().isPresent() && clock.millis() >= grant.expiry().get().toEpochMilli();
+  }
+}

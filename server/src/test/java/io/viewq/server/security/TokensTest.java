@@ -1,0 +1,100 @@
+package io.viewq.server.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.viewq.dispatch.validation.InvalidRequestException;
+import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.protocol.wire.OpenSession;
+import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Resolve;
+import io.viewq.server.config.ConfigException;
+import java.security.KeyPair;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class TokensTest {
+  private static final KeyPair KEYS = SecureDirectory.newTokenKeys();
+  private static final TokenIssuer ISSUER = new TokenIssuer(KEYS.getPrivate());
+  private static final Grant ROBOT = Grant.of(Role.DEVICE, "robot-1").inZones("wh07-");
+
+  private Instant now = Instant.ofEpochSecond(1_000);
+  private final Gate gate = new Gate(new TokenVerifier(KEYS.getPublic(), () -> now));
+
+  @Test
+  void aTokenSaysWhatItWasIssuedWithUntilItExpires() throws Exception {
+    Grant grant = ROBOT.until(now.plusSeconds(60));
+    String token = ISSUER.issue(grant);
+    assertThat(gate.present(token)).isEqualTo(grant);
+    now = now.plusSeconds(59);
+    assertThat(gate.grant()).isEqualTo(grant);
+
+    now = now.plusSeconds(1);
+
+    assertThatThrownBy(gate::grant).hasMessageContaining("expired");
+    assertThatThrownBy(() -> gate.present(token)).hasMessageContaining("expired");
+  }
+
+  @Test
+  void aBadTokenIsRefusedAndDoesNotInheritTheLastGoodOne() throws Exception {
+    String good = ISSUER.issue(ROBOT);
+    String[] robot = good.split("\\.", -1);
+    String[] admin = ISSUER.issue(Grant.of(Role.ADMIN, "admin")).split("\\.", -1);
+    List<String> bad =
+        List.of(
+            "",
+            ".",
+            "..",
+            "a.b",
+            "a.b.c",
+            "é.é.é",
+            "x".repeat(10_000),
+            good.substring(1),
+            good.substring(0, good.length() - 4),
+            robot[0] + "." + admin[1] + "." + robot[2],
+            admin[0] + "." + admin[1] + ".",
+            new TokenIssuer(SecureDirectory.newTokenKeys().getPrivate()).issue(ROBOT));
+
+    for (String token : bad) {
+      gate.present(good);
+      assertThatThrownBy(() -> gate.present(token)).isInstanceOf(InvalidRequestException.class);
+      assertThatThrownBy(gate::grant).isInstanceOf(InvalidRequestException.class);
+    }
+  }
+
+  @Test
+  void aMadeUpWorkerIsTheBearersOwnAndFollowsFromTheKey() throws Exception {
+    OpenSession.Builder keyed = OpenSession.newBuilder().setKey("k");
+
+    assertThat(workerFor(keyed)).startsWith("robot-1/").isEqualTo(workerFor(keyed));
+    assertThat(workerFor(OpenSession.newBuilder()))
+        .isNotEqualTo(workerFor(OpenSession.newBuilder()));
+    assertThat(workerFor(keyed.setWorker("robot-1/arm"))).isEqualTo("robot-1/arm");
+    assertThatThrownBy(() -> workerFor(keyed.setWorker("robot-12")))
+        .hasMessageContaining("only as");
+  }
+
+  @Test
+  void aBearerCannotChooseWhomItActsAs() throws Exception {
+    Request.Builder request =
+        Request.newBuilder()
+            .setZone("wh07-a")
+            .setActingAs("robot-2")
+            .setResolve(Resolve.newBuilder().setSession("s").setSeq(1));
+
+    assertThat(ROBOT.permit(ValidRequest.of(request.build())).request().getActingAs())
+        .isEqualTo("robot-1");
+  }
+
+  @Test
+  void aNameCannotLieWithinAnother() {
+    assertThatThrownBy(() -> Grant.of(Role.DEVICE, "dock/2")).isInstanceOf(ConfigException.class);
+    assertThatThrownBy(() -> Grant.of(Role.DEVICE, "")).isInstanceOf(ConfigException.class);
+  }
+
+  private static String workerFor(OpenSession.Builder opening) throws InvalidRequestException {
+    Request request = Request.newBuilder().setZone("wh07-a").setOpenSession(opening).build();
+    return ROBOT.permit(ValidRequest.of(request)).request().getOpenSession().getWorker();
+  }
+}
