@@ -88,7 +88,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** Opens the cluster in a directory, which it leaves in place. */
-  public static LocalCluster open(Launcher launcher, Path directory) {
+  public static LocalCluster open(Launcher launcher, Path directory) throws IOException {
     return new LocalCluster(launcher, directory, false);
   }
 

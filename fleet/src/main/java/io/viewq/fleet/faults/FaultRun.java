@@ -17,6 +17,7 @@ import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.ClusterDirectory;
+import io.viewq.server.config.Protection;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -80,7 +81,7 @@ public final class FaultRun {
     ClusterDirectory.create(
         home,
         new ClusterConfig(
-            id, nodes, groups, NODES, retryWindow, Duration.ofDays(1), /* insecure= */ false));
+            id, nodes, groups, NODES, retryWindow, Duration.ofDays(1), Protection.LOOPBACK));
     Setup setup = new Setup(groups, NODES, retryWindow.toMillis());
     Path images = Files.createDirectory(directory.resolve("images"));
     try (LocalCluster cluster = LocalCluster.open(Launcher.current().shortLived(), home);

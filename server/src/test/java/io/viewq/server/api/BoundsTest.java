@@ -108,7 +108,7 @@ class BoundsTest {
 
   @Test
   void largeRepliesThatComeFasterThanTheyAreSentAreReplacedByAnError() throws Exception {
-    node = new TestPorts(new PortLimits(MANY, 64 << 20, LONG, MANY, MANY));
+    node = new TestPorts(new PortLimits(MANY, 64 << 20, LONG, MANY, LONG, MANY, MANY));
     Queue<Call> calls = node.backend.calls;
     node.backend.afterSubmit =
         () -> {

@@ -78,7 +78,8 @@ class BadPeerTest {
     for (int n = 1; n <= 3; n++) {
       NodeConfig config = TestClusters.identity(cluster, n).config();
       nodes.add(
-          Node.start(config, disks.resolve("n" + n), new Sizing(1, 1, 4 << 20), failures::add));
+          Node.start(
+              config, null, disks.resolve("n" + n), new Sizing(1, 1, 1, 4 << 20), failures::add));
     }
     await("ready", () -> nodes.stream().allMatch(node -> node.backend().isReady()));
     nodes.removeFirst().stop();
