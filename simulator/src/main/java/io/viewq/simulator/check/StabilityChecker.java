@@ -12,7 +12,9 @@ import io.viewq.simulator.observe.Observation.Delivered;
 import io.viewq.simulator.observe.Observation.ViewDelivered;
 import io.viewq.simulator.observe.Observation.ViewLogged;
 import io.viewq.simulator.observe.ReplicaId;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -21,12 +23,14 @@ import java.util.TreeSet;
 /**
  * Promise 1: nothing is delivered while a flush could still cut it, and no flush cuts what has
  * been. Copies on a majority are not enough, since a log of a newer epoch beats them. A majority of
- * voters must hold the entry in one epoch, together with the view that began that epoch.
+ * voters, all of them members, must hold the entry in one epoch, together with a view of that
+ * epoch.
  */
 final class StabilityChecker extends Checker {
   /** What has been acknowledged in one epoch. */
   private static final class Tally {
     final View first;
+    final List<View> views = new ArrayList<>();
     final Map<NodeId, Long> held = new TreeMap<>();
     final Set<NodeId> voters = new TreeSet<>();
 
@@ -34,14 +38,25 @@ final class StabilityChecker extends Checker {
       this.first = first;
     }
 
+    /** Each view's members answer for the entries from that view to the next. */
+    long safeIndex(int majority) {
+      long endIndex = Long.MAX_VALUE;
+      for (View view : views.reversed()) {
+        long[] ascending = view.members().stream().mapToLong(this::countedFor).sorted().toArray();
+        long index = ascending.length < majority ? 0 : ascending[ascending.length - majority];
+        if (index >= view.index()) {
+          return Math.min(index, endIndex);
+        }
+        endIndex = view.index() - 1;
+      }
+      return 0;
+    }
+
     /** The view of a wider flush is the only entry that others than voters make stable. */
     long countedFor(NodeId node) {
       long index = held.getOrDefault(node, 0L);
-      if (index < first.index()) {
-        return 0;
-      }
       boolean wide = first.cause() != View.Cause.FAILOVER && first.cause() != View.Cause.HANDOVER;
-      return voters.contains(node) ? index : wide ? first.index() : 0;
+      return voters.contains(node) ? index : wide ? Math.min(index, first.index()) : 0;
     }
   }
 
@@ -57,17 +72,25 @@ final class StabilityChecker extends Checker {
   @Override
   public void observe(Observation observation) {
     switch (observation) {
-      case ViewLogged(var replica, var view) when !tallies.containsKey(view.epoch()) -> {
-        checkCut(history.head(replica.group()), view);
-        tallies.put(view.epoch(), new Tally(view));
-        // A sequencer acknowledges nothing aloud, so it is taken to hold all that it orders.
-        count(new Acknowledged(replica, view.epoch(), Long.MAX_VALUE, true));
-      }
+      case ViewLogged(var replica, var view) when replica.node().equals(view.sequencer()) ->
+          add(replica, view);
       case Acknowledged ack -> count(ack);
       case Delivered delivered -> check(delivered.replica(), delivered.after());
       case ViewDelivered delivered -> check(delivered.replica(), delivered.after());
       default -> {}
     }
+  }
+
+  private void add(ReplicaId sequencer, View view) {
+    Tally tally = tallies.computeIfAbsent(view.epoch(), _ -> new Tally(view));
+    if (tally.views.isEmpty()) {
+      checkCut(history.head(sequencer.group()), view);
+    } else if (view.index() <= tally.views.getLast().index()) {
+      return; // The former sequencer is copying the view back from another log.
+    }
+    tally.views.add(view);
+    // A sequencer acknowledges nothing aloud, so it is taken to hold all that it orders.
+    count(new Acknowledged(sequencer, view.epoch(), Long.MAX_VALUE, true));
   }
 
   private void count(Acknowledged ack) {
@@ -76,10 +99,7 @@ final class StabilityChecker extends Checker {
     if (ack.asVoter()) {
       tally.voters.add(ack.replica().node());
     }
-    long[] ascending = tally.held.keySet().stream().mapToLong(tally::countedFor).sorted().toArray();
-    if (ascending.length >= majority) {
-      safeIndexes.merge(ack.replica().group(), ascending[ascending.length - majority], Math::max);
-    }
+    safeIndexes.merge(ack.replica().group(), tally.safeIndex(majority), Math::max);
   }
 
   /** A candidate that has been overtaken may still append its view, which nobody will follow. */

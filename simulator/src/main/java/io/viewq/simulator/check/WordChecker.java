@@ -7,6 +7,7 @@ import io.viewq.simulator.observe.Observation.Acknowledged;
 import io.viewq.simulator.observe.Observation.Installing;
 import io.viewq.simulator.observe.Observation.Logged;
 import io.viewq.simulator.observe.Observation.Promised;
+import io.viewq.simulator.observe.Observation.Recovered;
 import io.viewq.simulator.observe.Observation.Started;
 import io.viewq.simulator.observe.Observation.StateSynced;
 import io.viewq.simulator.observe.Observation.StatusChanged;
@@ -27,6 +28,7 @@ final class WordChecker extends Checker {
   private final Map<ReplicaId, NavigableMap<Long, Logged>> unsynced = new HashMap<>();
   private final Map<ReplicaId, StateSynced> onDisk = new HashMap<>();
   private final Map<Speaker, Epoch> promises = new HashMap<>();
+  private final Map<Speaker, Acknowledged> lastAcks = new HashMap<>();
 
   WordChecker(History history) {
     super(history);
@@ -43,6 +45,7 @@ final class WordChecker extends Checker {
       case Logged entry -> unsyncedAt(entry.replica()).put(entry.index(), entry);
       case Synced(var entry) -> unsyncedAt(entry.replica()).remove(entry.index(), entry);
       case StateSynced state -> onDisk.put(state.replica(), state);
+      case Recovered recovered -> check(recovered);
       case Acknowledged ack -> check(ack);
       case Promised promise -> check(promise);
       case StatusChanged(var replica, var status) when status.ready() ->
@@ -60,6 +63,19 @@ final class WordChecker extends Checker {
         "an entry was acknowledged before it was synced",
         ack);
     checkNotBroken(ack.replica(), ack.epoch());
+    lastAcks.put(speaker(ack.replica()), ack);
+  }
+
+  /** Only a newer epoch may take acknowledged entries away, and only a new incarnation forget. */
+  private void check(Recovered recovered) {
+    ReplicaId replica = recovered.replica();
+    Acknowledged ack = lastAcks.get(speaker(replica));
+    require(
+        ack == null
+            || ack.index() <= Math.max(recovered.lastIndex(), history.reachedBy(replica).index())
+            || stateOf(replica).promised().isAfter(ack.epoch()),
+        "an incarnation came back without what it had acknowledged",
+        recovered);
   }
 
   private void check(Promised promise) {

@@ -5,6 +5,7 @@ import io.viewq.group.Journal;
 import io.viewq.group.log.Entry;
 import io.viewq.simulator.core.World;
 import io.viewq.simulator.observe.Observation.Logged;
+import io.viewq.simulator.observe.Observation.Recovered;
 import io.viewq.simulator.observe.Observation.StateSynced;
 import io.viewq.simulator.observe.Observation.Synced;
 import io.viewq.simulator.observe.Observation.ViewLogged;
@@ -38,6 +39,7 @@ final class ObservedJournal implements Journal {
         world.report(new Synced(log(index, recovered.next())));
       }
     }
+    world.report(new Recovered(id, journal.lastIndex()));
   }
 
   private Logged log(long index, byte[] entry) {

@@ -59,6 +59,9 @@ public sealed interface Observation {
   record StateSynced(ReplicaId replica, Epoch promised, Incarnation admitted)
       implements Observation {}
 
+  /** A replica that is starting has found its state record, and a log that ends at the index. */
+  record Recovered(ReplicaId replica, long lastIndex) implements Observation {}
+
   /** A replica told a sequencer that it holds that epoch's log up to the index. */
   record Acknowledged(ReplicaId replica, Epoch epoch, long index, boolean asVoter)
       implements Observation {}

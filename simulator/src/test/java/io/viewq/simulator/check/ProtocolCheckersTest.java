@@ -16,6 +16,7 @@ import io.viewq.simulator.observe.Observation.DiskHarmed;
 import io.viewq.simulator.observe.Observation.Logged;
 import io.viewq.simulator.observe.Observation.Promised;
 import io.viewq.simulator.observe.Observation.ProofLost;
+import io.viewq.simulator.observe.Observation.Recovered;
 import io.viewq.simulator.observe.Observation.Started;
 import io.viewq.simulator.observe.Observation.StateSynced;
 import io.viewq.simulator.observe.Observation.StatusChanged;
@@ -51,6 +52,15 @@ final class ProtocolCheckersTest {
   }
 
   @Test
+  void anOldDiskUnderTheSameIncarnation() {
+    Forgery run = new Forgery(WordChecker::new);
+    run.see(new Started(B, 4, SEATED, Checkpoint.ORIGIN));
+    run.see(new Recovered(B, 1));
+    run.see(new Started(B, 5, SEATED, Checkpoint.ORIGIN));
+    run.assertBreaks("without what it had acknowledged", () -> run.see(new Recovered(B, 0)));
+  }
+
+  @Test
   void readinessThatACrashWouldUndo() {
     Forgery run = new Forgery(WordChecker::new);
     Status ready = new Status(Status.Role.FOLLOWER, A.node(), true, true, 0, "");
@@ -80,6 +90,17 @@ final class ProtocolCheckersTest {
   void anEntryMadeStableByANonVoter() {
     Forgery run = new Forgery(history -> new StabilityChecker(history, 2));
     run.see(new Acknowledged(C, OLD, 2, false));
+    run.assertBreaks("could still cut it", () -> run.deliver(A, run.multicast(A)));
+  }
+
+  @Test
+  void anEntryMadeStableByAnOutsider() {
+    Forgery run = new Forgery(history -> new StabilityChecker(history, 2));
+    View withoutC = Forgery.view(2, 2, OLD, Cause.REMOVED, A, B);
+    run.see(new ViewLogged(A, withoutC));
+    run.see(new Acknowledged(B, OLD, 2, true));
+    run.deliver(A, withoutC);
+    run.see(new Acknowledged(C, OLD, 3, true));
     run.assertBreaks("could still cut it", () -> run.deliver(A, run.multicast(A)));
   }
 
