@@ -1,0 +1,39 @@
+# Planted bugs, and what the checkers may see
+
+## The problem
+
+The first checkers saw only what an application, a client or a disk could see. That keeps them free of the
+protocol, but a bug shows only once it has lost or reordered something. Four planted bugs survived 1,000
+seeds: an inherited entry counted stable, a promise sent before its sync, a flush without a majority of the
+previous view, and a cold start on a bare majority. The first, second and fourth need two or three further
+faults, exactly timed, to do harm. The third could not show in the views at all, since a flush's view lists the
+absent members too.
+
+## Options
+
+| option | result |
+|---|---|
+| Scripted scenarios alone | They catch such bugs, but only in the histories that someone has thought of. |
+| More aimed faults alone | Not measured alone. Two were added: *attrition* and the *posthumous promise*. Removals rose from 0.22 to 0.30 a seed, and cold starts from 0.78 to 1.02 (300 and 400 seeds). |
+| Checkers that also hear promises and acknowledgements | With those faults, the four survivors fell at seeds 10, 1, 9 and 21. |
+
+The last was chosen. Its price is that `WordChecker`, `StabilityChecker` and `FlushChecker` restate rules of
+this protocol, and must change if those do. A catch by one of them shows that a rule was broken, not that data
+was lost in that run. The checkers of outcomes remain, and would object if the rules themselves were wrong.
+
+Of 33 bugs, 31 fall to a checker, 30 of those within 23 seeds and the last at seed 249. Two fall only to
+scenarios: re-creating a session, since no seed lasts a day, and letting an unstable view stand in for the
+previous one, which needs a half-logged join.
+
+## What failed
+
+The first version of these checkers missed two more bugs. Counting outsiders' acknowledgements survived 100
+seeds, because `StabilityChecker` counted voters without asking whether they were members. Ignoring the witness
+survived 400, because nothing compared a restarted log with what its incarnation had acknowledged. With those
+rules they fall at seeds 1 and 5.
+
+## How a bug is planted
+
+A switch in the shipped code could be thrown by accident. A patch stops applying when a line near it changes or
+its file moves. So a bug names a file and the few words that it replaces, and only those files are compiled, in
+front of the built classes. All 33 take about 17 CPU-minutes, the check of the unchanged code included.
