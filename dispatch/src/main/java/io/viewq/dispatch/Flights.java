@@ -1,5 +1,6 @@
 package io.viewq.dispatch;
 
+import io.viewq.group.Clock;
 import io.viewq.group.Group;
 import io.viewq.protocol.wire.Write;
 import java.util.ArrayDeque;
@@ -12,6 +13,12 @@ import org.jspecify.annotations.Nullable;
 
 /** This replica's messages that are multicast and not yet delivered, and who waits for each. */
 final class Flights {
+  /**
+   * A flight takes duplicates for this long. On a replica that lags, an older one may have been
+   * ordered long ago, and its result would reach a retry that the window should refuse.
+   */
+  private static final long BOARDING_MILLIS = 500;
+
   /** Writes that agree in all of this would be answered alike, so they can share one message. */
   private record Copy(
       LogMessage.Kind kind,
@@ -22,9 +29,10 @@ final class Flights {
       long after,
       long fingerprint) {}
 
-  private record Flight(long tag, @Nullable Copy copy, List<Call> calls) {}
+  private record Flight(long tag, long sentMillis, @Nullable Copy copy, List<Call> calls) {}
 
   private final Group group;
+  private final Clock clock;
   private final Consumer<Call> onLost;
   private final ArrayDeque<Flight> inOrder = new ArrayDeque<>();
   private final Map<Copy, Flight> byCopy = new HashMap<>();
@@ -34,19 +42,23 @@ final class Flights {
   private long timerTag;
 
   /** Takes what to do with a call whose message this replica will never see delivered. */
-  Flights(Group group, Consumer<Call> onLost) {
+  Flights(Group group, Clock clock, Consumer<Call> onLost) {
     this.group = group;
+    this.clock = clock;
     this.onLost = onLost;
   }
 
   void send(LogMessage.Kind kind, Call call) {
     call.markMulticast();
     Copy copy = call.request().hasWrite() ? copyOf(kind, call) : null;
-    Flight flight = new Flight(sentTag + 1, copy, new ArrayList<>(1));
+    Flight flight = new Flight(sentTag + 1, clock.monotonicMillis(), copy, new ArrayList<>(1));
     Flight earlier = copy == null ? null : byCopy.putIfAbsent(copy, flight);
     if (earlier != null) {
-      earlier.calls().add(call);
-      return;
+      if (flight.sentMillis() - earlier.sentMillis() <= BOARDING_MILLIS) {
+        earlier.calls().add(call);
+        return;
+      }
+      byCopy.put(copy, flight);
     }
     flight.calls().add(call);
     inOrder.add(flight);
@@ -94,7 +106,7 @@ final class Flights {
   private List<Call> removeFirst() {
     Flight flight = inOrder.removeFirst();
     if (flight.copy() != null) {
-      byCopy.remove(flight.copy());
+      byCopy.remove(flight.copy(), flight);
     }
     return flight.calls();
   }
