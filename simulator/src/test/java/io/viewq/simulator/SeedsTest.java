@@ -34,6 +34,9 @@ final class SeedsTest {
           345,  a replica was ready before its admission was durable
           487,  a replica was ready before its admission was durable
           3782, a replica was ready before its admission was durable
+          5733, a retry after the window shared a flight with its original
+          5942, a checker took a wiped disk for lost although a true copy was put back
+          6675, a checker took a wiped disk for lost although a true copy was put back
           """)
   void aSeedThatOnceFailedPasses(long seed) {
     everyPromiseHolds(seed);

@@ -42,6 +42,7 @@ public final class Node {
   private boolean stalled;
   private boolean full;
   private boolean unreliable;
+  private boolean wiped;
 
   Node(Cluster cluster, NodeId id) {
     this.cluster = cluster;
@@ -188,7 +189,7 @@ public final class Node {
     tamper("wiped disk");
     disk.wipe();
     stores.putBack(List.of());
-    world.report(new ProofLost(id));
+    wiped = true;
   }
 
   /** Kills the process and puts an old disk back. The witness stays until a {@link #reboot}. */
@@ -196,6 +197,7 @@ public final class Node {
     tamper("old disk");
     disk.restore(image.files);
     stores.putBack(image.stores);
+    wiped = false;
   }
 
   /** Kills the process and damages its disk. */
@@ -221,6 +223,14 @@ public final class Node {
       crash();
     }
     start();
+  }
+
+  /** A wipe counts only now, since until a start it can be undone by putting a true copy back. */
+  void directoryOpened() {
+    if (wiped) {
+      wiped = false;
+      world.report(new ProofLost(id));
+    }
   }
 
   void withProcess(Consumer<NodeProcess> action) {

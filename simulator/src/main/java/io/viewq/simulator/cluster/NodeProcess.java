@@ -48,6 +48,7 @@ final class NodeProcess {
     LogHost logHost =
         new LogHost(ordering, newDiskLane(), newDiskLane(), newDiskLane(), node.clock, node::fail);
     directory = openDirectory(node, logHost);
+    node.directoryOpened();
     SharedLog log = directory.log();
     diskWatch =
         new StallWatch(
