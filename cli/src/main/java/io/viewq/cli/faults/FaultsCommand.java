@@ -13,8 +13,10 @@ import io.viewq.fleet.cluster.Launcher;
 import io.viewq.fleet.cluster.LocalCluster;
 import io.viewq.fleet.faults.FaultRun;
 import io.viewq.fleet.faults.PrivateNetwork;
+import io.viewq.fleet.link.Credentials;
 import io.viewq.fleet.traffic.Traffic;
 import io.viewq.protocol.wire.ClusterMap;
+import io.viewq.server.config.Protection;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -92,7 +94,7 @@ public final class FaultsCommand implements Callable<Integer> {
   @ArgGroup(exclusive = false, heading = "%nThe temporary cluster:%n")
   private @Nullable Temporary temporary;
 
-  @ArgGroup(heading = "%nOr a running cluster, if one of these is given:%n")
+  @ArgGroup(exclusive = false, heading = "%nOr a running cluster, if one of these is given:%n")
   private @Nullable ClusterOptions running;
 
   /** The options of a temporary cluster. */
@@ -110,6 +112,9 @@ public final class FaultsCommand implements Callable<Integer> {
         names = "--no-partitions",
         description = "Make no network namespace, and no partitions.")
     boolean noPartitions;
+
+    @Option(names = "--secure", description = "Give it TLS and tokens.")
+    boolean secure;
   }
 
   @Override
@@ -118,7 +123,8 @@ public final class FaultsCommand implements Callable<Integer> {
       return report(earlier).number();
     }
     if (temporary != null && running != null) {
-      throw usage("--groups, --retry-window and --no-partitions do not apply to a running cluster");
+      throw usage(
+          "--groups, --retry-window, --no-partitions and --secure do not apply to a running cluster");
     }
     if (!Files.isDirectory(parent)) {
       throw usage(parent + " is not a directory; name one with --data");
@@ -129,7 +135,8 @@ public final class FaultsCommand implements Callable<Integer> {
       try (ViewqClient client = running.client()) {
         map = ClusterOptions.reach(client);
       }
-      return execute(plan, run -> run.against(map));
+      Credentials credentials = running.credentials();
+      return execute(plan, run -> run.against(map, credentials));
     }
     Temporary options = temporary == null ? new Temporary() : temporary;
     PrivateNetwork network = options.noPartitions ? null : PrivateNetwork.adopt().orElse(null);
@@ -144,7 +151,9 @@ public final class FaultsCommand implements Callable<Integer> {
                       ? ""
                       : " They need unshare, ip and nft, and user namespaces."));
     }
-    return execute(plan, run -> run.locally(options.groups, options.retryWindow, network));
+    Protection protection = options.secure ? Protection.SECURE : Protection.LOOPBACK;
+    return execute(
+        plan, run -> run.locally(options.groups, options.retryWindow, protection, network));
   }
 
   private FaultRun.Plan plan() {

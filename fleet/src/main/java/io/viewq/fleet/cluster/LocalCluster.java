@@ -92,7 +92,8 @@ public final class LocalCluster implements AutoCloseable {
     return new LocalCluster(launcher, directory, false);
   }
 
-  private static void create(Path directory, ClusterConfig config) throws IOException {
+  /** Writes a cluster's files, with new certificates and keys if it is secure. */
+  public static void create(Path directory, ClusterConfig config) throws IOException {
     if (config.isSecure()) {
       SecureDirectory.create(directory, config, Certificates.generated(config));
     } else {

@@ -12,11 +12,11 @@ import io.viewq.fleet.history.Entry.Setup;
 import io.viewq.fleet.history.Entry.Trouble;
 import io.viewq.fleet.history.Recorder;
 import io.viewq.fleet.history.Text;
+import io.viewq.fleet.link.Credentials;
 import io.viewq.fleet.traffic.Traffic;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterConfig;
-import io.viewq.server.config.ClusterDirectory;
 import io.viewq.server.config.Protection;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -59,7 +59,8 @@ public final class FaultRun {
   }
 
   /** Runs against a cluster that somebody else breaks, and mends in time for the end. */
-  public void against(ClusterMap cluster) throws IOException, InterruptedException {
+  public void against(ClusterMap cluster, Credentials credentials)
+      throws IOException, InterruptedException {
     List<Address> nodes =
         cluster.getNodesList().stream().map(n -> new Address(n.getHost(), n.getPort())).toList();
     Setup setup =
@@ -68,20 +69,20 @@ public final class FaultRun {
             cluster.getGroups(0).getReplicasCount(),
             cluster.getRetryWindowMs());
     try (Recorder recorder = new Recorder(directory.resolve(RECORD), setup)) {
-      record(nodes, setup, recorder, (_, _) -> Thread.sleep(plan.duration()));
+      record(nodes, credentials, setup, recorder, (_, _) -> Thread.sleep(plan.duration()));
     }
   }
 
   /** Runs against five new processes, which are partitioned too if there is a network to cut. */
-  public void locally(int groups, Duration retryWindow, @Nullable PrivateNetwork network)
+  public void locally(
+      int groups, Duration retryWindow, Protection protection, @Nullable PrivateNetwork network)
       throws IOException, InterruptedException {
     List<Address> nodes = network == null ? Ports.free(NODES) : network.addresses(NODES);
     Path home = directory.resolve("cluster");
     long id = new SecureRandom().nextLong();
-    ClusterDirectory.create(
+    LocalCluster.create(
         home,
-        new ClusterConfig(
-            id, nodes, groups, NODES, retryWindow, Duration.ofDays(1), Protection.LOOPBACK));
+        new ClusterConfig(id, nodes, groups, NODES, retryWindow, Duration.ofDays(1), protection));
     Setup setup = new Setup(groups, NODES, retryWindow.toMillis());
     Path images = Files.createDirectory(directory.resolve("images"));
     try (LocalCluster cluster = LocalCluster.open(Launcher.current().shortLived(), home);
@@ -92,6 +93,7 @@ public final class FaultRun {
         Schedule schedule = new Schedule(saboteur, dice.split(), what -> announce(recorder, what));
         record(
             nodes,
+            cluster.credentials(),
             setup,
             recorder,
             (untilNanos, watcher) -> {
@@ -112,12 +114,13 @@ public final class FaultRun {
     }
   }
 
-  private void record(List<Address> nodes, Setup setup, Recorder recorder, Weather weather)
+  private void record(
+      List<Address> nodes, Credentials credentials, Setup setup, Recorder recorder, Weather weather)
       throws IOException, InterruptedException {
-    Watcher watcher = new Watcher(nodes, recorder);
+    Watcher watcher = new Watcher(nodes, credentials, recorder);
     Thread watching = Thread.ofVirtual().start(watcher::watch);
     Duration window = Duration.ofMillis(setup.retryWindowMillis());
-    try (Traffic traffic = new Traffic(nodes, window, recorder)) {
+    try (Traffic traffic = new Traffic(nodes, credentials, window, recorder)) {
       say(recorder, "the load starts");
       traffic.start(plan.load(), dice.split());
       weather.last(recorder.nowNanos() + plan.duration().toNanos(), watcher);

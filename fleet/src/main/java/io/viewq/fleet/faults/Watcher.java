@@ -6,11 +6,10 @@ import io.viewq.fleet.FleetException;
 import io.viewq.fleet.history.Entry.Replica;
 import io.viewq.fleet.history.Entry.View;
 import io.viewq.fleet.history.Recorder;
+import io.viewq.fleet.link.Credentials;
 import io.viewq.server.config.Address;
 import java.io.IOException;
-import java.net.URI;
 import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -37,14 +36,16 @@ final class Watcher {
 
   private record Listed(int node, int group, View view) {}
 
-  private final HttpClient http =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final Credentials credentials;
+  private final HttpClient http;
   private final List<Address> nodes;
   private final Recorder recorder;
   private final Set<Listed> recorded = new HashSet<>();
 
-  Watcher(List<Address> nodes, Recorder recorder) {
+  Watcher(List<Address> nodes, Credentials credentials, Recorder recorder) {
     this.nodes = nodes;
+    this.credentials = credentials;
+    this.http = credentials.httpClient();
     this.recorder = recorder;
   }
 
@@ -119,7 +120,7 @@ final class Watcher {
     try {
       HttpResponse<String> response =
           http.send(
-              HttpRequest.newBuilder(URI.create("http://" + node + path)).timeout(PATIENCE).build(),
+              credentials.request(node, path).timeout(PATIENCE).build(),
               HttpResponse.BodyHandlers.ofString());
       return response.statusCode() == 200
           ? Optional.of(JSON.readTree(response.body()))

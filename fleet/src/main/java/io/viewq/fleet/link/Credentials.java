@@ -73,8 +73,10 @@ public final class Credentials {
   }
 
   public HttpRequest.Builder request(Address node, String path) {
-    HttpRequest.Builder request =
-        HttpRequest.newBuilder(URI.create(scheme() + "://" + node + path));
+    return authorize(HttpRequest.newBuilder(URI.create(scheme() + "://" + node + path)));
+  }
+
+  public HttpRequest.Builder authorize(HttpRequest.Builder request) {
     return authority == null ? request : request.header("Authorization", authorization());
   }
 

@@ -29,8 +29,8 @@ import tools.jackson.databind.util.RawValue;
 final class HttpRequests {
   private HttpRequests() {}
 
-  static HttpRequest.Builder of(Request request, Address node) {
-    String zone = "http://" + node + "/v1/zones/" + escape(request.getZone()) + "/";
+  static HttpRequest.Builder of(Request request, String scheme, Address node) {
+    String zone = scheme + "://" + node + "/v1/zones/" + escape(request.getZone()) + "/";
     return switch (request.getKindCase()) {
       case WRITE -> {
         Write write = request.getWrite();

@@ -3,6 +3,7 @@ package io.viewq.fleet.traffic;
 import io.viewq.client.ViewqClient;
 import io.viewq.fleet.history.Entry.Exchange;
 import io.viewq.fleet.history.Recorder;
+import io.viewq.fleet.link.Credentials;
 import io.viewq.protocol.wire.GetWorker;
 import io.viewq.protocol.wire.ListQueues;
 import io.viewq.protocol.wire.ListTasks;
@@ -45,8 +46,9 @@ public final class Traffic implements AutoCloseable {
   private final Retrier retrier;
   private final List<Site> sites = new ArrayList<>();
 
-  public Traffic(List<Address> nodes, Duration retryWindow, Recorder recorder) {
-    wire = new Wire(nodes, recorder);
+  public Traffic(
+      List<Address> nodes, Credentials credentials, Duration retryWindow, Recorder recorder) {
+    wire = new Wire(nodes, credentials, recorder);
     crew = new Crew(recorder);
     retrier = new Retrier(wire, crew, retryWindow);
   }

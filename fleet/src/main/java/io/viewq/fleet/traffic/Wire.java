@@ -8,6 +8,7 @@ import io.viewq.client.ViewqClient;
 import io.viewq.client.ViewqException;
 import io.viewq.fleet.history.Entry.Exchange;
 import io.viewq.fleet.history.Recorder;
+import io.viewq.fleet.link.Credentials;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
@@ -33,13 +34,15 @@ final class Wire implements AutoCloseable {
 
   private final List<Address> nodes;
   private final Recorder recorder;
-  private final HttpClient http =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final Credentials credentials;
+  private final HttpClient http;
   private final IoThreads threads = new IoThreads(2);
   private final List<ViewqClient> clients = new CopyOnWriteArrayList<>();
 
-  Wire(List<Address> nodes, Recorder recorder) {
+  Wire(List<Address> nodes, Credentials credentials, Recorder recorder) {
     this.nodes = nodes;
+    this.credentials = credentials;
+    this.http = credentials.httpClient();
     this.recorder = recorder;
   }
 
@@ -49,7 +52,8 @@ final class Wire implements AutoCloseable {
 
   ViewqClient newClient() {
     ViewqClient client =
-        ViewqClient.builder(nodes.stream().map(Address::toString).toList())
+        credentials
+            .javaClient(nodes.stream().map(Address::toString).toList())
             .threads(threads)
             .build();
     clients.add(client);
@@ -73,7 +77,10 @@ final class Wire implements AutoCloseable {
     try {
       HttpResponse<String> response =
           http.send(
-              HttpRequests.of(request, nodes.get(node - 1)).timeout(patience).build(),
+              credentials
+                  .authorize(HttpRequests.of(request, credentials.scheme(), nodes.get(node - 1)))
+                  .timeout(patience)
+                  .build(),
               HttpResponse.BodyHandlers.ofString());
       Reply reply = HttpReplies.of(request, response.statusCode(), response.body());
       return record(node, sentNanos, request, reply);
