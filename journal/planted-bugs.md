@@ -21,7 +21,8 @@ The last was chosen. Its price is that `WordChecker`, `StabilityChecker` and `Fl
 this protocol, and must change if those do. A catch by one of them shows that a rule was broken, not that data
 was lost in that run. The checkers of outcomes remain, and would object if the rules themselves were wrong.
 
-Of 33 bugs, 31 fall to a checker, 30 of those within 23 seeds and the last at seed 249. Two fall only to
+Seeds drift with the code. In one run, of 33 bugs, 31 fell to a checker, 30 of those within 23 seeds and the
+last at seed 249. Two fall only to
 scenarios: re-creating a session, since no seed lasts a day, and letting an unstable view stand in for the
 previous one, which needs a half-logged join.
 

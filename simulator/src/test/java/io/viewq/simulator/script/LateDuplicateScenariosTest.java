@@ -27,6 +27,15 @@ final class LateDuplicateScenariosTest {
   @Test
   void aRetryAfterTheWindowIsRefusedByANodeThatStillHasTheOriginalInFlight() {
     Session device = story.openSession("device");
+    // The retry meets the original only if C's dispatcher wakes before its replica, by chance.
+    for (int round = 0; round < 8; round++) {
+      retryLateAtC(device, "later" + round);
+      story.runFor(Duration.ofSeconds(1));
+    }
+    story.finish();
+  }
+
+  private void retryLateAtC(Session device, String laterTask) {
     Configure.Builder configure = Configure.newBuilder().setQueue(Queues.PICK).setMaxAttempts(2);
     Operation operation = device.prepare(Write.newBuilder().setConfigure(configure));
     story.send(operation, C);
@@ -34,12 +43,11 @@ final class LateDuplicateScenariosTest {
     story.node(C).setPaused(true);
 
     story.runFor(Duration.ofMillis(WINDOW_MILLIS + 2_500));
-    story.await(device.enqueue(A, "later"));
+    story.await(device.enqueue(A, laterTask));
     Copy retry = story.send(operation, C);
     story.runFor(Duration.ofMillis(50));
     story.node(C).setPaused(false);
 
     assertThat(retry.awaitError()).isEqualTo(ErrorCode.OPERATION_EXPIRED);
-    story.finish();
   }
 }
