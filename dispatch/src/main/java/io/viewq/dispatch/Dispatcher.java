@@ -102,6 +102,14 @@ public final class Dispatcher implements Application {
     service.setDiskLow(diskLow);
   }
 
+  /** Replaces {@link DispatchConfig#cacheBytes}. Unwritten rows beyond it go to the store. */
+  public void setCacheBytes(long cacheBytes) {
+    state.setCacheBytes(cacheBytes);
+    if (state.needsWriteBack()) {
+      writeBack();
+    }
+  }
+
   /**
    * Writes all cached changes to the store. Once the host has made the store durable, it passes the
    * checkpoint to {@link Group#saved}. While a restore is being committed, this writes nothing and

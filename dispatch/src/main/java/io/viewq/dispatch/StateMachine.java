@@ -45,6 +45,7 @@ final class StateMachine {
   private final Store store;
   private final Listener listener;
 
+  private long cacheBytes;
   private SessionTable sessions;
   private TaskBoard board;
   private Checkpoint checkpoint;
@@ -54,6 +55,7 @@ final class StateMachine {
     this.config = config;
     this.store = store;
     this.listener = listener;
+    this.cacheBytes = config.cacheBytes();
     load();
   }
 
@@ -156,6 +158,12 @@ final class StateMachine {
     return Math.min(board.nextTimerMillis(), dropMillis);
   }
 
+  void setCacheBytes(long cacheBytes) {
+    this.cacheBytes = cacheBytes;
+    sessions.resize(cacheBytes / 2);
+    board.resize(cacheBytes / 2);
+  }
+
   boolean needsWriteBack() {
     return sessions.needsWriteBack() || board.needsWriteBack();
   }
@@ -181,9 +189,8 @@ final class StateMachine {
 
   private void load() {
     String namePrefix = Long.toUnsignedString(config.clusterId(), 36) + "-" + config.group() + "-";
-    long cacheBytes = config.cacheBytes() / 2;
-    sessions = new SessionTable(store, namePrefix, config.retryWindowMillis(), cacheBytes);
-    board = new TaskBoard(store, config.keepFinishedMillis(), cacheBytes, listener);
+    sessions = new SessionTable(store, namePrefix, config.retryWindowMillis(), cacheBytes / 2);
+    board = new TaskBoard(store, config.keepFinishedMillis(), cacheBytes / 2, listener);
     checkpoint = store.checkpoint();
     writtenBack = checkpoint;
   }

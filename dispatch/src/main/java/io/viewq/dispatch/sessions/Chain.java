@@ -2,8 +2,7 @@ package io.viewq.dispatch.sessions;
 
 import io.viewq.dispatch.store.RowReader;
 import io.viewq.dispatch.store.RowWriter;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 
 /**
  * The newest end of the list of a session's results that each raised its highest SEQ. Along that
@@ -15,8 +14,15 @@ import java.util.List;
  * from the newest result, so that adding one never reads an old one.
  */
 final class Chain {
-  /** Oldest first: each link's result jumps to the link before it. */
-  private final List<Link> path = new ArrayList<>();
+  private static final int FIELDS = 4;
+
+  /**
+   * The fields of each link, oldest first: each link's result jumps to the link before it. An
+   * object for each would cost every operation several cache misses, and the collector a survivor.
+   */
+  private long[] path = new long[0];
+
+  private int links;
 
   Link newest() {
     return fromEnd(0);
@@ -31,10 +37,10 @@ final class Chain {
   void add(long seq, long millis, long address) {
     int rank = 1;
     if (nextSpansTwo()) {
-      path.removeLast();
-      rank += path.removeLast().rank();
+      rank += newest().rank();
+      links -= 2;
     }
-    path.add(new Link(seq, millis, address, rank));
+    push(new Link(seq, millis, address, rank));
   }
 
   /** Returns the best place to start searching for a SEQ that is not above the newest. */
@@ -47,27 +53,44 @@ final class Chain {
   }
 
   int links() {
-    return path.size();
+    return links;
   }
 
   void write(RowWriter out) {
-    out.unsigned(path.size());
-    path.forEach(link -> link.write(out));
+    out.unsigned(links);
+    for (int back = links - 1; back >= 0; back--) {
+      fromEnd(back).write(out);
+    }
   }
 
   static Chain read(RowReader in) {
     Chain chain = new Chain();
     for (int left = in.unsignedInt(); left > 0; left--) {
-      chain.path.add(Link.read(in));
+      chain.push(Link.read(in));
     }
     return chain;
   }
 
   private boolean nextSpansTwo() {
-    return path.size() >= 2 && fromEnd(0).rank() == fromEnd(1).rank();
+    return links >= 2 && fromEnd(0).rank() == fromEnd(1).rank();
   }
 
   private Link fromEnd(int back) {
-    return back < path.size() ? path.get(path.size() - 1 - back) : Link.NONE;
+    if (back >= links) {
+      return Link.NONE;
+    }
+    int at = (links - 1 - back) * FIELDS;
+    return new Link(path[at], path[at + 1], path[at + 2], (int) path[at + 3]);
+  }
+
+  private void push(Link link) {
+    int at = links++ * FIELDS;
+    if (at == path.length) {
+      path = Arrays.copyOf(path, at + 2 * FIELDS);
+    }
+    path[at] = link.seq();
+    path[at + 1] = link.millis();
+    path[at + 2] = link.address();
+    path[at + 3] = link.rank();
   }
 }

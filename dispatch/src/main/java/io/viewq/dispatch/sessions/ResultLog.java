@@ -3,11 +3,9 @@ package io.viewq.dispatch.sessions;
 import static java.util.Objects.requireNonNull;
 
 import io.viewq.dispatch.store.Changes;
+import io.viewq.dispatch.store.EncodedRows;
 import io.viewq.dispatch.store.Key;
 import io.viewq.dispatch.store.RowCache;
-import io.viewq.dispatch.store.RowCodec;
-import io.viewq.dispatch.store.RowReader;
-import io.viewq.dispatch.store.RowWriter;
 import io.viewq.dispatch.store.Store;
 import io.viewq.dispatch.store.Table;
 import java.nio.ByteBuffer;
@@ -61,7 +59,7 @@ final class ResultLog {
   ResultLog(Store store, RetryWindow window, long cacheBytes) {
     this.window = window;
     this.cache = new RowCache(store, cacheBytes);
-    this.blocks = cache.rows(Table.RESULTS, new BlockCodec());
+    this.blocks = cache.rows(Table.RESULTS, new EncodedRows());
     byte[] row = store.get(Table.ROWS, TAIL.bytes());
     if (row != null) {
       ByteBuffer in = ByteBuffer.wrap(row);
@@ -112,6 +110,10 @@ final class ResultLog {
     return emptyAtMillis;
   }
 
+  void resize(long cacheBytes) {
+    cache.resize(cacheBytes);
+  }
+
   boolean needsWriteBack() {
     return cache.needsWriteBack();
   }
@@ -147,7 +149,7 @@ final class ResultLog {
   }
 
   private void endBlock(byte[] block) {
-    blocks.create(key(tailSlice, tailNumber++), block);
+    blocks.putAway(key(tailSlice, tailNumber++), block);
     cache.trim();
     tail = ByteBuffer.allocate(BLOCK_BYTES);
   }
@@ -177,24 +179,5 @@ final class ResultLog {
 
   private static Key key(long slice, long number) {
     return Key.tagged(Tags.RESULT_BLOCK).number(slice).number(number).build();
-  }
-
-  private static final class BlockCodec implements RowCodec<byte[]> {
-    @Override
-    public void write(byte[] block, RowWriter out) {
-      out.unsigned(block.length).raw(block, 0, block.length);
-    }
-
-    @Override
-    public byte[] read(Key key, RowReader in) {
-      byte[] block = new byte[in.unsignedInt()];
-      in.raw(block, 0, block.length);
-      return block;
-    }
-
-    @Override
-    public int heapBytes(byte[] block) {
-      return block.length;
-    }
   }
 }

@@ -24,6 +24,9 @@ final class Results {
   private final ResultLog log;
   private final RecentIndex stragglers;
 
+  /** Empty between calls. It never has to take more than about a block. */
+  private final RowWriter out = new RowWriter();
+
   Results(RetryWindow window, ResultLog log, RowCache cache) {
     this.window = window;
     this.log = log;
@@ -81,7 +84,6 @@ final class Results {
    * {@code resolve}, and a run of those would stall the group if each read megabytes.
    */
   private long append(Decision decision, long nowMillis) {
-    RowWriter out = new RowWriter();
     decision.previous().write(out);
     decision.jump().write(out);
     Verdict.Done result = decision.result();

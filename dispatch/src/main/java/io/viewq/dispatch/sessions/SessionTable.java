@@ -39,8 +39,8 @@ public final class SessionTable {
     this.store = store;
     this.window = RetryWindow.promising(retryWindowMillis);
     checkFormat(store, window);
-    this.cache = new RowCache(store, cacheBytes / 3);
-    this.log = new ResultLog(store, window, cacheBytes - cacheBytes / 3);
+    this.cache = new RowCache(store, cacheBytes - resultsShare(cacheBytes));
+    this.log = new ResultLog(store, window, resultsShare(cacheBytes));
     this.results = new Results(window, log, cache);
     this.sessions = new Sessions(namePrefix, window, cache);
     this.writtenBackMillis = store.checkpoint().elapsedMillis();
@@ -104,6 +104,12 @@ public final class SessionTable {
     return log.emptyAtMillis();
   }
 
+  /** Changes the bound on the heap for its caches. */
+  public void resize(long cacheBytes) {
+    cache.resize(cacheBytes - resultsShare(cacheBytes));
+    log.resize(resultsShare(cacheBytes));
+  }
+
   /** Whether unwritten changes have outgrown the cache, so that it is time to write back. */
   public boolean needsWriteBack() {
     return cache.needsWriteBack() || log.needsWriteBack();
@@ -137,6 +143,10 @@ public final class SessionTable {
     results.writeBack(changes, writtenBackMillis, nowMillis);
     sessions.dropExpiredKeys(changes, writtenBackMillis, nowMillis);
     writtenBackMillis = nowMillis;
+  }
+
+  private static long resultsShare(long cacheBytes) {
+    return cacheBytes / 2;
   }
 
   /**

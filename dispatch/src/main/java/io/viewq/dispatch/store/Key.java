@@ -17,9 +17,13 @@ public final class Key implements Comparable<Key> {
   private final byte[] bytes;
   private final int hash;
 
+  /** Saves whoever only weighs the key a cache miss on its array. */
+  private final int length;
+
   private Key(byte[] bytes) {
     this.bytes = bytes;
     this.hash = hash(bytes);
+    this.length = bytes.length;
   }
 
   /** Begins a key with a tag from 0 to 255. */
@@ -35,6 +39,10 @@ public final class Key implements Comparable<Key> {
   /** Returns the key's own array, which must not be changed. */
   public byte[] bytes() {
     return bytes;
+  }
+
+  public int length() {
+    return length;
   }
 
   /** Returns a reader of the fields after the tag. */

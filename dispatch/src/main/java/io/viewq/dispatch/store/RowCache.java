@@ -16,10 +16,13 @@ public final class RowCache {
   /** A slot, its map entry and its key, without the key's bytes. */
   private static final int SLOT_BYTES = 128;
 
-  private final Store store;
-  private final long capacityBytes;
+  /** However large the budget, encoding one write-back must not hold up the thread for long. */
+  private static final long MAX_UNWRITTEN_BYTES = 32 << 20;
 
-  /** Rows that equal the store's, least recently used first. */
+  private final Store store;
+  private long capacityBytes;
+
+  /** Rows that equal the store's, in the order in which {@link #trim} considers them. */
   private final Chain clean = new Chain();
 
   private final Chain dirty = new Chain();
@@ -34,19 +37,34 @@ public final class RowCache {
     return new Rows<>(table, codec);
   }
 
-  /** Whether unwritten rows, which cannot be dropped, take over half of the budget. */
+  /** Changes the budget, and {@linkplain #trim trims}. */
+  public void resize(long capacityBytes) {
+    this.capacityBytes = capacityBytes;
+    trim();
+  }
+
+  /** Whether unwritten rows, which cannot be dropped, take too much of the budget. */
   public boolean needsWriteBack() {
-    return dirty.bytes > capacityBytes / 2;
+    return dirty.bytes > Math.min(capacityBytes / 2, MAX_UNWRITTEN_BYTES);
   }
 
   public long unwrittenBytes() {
     return dirty.bytes;
   }
 
-  /** Drops the least recently used clean rows until the cache is within its budget. */
+  /**
+   * Drops the oldest clean rows until the cache is within its budget. One that has been read gets
+   * another round: marking it is much cheaper than moving it at each read, which would touch two
+   * neighbours that are not in the processor's cache.
+   */
   public void trim() {
     while (clean.bytes + dirty.bytes > capacityBytes && clean.next instanceof Slot<?> oldest) {
-      oldest.drop();
+      if (oldest.wasRead) {
+        oldest.wasRead = false;
+        oldest.moveTo(clean);
+      } else {
+        oldest.drop();
+      }
     }
   }
 
@@ -55,7 +73,11 @@ public final class RowCache {
     RowWriter out = new RowWriter();
     while (dirty.next instanceof Slot<?> slot) {
       slot.write(changes, out);
-      slot.moveTo(clean);
+      if (slot.isCold) {
+        slot.drop();
+      } else {
+        slot.moveTo(clean);
+      }
     }
     trim();
   }
@@ -79,8 +101,8 @@ public final class RowCache {
         slot = new Slot<>(this, key, row != null);
         slots.put(key, slot);
         slot.set(row, clean);
-      } else if (slot.chain == clean) {
-        slot.moveTo(clean);
+      } else {
+        slot.wasRead = true;
       }
       return slot.row;
     }
@@ -101,6 +123,11 @@ public final class RowCache {
       slot(key, false).set(row, dirty);
     }
 
+    /** Like {@link #put}, for a row that is unlikely to be read: it leaves once it is written. */
+    public void putAway(Key key, V row) {
+      slot(key, true).setCold(row, dirty);
+    }
+
     /** Deletes the row and remembers its absence. */
     public void delete(Key key) {
       Slot<V> slot = slot(key, true);
@@ -111,7 +138,7 @@ public final class RowCache {
     public void discard(Key key) {
       Slot<V> slot = slot(key, true);
       if (slot.stored) {
-        slot.set(null, dirty);
+        slot.setCold(null, dirty);
       } else {
         slot.drop();
       }
@@ -153,6 +180,11 @@ public final class RowCache {
     /** Whether the store may have a row with this key. */
     boolean stored;
 
+    boolean wasRead;
+
+    /** Whether to drop it as soon as it has been written. */
+    boolean isCold;
+
     Slot(Rows<V> rows, Key key, boolean stored) {
       this.rows = rows;
       this.key = key;
@@ -164,17 +196,22 @@ public final class RowCache {
         moveTo(target);
       }
       row = newRow;
+      isCold = false;
       target.bytes -= bytes;
-      bytes = SLOT_BYTES + key.bytes().length + (newRow == null ? 0 : rows.codec.heapBytes(newRow));
+      bytes = SLOT_BYTES + key.length() + (newRow == null ? 0 : rows.codec.heapBytes(newRow));
       target.bytes += bytes;
+    }
+
+    void setCold(@Nullable V newRow, Chain target) {
+      set(newRow, target);
+      isCold = true;
     }
 
     void write(Changes changes, RowWriter out) {
       if (row == null) {
         changes.delete(rows.table, key.bytes());
       } else {
-        rows.codec.write(row, out);
-        changes.put(rows.table, key.bytes(), out.finish());
+        changes.put(rows.table, key.bytes(), rows.codec.encode(row, out));
       }
       stored = row != null;
     }

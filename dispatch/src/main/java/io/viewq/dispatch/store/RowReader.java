@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Reads what {@link RowWriter} wrote, with the methods of the same names, in the same order. */
@@ -59,6 +60,11 @@ public final class RowReader {
 
   public void raw(byte[] target, int targetOffset, int length) {
     System.arraycopy(bytes, advance(length), target, targetOffset, length);
+  }
+
+  /** Returns all that has not been read. */
+  public byte[] rest() {
+    return Arrays.copyOfRange(bytes, advance(bytes.length - offset), bytes.length);
   }
 
   public boolean hasMore() {

@@ -1,15 +1,16 @@
 package io.viewq.dispatch.tasks;
 
-import com.google.protobuf.InvalidProtocolBufferException;
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
 import io.viewq.dispatch.store.Changes;
-import io.viewq.dispatch.store.Key;
+import io.viewq.dispatch.store.EncodedRows;
 import io.viewq.dispatch.store.RowCache;
-import io.viewq.dispatch.store.RowCodec;
 import io.viewq.dispatch.store.RowReader;
 import io.viewq.dispatch.store.RowWriter;
 import io.viewq.dispatch.store.Table;
-import io.viewq.group.Invariant;
 import io.viewq.protocol.wire.TaskInfo;
+import io.viewq.protocol.wire.TaskState;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,36 +23,35 @@ final class FinishedTasks {
   /** With n, a miss costs up to n + 1 look-ups, and the disk holds up to 1/n more than it must. */
   private static final int GENERATIONS_PER_WINDOW = 2;
 
-  private record Row(long forgetMillis, TaskInfo info) {}
-
-  private final RowCache.Rows<Row> rows;
+  private final RowCache.Rows<byte[]> rows;
   private final Ledger ledger;
   private final long generationMillis;
   private boolean dropUnwritten;
 
   FinishedTasks(RowCache cache, Ledger ledger) {
-    this.rows = cache.rows(Table.FINISHED, new Codec());
+    this.rows = cache.rows(Table.FINISHED, new EncodedRows());
     this.ledger = ledger;
     this.generationMillis = ledger.keepFinishedMillis / GENERATIONS_PER_WINDOW + 1;
   }
 
-  /** Remembers the task by a description that lacks its id, which the key has. */
-  void add(Task task, TaskInfo info, long nowMillis) {
+  /** Remembers a task that has reached its last state. */
+  void add(Task task, @Nullable ByteString result, long nowMillis) {
     long generation = nowMillis / generationMillis;
     if (isEmpty()) {
       ledger.oldestGeneration = generation;
     }
     ledger.newestGeneration = generation;
-    Row row = new Row(Deadlines.after(nowMillis, ledger.keepFinishedMillis), info);
-    rows.put(Keys.finished(generation, task.zone, task.id), row);
+    RowWriter row = new RowWriter().unsigned(Deadlines.after(nowMillis, ledger.keepFinishedMillis));
+    rows.putAway(Keys.finished(generation, task.zone, task.id), encode(task, result, row));
   }
 
   @Nullable TaskInfo find(String zone, String id, long nowMillis) {
     long oldest = Math.max(ledger.oldestGeneration, oldestNeeded(nowMillis));
     for (long generation = ledger.newestGeneration; generation >= oldest; generation--) {
-      Row row = rows.peek(Keys.finished(generation, zone, id));
+      byte[] row = rows.peek(Keys.finished(generation, zone, id));
       if (row != null) {
-        return nowMillis < row.forgetMillis() ? row.info().toBuilder().setId(id).build() : null;
+        RowReader in = new RowReader(row);
+        return nowMillis < in.unsigned() ? decode(zone, id, in) : null;
       }
     }
     return null;
@@ -97,24 +97,28 @@ final class FinishedTasks {
     return Math.floorDiv(nowMillis - ledger.keepFinishedMillis, generationMillis);
   }
 
-  private static final class Codec implements RowCodec<Row> {
-    @Override
-    public void write(Row row, RowWriter out) {
-      out.unsigned(row.forgetMillis()).bytes(row.info().toByteString());
-    }
+  private static byte[] encode(Task task, @Nullable ByteString result, RowWriter out) {
+    return out.text(task.queue)
+        .unsigned(task.state.getNumber())
+        .signed(task.priority)
+        .unsigned(task.attempt)
+        .flag(task.cancelRequested)
+        .optionalText(task.lock)
+        .optionalText(task.reason)
+        .optionalBytes(result)
+        .finish();
+  }
 
-    @Override
-    public Row read(Key key, RowReader in) {
-      try {
-        return new Row(in.unsigned(), TaskInfo.parseFrom(in.bytes()));
-      } catch (InvalidProtocolBufferException e) {
-        throw new Invariant.Violation("the finished task " + key + " is malformed: " + e);
-      }
-    }
-
-    @Override
-    public int heapBytes(Row row) {
-      return 192 + row.info().getSerializedSize();
-    }
+  private static TaskInfo decode(String zone, String id, RowReader in) {
+    Task task = new Task(zone, id, in.text());
+    task.state = requireNonNull(TaskState.forNumber(in.unsignedInt()));
+    task.priority = in.signed();
+    task.attempt = in.unsignedInt();
+    task.cancelRequested = in.flag();
+    task.lock = in.optionalText();
+    task.reason = in.optionalText();
+    TaskInfo.Builder info = task.describe().setId(id);
+    ByteString result = in.optionalBytes();
+    return (result == null ? info : info.setResult(result)).build();
   }
 }

@@ -4,9 +4,9 @@ import io.viewq.dispatch.store.Key;
 import io.viewq.dispatch.store.RowCodec;
 import io.viewq.dispatch.store.RowReader;
 import io.viewq.dispatch.store.RowWriter;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node of a B+ tree. A leaf has the index's entries. A branch has an entry for each child page,
@@ -15,15 +15,26 @@ import java.util.List;
 final class IndexPage {
   static final RowCodec<IndexPage> CODEC = new Codec();
 
+  private static final int RANK_FIELDS = 3;
+
   private final boolean leaf;
-  private final List<IndexEntry> entries = new ArrayList<>();
+
+  /** Flat, since a search that followed a pointer to each rank would mostly wait for memory. */
+  private long[] ranks;
+
+  private @Nullable Key[] targets;
+  private int size;
   private int keyBytes;
 
-  IndexPage(boolean leaf, List<IndexEntry> sorted) {
+  IndexPage(boolean leaf, IndexEntry first) {
+    this(leaf, 1);
+    insert(0, first);
+  }
+
+  private IndexPage(boolean leaf, int capacity) {
     this.leaf = leaf;
-    for (IndexEntry entry : sorted) {
-      insert(size(), entry);
-    }
+    this.ranks = new long[capacity * RANK_FIELDS];
+    this.targets = new Key[capacity];
   }
 
   boolean isLeaf() {
@@ -31,20 +42,36 @@ final class IndexPage {
   }
 
   int size() {
-    return entries.size();
+    return size;
   }
 
   IndexEntry get(int slot) {
-    return entries.get(slot);
+    return new IndexEntry(rank(slot), target(slot));
+  }
+
+  Key target(int slot) {
+    return Objects.requireNonNull(targets[slot]);
   }
 
   void insert(int slot, IndexEntry entry) {
-    entries.add(slot, entry);
-    keyBytes += entry.target().bytes().length;
+    if (size == targets.length) {
+      // A page is split once it has one entry too many, so it never needs more room than that.
+      int capacity = Math.min(4 * size, Indexes.PAGE_ENTRIES + 1);
+      ranks = Arrays.copyOf(ranks, capacity * RANK_FIELDS);
+      targets = Arrays.copyOf(targets, capacity);
+    }
+    shift(slot, slot + 1);
+    ranks[slot * RANK_FIELDS] = entry.rank().queue();
+    ranks[slot * RANK_FIELDS + 1] = entry.rank().value();
+    ranks[slot * RANK_FIELDS + 2] = entry.rank().ticket();
+    targets[slot] = entry.target();
+    keyBytes += entry.target().length();
   }
 
   void remove(int slot) {
-    keyBytes -= entries.remove(slot).target().bytes().length;
+    keyBytes -= target(slot).length();
+    shift(slot + 1, slot);
+    targets[size] = null;
   }
 
   /** Returns a leaf's first slot at or above the rank, or the slot of a branch's child for it. */
@@ -53,7 +80,7 @@ final class IndexPage {
     int high = size();
     while (low < high) {
       int middle = (low + high) >>> 1;
-      int order = get(middle).rank().compareTo(rank);
+      int order = rank(middle).compareTo(rank);
       if (order == 0) {
         return middle;
       } else if (order < 0) {
@@ -66,16 +93,34 @@ final class IndexPage {
   }
 
   boolean has(int slot, Rank rank) {
-    return slot < size() && get(slot).rank().compareTo(rank) == 0;
+    return slot < size() && rank(slot).compareTo(rank) == 0;
   }
 
   /** Moves the upper half of the entries to a new page. */
   IndexPage split() {
-    List<IndexEntry> moved = entries.subList(size() / 2, size());
-    IndexPage upper = new IndexPage(leaf, moved);
-    moved.clear();
+    int kept = size / 2;
+    IndexPage upper = new IndexPage(leaf, targets.length);
+    for (int slot = kept; slot < size; slot++) {
+      upper.insert(upper.size, get(slot));
+    }
+    ranks = Arrays.copyOf(ranks, kept * RANK_FIELDS);
+    targets = Arrays.copyOf(targets, kept);
+    size = kept;
     keyBytes -= upper.keyBytes;
     return upper;
+  }
+
+  private Rank rank(int slot) {
+    int at = slot * RANK_FIELDS;
+    return new Rank(ranks[at], ranks[at + 1], ranks[at + 2]);
+  }
+
+  /** Moves the entries from one slot on so that they start at another. */
+  private void shift(int from, int to) {
+    int count = size - from;
+    System.arraycopy(ranks, from * RANK_FIELDS, ranks, to * RANK_FIELDS, count * RANK_FIELDS);
+    System.arraycopy(targets, from, targets, to, count);
+    size = to + count;
   }
 
   /** Stores each entry as its difference from the one before, which is mostly a few bytes. */
@@ -84,9 +129,10 @@ final class IndexPage {
 
     @Override
     public void write(IndexPage page, RowWriter out) {
-      out.flag(page.leaf);
+      out.flag(page.leaf).unsigned(page.size);
       IndexEntry previous = ORIGIN;
-      for (IndexEntry entry : page.entries) {
+      for (int slot = 0; slot < page.size; slot++) {
+        IndexEntry entry = page.get(slot);
         out.signed(entry.rank().queue() - previous.rank().queue())
             .signed(entry.rank().value() - previous.rank().value())
             .signed(entry.rank().ticket() - previous.rank().ticket());
@@ -99,7 +145,7 @@ final class IndexPage {
 
     @Override
     public IndexPage read(Key pageKey, RowReader in) {
-      IndexPage page = new IndexPage(in.flag(), List.of());
+      IndexPage page = new IndexPage(in.flag(), in.unsignedInt());
       IndexEntry previous = ORIGIN;
       while (in.hasMore()) {
         Rank base = previous.rank();
@@ -119,7 +165,7 @@ final class IndexPage {
 
     @Override
     public int heapBytes(IndexPage page) {
-      return 104 + 112 * page.size() + page.keyBytes;
+      return 80 + 32 * page.targets.length + 48 * page.size + page.keyBytes;
     }
   }
 }

@@ -36,12 +36,14 @@ final class Indexes {
     IndexEntry entry = new IndexEntry(rank, target);
     IndexPage root = pages.get(index);
     if (root == null) {
-      pages.create(index, new IndexPage(true, List.of(entry)));
+      pages.create(index, new IndexPage(true, entry));
       return;
     }
     IndexEntry upperHalf = addBelow(index, root, entry);
     if (upperHalf != null) {
-      pages.put(index, new IndexPage(false, List.of(allocate(root), upperHalf)));
+      IndexPage newRoot = new IndexPage(false, allocate(root));
+      newRoot.insert(1, upperHalf);
+      pages.put(index, newRoot);
     }
   }
 
@@ -50,7 +52,7 @@ final class Indexes {
     IndexPage root = page(index);
     removeBelow(index, root, rank);
     while (!root.isLeaf() && root.size() == 1) {
-      Key onlyChild = root.get(0).target();
+      Key onlyChild = root.target(0);
       root = page(onlyChild);
       pages.discard(onlyChild);
       pages.put(index, root);
@@ -66,7 +68,7 @@ final class Indexes {
       return null;
     }
     while (!page.isLeaf()) {
-      page = page(page.get(0).target());
+      page = page(page.target(0));
     }
     return page.get(0);
   }
@@ -103,7 +105,7 @@ final class Indexes {
       Invariant.check(!page.has(slot, entry.rank()), "an index has a rank twice");
       page.insert(slot, entry);
     } else {
-      Key child = page.get(slot).target();
+      Key child = page.target(slot);
       IndexEntry newChild = addBelow(child, page(child), entry);
       if (newChild == null) {
         return null;
@@ -120,7 +122,7 @@ final class Indexes {
     if (page.isLeaf()) {
       Invariant.check(page.has(slot, rank), "an index lacks the rank to remove");
     } else {
-      Key childKey = page.get(slot).target();
+      Key childKey = page.target(slot);
       IndexPage child = page(childKey);
       removeBelow(childKey, child, rank);
       if (child.size() > 0) {
@@ -137,7 +139,7 @@ final class Indexes {
       if (page.isLeaf()) {
         found.add(page.get(slot));
       } else {
-        collect(page(page.get(slot).target()), from, limit, found);
+        collect(page(page.target(slot)), from, limit, found);
       }
     }
   }

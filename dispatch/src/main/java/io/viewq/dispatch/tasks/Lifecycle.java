@@ -1,7 +1,6 @@
 package io.viewq.dispatch.tasks;
 
 import com.google.protobuf.ByteString;
-import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskState;
 import org.jspecify.annotations.Nullable;
 
@@ -108,11 +107,7 @@ final class Lifecycle {
     tables.queues().addToCount(leave(task), state, 1);
     tables.live().delete(task);
     task.state = state;
-    TaskInfo.Builder info = task.describe();
-    if (result != null) {
-      info.setResult(result);
-    }
-    tables.finished().add(task, info.build(), nowMillis);
+    tables.finished().add(task, result, nowMillis);
   }
 
   /** Enqueues the reply, if one was asked for. The task must still have its holder, if any. */

@@ -112,6 +112,11 @@ public final class TaskBoard {
     tables.ledger().skipTicketsTo(number);
   }
 
+  /** Changes the bound on the heap for its cache. */
+  public void resize(long cacheBytes) {
+    cache.resize(cacheBytes);
+  }
+
   /** Whether unwritten changes have outgrown the cache, so that it is time to write back. */
   public boolean needsWriteBack() {
     return cache.needsWriteBack();

@@ -79,7 +79,32 @@ class RowCacheTest {
   }
 
   @Test
-  void theLeastRecentlyUsedRowLeavesAndPeekingBringsNoneIn() {
+  void aRowThatIsPutAwayLeavesOnceWrittenUnlessItIsPutAgain() {
+    rows.putAway(key(1), "a");
+    rows.putAway(key(2), "a");
+    rows.put(key(2), "b");
+    assertThat(rows.peek(key(1))).isEqualTo("a");
+    writeBack();
+    assertThat(rows.get(key(2))).isEqualTo("b");
+    assertThat(store.gets).isZero();
+    assertThat(rows.get(key(1))).isEqualTo("a");
+    assertThat(store.gets).isEqualTo(1);
+  }
+
+  @Test
+  void shrinkingDropsCleanRowsAndKeepsUnwrittenOnes() {
+    rows.create(key(1), "a");
+    writeBack();
+    rows.create(key(2), "b");
+    cache.resize(0);
+    assertThat(cache.needsWriteBack()).isTrue();
+    assertThat(rows.get(key(2))).isEqualTo("b");
+    assertThat(rows.get(key(1))).isEqualTo("a");
+    assertThat(store.gets).isEqualTo(1);
+  }
+
+  @Test
+  void theOldestUnreadRowLeavesAndPeekingBringsNoneIn() {
     for (int i = 0; i < 4; i++) {
       rows.create(key(i), "row " + i);
     }
