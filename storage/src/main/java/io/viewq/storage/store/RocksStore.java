@@ -7,15 +7,27 @@ import io.viewq.dispatch.store.Table;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Restore;
 import io.viewq.group.Snapshot;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 
-/** One group's share of the node's RocksDB. */
+/**
+ * One group's share of the node's RocksDB.
+ *
+ * <p>A write takes RocksDB milliseconds, so it runs in the background while look-ups are answered
+ * from its {@link PendingWrite}. All else waits for it first, so writes keep their order, and none
+ * follows one that failed.
+ */
 final class RocksStore implements Store {
   private final Database database;
   private final StoreThreads threads;
   private volatile Catalog.Head head;
+  private volatile CompletableFuture<Void> lastWrite = CompletableFuture.completedFuture(null);
+
+  /** Null once the database has it. */
+  private volatile @Nullable PendingWrite pending;
+
   private int lastGeneration;
 
   RocksStore(Database database, StoreThreads threads, Catalog.Head head) {
@@ -32,11 +44,15 @@ final class RocksStore implements Store {
 
   @Override
   public byte @Nullable [] get(Table table, byte[] key) {
-    return database.get(table, head.space().qualify(key));
+    PendingWrite write = pending;
+    return write == null
+        ? database.get(table, head.space().qualify(key))
+        : write.get(table, key, database, head.space());
   }
 
   @Override
   public Cursor scan(Table table, byte[] from, byte[] to) {
+    lastWrite.join();
     KeySpace space = head.space();
     return new RocksCursor(
         database, table, new ReadOptions(), space.qualify(from), space.qualify(to));
@@ -44,17 +60,31 @@ final class RocksStore implements Store {
 
   @Override
   public void write(Checkpoint checkpoint, Consumer<Changes> writer) {
-    advance(
-        new Catalog.Head(head.space(), checkpoint),
-        batch -> {
-          SortedChanges changes = new SortedChanges(batch, head.space());
-          writer.accept(changes);
-          changes.finish();
-        });
+    PendingWrite write = new PendingWrite();
+    writer.accept(write);
+    Catalog.Head next = new Catalog.Head(head.space(), checkpoint);
+    lastWrite.join();
+    head = next;
+    pending = write;
+    lastWrite =
+        threads
+            .writers()
+            .start(
+                write.sizeBytes(),
+                () -> {
+                  commit(next, batch -> write.addTo(batch, next.space()));
+                  pending = null;
+                });
+  }
+
+  /** Completes once the database has all writes so far. For any thread. */
+  CompletableFuture<Void> lastWrite() {
+    return lastWrite;
   }
 
   @Override
   public Snapshot snapshot() {
+    lastWrite.join();
     return new RocksSnapshot(database, head, threads.sender(), threads.throttle());
   }
 
@@ -66,16 +96,17 @@ final class RocksStore implements Store {
 
   /** Switches to a generation that has been received, and deletes the old one, in one step. */
   void replace(Catalog.Head received) {
-    advance(
+    lastWrite.join();
+    commit(
         received,
         batch -> {
           batch.drop(head.space());
           Catalog.deleteRestoring(batch, received.space());
         });
+    head = received;
   }
 
-  private void advance(Catalog.Head next, Consumer<AtomicWrite> rows) {
+  private void commit(Catalog.Head next, Consumer<AtomicWrite> rows) {
     database.write(rows.andThen(batch -> Catalog.putHead(batch, next)));
-    head = next;
   }
 }

@@ -26,7 +26,7 @@ public final class RocksStores implements AutoCloseable {
   private final Catalog catalog;
   private final IoThreads pools;
   private final StoreThreads threads;
-  private final Map<Integer, Store> stores = new ConcurrentHashMap<>();
+  private final Map<Integer, RocksStore> stores = new ConcurrentHashMap<>();
 
   private RocksStores(Database database, Catalog catalog, Setup setup) {
     this.database = database;
@@ -37,6 +37,7 @@ public final class RocksStores implements AutoCloseable {
             pools.start("snapshot-sender", 1),
             new Throttle(setup.transferBytesPerSecond()),
             pools.start("snapshot-receiver", 1),
+            new Writers(pools.start("store-writer", Writers.THREADS)),
             new Flusher(database, pools.start("store-flusher", 1)));
   }
 
@@ -84,7 +85,9 @@ public final class RocksStores implements AutoCloseable {
 
   /** Makes all writes so far to every store durable. It waits out a full disk. */
   public CompletableFuture<Void> flush() {
-    return threads.flusher().flush();
+    CompletableFuture<?>[] writes =
+        stores.values().stream().map(RocksStore::lastWrite).toArray(CompletableFuture<?>[]::new);
+    return CompletableFuture.allOf(writes).thenCompose(_ -> threads.flusher().flush());
   }
 
   /** Call it once no thread uses a store. */

@@ -1,0 +1,26 @@
+package io.viewq.storage.store;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+
+/** Runs the groups' writes in the background. Callers wait while too much is unwritten. */
+final class Writers {
+  static final int THREADS = 2;
+
+  /** A write that is larger than this goes alone. */
+  private static final int MAX_PENDING_BYTES = 32 << 20;
+
+  private final Executor threads;
+  private final Semaphore room = new Semaphore(MAX_PENDING_BYTES, true);
+
+  Writers(Executor threads) {
+    this.threads = threads;
+  }
+
+  CompletableFuture<Void> start(long sizeBytes, Runnable write) {
+    int bytes = (int) Math.min(sizeBytes, MAX_PENDING_BYTES);
+    room.acquireUninterruptibly(bytes);
+    return CompletableFuture.runAsync(write, threads).whenComplete((_, _) -> room.release(bytes));
+  }
+}
