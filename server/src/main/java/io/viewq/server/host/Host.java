@@ -50,6 +50,8 @@ public final class Host implements AutoCloseable {
     detector = new DetectorThread(node, ordering, stallWatches(node.log()));
     checkpointer = new Checkpointer(node, loop, groups);
     loop.every(Checkpointer.TICK_MILLIS, checkpointer::tick);
+    CacheShares shares = new CacheShares(sizing.cacheBytes(), CacheShares.positionsOf(groups));
+    loop.every(CacheShares.PERIOD_MILLIS, () -> shares.rebalance(groups));
     loop.every(DiskGuard.PERIOD_MILLIS, new DiskGuard(node, suspicions(), groups)::check);
     loop.every(WaitLog.PERIOD_MILLIS, new WaitLog(groups)::check);
     loop.every(SAMPLE_MILLIS, () -> groups.forEach(HostedGroup::sample));
