@@ -70,6 +70,11 @@ public final class ClusterOptions {
               + ", else the file of --cluster.")
   private @Nullable Path tokenFile;
 
+  /** Whether the environment names a cluster. */
+  public static boolean isNamedByEnvironment() {
+    return variable(VARIABLE).isPresent();
+  }
+
   /** Returns the nodes as {@code host:port}, with their HTTP ports. */
   public List<String> nodes() {
     if (nodes != null && directory != null) {

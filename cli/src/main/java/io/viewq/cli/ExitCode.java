@@ -14,7 +14,9 @@ public enum ExitCode {
   /** The operation may or may not have happened. */
   OUTCOME_UNKNOWN(5),
   /** A certificate or the token is not accepted, or does not allow this. Nothing changed. */
-  DENIED(6);
+  DENIED(6),
+  /** Every answer was right, but a scenario missed a target. */
+  MISSED(7);
 
   private final int number;
 

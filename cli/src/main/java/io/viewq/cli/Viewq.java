@@ -10,6 +10,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.viewq.cli.admin.RecoverCommand;
 import io.viewq.cli.admin.StatusCommand;
 import io.viewq.cli.bench.BenchCommand;
+import io.viewq.cli.bench.DriveCommand;
 import io.viewq.cli.demo.DemoCommand;
 import io.viewq.cli.faults.FaultsCommand;
 import io.viewq.cli.text.Terminal;
@@ -19,6 +20,7 @@ import io.viewq.cli.zone.QueryCommands;
 import io.viewq.cli.zone.SupervisorCommands;
 import io.viewq.client.OperationId;
 import io.viewq.fleet.FleetException;
+import io.viewq.fleet.scenario.Scenario;
 import io.viewq.protocol.wire.OnOverdue;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.server.config.ConfigException;
@@ -57,6 +59,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       DemoCommand.class,
       BenchCommand.class,
       FaultsCommand.class,
+      DriveCommand.class,
       StatusCommand.class,
       RecoverCommand.class,
       EnqueueCommand.class,
@@ -104,6 +107,7 @@ public final class Viewq {
             .setCaseInsensitiveEnumValuesAllowed(true)
             .registerConverter(TaskState.class, oneOf(READY, DELAYED, CLAIMED, OVERDUE, DEAD))
             .registerConverter(OnOverdue.class, oneOf(OnOverdue.HOLD, OnOverdue.REQUEUE))
+            .registerConverter(Scenario.class, converter(Scenario::named))
             .registerConverter(Duration.class, converter(Durations::parse))
             .registerConverter(Role.class, converter(Role::parse))
             .registerConverter(OperationId.class, converter(OperationId::parse))

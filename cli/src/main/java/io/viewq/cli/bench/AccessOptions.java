@@ -1,5 +1,6 @@
 package io.viewq.cli.bench;
 
+import io.viewq.fleet.link.Access;
 import java.util.Optional;
 import picocli.CommandLine.Option;
 
@@ -7,6 +8,8 @@ import picocli.CommandLine.Option;
 final class AccessOptions {
   private static final int MAX_DEFAULT_HTTP_CONNECTIONS = 4_096;
   private static final int CORES_PER_THREAD = 4;
+  // One to the zone's sequencer, and a standby.
+  private static final int SOCKETS_PER_CLIENT = 2;
 
   @Option(names = "--http", description = "Use HTTP, not the Java client.")
   private boolean http;
@@ -32,11 +35,33 @@ final class AccessOptions {
       description = "The driver's I/O threads (default: one for every four cores).")
   private int threads = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_THREAD);
 
+  /** Returns the access for a fleet that runs in this process. */
   Access access(int devices) {
+    Access access = access(devices, http ? MAX_DEFAULT_HTTP_CONNECTIONS : threads);
+    long sockets = (long) access.connections() * (http ? 1 : SOCKETS_PER_CLIENT);
+    if (sockets > Access.socketsPerProcess()) {
+      throw new IllegalArgumentException(
+          ("that takes %d sockets, but this process may open only %d. Raise 'ulimit -Hn', or use"
+                  + " --scenario, which spreads a fleet over several processes")
+              .formatted(sockets, Access.socketsPerProcess()));
+    }
+    return access;
+  }
+
+  /**
+   * Gives each device its own connection. But a failover can take every Java client to one node, so
+   * on this machine there are no more clients than a process can hold sockets.
+   */
+  Access spreadAccess(int devices, boolean nodesAreLocal) {
+    boolean limited = nodesAreLocal && !http;
+    return access(devices, limited ? Math.clamp(Access.socketsPerProcess(), 1, devices) : devices);
+  }
+
+  private Access access(int devices, int byDefault) {
     if (connectionPerDevice && connections.isPresent()) {
       throw new IllegalArgumentException("give --connections or --connection-per-device, not both");
     }
-    int shared = connections.orElse(http ? MAX_DEFAULT_HTTP_CONNECTIONS : threads);
+    int shared = connections.orElse(byDefault);
     return new Access(http, connectionPerDevice ? devices : Math.min(shared, devices), threads);
   }
 }

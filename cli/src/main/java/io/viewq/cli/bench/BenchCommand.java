@@ -6,16 +6,26 @@ import io.viewq.cli.ExitCode;
 import io.viewq.client.ViewqClient;
 import io.viewq.fleet.cluster.Launcher;
 import io.viewq.fleet.cluster.LocalCluster;
-import io.viewq.fleet.link.Credentials;
+import io.viewq.fleet.link.Access;
 import io.viewq.fleet.load.Workload;
-import io.viewq.server.config.Address;
+import io.viewq.fleet.measure.Figures.Interval;
+import io.viewq.fleet.measure.Plot;
+import io.viewq.fleet.scenario.Scenario;
+import io.viewq.fleet.stage.Outcome;
+import io.viewq.fleet.stage.Setup;
+import io.viewq.fleet.stage.Stage;
+import io.viewq.fleet.stage.Venue;
+import io.viewq.protocol.wire.ClusterMap;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -33,111 +43,181 @@ import tools.jackson.databind.json.JsonMapper;
     abbreviateSynopsis = true,
     description = {
       "Measures a cluster under a simulated fleet, and checks every answer.",
-      "It starts a temporary cluster, unless --nodes or --cluster names one."
+      "It starts a temporary cluster, unless --nodes, --cluster or VIEWQ_NODES names one."
     })
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 public final class BenchCommand implements Callable<Integer> {
+  private static final Duration DURATION = Duration.ofSeconds(10);
+  private static final Duration WARMUP = Duration.ofSeconds(10);
+  private static final Duration SCENARIO_WARMUP = Duration.ofSeconds(30);
+
   @Spec private CommandSpec spec;
+
+  @Option(
+      names = "--scenario",
+      paramLabel = "NAME",
+      description = {
+        "Play a scenario and compare it with its targets: ${COMPLETION-CANDIDATES}.",
+        "Its defaults are 40000 devices with a connection each, a rate of 30000 and TLS."
+      })
+  private @Nullable Scenario scenario;
+
+  @Option(names = "--trials", paramLabel = "N", description = "How often to play the scenario.")
+  private Optional<Integer> trials = Optional.empty();
 
   @Option(
       names = "--rate",
       paramLabel = "N",
       description = "Operations a second, in an open loop. Default: as many as are answered.")
-  private @Nullable Integer rate;
+  private Optional<Integer> rate = Optional.empty();
 
   @Option(
       names = "--duration",
       paramLabel = "DURATION",
-      description = "How long to measure (default: ${DEFAULT-VALUE}).",
-      defaultValue = "10s")
-  private Duration duration;
+      description = "How long to measure (default: 10s), or how long a scenario's fault lasts.")
+  private Optional<Duration> duration = Optional.empty();
 
   @Option(
       names = "--warmup",
       paramLabel = "DURATION",
-      description = "How long to run first, checked but not measured (default: ${DEFAULT-VALUE}).",
-      defaultValue = "10s")
-  private Duration warmup;
+      description =
+          "How long to run first, checked but not measured (default: 10s; 30s in a scenario).")
+  private Optional<Duration> warmup = Optional.empty();
 
   @Option(names = "--json", description = "Print the report, with its timeline, as JSON.")
   private boolean json;
+
+  @Option(names = "--plot", paramLabel = "FILE", description = "Draw the waits over time, as SVG.")
+  private @Nullable Path plot;
+
+  @Option(
+      names = "--merge",
+      arity = "1..*",
+      paramLabel = "FILE",
+      description = "Run nothing, but merge the JSON reports of '--scenario external'.")
+  private @Nullable List<Path> parts;
 
   @Mixin private WorkloadOptions workloadOptions;
   @Mixin private AccessOptions accessOptions;
 
   @ArgGroup(exclusive = false, heading = "%nThe temporary cluster:%n")
-  private @Nullable Temporary temporary;
+  private @Nullable TemporaryOptions temporary;
 
   @ArgGroup(exclusive = false, heading = "%nOr a running cluster, if one of these is given:%n")
   private @Nullable ClusterOptions running;
 
-  /** The options of a temporary cluster. */
-  static final class Temporary {
-    @Option(names = "--servers", paramLabel = "N", description = "Its nodes (default: 5).")
-    int nodes = LocalCluster.Shape.DEFAULT.nodes();
-
-    @Option(names = "--groups", paramLabel = "N", description = "Its groups (default: 64).")
-    int groups = LocalCluster.Shape.DEFAULT.groups();
-
-    @Option(
-        names = "--data",
-        paramLabel = "DIR",
-        description = "A directory on the disk to measure (default: /var/tmp).")
-    Path parent = LocalCluster.SCRATCH;
-
-    @Option(names = "--secure", description = "Give it TLS and tokens.")
-    boolean secure;
+  /** What to do once there is a cluster. */
+  private interface Job {
+    ExitCode on(Venue venue) throws IOException, InterruptedException;
   }
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (temporary != null && running != null) {
-      throw usage("--servers, --groups, --data and --secure do not apply to a running cluster");
+      throw usage("the options of a temporary cluster do not apply to a running one");
     }
-    Plan plan = checked(this::plan);
-    return running == null
-        ? onTemporary(plan, temporary == null ? new Temporary() : temporary)
-        : run(plan, nodesOf(running), running.credentials(), null);
+    if (trials.isPresent() && scenario == null) {
+      throw usage("--trials needs --scenario");
+    }
+    if (plot != null && !Files.isDirectory(plot.toAbsolutePath().resolveSibling("."))) {
+      throw usage("the directory of " + plot + " does not exist");
+    }
+    if (parts != null) {
+      return print(ScenarioReport.merge(parts)).number();
+    }
+    return (scenario == null ? measure() : play(scenario)).number();
   }
 
-  private int run(
-      Plan plan, List<Address> nodes, Credentials credentials, @Nullable LocalCluster local)
-      throws IOException, InterruptedException {
-    Report report = new Run(plan, nodes, credentials, local, progress()).execute();
-    PrintWriter out = spec.commandLine().getOut();
-    if (json) {
-      out.println(new JsonMapper().writeValueAsString(report));
-    } else {
-      new TextReport(out).print(report);
+  private ExitCode measure() throws IOException, InterruptedException {
+    Plan plan = checked(this::plan);
+    Job job = venue -> print(new Run(plan, venue, progress()).execute());
+    return running != null || (temporary == null && ClusterOptions.isNamedByEnvironment())
+        ? onRunning(job)
+        : onTemporary(TemporaryOptions::shape, job);
+  }
+
+  private ExitCode play(Scenario chosen) throws IOException, InterruptedException {
+    boolean isExternal = chosen == Scenario.EXTERNAL;
+    if (isExternal ? temporary != null : running != null) {
+      throw usage(
+          "the scenario 'external' needs a running cluster, and the others start their own");
     }
-    return (report.passed() ? ExitCode.OK : ExitCode.FAILED).number();
+    Setup setup = checked(() -> setup(chosen));
+    Job job =
+        venue -> {
+          Outcome outcome = Stage.play(chosen.script(), setup, venue, progress()::println);
+          boolean tls = venue.credentials().source().authority() != null;
+          return print(ScenarioReport.of(chosen.toString(), tls, setup, outcome));
+        };
+    return isExternal ? onRunning(job) : onTemporary(options -> options.shape(chosen, setup), job);
   }
 
   private Plan plan() {
     Workload workload = workloadOptions.workload();
-    return new Plan(workload, accessOptions.access(workload.devices()), rate, warmup, duration);
+    Access access = accessOptions.access(workload.devices());
+    return new Plan(
+        workload, access, rate.orElse(null), warmup.orElse(WARMUP), duration.orElse(DURATION));
   }
 
-  private int onTemporary(Plan plan, Temporary options) throws IOException, InterruptedException {
-    if (!Files.isDirectory(options.parent)) {
-      throw usage(options.parent + " is not a directory; name one with --data");
-    }
-    LocalCluster.Shape shape =
-        checked(() -> new LocalCluster.Shape(options.nodes, options.groups, options.secure));
-    try (LocalCluster cluster = LocalCluster.temporary(Launcher.current(), options.parent, shape)) {
+  private Setup setup(Scenario chosen) {
+    Workload workload = workloadOptions.workload(chosen);
+    return new Setup(
+        workload,
+        chosen.access(
+            accessOptions.spreadAccess(workload.devices(), chosen != Scenario.EXTERNAL), workload),
+        rate.orElse(Setup.FULL_RATE),
+        trials.orElse(chosen.trials()),
+        warmup.orElse(SCENARIO_WARMUP),
+        duration.orElse(chosen.duration()));
+  }
+
+  private ExitCode onTemporary(Function<TemporaryOptions, LocalCluster.Shape> shaping, Job job)
+      throws IOException, InterruptedException {
+    TemporaryOptions options = temporary == null ? new TemporaryOptions() : temporary;
+    LocalCluster.Shape shape = checked(() -> shaping.apply(options));
+    try (LocalCluster cluster =
+        LocalCluster.temporary(Launcher.current(), checked(options::parent), shape)) {
       progress().printf("Starting %d nodes with %d groups%n", shape.nodes(), shape.groups());
       cluster.start();
-      int exitCode = run(plan, cluster.config().nodes(), cluster.credentials(), cluster);
+      ExitCode exitCode = job.on(Venue.of(cluster));
       cluster.requireRunning();
       return exitCode;
     }
   }
 
-  private static List<Address> nodesOf(ClusterOptions options) {
+  private ExitCode onRunning(Job job) throws IOException, InterruptedException {
+    ClusterOptions options = running == null ? new ClusterOptions() : running;
+    ClusterMap map;
     try (ViewqClient client = options.client()) {
-      return ClusterOptions.reach(client).getNodesList().stream()
-          .map(node -> new Address(node.getHost(), node.getPort()))
-          .toList();
+      map = ClusterOptions.reach(client);
+    }
+    return job.on(Venue.of(map, options.credentials()));
+  }
+
+  private ExitCode print(Report report) throws IOException {
+    print(report, out -> new TextReport(out).print(report));
+    draw(report.figures().timeline(), List.of());
+    return report.passed() ? ExitCode.OK : ExitCode.FAILED;
+  }
+
+  private ExitCode print(ScenarioReport report) throws IOException {
+    print(report, out -> new ScenarioText(out).print(report));
+    draw(report.outcome().timeline(), report.outcome().trialsMillis());
+    return report.exitCode();
+  }
+
+  private void print(Record report, Consumer<PrintWriter> asText) {
+    PrintWriter out = spec.commandLine().getOut();
+    if (json) {
+      out.println(new JsonMapper().writeValueAsString(report));
+    } else {
+      asText.accept(out);
+    }
+  }
+
+  private void draw(List<Interval> timeline, List<Long> marksMillis) throws IOException {
+    if (plot != null) {
+      Files.writeString(plot, Plot.svg(timeline, marksMillis));
     }
   }
 

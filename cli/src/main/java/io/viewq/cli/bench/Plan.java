@@ -1,5 +1,6 @@
 package io.viewq.cli.bench;
 
+import io.viewq.fleet.link.Access;
 import io.viewq.fleet.load.Workload;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;

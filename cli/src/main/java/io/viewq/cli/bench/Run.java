@@ -1,45 +1,30 @@
 package io.viewq.cli.bench;
 
 import io.viewq.fleet.cluster.Inspector;
-import io.viewq.fleet.cluster.LocalCluster;
 import io.viewq.fleet.cluster.Usage;
+import io.viewq.fleet.driver.Driver;
 import io.viewq.fleet.link.Connector;
-import io.viewq.fleet.link.Credentials;
 import io.viewq.fleet.load.Fleet;
 import io.viewq.fleet.load.Verdict;
 import io.viewq.fleet.measure.Figures;
 import io.viewq.fleet.measure.Measurement;
-import io.viewq.server.config.Address;
+import io.viewq.fleet.stage.Venue;
 import io.viewq.server.config.Durations;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.time.Duration;
-import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
-/**
- * Carries out a plan on a cluster that is ready.
- *
- * @param local the cluster's processes, if they are this one's children
- */
-record Run(
-    Plan plan,
-    List<Address> nodes,
-    Credentials credentials,
-    @Nullable LocalCluster local,
-    PrintWriter progress) {
-  private static final Duration PATIENCE = Duration.ofSeconds(30);
-
+/** Carries out a plan on a cluster that is ready. */
+record Run(Plan plan, Venue venue, PrintWriter progress) {
   private record Reading(Usage servers, Usage driver) {}
 
   Report execute() throws IOException, InterruptedException {
     try (Connector connector =
-        plan.access().connect(nodes, credentials, plan.workload().devices())) {
+        plan.access().connect(venue.nodes(), venue.credentials(), plan.workload().devices())) {
       progress.printf(
           "Opening %,d sessions and enqueueing %,d tasks%n",
           plan.workload().devices(), plan.workload().backlog());
-      return measure(new Fleet(plan.workload(), connector, PATIENCE));
+      return measure(new Fleet(plan.workload(), connector, Driver.PATIENCE));
     }
   }
 
@@ -47,7 +32,7 @@ record Run(
     progress.printf(
         "Warming up for %s, then measuring for %s%n",
         Durations.format(plan.warmup()), Durations.format(plan.duration()));
-    Inspector inspector = new Inspector(nodes, credentials);
+    Inspector inspector = new Inspector(venue.nodes(), venue.credentials());
     Map<Integer, Inspector.View> views = inspector.views();
     Measurement measurement =
         new Measurement(System.nanoTime() + plan.warmup().toNanos(), plan.duration());
@@ -67,13 +52,14 @@ record Run(
         plan,
         figures,
         inspector.countChangesSince(views),
-        local == null ? null : Cost.between(first.servers(), last.servers(), figures),
+        venue.local() == null ? null : Cost.between(first.servers(), last.servers(), figures),
         Cost.between(first.driver(), last.driver(), figures),
         verdict);
   }
 
   private Reading read() throws IOException {
     return new Reading(
-        local == null ? Usage.NONE : local.usage(), Usage.of(ProcessHandle.current()));
+        venue.local() == null ? Usage.NONE : venue.local().usage(),
+        Usage.of(ProcessHandle.current()));
   }
 }

@@ -1,18 +1,23 @@
 package io.viewq.cli.bench;
 
 import io.viewq.fleet.load.Workload;
+import io.viewq.fleet.scenario.Scenario;
+import io.viewq.fleet.stage.Setup;
 import java.util.Optional;
 import picocli.CommandLine.Option;
 
 /** The options that describe the fleet. */
 final class WorkloadOptions {
+  private static final int DEFAULT_DEVICES = 4_096;
+  private static final long DEFAULT_BACKLOG = 10_000;
   private static final int DEFAULT_ZONES = 256;
 
   @Option(
       names = "--devices",
       paramLabel = "N",
-      description = "Each has a session and one operation at a time (default: ${DEFAULT-VALUE}).")
-  private int devices = 4_096;
+      description =
+          "Each has a session and one operation at a time (default: " + DEFAULT_DEVICES + ").")
+  private Optional<Integer> devices = Optional.empty();
 
   @Option(
       names = "--zones",
@@ -41,8 +46,8 @@ final class WorkloadOptions {
   @Option(
       names = "--backlog",
       paramLabel = "TASKS",
-      description = "Tasks to enqueue first (default: ${DEFAULT-VALUE}).")
-  private long backlog = 10_000;
+      description = "Tasks to enqueue first (default: " + DEFAULT_BACKLOG + ").")
+  private Optional<Long> backlog = Optional.empty();
 
   @Option(
       names = "--locked",
@@ -63,6 +68,15 @@ final class WorkloadOptions {
   private double withNext = 0;
 
   Workload workload() {
+    return workload(devices.orElse(DEFAULT_DEVICES), backlog.orElse(DEFAULT_BACKLOG));
+  }
+
+  Workload workload(Scenario scenario) {
+    int count = devices.orElse(Setup.FULL_DEVICES);
+    return workload(count, backlog.or(() -> scenario.backlog(count)).orElse(DEFAULT_BACKLOG));
+  }
+
+  private Workload workload(int devices, long backlog) {
     return new Workload(
         devices,
         zones.orElse(Math.clamp(devices, 1, DEFAULT_ZONES)),

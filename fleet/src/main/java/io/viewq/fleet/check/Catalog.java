@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,11 +28,16 @@ public record Catalog(String prefix, int payloadBytes, double lockedShare, int l
   NewTask task(String id) {
     SplittableRandom random =
         new SplittableRandom(((long) prefix.hashCode() << 32) ^ id.hashCode());
+    return new NewTask(id, payload(random, payloadBytes), lock(random));
+  }
+
+  /** Returns a JSON string of random text, of the given length with its quotes. */
+  public static byte[] payload(RandomGenerator random, int bytes) {
     int offset = random.nextInt(OFFSETS);
-    byte[] payload = Arrays.copyOfRange(TEXT, offset, offset + payloadBytes);
+    byte[] payload = Arrays.copyOfRange(TEXT, offset, offset + bytes);
     payload[0] = '"';
-    payload[payloadBytes - 1] = '"';
-    return new NewTask(id, payload, lock(random));
+    payload[bytes - 1] = '"';
+    return payload;
   }
 
   boolean isIntact(Grant task) {

@@ -36,6 +36,18 @@ final class Child {
     process.destroyForcibly().onExit().join();
   }
 
+  void killWithoutWaiting() {
+    process.destroyForcibly();
+  }
+
+  /** One shell does it all, since starting a second would lengthen the pause. */
+  void pauseFor(Duration length) throws IOException, InterruptedException {
+    String script = "kill -STOP \"$0\" && sleep " + length.toMillis() / 1e3 + "; kill -CONT \"$0\"";
+    if (!isAlive() || shell(script).waitFor() != 0) {
+      throw new FleetException("could not pause process " + pid());
+    }
+  }
+
   /** Sends SIGTERM and returns at once. */
   void terminate() {
     process.destroy();

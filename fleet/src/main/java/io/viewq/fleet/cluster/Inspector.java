@@ -9,7 +9,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -17,15 +19,31 @@ import tools.jackson.databind.json.JsonMapper;
 public final class Inspector {
   private static final Duration PATIENCE = Duration.ofSeconds(2);
 
+  private static final String FAILOVER = "failover";
+  private static final Set<String> CAUSES_WITHOUT_FLUSH =
+      Set.of("founded", "resumed", "joined", "removed");
   private static final JsonMapper JSON = new JsonMapper();
 
   /** A group's members and sequencer. */
-  public record View(long id, List<String> members, String sequencer) {}
+  public record View(long id, List<String> members, String sequencer, String cause) {
+    public boolean isFailover() {
+      return cause.equals(FAILOVER);
+    }
+  }
 
   /** A view with its place in the group's order. */
-  public record ViewChange(long id, long position, String sequencer, String reason) {}
+  public record ViewChange(
+      long id, long position, List<String> members, String sequencer, String cause, String reason) {
+    public boolean isFailover() {
+      return cause.equals(FAILOVER);
+    }
 
-  private record Replica(int group, @Nullable View view) {}
+    public boolean isFlush() {
+      return !CAUSES_WITHOUT_FLUSH.contains(cause);
+    }
+  }
+
+  private record Replica(int group, @Nullable View view, boolean ready) {}
 
   private record Node(List<Replica> groups) {}
 
@@ -42,7 +60,7 @@ public final class Inspector {
     this.nodes = nodes;
   }
 
-  boolean isReady(Address node) throws InterruptedException {
+  public boolean isReady(Address node) throws InterruptedException {
     return get(node, "/ready").isPresent();
   }
 
@@ -50,8 +68,7 @@ public final class Inspector {
   public Map<Integer, View> views() throws InterruptedException {
     Map<Integer, View> newest = new TreeMap<>();
     for (Address node : nodes) {
-      for (Replica replica :
-          get(node, "/v1/node", Node.class).map(Node::groups).orElse(List.of())) {
+      for (Replica replica : replicasOn(node)) {
         if (replica.view() != null) {
           newest.merge(replica.group(), replica.view(), (a, b) -> a.id() >= b.id() ? a : b);
         }
@@ -72,16 +89,44 @@ public final class Inspector {
     return List.copyOf(changes.values());
   }
 
-  /** Counts the views that all groups have had since an earlier result of {@link #views}. */
-  public int countChangesSince(Map<Integer, View> before) throws InterruptedException {
-    int changes = 0;
+  /** Returns, by group, the views since an earlier result of {@link #views}. */
+  public Map<Integer, List<ViewChange>> changesSince(Map<Integer, View> before)
+      throws InterruptedException {
+    Map<Integer, List<ViewChange>> changes = new TreeMap<>();
     for (Map.Entry<Integer, View> now : views().entrySet()) {
       View then = before.get(now.getKey());
       if (then != null && then.id() != now.getValue().id()) {
-        changes += changesSince(now.getKey(), then).size();
+        changes.put(now.getKey(), changesSince(now.getKey(), then));
       }
     }
     return changes;
+  }
+
+  public int countChangesSince(Map<Integer, View> before) throws InterruptedException {
+    return changesSince(before).values().stream().mapToInt(List::size).sum();
+  }
+
+  /** Counts the groups in which a node is a caught-up voter. */
+  public int countReadyGroups(Address node) throws InterruptedException {
+    return (int) replicasOn(node).stream().filter(Replica::ready).count();
+  }
+
+  /** Adds up, over all nodes, the metrics whose series (a name with its labels) pass a test. */
+  public long total(Predicate<String> series) throws InterruptedException {
+    double total = 0;
+    for (Address node : nodes) {
+      for (String line : get(node, "/metrics").orElse("").lines().toList()) {
+        int gap = line.lastIndexOf(' ');
+        if (gap > 0 && series.test(line.substring(0, gap))) {
+          total += Double.parseDouble(line.substring(gap));
+        }
+      }
+    }
+    return Math.round(total);
+  }
+
+  private List<Replica> replicasOn(Address node) throws InterruptedException {
+    return get(node, "/v1/node", Node.class).map(Node::groups).orElse(List.of());
   }
 
   private <T> Optional<T> get(Address node, String path, Class<T> type)

@@ -32,7 +32,7 @@ public record Launcher(List<String> command, Map<String, String> environment) {
     return new Launcher(command, Map.of("JDK_JAVA_OPTIONS", "-XX:TieredStopAtLevel=1"));
   }
 
-  ProcessBuilder viewq(String... arguments) {
+  public ProcessBuilder viewq(String... arguments) {
     ProcessBuilder process =
         new ProcessBuilder(Stream.concat(command.stream(), Stream.of(arguments)).toList())
             .redirectErrorStream(true);

@@ -1,5 +1,6 @@
 package io.viewq.fleet.cluster;
 
+import io.viewq.client.ViewqClient;
 import io.viewq.fleet.FleetException;
 import io.viewq.fleet.link.Credentials;
 import io.viewq.protocol.Zones;
@@ -34,8 +35,8 @@ public final class LocalCluster implements AutoCloseable {
   private static final Duration START_LIMIT = Duration.ofSeconds(90);
   private static final Duration STOP_LIMIT = Duration.ofSeconds(10);
 
-  /** The size of a new cluster, and whether it has TLS and tokens. */
-  public record Shape(int nodes, int groups, boolean secure) {
+  /** The size of a new cluster, whether it has TLS and tokens, and how long it keeps results. */
+  public record Shape(int nodes, int groups, boolean secure, Duration retryWindow) {
     public static final Shape DEFAULT = new Shape(5, 64);
     private static final int MAX_NODES = 1_000;
 
@@ -46,7 +47,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public Shape(int nodes, int groups) {
-      this(nodes, groups, /* secure= */ false);
+      this(nodes, groups, /* secure= */ false, Duration.ofMinutes(10));
     }
   }
 
@@ -107,7 +108,7 @@ public final class LocalCluster implements AutoCloseable {
         addresses,
         shape.groups(),
         ClusterConfig.defaultReplicas(shape.nodes()),
-        Duration.ofMinutes(10),
+        shape.retryWindow(),
         Duration.ofHours(24),
         shape.secure() ? Protection.SECURE : Protection.LOOPBACK);
   }
@@ -118,6 +119,17 @@ public final class LocalCluster implements AutoCloseable {
 
   public List<LocalNode> nodes() {
     return Collections.unmodifiableList(nodes);
+  }
+
+  public LocalNode node(String name) {
+    return nodes.stream().filter(node -> node.name().equals(name)).findFirst().orElseThrow();
+  }
+
+  /** Returns a new client, with an admin's rights. */
+  public ViewqClient client() {
+    return credentials
+        .javaClient(config().nodes().stream().map(Address::toString).toList())
+        .build();
   }
 
   public Inspector inspector() {
@@ -178,7 +190,7 @@ public final class LocalCluster implements AutoCloseable {
       loadByNode.merge(view.sequencer(), zone.getValue(), Integer::sum);
     }
     String busiest = Collections.max(loadByNode.entrySet(), Map.Entry.comparingByValue()).getKey();
-    return nodes.stream().filter(node -> node.name().equals(busiest)).findFirst().orElseThrow();
+    return node(busiest);
   }
 
   /** Returns what the running processes have used. */

@@ -10,7 +10,9 @@ import io.viewq.storage.identity.MappedWitness;
 import io.viewq.storage.identity.Owner;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -73,6 +75,11 @@ public final class LocalNode {
     started().kill();
   }
 
+  /** Sends SIGKILL and returns at once. */
+  public void killWithoutWaiting() {
+    started().killWithoutWaiting();
+  }
+
   /** Sends SIGTERM, so that the node hands its work over, and returns at once. */
   public void terminate() {
     started().terminate();
@@ -86,6 +93,10 @@ public final class LocalNode {
   /** Freezes the process with its connections open, as if its machine had gone silent. */
   public void pause() throws IOException, InterruptedException {
     started().signal("STOP");
+  }
+
+  public void pauseFor(Duration length) throws IOException, InterruptedException {
+    started().pauseFor(length);
   }
 
   public void resume() throws IOException, InterruptedException {
@@ -118,6 +129,23 @@ public final class LocalNode {
   public void forgetWitness() throws IOException {
     requireStopped();
     MappedWitness.delete(new Owner(config.cluster().name(), config.self()));
+  }
+
+  public long residentBytes() throws IOException {
+    return Usage.bytesOf(pid(), "VmRSS:");
+  }
+
+  /** Returns the size of those of the store's files whose names match a glob. */
+  public long storeBytes(String glob) throws IOException {
+    long bytes = 0;
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(data().resolve("store"), glob)) {
+      for (Path file : files) {
+        bytes += file.toFile().length(); // 0 if the node has just deleted it.
+      }
+    } catch (NoSuchFileException _) {
+      return 0;
+    }
+    return bytes;
   }
 
   NodeConfig config() {

@@ -10,12 +10,16 @@ public record Usage(Duration cpu, long peakResidentBytes) {
   public static final Usage NONE = new Usage(Duration.ZERO, 0);
 
   public static Usage of(ProcessHandle process) throws IOException {
-    long peakKibibytes =
-        Files.readAllLines(Path.of("/proc", Long.toString(process.pid()), "status")).stream()
-            .filter(line -> line.startsWith("VmHWM:"))
-            .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
-            .sum();
-    return new Usage(process.info().totalCpuDuration().orElse(Duration.ZERO), peakKibibytes << 10);
+    return new Usage(
+        process.info().totalCpuDuration().orElse(Duration.ZERO), bytesOf(process.pid(), "VmHWM:"));
+  }
+
+  /** Reads one of the sizes in a process's status file. */
+  static long bytesOf(long pid, String label) throws IOException {
+    return Files.readAllLines(Path.of("/proc", Long.toString(pid), "status")).stream()
+        .filter(line -> line.startsWith(label))
+        .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) << 10)
+        .sum();
   }
 
   Usage plus(Usage other) {

@@ -30,13 +30,29 @@ public final class Credentials {
   /** For a cluster that is not secure. */
   public static final Credentials NONE = new Credentials(null, "", null);
 
+  /**
+   * All that another process on this machine needs in order to have the same credentials.
+   *
+   * @param operator the directory with the key that signs tokens, if each worker is to have its own
+   */
+  public record Source(@Nullable Path authority, String token, @Nullable Path operator) {
+    public Credentials load() throws IOException {
+      if (operator != null) {
+        return ofOperator(operator);
+      }
+      return authority == null ? NONE : of(authority, token);
+    }
+  }
+
   private record Authority(Path file, SSLContext trust) {}
+
+  private record Issuer(Path directory, TokenIssuer tokens) {}
 
   private final @Nullable Authority authority;
   private final String token;
-  private final @Nullable TokenIssuer issuer;
+  private final @Nullable Issuer issuer;
 
-  private Credentials(@Nullable Authority authority, String token, @Nullable TokenIssuer issuer) {
+  private Credentials(@Nullable Authority authority, String token, @Nullable Issuer issuer) {
     this.authority = authority;
     this.token = token;
     this.issuer = issuer;
@@ -55,7 +71,15 @@ public final class Credentials {
         of(
             directory.resolve(ClusterDirectory.AUTHORITY_FILE),
             Files.readString(directory.resolve(ClusterDirectory.ADMIN_TOKEN_FILE)));
-    return new Credentials(admin.authority, admin.token, TokenIssuer.of(directory));
+    return new Credentials(
+        admin.authority, admin.token, new Issuer(directory, TokenIssuer.of(directory)));
+  }
+
+  public Source source() {
+    return new Source(
+        authority == null ? null : authority.file(),
+        token,
+        issuer == null ? null : issuer.directory());
   }
 
   public String scheme() {
@@ -89,7 +113,8 @@ public final class Credentials {
         ? CompletableFuture.completedFuture(this)
         : CompletableFuture.supplyAsync(
             () ->
-                new Credentials(authority, issuer.issue(Grant.of(Role.SUPERVISOR, worker)), null));
+                new Credentials(
+                    authority, issuer.tokens().issue(Grant.of(Role.SUPERVISOR, worker)), null));
   }
 
   /** Returns the value of the Authorization header, or "" if there is to be none. */

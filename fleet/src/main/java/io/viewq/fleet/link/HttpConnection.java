@@ -27,6 +27,7 @@ import io.netty.util.NetUtil;
 import io.viewq.fleet.FleetException;
 import io.viewq.protocol.Limits;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -52,17 +53,23 @@ final class HttpConnection {
   private final @Nullable SslContext tls;
   // Only the head is in flight. Bounded by the devices that share the connection.
   private final Queue<Call> calls = new ArrayDeque<>();
+  private final Duration claimWait;
   private int node;
   private int failures;
   private @Nullable Channel channel;
   private @Nullable Future<?> deadline;
 
   HttpConnection(
-      EventLoop loop, List<InetSocketAddress> nodes, int firstNode, @Nullable SslContext tls) {
+      EventLoop loop, List<InetSocketAddress> nodes, Duration claimWait, @Nullable SslContext tls) {
     this.tls = tls;
     this.loop = loop;
     this.nodes = nodes;
-    this.node = firstNode;
+    this.claimWait = claimWait;
+  }
+
+  /** Returns how long this connection's claims wait for a task. */
+  Duration claimWait() {
+    return claimWait;
   }
 
   /** Returns the body of a 200, or fails with that of a final refusal. */
@@ -79,7 +86,7 @@ final class HttpConnection {
   }
 
   private void attempt() {
-    deadline = loop.schedule(this::failOver, PATIENCE_MILLIS, MILLISECONDS);
+    deadline = loop.schedule(this::failOver, PATIENCE_MILLIS + claimWait.toMillis(), MILLISECONDS);
     if (channel != null) {
       write(channel);
       return;

@@ -10,6 +10,7 @@ import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.viewq.server.config.Address;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -25,16 +26,29 @@ public final class HttpConnector implements Connector {
 
   public HttpConnector(
       List<Address> addresses, Credentials credentials, int connections, int threads) {
+    this(
+        IntStream.range(0, connections).mapToObj(i -> startingAt(i, addresses)).toList(),
+        credentials,
+        Duration.ZERO,
+        threads);
+  }
+
+  /**
+   * Has a connection for each route.
+   *
+   * @param routes each lists the nodes that a connection tries, in turn
+   * @param claimWait how long a claim waits for a task
+   */
+  public HttpConnector(
+      List<List<Address>> routes, Credentials credentials, Duration claimWait, int threads) {
     this.credentials = credentials;
     this.tls = credentials.nettyTls();
-    List<InetSocketAddress> nodes =
-        addresses.stream().map(node -> new InetSocketAddress(node.host(), node.port())).toList();
     loops =
         new MultiThreadIoEventLoopGroup(
             threads, new DefaultThreadFactory("fleet-http", true), NioIoHandler.newFactory());
     this.connections =
-        IntStream.range(0, connections)
-            .mapToObj(i -> new HttpConnection(loops.next(), nodes, i % nodes.size(), tls))
+        routes.stream()
+            .map(route -> new HttpConnection(loops.next(), resolve(route), claimWait, tls))
             .toList();
   }
 
@@ -50,5 +64,15 @@ public final class HttpConnector implements Connector {
   public void close() {
     var _ = loops.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
     ReferenceCountUtil.release(tls);
+  }
+
+  private static List<Address> startingAt(int first, List<Address> nodes) {
+    return IntStream.range(first, first + nodes.size())
+        .mapToObj(i -> nodes.get(i % nodes.size()))
+        .toList();
+  }
+
+  private static List<InetSocketAddress> resolve(List<Address> nodes) {
+    return nodes.stream().map(node -> new InetSocketAddress(node.host(), node.port())).toList();
   }
 }

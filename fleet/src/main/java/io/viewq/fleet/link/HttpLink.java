@@ -47,9 +47,12 @@ final class HttpLink implements Link {
   @Override
   public CompletableFuture<Answer> send(Operation operation) {
     String path = zonePath + operation.verb().name().toLowerCase(Locale.ROOT);
+    ObjectNode request = encode(operation);
+    if (operation instanceof Operation.Claim && connection.claimWait().isPositive()) {
+      request.put("wait_ms", connection.claimWait().toMillis());
+    }
     return connection
-        .call(
-            post(path, session + ":" + lastSeq.incrementAndGet(), encode(operation)), authorization)
+        .call(post(path, session + ":" + lastSeq.incrementAndGet(), request), authorization)
         .thenApply(body -> decode(operation, JSON.readTree(body)));
   }
 

@@ -47,8 +47,9 @@ final class Site {
     List<String> queues =
         IntStream.range(0, workload.queues()).mapToObj(i -> run + "q" + i).toList();
     double locked = workload.mix().locked();
-    for (int count : workload.devicesByZone()) {
-      String name = "fleet-" + (zones.size() + 1);
+    for (Map.Entry<String, Integer> share : workload.devicesByZone().entrySet()) {
+      String name = share.getKey();
+      int count = share.getValue();
       int locks = 1 + (int) (LOCKS_PER_HOLDER * locked * count);
       Catalog catalog = new Catalog(run + name + "-", workload.payloadBytes(), locked, locks);
       zones.add(new Zone(name, new Ledger(name, catalog, violations), queues, count));

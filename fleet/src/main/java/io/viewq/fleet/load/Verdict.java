@@ -4,6 +4,7 @@ import io.viewq.fleet.check.Violation;
 import io.viewq.fleet.link.Counts;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What the checks found over a fleet's whole life.
@@ -13,6 +14,16 @@ import java.util.List;
  * @param tasks what became of the tasks, by the fleet's own records
  */
 public record Verdict(long violations, List<Violation> examples, long unsent, Counts tasks) {
+  public static final Verdict NONE = new Verdict(0, List.of(), 0, Counts.ZERO);
+
+  public Verdict plus(Verdict other) {
+    return new Verdict(
+        violations + other.violations,
+        Stream.concat(examples.stream(), other.examples.stream()).toList(),
+        unsent + other.unsent,
+        tasks.plus(other.tasks));
+  }
+
   public boolean passed() {
     return violations == 0 && unsent == 0;
   }

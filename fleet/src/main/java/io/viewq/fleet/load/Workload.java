@@ -1,6 +1,8 @@
 package io.viewq.fleet.load;
 
 import io.viewq.protocol.Limits;
+import java.util.LinkedHashMap;
+import java.util.Map;
 
 /**
  * What a fleet is made of and what its devices do.
@@ -38,19 +40,25 @@ public record Workload(
         "a payload must have from 2 to " + Limits.PAYLOAD_BYTES + " bytes");
   }
 
+  /** Returns the same work for a fleet of another size. */
+  public Workload resized(int newDevices, long newBacklog) {
+    return new Workload(
+        newDevices, Math.min(zones, newDevices), queues, skew, payloadBytes, newBacklog, mix);
+  }
+
   /** Gives each zone one device, and deals the rest by the Zipf law, most to the first zone. */
-  int[] devicesByZone() {
+  public Map<String, Integer> devicesByZone() {
     double[] cumulative = new double[zones];
     double total = 0;
     for (int zone = 0; zone < zones; zone++) {
       total += Math.pow(zone + 1, -skew);
       cumulative[zone] = total;
     }
-    int[] counts = new int[zones];
+    Map<String, Integer> counts = new LinkedHashMap<>();
     int dealt = 0;
     for (int zone = 0; zone < zones; zone++) {
       int upToHere = (int) Math.round(cumulative[zone] / total * (devices - zones));
-      counts[zone] = 1 + upToHere - dealt;
+      counts.put("fleet-" + (zone + 1), 1 + upToHere - dealt);
       dealt = upToHere;
     }
     return counts;

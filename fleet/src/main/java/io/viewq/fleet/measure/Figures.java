@@ -26,7 +26,7 @@ public record Figures(
   /** Percentiles of waits, to three significant digits. */
   public record Waits(
       long count, double p50Millis, double p99Millis, double p999Millis, double longestMillis) {
-    static Waits of(Histogram micros) {
+    public static Waits of(Histogram micros) {
       return new Waits(
           micros.getTotalCount(),
           micros.getValueAtPercentile(50) / 1e3,

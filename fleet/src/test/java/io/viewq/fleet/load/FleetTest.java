@@ -101,7 +101,9 @@ class FleetTest {
 
   @Test
   void dealsDevicesByTheZipfLaw() {
-    int[] devices = new Workload(40_000, 256, 1, 1, 50, 0, WORKLOAD.mix()).devicesByZone();
+    int[] devices =
+        new Workload(40_000, 256, 1, 1, 50, 0, WORKLOAD.mix())
+            .devicesByZone().values().stream().mapToInt(Integer::intValue).toArray();
 
     assertThat(Arrays.stream(devices).sum()).isEqualTo(40_000);
     assertThat(devices[0] / (double) devices[9]).isBetween(9.9, 10.1);

@@ -59,8 +59,8 @@ class NodePagesTest {
     HttpSocket client = node.http();
     String follower =
         """
-        "group":4,"role":"follower","view":{"id":2,"members":["n1","n2"],"sequencer":"n2"},
-        "delivered":9,"digest":"ffffffffffffffff","ready":true""";
+        "group":4,"role":"follower","view":{"id":2,"members":["n1","n2"],"sequencer":"n2",
+        "cause":"founded"},"delivered":9,"digest":"ffffffffffffffff","ready":true""";
 
     assertThat(client.get("/v1/node").body())
         .isEqualToIgnoringWhitespace(
@@ -72,8 +72,8 @@ class NodePagesTest {
     assertThat(client.get("/v1/node/groups/4").body())
         .isEqualToIgnoringWhitespace(
             """
-            {%s,"views":[{"id":2,"members":["n1","n2"],"sequencer":"n2","position":7,
-                          "reason":"founded","digest":"00000000000000ab"}]}"""
+            {%s,"views":[{"id":2,"members":["n1","n2"],"sequencer":"n2","cause":"founded",
+                          "position":7,"reason":"founded","digest":"00000000000000ab"}]}"""
                 .formatted(follower));
     assertThat(client.get("/v1/node/groups/5").error()).isEqualTo("404 not_found");
   }

@@ -172,7 +172,8 @@ final class NodePages {
   private static void view(JsonWriter json, View view) {
     json.put("id", view.id())
         .strings("members", view.members())
-        .put("sequencer", view.sequencer().toString());
+        .put("sequencer", view.sequencer().toString())
+        .put("cause", view.cause());
   }
 
   private static String nameOf(int node) {

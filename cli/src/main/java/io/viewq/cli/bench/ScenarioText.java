@@ -1,0 +1,64 @@
+package io.viewq.cli.bench;
+
+import io.viewq.fleet.stage.Outcome;
+import io.viewq.fleet.stage.Score;
+import io.viewq.fleet.stage.Setup;
+import java.io.PrintWriter;
+import java.text.DecimalFormat;
+import java.util.stream.Collectors;
+
+/** Prints a scenario's report for people. */
+record ScenarioText(PrintWriter out) {
+  void print(ScenarioReport report) {
+    Setup setup = report.setup();
+    Outcome outcome = report.outcome();
+    out.println();
+    row("scenario", report.scenario() + (report.tls() ? ", with TLS" : ", without TLS"));
+    row(
+        "load",
+        "%,d operations a second; %,d devices in %,d zones"
+            .formatted(setup.rate(), setup.workload().devices(), setup.workload().zones()));
+    row(
+        "connections",
+        "%,d open after the warm-up, from %,d %s in %d processes"
+            .formatted(
+                outcome.connections(),
+                setup.access().connections(),
+                setup.access().http() ? "HTTP clients" : "Java clients",
+                outcome.drivers()));
+    out.println();
+    outcome.scores().forEach(this::score);
+    out.println();
+    row("targets", report.metTargets() ? "all met" : "MISSED");
+    row(
+        "check",
+        report.passed()
+            ? "passed: all %,d answers were right".formatted(outcome.operations())
+            : "FAILED");
+    outcome.complaints().forEach(complaint -> out.println("  " + complaint));
+  }
+
+  private void score(Score score) {
+    out.printf(
+        "%s: %s%n",
+        score.name(),
+        score.values().stream().map(ScenarioText::number).collect(Collectors.joining("  ")));
+    for (Score.Target target : score.targets()) {
+      out.printf(
+          "  %-8s%s %s; target %s %s%n",
+          target.met() ? "met" : "MISSED",
+          target.bound() == Score.Bound.MEDIAN_AT_MOST ? "median" : "worst",
+          target.measured() == null ? "not measured" : number(target.measured()),
+          target.bound() == Score.Bound.ALL_AT_LEAST ? "at least" : "at most",
+          number(target.limit()));
+    }
+  }
+
+  private static String number(double value) {
+    return new DecimalFormat(Math.abs(value) < 10 ? "0.##" : "#,##0.#").format(value);
+  }
+
+  private void row(String label, String text) {
+    out.printf("%-14s%s%n", label, text);
+  }
+}

@@ -1,0 +1,85 @@
+package io.viewq.fleet.link;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.viewq.fleet.FleetException;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * One native connection to one node. Unlike the Java client it never retries, routes or holds back,
+ * so it shows exactly what the node does with each request.
+ */
+public final class Pipeline {
+  private final Channel channel;
+  private final AtomicLong lastId = new AtomicLong();
+  private final Map<Long, CompletableFuture<Reply>> unanswered = new ConcurrentHashMap<>();
+
+  Pipeline(Channel channel) {
+    this.channel = channel;
+    channel.pipeline().addLast(new Replies());
+  }
+
+  /** The future completes on an I/O thread, and fails only if the connection is lost. */
+  public CompletableFuture<Reply> send(Request.Builder request) {
+    long id = lastId.incrementAndGet();
+    CompletableFuture<Reply> reply = new CompletableFuture<>();
+    unanswered.put(id, reply);
+    byte[] frame = request.setId(id).build().toByteArray();
+    ByteBuf bytes = channel.alloc().buffer(Integer.BYTES + frame.length);
+    var _ =
+        channel.writeAndFlush(
+            bytes.writeInt(frame.length).writeBytes(frame), channel.voidPromise());
+    if (!channel.isActive()) {
+      failAll();
+    }
+    return reply;
+  }
+
+  /** Whether the node is taking requests as fast as they are sent. */
+  public boolean hasRoom() {
+    return channel.isWritable();
+  }
+
+  /** Runs a task on the connection's thread each millisecond, until it is cancelled. */
+  public Future<?> everyMillisecond(Runnable task) {
+    return channel.eventLoop().scheduleWithFixedDelay(task, 0, 1, MILLISECONDS);
+  }
+
+  private void failAll() {
+    FleetException lost = new FleetException("lost the connection to " + channel.remoteAddress());
+    unanswered.values().forEach(reply -> reply.completeExceptionally(lost));
+    unanswered.values().removeIf(CompletableFuture::isDone);
+  }
+
+  private final class Replies extends SimpleChannelInboundHandler<ByteBuf> {
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf frame)
+        throws InvalidProtocolBufferException {
+      Reply reply = Reply.parseFrom(ByteBufUtil.getBytes(frame));
+      requireNonNull(unanswered.remove(reply.getId())).complete(reply);
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      failAll();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      var _ = context.close();
+    }
+  }
+}

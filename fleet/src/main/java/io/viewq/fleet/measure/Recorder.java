@@ -1,0 +1,82 @@
+package io.viewq.fleet.measure;
+
+import io.viewq.fleet.measure.Figures.Interval;
+import io.viewq.fleet.measure.Figures.Waits;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.HdrHistogram.Histogram;
+
+/** Folds a fleet's samples into a timeline, and into the watches that are open. Thread-safe. */
+public final class Recorder implements Consumer<Sample> {
+  private static final int SIGNIFICANT_DIGITS = 3;
+
+  private final long originNanos = System.nanoTime();
+  private final long originMillis = System.currentTimeMillis();
+  private final Timeline timeline = new Timeline();
+  private final List<Watch> watches = new ArrayList<>();
+  private long answered;
+
+  /** Gathers the waits of the operations that are unanswered at any time while it runs. */
+  public final class Watch {
+    private final Predicate<Sample> filter;
+    private final Histogram micros = new Histogram(SIGNIFICANT_DIGITS);
+    private final long startNanos = System.nanoTime();
+    private volatile long endNanos = Long.MAX_VALUE;
+
+    private Watch(Predicate<Sample> filter) {
+      this.filter = filter;
+    }
+
+    /** Takes no operation that is due after the returned time, but still awaits earlier ones. */
+    public long stop() {
+      endNanos = System.nanoTime();
+      return endNanos;
+    }
+
+    /** Call this once all that was due before the stop has been answered. */
+    public Waits close() {
+      synchronized (Recorder.this) {
+        watches.remove(this);
+        return Waits.of(micros);
+      }
+    }
+
+    private void record(Sample sample) {
+      if (sample.answeredNanos() >= startNanos
+          && sample.dueNanos() < endNanos
+          && filter.test(sample)) {
+        micros.recordValue((sample.answeredNanos() - sample.dueNanos()) / 1_000);
+      }
+    }
+  }
+
+  public synchronized Watch watch(Predicate<Sample> filter) {
+    watches.add(new Watch(filter));
+    return watches.getLast();
+  }
+
+  @Override
+  public synchronized void accept(Sample sample) {
+    answered++;
+    long waitMicros = (sample.answeredNanos() - sample.dueNanos()) / 1_000;
+    timeline.record(
+        wallMillis(sample.dueNanos()), wallMillis(sample.answeredNanos()), waitMicros / 1e3);
+    for (Watch watch : watches) {
+      watch.record(sample);
+    }
+  }
+
+  public synchronized long answered() {
+    return answered;
+  }
+
+  public synchronized List<Interval> timelineSince(long wallMillis) {
+    return timeline.since(wallMillis);
+  }
+
+  private long wallMillis(long nanos) {
+    return originMillis + (nanos - originNanos) / 1_000_000;
+  }
+}

@@ -1,0 +1,98 @@
+package io.viewq.fleet.scenario;
+
+import io.viewq.fleet.cluster.LocalNode;
+import io.viewq.fleet.link.Pipeline;
+import io.viewq.fleet.link.Pipelines;
+import io.viewq.fleet.stage.Producer;
+import io.viewq.fleet.stage.Stage;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Write;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** Enqueues that are sent all at once through several nodes, an ordered session on each. */
+final class Backlog implements AutoCloseable {
+  private record Sender(
+      Producer producer, List<Request.Builder> requests, List<CompletableFuture<Reply>> replies) {}
+
+  private final Stage stage;
+  private final Pipelines pipelines;
+  private final List<Sender> senders = new ArrayList<>();
+  private final List<Instant> sendTimes = new ArrayList<>();
+
+  Backlog(Stage stage, String zone, List<LocalNode> nodes, int messages)
+      throws IOException, InterruptedException {
+    this.stage = stage;
+    pipelines = new Pipelines(stage.credentials(), nodes.size());
+    for (LocalNode node : nodes) {
+      Pipeline pipeline = pipelines.open(node.address());
+      Producer producer = new Producer(pipeline, zone, stage.setup().workload());
+      List<Request.Builder> requests =
+          Stream.generate(() -> afterTheLast(producer.enqueue()))
+              .limit(Math.ceilDiv(messages, nodes.size()))
+              .toList();
+      senders.add(new Sender(producer, requests, new ArrayList<>()));
+    }
+  }
+
+  void send() {
+    for (int i = 0; i < senders.getFirst().requests().size(); i++) {
+      for (Sender sender : senders) {
+        sender.replies().add(sender.producer().pipeline().send(sender.requests().get(i)));
+        sendTimes.add(Instant.now());
+      }
+    }
+  }
+
+  long sentBefore(Instant time) {
+    return sendTimes.stream().filter(time::isAfter).count();
+  }
+
+  /** Returns when the last answer came. */
+  Instant awaitAnswers() throws IOException, InterruptedException {
+    for (Sender sender : senders) {
+      for (CompletableFuture<Reply> reply : sender.replies()) {
+        Stage.await("the backlog's answers", reply);
+      }
+    }
+    return Instant.now();
+  }
+
+  long refused() {
+    return senders.stream().flatMap(Backlog::replies).filter(Reply::hasFailure).count();
+  }
+
+  /** Checks that each sender's messages were applied once each, in the order of sending. */
+  void audit() throws IOException, InterruptedException {
+    for (Sender sender : senders) {
+      List<Long> positions =
+          replies(sender).filter(Reply::hasEnqueued).map(Reply::getPosition).toList();
+      stage.check(
+          positions.equals(positions.stream().sorted().distinct().toList()),
+          "the backlog was applied out of order");
+      long tasks = sender.producer().countTasks();
+      stage.check(
+          tasks >= positions.size() && tasks <= sender.requests().size(),
+          "a queue has %,d tasks after %,d enqueues".formatted(tasks, positions.size()));
+    }
+  }
+
+  @Override
+  public void close() {
+    pipelines.close();
+  }
+
+  private static Stream<Reply> replies(Sender sender) {
+    return sender.replies().stream().map(CompletableFuture::join);
+  }
+
+  private static Request.Builder afterTheLast(Request.Builder request) {
+    Write write = request.getWrite();
+    return request.setWrite(write.toBuilder().setAfter(write.getSeq() - 1));
+  }
+}

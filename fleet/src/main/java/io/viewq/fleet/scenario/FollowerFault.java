@@ -1,0 +1,53 @@
+package io.viewq.fleet.scenario;
+
+import io.viewq.fleet.cluster.LocalNode;
+import io.viewq.fleet.cluster.SlowDisk;
+import io.viewq.fleet.measure.Figures.Waits;
+import io.viewq.fleet.measure.Sample;
+import io.viewq.fleet.stage.Gauge;
+import io.viewq.fleet.stage.Script;
+import io.viewq.fleet.stage.Stage;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.function.Predicate;
+
+/** A node that does not sequence the busiest group fails, which that group should not notice. */
+enum FollowerFault implements Script {
+  KILLED,
+  SLOW_DISK;
+
+  private static final int SLOW_WRITES_PER_SECOND = 20;
+
+  @Override
+  public void play(Stage stage) throws IOException, InterruptedException {
+    Gauge slowdown = stage.gauge("the group's p99, times normal").atMost(1.5);
+    stage.startFleet();
+    Duration length = stage.setup().duration();
+    int group = stage.groups().busiest();
+    // The group's Java clients all talk to its sequencer, so none of them is on the follower.
+    LocalNode follower = stage.groups().replicasOf(group).getLast();
+    Predicate<Sample> inGroup = sample -> sample.group() == group;
+    stage.trials(
+        trial -> {
+          Waits normal = stage.waitsDuring(inGroup, () -> Thread.sleep(length));
+          Waits faulty = stage.waitsDuring(inGroup, () -> harm(trial.harm(follower), length));
+          stage.gauge("normal p99, ms").record(normal.p99Millis());
+          stage.gauge("p99 during the fault, ms").record(faulty.p99Millis());
+          slowdown.record(faulty.p99Millis() / normal.p99Millis());
+        });
+  }
+
+  private void harm(LocalNode follower, Duration length) throws IOException, InterruptedException {
+    switch (this) {
+      case KILLED -> {
+        follower.kill();
+        Thread.sleep(length);
+      }
+      case SLOW_DISK -> {
+        try (SlowDisk _ = new SlowDisk(follower, SLOW_WRITES_PER_SECOND)) {
+          Thread.sleep(length);
+        }
+      }
+    }
+  }
+}

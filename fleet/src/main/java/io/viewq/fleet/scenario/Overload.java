@@ -1,0 +1,67 @@
+package io.viewq.fleet.scenario;
+
+import io.viewq.fleet.link.Pipelines;
+import io.viewq.fleet.measure.Figures.Waits;
+import io.viewq.fleet.stage.Flood;
+import io.viewq.fleet.stage.Script;
+import io.viewq.fleet.stage.Setup;
+import io.viewq.fleet.stage.Stage;
+import java.io.IOException;
+import java.time.Duration;
+
+/** Three times the load that the cluster can take. Its capacity is measured first. */
+final class Overload implements Script {
+  private static final int FACTOR = 3;
+  private static final Duration RECOVERY = Duration.ofSeconds(2);
+  private static final int SAMPLES_PER_DURATION = 6;
+
+  @Override
+  public void play(Stage stage) throws IOException, InterruptedException {
+    stage.startFleet();
+    Setup setup = stage.setup();
+    Duration sample = setup.duration().dividedBy(SAMPLES_PER_DURATION);
+    stage.trials(
+        trial -> {
+          try (Pipelines pipelines = new Pipelines(stage.credentials(), setup.access().threads())) {
+            Flood flood = new Flood(stage, pipelines);
+            // The first round warms up the code that only a saturated node runs.
+            flood.saturate(sample);
+            double capacity = servedPerSecond(stage, flood, () -> flood.saturate(sample));
+            stage.gauge("capacity, operations a second").record(capacity);
+            Thread.sleep(RECOVERY);
+            Waits normal = stage.waitsDuring(() -> Thread.sleep(sample));
+
+            double extra = FACTOR * capacity - setup.rate();
+            double served =
+                servedPerSecond(stage, flood, () -> flood.offer(extra, setup.duration()));
+            Thread.sleep(RECOVERY);
+            Waits after = stage.waitsDuring(() -> Thread.sleep(sample));
+
+            stage.gauge("served, % of capacity").atLeast(80).record(100 * served / capacity);
+            scoreRefusals(stage, flood);
+            stage.gauge("normal p99, ms").record(normal.p99Millis());
+            stage
+                .gauge("p99 from 2 s later, times normal")
+                .atMost(2)
+                .record(after.p99Millis() / normal.p99Millis());
+            stage.gauge("view changes").atMost(0).count(trial.countViewChanges());
+            flood.audit(stage);
+          }
+        });
+  }
+
+  private static double servedPerSecond(Stage stage, Flood flood, Stage.Action load)
+      throws IOException, InterruptedException {
+    long before = flood.served() + stage.answered();
+    long startNanos = System.nanoTime();
+    load.run();
+    return (flood.served() + stage.answered() - before) * 1e9 / (System.nanoTime() - startNanos);
+  }
+
+  private static void scoreRefusals(Stage stage, Flood flood) {
+    stage.gauge("refused").atLeast(1).count(flood.refusals().count());
+    stage.gauge("p99 of a refusal, ms").atMost(100).record(flood.refusals().p99Millis());
+    stage.gauge("answered outcome_unknown").atMost(0).count(flood.undecided());
+    stage.gauge("not sent, as the node was not reading").count(flood.unsent());
+  }
+}

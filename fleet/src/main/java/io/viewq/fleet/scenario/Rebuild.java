@@ -1,0 +1,114 @@
+package io.viewq.fleet.scenario;
+
+import io.viewq.fleet.cluster.Inspector;
+import io.viewq.fleet.cluster.LocalNode;
+import io.viewq.fleet.link.Pipeline;
+import io.viewq.fleet.link.Pipelines;
+import io.viewq.fleet.measure.Figures.Waits;
+import io.viewq.fleet.stage.Groups;
+import io.viewq.fleet.stage.Producer;
+import io.viewq.fleet.stage.Script;
+import io.viewq.fleet.stage.Stage;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A node that holds 20 million tasks and a full window of results is wiped. Each group picks its
+ * donor at random, so any other node is the donor of some; one is killed halfway.
+ */
+final class Rebuild implements Script {
+  static final long TASKS = 20_000_000;
+
+  private static final Duration LIMIT = Duration.ofMinutes(15);
+  private static final int LONGEST_FAILOVER_MILLIS = 500;
+
+  private record Original(Request.Builder request, Reply reply) {}
+
+  @Override
+  public void play(Stage stage) throws IOException, InterruptedException {
+    stage.startFleet();
+    List<LocalNode> replicas = stage.groups().replicasOf(stage.groups().busiest());
+    LocalNode wiped = replicas.getLast();
+    LocalNode donor = replicas.get(1);
+    // Results from the middle of the window are long out of memory, and outlast a slow rebuild.
+    Duration half = stage.setup().duration().dividedBy(2);
+    stage.trials(
+        trial -> {
+          try (Pipelines pipelines = new Pipelines(stage.credentials(), 1)) {
+            Thread.sleep(half);
+            List<Original> originals = enqueueInEachGroup(stage, pipelines.open(wiped.address()));
+            Waits normal = stage.waitsDuring(() -> Thread.sleep(half));
+            long storeBytes = wiped.storeBytes("*");
+            trial.kill(wiped);
+            wiped.wipe();
+            Waits meanwhile =
+                stage.waitsDuring(() -> rebuild(stage, wiped, trial.harm(donor), storeBytes));
+            score(stage, normal, meanwhile);
+            replay(stage, originals, pipelines.open(wiped.address()));
+          }
+        });
+  }
+
+  private static void rebuild(Stage stage, LocalNode wiped, LocalNode donor, long storeBytes)
+      throws IOException, InterruptedException {
+    Inspector inspector = stage.inspector();
+    int groups = stage.cluster().config().groups();
+    Instant start = Instant.now();
+    wiped.start();
+    Stage.await(
+        "half of the rebuild",
+        LIMIT,
+        () ->
+            2 * wiped.storeBytes("*") > storeBytes
+                || 2 * inspector.countReadyGroups(wiped.address()) >= groups);
+    donor.kill();
+    int left = groups - inspector.countReadyGroups(wiped.address());
+    Stage.await("the rebuild", LIMIT, () -> inspector.isReady(wiped.address()));
+    double seconds = Duration.between(start, Instant.now()).toMillis() / 1e3;
+    stage.gauge("votes again after, s").atMost(60).record(seconds);
+    stage.gauge("its store before the wipe, MiB").count(storeBytes >> 20);
+    stage.gauge("groups still to rebuild when the donor died").count(left);
+  }
+
+  private static void score(Stage stage, Waits normal, Waits meanwhile) {
+    stage.gauge("normal p99, ms").record(normal.p99Millis());
+    stage
+        .gauge("p99 meanwhile, times normal")
+        .atMost(2)
+        .record(meanwhile.p99Millis() / normal.p99Millis());
+    stage
+        .gauge("longest wait meanwhile, ms")
+        .atMost(LONGEST_FAILOVER_MILLIS)
+        .record(meanwhile.longestMillis());
+  }
+
+  private static List<Original> enqueueInEachGroup(Stage stage, Pipeline pipeline)
+      throws IOException, InterruptedException {
+    Groups groups = stage.groups();
+    List<Original> originals = new ArrayList<>();
+    for (int group : groups.inUse()) {
+      Producer producer = new Producer(pipeline, groups.zoneIn(group), stage.setup().workload());
+      Request.Builder request = producer.enqueue();
+      originals.add(new Original(request, producer.call(request)));
+    }
+    return originals;
+  }
+
+  private static void replay(Stage stage, List<Original> originals, Pipeline pipeline)
+      throws IOException, InterruptedException {
+    for (Original original : originals) {
+      Reply again = Stage.await("a replay", pipeline.send(original.request()));
+      stage.check(
+          again.getReplayed()
+              && again.getPosition() == original.reply().getPosition()
+              && again.getEnqueued().equals(original.reply().getEnqueued()),
+          "the rebuilt node did not replay a result in " + original.request().getZone());
+    }
+    stage.gauge("old results asked of it").count(originals.size());
+  }
+}

@@ -1,0 +1,100 @@
+package io.viewq.fleet.scenario;
+
+import io.viewq.fleet.cluster.LocalCluster;
+import io.viewq.fleet.link.Access;
+import io.viewq.fleet.load.Workload;
+import io.viewq.fleet.stage.Script;
+import io.viewq.fleet.stage.Setup;
+import io.viewq.server.config.Durations;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** The scenarios, with their default numbers of trials and durations. */
+@SuppressWarnings("ImmutableEnumChecker") // Scripts keep no state.
+public enum Scenario {
+  SILENT(new Silent(), 20, "10s"),
+  KILLED(new Killed(), 20, "10s"),
+  SIGTERM(Restarts.BUSIEST_SEQUENCER, 20, "1s"),
+  ROLLING_RESTART(Restarts.ALL_IN_TURN, 3, "1s"),
+  FOLLOWER_KILLED(FollowerFault.KILLED, 5, "10s"),
+  FOLLOWER_SLOW_DISK(FollowerFault.SLOW_DISK, 5, "10s"),
+  TWO_SILENT(DoubleFault.BOTH_SILENT, 10, "10s"),
+  SUCCESSOR_KILLED(DoubleFault.SUCCESSOR_KILLED, 10, "10s"),
+  STAMPEDE_SPREAD(Stampede.SPREAD, 3, "2s"),
+  STAMPEDE_ONE_NODE(Stampede.ONE_NODE, 3, "2s"),
+  STAMPEDE_ONE_GROUP(Stampede.ONE_GROUP, 3, "2s"),
+  STAMPEDE_WAITING(Stampede.WAITING, 3, "2s"),
+  FLUSH_BACKLOG(new FlushBacklog(), 5, "2s"),
+  DEDUP_GROWTH(new DedupGrowth(), 1, "30m"),
+  REBUILD(new Rebuild(), 1, "10m"),
+  OVERLOAD(new Overload(), 1, "1m"),
+  WAVE(new Wave(), 3, "1s"),
+  COMING_DUE(new ComingDue(), 3, "30s"),
+  STEADY(Soak.UNDISTURBED, 1, "1h"),
+  PAUSES(Soak.WITH_PAUSES, 1, "1h"),
+  EXTERNAL(new External(), 1, "1m");
+
+  private final Script script;
+  private final int trials;
+  private final Duration duration;
+
+  Scenario(Script script, int trials, String duration) {
+    this.script = script;
+    this.trials = trials;
+    this.duration = Durations.parse(duration);
+  }
+
+  public static Scenario named(String name) {
+    return Stream.of(values())
+        .filter(scenario -> scenario.toString().equals(name))
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException("expected one of " + List.of(values())));
+  }
+
+  public Script script() {
+    return script;
+  }
+
+  public int trials() {
+    return trials;
+  }
+
+  public Duration duration() {
+    return duration;
+  }
+
+  /** Returns the size of the smallest cluster that can survive the scenario. */
+  public int fewestNodes() {
+    return script instanceof DoubleFault || script instanceof Rebuild ? 5 : 3;
+  }
+
+  /** Returns how the fleet connects, which is as asked unless the scenario is about HTTP. */
+  public Access access(Access asked, Workload workload) {
+    return script instanceof Stampede
+        ? new Access(/* http= */ true, workload.devices(), asked.threads())
+        : asked;
+  }
+
+  /** Returns the tasks that a fleet of the given size first enqueues, if the scenario says. */
+  public Optional<Long> backlog(int devices) {
+    return this == REBUILD
+        ? Optional.of(Rebuild.TASKS * devices / Setup.FULL_DEVICES)
+        : Optional.empty();
+  }
+
+  /** Returns the cluster's retry window, which shrinks with a run that is meant to fill it. */
+  public Duration retryWindow(Duration length) {
+    return this == DEDUP_GROWTH
+        ? length.dividedBy(DedupGrowth.WINDOWS)
+        : LocalCluster.Shape.DEFAULT.retryWindow();
+  }
+
+  /** Returns the name on the command line. */
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}

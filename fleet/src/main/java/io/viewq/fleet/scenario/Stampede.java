@@ -1,0 +1,126 @@
+package io.viewq.fleet.scenario;
+
+import io.viewq.client.ViewqClient;
+import io.viewq.fleet.cluster.Inspector.ViewChange;
+import io.viewq.fleet.cluster.LocalNode;
+import io.viewq.fleet.link.Access;
+import io.viewq.fleet.link.HttpConnector;
+import io.viewq.fleet.measure.Figures.Waits;
+import io.viewq.fleet.stage.Groups;
+import io.viewq.fleet.stage.Herd;
+import io.viewq.fleet.stage.Script;
+import io.viewq.fleet.stage.Setup;
+import io.viewq.fleet.stage.Stage;
+import io.viewq.fleet.stage.Trial;
+import io.viewq.protocol.Limits;
+import io.viewq.server.config.Address;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * A node dies with a fifth of the devices on it. Each has a claim under way over HTTP, and retries
+ * it at once on a new connection. The other devices use HTTP too, on the other nodes.
+ */
+enum Stampede implements Script {
+  SPREAD,
+  ONE_NODE,
+  ONE_GROUP,
+  WAITING;
+
+  private static final int HERD = 8_000;
+  private static final Duration TIME_TO_PARK = Duration.ofSeconds(2);
+
+  @Override
+  public void play(Stage stage) throws IOException, InterruptedException {
+    Setup setup = stage.setup();
+    LocalNode victim = stage.groups().busiestSequencer();
+    int others = setup.workload().devices() - setup.scaled(HERD);
+    stage.startFleet(
+        survivors(stage),
+        setup.workload().resized(others, setup.workload().backlog()),
+        new Access(/* http= */ true, others, setup.access().threads()));
+    stage.trials(
+        trial -> {
+          try (ViewqClient client = stage.cluster().client();
+              Herd herd = new Herd(stage, connector(stage, victim))) {
+            for (Map.Entry<String, Integer> zone : zones(stage).entrySet()) {
+              herd.add(client, zone.getKey(), zone.getValue());
+            }
+            prepare(herd);
+            Waits waits = stage.waitsDuring(() -> stampede(stage, herd, trial.harm(victim)));
+            stage.gauge("other devices' p99, ms").atMost(50).record(waits.p99Millis());
+            herd.audit();
+          }
+          countFlushes(stage, trial, victim);
+        });
+  }
+
+  private void prepare(Herd herd) throws IOException, InterruptedException {
+    if (this == WAITING) {
+      herd.claim();
+      Thread.sleep(TIME_TO_PARK);
+    } else {
+      herd.enqueue();
+    }
+  }
+
+  private void stampede(Stage stage, Herd herd, LocalNode victim)
+      throws IOException, InterruptedException {
+    Instant death = Instant.now();
+    victim.killWithoutWaiting();
+    if (this == WAITING) {
+      herd.enqueue();
+    } else {
+      herd.claim();
+    }
+    herd.awaitAnswers();
+    stage
+        .gauge("all answered after, ms")
+        .atMost(stage.cluster().config().isSecure() ? 2_000 : 1_000)
+        .count(Duration.between(death, Instant.now()).toMillis());
+    Thread.sleep(Duration.between(Instant.now(), death.plus(stage.setup().duration())));
+  }
+
+  /** Each device starts on the victim, and has one other node to turn to. */
+  private HttpConnector connector(Stage stage, LocalNode victim) {
+    List<Address> refuges = this == ONE_NODE ? survivors(stage).subList(0, 1) : survivors(stage);
+    List<List<Address>> routes =
+        IntStream.range(0, stage.setup().scaled(HERD))
+            .mapToObj(device -> List.of(victim.address(), refuges.get(device % refuges.size())))
+            .toList();
+    Duration wait = Duration.ofMillis(this == WAITING ? Limits.WAIT_MILLIS : 0);
+    return new HttpConnector(routes, stage.credentials(), wait, stage.setup().access().threads());
+  }
+
+  private Map<String, Integer> zones(Stage stage) {
+    int devices = stage.setup().scaled(HERD);
+    return this == ONE_GROUP
+        ? Map.of(stage.groups().zoneIn(stage.groups().busiest()), devices)
+        : stage.setup().workload().resized(devices, 0).devicesByZone();
+  }
+
+  private static List<Address> survivors(Stage stage) {
+    Groups groups = stage.groups();
+    return groups.allBut(groups.busiestSequencer()).stream().map(LocalNode::address).toList();
+  }
+
+  private static void countFlushes(Stage stage, Trial trial, LocalNode victim)
+      throws InterruptedException {
+    long most = 0;
+    long elsewhere = 0;
+    for (Map.Entry<Integer, List<ViewChange>> group : trial.viewChanges().entrySet()) {
+      long flushes = group.getValue().stream().filter(ViewChange::isFlush).count();
+      if (stage.groups().sequencerOf(group.getKey()).equals(victim)) {
+        most = Math.max(most, flushes);
+      } else {
+        elsewhere += flushes;
+      }
+    }
+    stage.gauge("most flushes in a group that it sequenced").atMost(1).count(most);
+    stage.gauge("flushes in other groups").atMost(0).count(elsewhere);
+  }
+}

@@ -1,0 +1,107 @@
+package io.viewq.fleet.stage;
+
+import io.viewq.client.ViewqClient;
+import io.viewq.fleet.link.Answer;
+import io.viewq.fleet.link.HttpConnector;
+import io.viewq.fleet.link.Link;
+import io.viewq.fleet.link.Operation;
+import io.viewq.protocol.Limits;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+
+/**
+ * HTTP devices that are all connected to one node, and each claim one task. There are as many tasks
+ * as devices, so each device must get one, and no two the same.
+ */
+public final class Herd implements AutoCloseable {
+  private static final int SESSIONS_AT_A_TIME = 500;
+
+  private record Pen(Bulk tasks, List<Link> devices) {}
+
+  private final Stage stage;
+  private final HttpConnector connector;
+  private final List<Pen> pens = new ArrayList<>();
+  private final Map<Pen, List<CompletableFuture<Answer>>> claims = new IdentityHashMap<>();
+
+  /** Takes over a connector that has a connection for each device. */
+  public Herd(Stage stage, HttpConnector connector) {
+    this.stage = stage;
+    this.connector = connector;
+  }
+
+  /** Connects devices, and opens their sessions in a zone. */
+  public void add(ViewqClient client, String zone, int devices)
+      throws IOException, InterruptedException {
+    Pen pen = new Pen(new Bulk(client, zone, stage.setup().workload()), new ArrayList<>());
+    while (pen.devices().size() < devices) {
+      int first = pen.devices().size();
+      List<CompletableFuture<Link>> opening =
+          IntStream.range(first, Math.min(devices, first + SESSIONS_AT_A_TIME))
+              .mapToObj(device -> connector.open(zone, pen.tasks().queue() + "-" + device))
+              .toList();
+      for (CompletableFuture<Link> link : opening) {
+        pen.devices().add(Stage.await("a session", link));
+      }
+    }
+    pens.add(pen);
+  }
+
+  /** Enqueues a task for each device, in all zones at once. */
+  public void enqueue() throws IOException, InterruptedException {
+    List<Future<?>> batches = new ArrayList<>();
+    for (Pen pen : pens) {
+      for (int left = pen.devices().size(); left > 0; left -= Limits.TASKS_PER_REQUEST) {
+        batches.add(pen.tasks().start(Math.min(left, Limits.TASKS_PER_REQUEST), Instant.now()));
+      }
+    }
+    for (Future<?> batch : batches) {
+      Stage.await("the herd's tasks", batch);
+    }
+  }
+
+  /** Has each device send its claim, and returns at once. */
+  public void claim() {
+    for (Pen pen : pens) {
+      Operation claim = new Operation.Claim(pen.tasks().queue());
+      claims.put(pen, pen.devices().stream().map(device -> device.send(claim)).toList());
+    }
+  }
+
+  public void awaitAnswers() throws IOException, InterruptedException {
+    for (List<CompletableFuture<Answer>> answers : claims.values()) {
+      for (CompletableFuture<Answer> answer : answers) {
+        Stage.await("the herd's answers", answer);
+      }
+    }
+  }
+
+  /** Call this once all are answered. */
+  public void audit() {
+    claims.forEach(
+        (pen, answers) -> {
+          long distinct =
+              answers.stream()
+                  .map(CompletableFuture::join)
+                  .filter(answer -> answer.tookEffect() && answer.tasks().size() == 1)
+                  .map(answer -> answer.tasks().getFirst().id())
+                  .distinct()
+                  .count();
+          stage.check(
+              distinct == pen.devices().size(),
+              "%,d devices of the herd got %,d different tasks"
+                  .formatted(pen.devices().size(), distinct));
+        });
+  }
+
+  @Override
+  public void close() {
+    connector.close();
+  }
+}

@@ -1,0 +1,46 @@
+package io.viewq.fleet.stage;
+
+import io.viewq.fleet.link.Access;
+import io.viewq.fleet.load.Workload;
+import java.time.Duration;
+
+/**
+ * All that decides a scenario's run, apart from its cluster.
+ *
+ * @param rate the fleet's operations a second, in an open loop
+ * @param duration how long the scenario's fault or load lasts
+ */
+public record Setup(
+    Workload workload, Access access, int rate, int trials, Duration warmup, Duration duration) {
+  /** The size of the site that the targets are for. */
+  public static final int FULL_DEVICES = 40_000;
+
+  public static final int FULL_RATE = 30_000;
+
+  public Setup {
+    if (rate < 1 || trials < 1 || !duration.isPositive()) {
+      throw new IllegalArgumentException("the rate, the trials and the duration must be above 0");
+    }
+  }
+
+  /** Scales an amount that is meant for a site of the full size to this fleet. */
+  public int scaled(int amount) {
+    return Math.toIntExact(Math.ceilDiv((long) amount * workload.devices(), FULL_DEVICES));
+  }
+
+  /** Returns the setup of one bench that would do the work of two. */
+  public Setup plus(Setup other) {
+    return new Setup(
+        workload.resized(
+            workload.devices() + other.workload.devices(),
+            workload.backlog() + other.workload.backlog()),
+        new Access(
+            access.http(),
+            access.connections() + other.access.connections(),
+            access.threads() + other.access.threads()),
+        rate + other.rate,
+        trials,
+        warmup,
+        duration);
+  }
+}

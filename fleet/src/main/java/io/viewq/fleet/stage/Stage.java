@@ -1,0 +1,224 @@
+package io.viewq.fleet.stage;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.viewq.fleet.FleetException;
+import io.viewq.fleet.cluster.Inspector;
+import io.viewq.fleet.cluster.Launcher;
+import io.viewq.fleet.cluster.LocalCluster;
+import io.viewq.fleet.driver.Drivers;
+import io.viewq.fleet.driver.Order;
+import io.viewq.fleet.link.Access;
+import io.viewq.fleet.link.Credentials;
+import io.viewq.fleet.load.Workload;
+import io.viewq.fleet.measure.Figures.Waits;
+import io.viewq.fleet.measure.Recorder;
+import io.viewq.fleet.measure.Sample;
+import io.viewq.fleet.measure.Timeline;
+import io.viewq.server.config.Address;
+import io.viewq.server.config.Durations;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** A cluster with a fleet at work on it, for the length of one scenario. One thread directs it. */
+public final class Stage {
+  private static final Duration POLL = Duration.ofMillis(200);
+  private static final Duration SETTLE_LIMIT = Duration.ofMinutes(2);
+  // Drivers first enqueue their backlog, and fail by themselves if the cluster stops answering.
+  private static final Duration START_LIMIT = Duration.ofHours(2);
+
+  /** Something that takes time. */
+  public interface Action {
+    void run() throws IOException, InterruptedException;
+  }
+
+  /** Something to wait for. */
+  public interface Condition {
+    boolean holds() throws IOException, InterruptedException;
+  }
+
+  private final Setup setup;
+  private final Venue venue;
+  private final Consumer<String> progress;
+  private final Inspector inspector;
+  private final Drivers drivers = new Drivers();
+  private final Recorder recorder = new Recorder();
+  private final Map<String, Gauge> gauges = new LinkedHashMap<>();
+  private final List<String> complaints = new ArrayList<>();
+  private final List<Long> trialsMillis = new ArrayList<>();
+  private long warmMillis;
+  private long connections;
+
+  private Stage(Setup setup, Venue venue, Consumer<String> progress) {
+    this.setup = setup;
+    this.venue = venue;
+    this.progress = progress;
+    inspector = new Inspector(venue.nodes(), venue.credentials());
+  }
+
+  /** Plays a script on a cluster that is ready. One that breaks off still has an outcome. */
+  public static Outcome play(Script script, Setup setup, Venue venue, Consumer<String> progress)
+      throws IOException, InterruptedException {
+    Stage stage = new Stage(setup, venue, progress);
+    try (Drivers drivers = stage.drivers) {
+      try {
+        script.play(stage);
+      } catch (FleetException e) {
+        stage.complaints.add("the scenario broke off: " + e.getMessage());
+      }
+      stage.complaints.addAll(drivers.stop().complaints());
+    }
+    return stage.outcome();
+  }
+
+  public Setup setup() {
+    return setup;
+  }
+
+  public Credentials credentials() {
+    return venue.credentials();
+  }
+
+  public Inspector inspector() {
+    return inspector;
+  }
+
+  public LocalCluster cluster() {
+    return requireNonNull(venue.local());
+  }
+
+  public Groups groups() {
+    return new Groups(cluster(), setup.workload());
+  }
+
+  /** Starts the whole fleet, and returns when it has warmed up. */
+  public void startFleet() throws IOException, InterruptedException {
+    startFleet(venue.nodes(), setup.workload(), setup.access());
+  }
+
+  public void startFleet(List<Address> nodes, Workload workload, Access access)
+      throws IOException, InterruptedException {
+    if (venue.local() != null) {
+      awaitSettled();
+    }
+    progress.accept(
+        "Opening %,d sessions and enqueueing %,d tasks"
+            .formatted(workload.devices(), workload.backlog()));
+    List<String> names = nodes.stream().map(Address::toString).toList();
+    drivers.start(
+        Launcher.current(),
+        new Order(names, credentials().source(), venue.groups(), workload, access, setup.rate()),
+        recorder);
+    drivers.awaitAnswers(System.nanoTime(), START_LIMIT);
+    progress.accept("Warming up for " + Durations.format(setup.warmup()));
+    Thread.sleep(setup.warmup());
+    // A cold cluster may have fallen behind, which is no part of any trial.
+    drivers.awaitAnswers(System.nanoTime(), SETTLE_LIMIT);
+    connections = inspector.total("viewq_client_connections"::equals);
+    warmMillis = System.currentTimeMillis();
+  }
+
+  /** Plays the steps once for each trial, each time from a whole and settled cluster. */
+  public void trials(Trial.Steps steps) throws IOException, InterruptedException {
+    for (int number = 1; number <= setup.trials(); number++) {
+      progress.accept("Trial %d of %d".formatted(number, setup.trials()));
+      awaitSettled();
+      Trial trial = new Trial(this);
+      markTrial(System.currentTimeMillis());
+      steps.play(trial);
+      trial.restore();
+      gauge("healthy members removed").atMost(0).count(trial.healthyMembersRemoved());
+    }
+  }
+
+  public void markTrial(long wallMillis) {
+    trialsMillis.add(wallMillis);
+  }
+
+  /** Returns the waits of all operations that are unanswered at any time during the action. */
+  public Waits waitsDuring(Action action) throws IOException, InterruptedException {
+    return waitsDuring(_ -> true, action);
+  }
+
+  public Waits waitsDuring(Predicate<Sample> filter, Action action)
+      throws IOException, InterruptedException {
+    Recorder.Watch watch = recorder.watch(filter);
+    action.run();
+    drivers.awaitAnswers(watch.stop(), SETTLE_LIMIT);
+    Waits waits = watch.close();
+    if (waits.count() == 0) {
+      throw new FleetException("no operation fell into a measurement; raise --rate or --duration");
+    }
+    return waits;
+  }
+
+  public List<Double> longestWaitsByTrial() {
+    return Timeline.of(recorder.timelineSince(0)).longestWaitsFrom(trialsMillis);
+  }
+
+  /** Returns how many of the fleet's operations have been answered so far. */
+  public long answered() {
+    return recorder.answered();
+  }
+
+  /** Returns the figure of that name, which the report lists in the order of first use. */
+  public Gauge gauge(String name) {
+    return gauges.computeIfAbsent(name, _ -> new Gauge(name, progress));
+  }
+
+  /** Fails the run, as a wrong answer does, unless something holds. */
+  public void check(boolean holds, String otherwise) {
+    if (!holds) {
+      complaints.add(otherwise);
+    }
+  }
+
+  public static void await(String what, Duration limit, Condition condition)
+      throws IOException, InterruptedException {
+    Instant deadline = Instant.now().plus(limit);
+    while (!condition.holds()) {
+      if (Instant.now().isAfter(deadline)) {
+        throw new FleetException("waited %d s in vain for %s".formatted(limit.toSeconds(), what));
+      }
+      Thread.sleep(POLL);
+    }
+  }
+
+  public static <T> T await(String what, Future<T> result)
+      throws IOException, InterruptedException {
+    try {
+      return result.get(SETTLE_LIMIT.toSeconds(), SECONDS);
+    } catch (ExecutionException | TimeoutException e) {
+      throw new FleetException("waited in vain for " + what + ": " + e, e);
+    }
+  }
+
+  void awaitSettled() throws IOException, InterruptedException {
+    await(
+        "the groups to go back to their preferred sequencers",
+        SETTLE_LIMIT,
+        groups()::haveTheirPreferredSequencers);
+  }
+
+  private Outcome outcome() {
+    return new Outcome(
+        complaints,
+        gauges.values().stream().map(Gauge::score).toList(),
+        recorder.answered(),
+        connections,
+        drivers.count(),
+        trialsMillis,
+        recorder.timelineSince(warmMillis));
+  }
+}
