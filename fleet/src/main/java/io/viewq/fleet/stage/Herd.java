@@ -23,12 +23,11 @@ import java.util.stream.IntStream;
 public final class Herd implements AutoCloseable {
   private static final int SESSIONS_AT_A_TIME = 500;
 
-  private record Pen(Bulk tasks, List<Link> devices) {}
+  private record Pen(Bulk tasks, List<Link> devices, List<CompletableFuture<Answer>> claims) {}
 
   private final Stage stage;
   private final HttpConnector connector;
   private final List<Pen> pens = new ArrayList<>();
-  private final Map<Pen, List<CompletableFuture<Answer>>> claims = new IdentityHashMap<>();
 
   /** Takes over a connector that has a connection for each device. */
   public Herd(Stage stage, HttpConnector connector) {
@@ -39,7 +38,7 @@ public final class Herd implements AutoCloseable {
   /** Connects devices, and opens their sessions in a zone. */
   public void add(ViewqClient client, String zone, int devices)
       throws IOException, InterruptedException {
-    Pen pen = new Pen(new Bulk(client, zone, stage.setup().workload()), new ArrayList<>());
+    Pen pen = new Pen(new Bulk(client, zone, stage.setup().workload()), new ArrayList<>(), new ArrayList<>());
     while (pen.devices().size() < devices) {
       int first = pen.devices().size();
       List<CompletableFuture<Link>> opening =
@@ -70,13 +69,13 @@ public final class Herd implements AutoCloseable {
   public void claim() {
     for (Pen pen : pens) {
       Operation claim = new Operation.Claim(pen.tasks().queue());
-      claims.put(pen, pen.devices().stream().map(device -> device.send(claim)).toList());
+      pen.devices().forEach(device -> pen.claims().add(device.send(claim)));
     }
   }
 
   public void awaitAnswers() throws IOException, InterruptedException {
-    for (List<CompletableFuture<Answer>> answers : claims.values()) {
-      for (CompletableFuture<Answer> answer : answers) {
+    for (Pen pen : pens) {
+      for (CompletableFuture<Answer> answer : pen.claims()) {
         Stage.await("the herd's answers", answer);
       }
     }
@@ -84,10 +83,9 @@ public final class Herd implements AutoCloseable {
 
   /** Call this once all are answered. */
   public void audit() {
-    claims.forEach(
-        (pen, answers) -> {
+for (Pen pen : pens) {
           long distinct =
-              answers.stream()
+              pen.claims().stream()
                   .map(CompletableFuture::join)
                   .filter(answer -> answer.tookEffect() && answer.tasks().size() == 1)
                   .map(answer -> answer.tasks().getFirst().id())
@@ -97,7 +95,7 @@ public final class Herd implements AutoCloseable {
               distinct == pen.devices().size(),
               "%,d devices of the herd got %,d different tasks"
                   .formatted(pen.devices().size(), distinct));
-        });
+}
   }
 
   @Override

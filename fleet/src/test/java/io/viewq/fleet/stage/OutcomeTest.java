@@ -1,0 +1,24 @@
+package io.viewq.fleet.stage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.List;
+import io.viewq.fleet.measure.Figures.Interval;
+import org.junit.jupiter.api.Test;
+class OutcomeTest {
+  @Test
+  void mergingTakesEachTrialsLongestWaitFromAnyBench() {
+    Outcome first = outcome(List.of(), new Interval(1_000, 5, 250), new Interval(2_000, 5, 10));
+    Outcome second =
+        outcome(List.of("wrong"), new Interval(1_000, 7, 20), new Interval(2_100, 7, 400));
+
+    Outcome merged = Outcome.merge(List.of(first, second));
+
+    assertThat(merged.scores().getFirst().values()).containsExactly(250.0, 400.0);
+    assertThat(merged.timeline().getFirst()).isEqualTo(new Interval(1_000, 12, 250));
+    assertThat(merged.complaints()).containsExactly("wrong");
+  }
+
+  private static Outcome outcome(List<String> complaints, Interval... timeline) {
+    return new Outcome(complaints, List.of(), 0, 0, 1, List.of(900L, 1_900L), List.of(timeline));
+  }
+}
