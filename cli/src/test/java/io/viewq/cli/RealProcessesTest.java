@@ -47,6 +47,18 @@ class RealProcessesTest {
   }
 
   @Test
+  void aScenarioScoresEachTrialAndDrawsItsWaits() {
+    Path plot = scratch.resolve("waits.svg");
+    String options =
+        "--scenario steady --servers 1 --groups 2 --devices 20 --rate 200 --warmup 1ms"
+            + " --duration 300ms --trials 2 --data %s --plot %s".formatted(scratch, plot);
+
+    assertThat(viewq(("bench " + options).split(" ", -1)))
+        .contains("with TLS", "view changes: 0  0", "all met", "answers were right");
+    assertThat(plot).content().contains("<polyline");
+  }
+
+  @Test
   void httpDevicesSurviveASilentSequencerThatReturnsWithAnOldDisk() throws Exception {
     Workload workload = new Workload(12, 2, 2, 1, 50, 100, new Workload.Mix(0.3, 0.2, 0.5));
     Semaphore answers = new Semaphore(0);

@@ -13,6 +13,7 @@ import io.viewq.fleet.load.Verdict;
 import io.viewq.fleet.load.Workload;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -36,8 +37,10 @@ public final class DemoCommand implements Callable<Integer> {
           /* payloadBytes= */ 200,
           /* backlog= */ 1_000,
           new Workload.Mix(/* locked= */ 0.1, /* requeued= */ 0.1, /* withNext= */ 0.25));
-  private static final Duration BEFORE_KILL = Duration.ofSeconds(3);
+  private static final Duration BEFORE_KILL = Duration.ofSeconds(2);
   private static final Duration AFTER_RETURN = Duration.ofSeconds(1);
+  // The last round may begin this late, and the demo must end within a minute on two cores.
+  private static final Duration TIME_FOR_MORE_KILLS = Duration.ofSeconds(25);
   // Leaves a two-core machine the time to start a JVM.
   private static final int STEADY_RATE = 200;
   private static final Duration PATIENCE = Duration.ofSeconds(20);
@@ -72,6 +75,25 @@ public final class DemoCommand implements Callable<Integer> {
   private static Verdict play(LocalCluster cluster, Fleet fleet, Narrator narrator)
       throws IOException, InterruptedException {
     Onlooker onlooker = new Onlooker(WORKLOAD.devices());
+    // Whether a kill finds operations on both sides of being ordered is down to chance.
+    Instant lastChance = Instant.now().plus(TIME_FOR_MORE_KILLS);
+    boolean sawReplay = false;
+    boolean sawRetry = false;
+    do {
+      Failover failover = killUnderLoad(cluster, fleet, onlooker, narrator);
+      sawReplay |= !failover.replayed().isEmpty();
+      sawRetry |= !failover.retried().isEmpty();
+    } while (!(sawReplay && sawRetry) && Instant.now().isBefore(lastChance));
+
+    fleet.drain();
+    Verdict verdict = fleet.audit();
+    narrator.verdict(verdict, onlooker.operations(), onlooker.longestWaitNanos());
+    return verdict;
+  }
+
+  private static Failover killUnderLoad(
+      LocalCluster cluster, Fleet fleet, Onlooker onlooker, Narrator narrator)
+      throws IOException, InterruptedException {
     // Each device always has an operation in flight, so the kill is sure to interrupt some.
     Fleet.Load rush = fleet.saturate(onlooker);
     narrator.step(
@@ -79,7 +101,7 @@ public final class DemoCommand implements Callable<Integer> {
             .formatted(WORKLOAD.devices(), WORKLOAD.zones()));
     Thread.sleep(BEFORE_KILL);
     LocalNode victim = cluster.busiestSequencer(fleet.devicesByZone());
-    kill(cluster, victim, onlooker, narrator);
+    Failover failover = kill(cluster, victim, onlooker, narrator);
     rush.stop();
 
     Fleet.Load steady = fleet.offer(STEADY_RATE, onlooker);
@@ -90,14 +112,10 @@ public final class DemoCommand implements Callable<Integer> {
     narrator.step("%s has caught up, and votes again in every group.".formatted(victim.name()));
     Thread.sleep(AFTER_RETURN);
     steady.stop();
-
-    fleet.drain();
-    Verdict verdict = fleet.audit();
-    narrator.verdict(verdict, onlooker.operations(), onlooker.longestWaitNanos());
-    return verdict;
+    return failover;
   }
 
-  private static void kill(
+  private static Failover kill(
       LocalCluster cluster, LocalNode victim, Onlooker onlooker, Narrator narrator)
       throws InterruptedException {
     Map<Integer, Inspector.View> views = cluster.inspector().views();
@@ -105,6 +123,8 @@ public final class DemoCommand implements Callable<Integer> {
     narrator.step(
         "kill -9 %d: that was %s, the busiest sequencer.".formatted(victim.pid(), victim.name()));
     List<Exchange> inFlight = onlooker.awaitInFlight(PATIENCE);
-    narrator.failover(victim.name(), Failover.of(cluster, victim.name(), views, inFlight));
+    Failover failover = Failover.of(cluster, victim.name(), views, inFlight);
+    narrator.failover(victim.name(), failover);
+    return failover;
   }
 }

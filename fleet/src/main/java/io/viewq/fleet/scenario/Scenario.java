@@ -68,7 +68,11 @@ public enum Scenario {
 
   /** Returns the size of the smallest cluster that can survive the scenario. */
   public int fewestNodes() {
-    return script instanceof DoubleFault || script instanceof Rebuild ? 5 : 3;
+    return switch (this) {
+      case TWO_SILENT, SUCCESSOR_KILLED, REBUILD -> 5;
+      case DEDUP_GROWTH, OVERLOAD, WAVE, COMING_DUE, STEADY, PAUSES -> 1;
+      default -> 3;
+    };
   }
 
   /** Returns how the fleet connects, which is as asked unless the scenario is about HTTP. */

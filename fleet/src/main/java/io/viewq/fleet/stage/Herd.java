@@ -9,9 +9,7 @@ import io.viewq.protocol.Limits;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
@@ -38,7 +36,9 @@ public final class Herd implements AutoCloseable {
   /** Connects devices, and opens their sessions in a zone. */
   public void add(ViewqClient client, String zone, int devices)
       throws IOException, InterruptedException {
-    Pen pen = new Pen(new Bulk(client, zone, stage.setup().workload()), new ArrayList<>(), new ArrayList<>());
+    Pen pen =
+        new Pen(
+            new Bulk(client, zone, stage.setup().workload()), new ArrayList<>(), new ArrayList<>());
     while (pen.devices().size() < devices) {
       int first = pen.devices().size();
       List<CompletableFuture<Link>> opening =
@@ -83,19 +83,19 @@ public final class Herd implements AutoCloseable {
 
   /** Call this once all are answered. */
   public void audit() {
-for (Pen pen : pens) {
-          long distinct =
-              pen.claims().stream()
-                  .map(CompletableFuture::join)
-                  .filter(answer -> answer.tookEffect() && answer.tasks().size() == 1)
-                  .map(answer -> answer.tasks().getFirst().id())
-                  .distinct()
-                  .count();
-          stage.check(
-              distinct == pen.devices().size(),
-              "%,d devices of the herd got %,d different tasks"
-                  .formatted(pen.devices().size(), distinct));
-}
+    for (Pen pen : pens) {
+      long distinct =
+          pen.claims().stream()
+              .map(CompletableFuture::join)
+              .filter(answer -> answer.tookEffect() && answer.tasks().size() == 1)
+              .map(answer -> answer.tasks().getFirst().id())
+              .distinct()
+              .count();
+      stage.check(
+          distinct == pen.devices().size(),
+          "%,d devices of the herd got %,d different tasks"
+              .formatted(pen.devices().size(), distinct));
+    }
   }
 
   @Override

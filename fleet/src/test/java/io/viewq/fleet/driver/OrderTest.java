@@ -1,12 +1,13 @@
 package io.viewq.fleet.driver;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.List;
-import io.viewq.fleet.link.Credentials;
-import io.viewq.fleet.link.Access;
-import io.viewq.fleet.load.Workload;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.within;
+
+import io.viewq.fleet.link.Access;
+import io.viewq.fleet.link.Credentials;
+import io.viewq.fleet.load.Workload;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class OrderTest {
   @Test

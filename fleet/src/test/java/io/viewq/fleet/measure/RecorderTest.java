@@ -1,9 +1,10 @@
 package io.viewq.fleet.measure;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
 import io.viewq.fleet.link.Operation.Verb;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.within;
 
 class RecorderTest {
   private static final long SECOND = 1_000_000_000;

@@ -1,9 +1,10 @@
 package io.viewq.fleet.stage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.tuple;
 
 class GaugeTest {
   private final Gauge gauge = new Gauge("wait", _ -> {});

@@ -1,9 +1,11 @@
 package io.viewq.fleet.stage;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.List;
+
 import io.viewq.fleet.measure.Figures.Interval;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+
 class OutcomeTest {
   @Test
   void mergingTakesEachTrialsLongestWaitFromAnyBench() {
