@@ -20,7 +20,7 @@ record ScenarioText(PrintWriter out) {
             .formatted(setup.rate(), setup.workload().devices(), setup.workload().zones()));
     row(
         "connections",
-        "%,d open after the warm-up, from %,d %s in %d processes"
+        "%,d open after the warm-up; %,d %s; driver processes: %d"
             .formatted(
                 outcome.connections(),
                 setup.access().connections(),
@@ -29,7 +29,9 @@ record ScenarioText(PrintWriter out) {
     out.println();
     outcome.scores().forEach(this::score);
     out.println();
-    row("targets", report.metTargets() ? "all met" : "MISSED");
+    if (outcome.scores().stream().anyMatch(score -> !score.targets().isEmpty())) {
+      row("targets", report.metTargets() ? "all met" : "MISSED");
+    }
     row(
         "check",
         report.passed()

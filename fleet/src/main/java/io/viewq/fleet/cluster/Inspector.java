@@ -111,6 +111,11 @@ public final class Inspector {
     return (int) replicasOn(node).stream().filter(Replica::ready).count();
   }
 
+  /** Counts the connections that all nodes have open from clients. */
+  public long countConnections() throws InterruptedException {
+    return total("viewq_client_connections"::equals);
+  }
+
   /** Adds up, over all nodes, the metrics whose series (a name with its labels) pass a test. */
   public long total(Predicate<String> series) throws InterruptedException {
     double total = 0;

@@ -1,5 +1,9 @@
 package io.viewq.fleet.link;
 
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import io.netty.buffer.Unpooled;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -32,20 +36,40 @@ public final class Pipeline {
     channel.pipeline().addLast(new Replies());
   }
 
+  /** Requests that are encoded beforehand, so that sending them takes next to no time. */
+  public final class Volley {
+    private final ByteBuf frames = Unpooled.buffer();
+    private final List<CompletableFuture<Reply>> replies = new ArrayList<>();
+
+    public void add(Request.Builder request) {
+      replies.add(encode(request, frames));
+    }
+
+    /** Returns when the kernel took the last byte. */
+    public CompletableFuture<Instant> send() {
+      CompletableFuture<Instant> sent = new CompletableFuture<>();
+      channel.writeAndFlush(frames).addListener(_ -> sent.complete(Instant.now()));
+      return sent;
+    }
+
+    public List<CompletableFuture<Reply>> replies() {
+      return replies;
+    }
+  }
+
   /** The future completes on an I/O thread, and fails only if the connection is lost. */
   public CompletableFuture<Reply> send(Request.Builder request) {
-    long id = lastId.incrementAndGet();
-    CompletableFuture<Reply> reply = new CompletableFuture<>();
-    unanswered.put(id, reply);
-    byte[] frame = request.setId(id).build().toByteArray();
-    ByteBuf bytes = channel.alloc().buffer(Integer.BYTES + frame.length);
-    var _ =
-        channel.writeAndFlush(
-            bytes.writeInt(frame.length).writeBytes(frame), channel.voidPromise());
+    ByteBuf frame = channel.alloc().buffer();
+    CompletableFuture<Reply> reply = encode(request, frame);
+    var _ = channel.writeAndFlush(frame, channel.voidPromise());
     if (!channel.isActive()) {
       failAll();
     }
     return reply;
+  }
+
+  public Volley volley() {
+    return new Volley();
   }
 
   /** Whether the node is taking requests as fast as they are sent. */
@@ -56,6 +80,15 @@ public final class Pipeline {
   /** Runs a task on the connection's thread each millisecond, until it is cancelled. */
   public Future<?> everyMillisecond(Runnable task) {
     return channel.eventLoop().scheduleWithFixedDelay(task, 0, 1, MILLISECONDS);
+  }
+
+  private CompletableFuture<Reply> encode(Request.Builder request, ByteBuf out) {
+    long id = lastId.incrementAndGet();
+    CompletableFuture<Reply> reply = new CompletableFuture<>();
+    unanswered.put(id, reply);
+    byte[] bytes = request.setId(id).build().toByteArray();
+    out.writeInt(bytes.length).writeBytes(bytes);
+    return reply;
   }
 
   private void failAll() {

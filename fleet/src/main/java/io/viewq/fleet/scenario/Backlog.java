@@ -17,46 +17,46 @@ import java.util.stream.Stream;
 
 /** Enqueues that are sent all at once through several nodes, an ordered session on each. */
 final class Backlog implements AutoCloseable {
-  private record Sender(
-      Producer producer, List<Request.Builder> requests, List<CompletableFuture<Reply>> replies) {}
+  private record Sender(Producer producer, Pipeline.Volley volley) {}
 
   private final Stage stage;
   private final Pipelines pipelines;
   private final List<Sender> senders = new ArrayList<>();
-  private final List<Instant> sendTimes = new ArrayList<>();
+  private final List<CompletableFuture<Instant>> sent = new ArrayList<>();
+  private final int perSender;
 
   Backlog(Stage stage, String zone, List<LocalNode> nodes, int messages)
       throws IOException, InterruptedException {
     this.stage = stage;
     pipelines = new Pipelines(stage.credentials(), nodes.size());
+    perSender = Math.ceilDiv(messages, nodes.size());
     for (LocalNode node : nodes) {
       Pipeline pipeline = pipelines.open(node.address());
       Producer producer = new Producer(pipeline, zone, stage.setup().workload());
-      List<Request.Builder> requests =
-          Stream.generate(() -> afterTheLast(producer.enqueue()))
-              .limit(Math.ceilDiv(messages, nodes.size()))
-              .toList();
-      senders.add(new Sender(producer, requests, new ArrayList<>()));
+      Pipeline.Volley volley = pipeline.volley();
+      for (int i = 0; i < perSender; i++) {
+        volley.add(afterTheLast(producer.enqueue()));
+      }
+      senders.add(new Sender(producer, volley));
     }
   }
 
-  void send() {
-    for (int i = 0; i < senders.getFirst().requests().size(); i++) {
-      for (Sender sender : senders) {
-        sender.replies().add(sender.producer().pipeline().send(sender.requests().get(i)));
-        sendTimes.add(Instant.now());
-      }
+  /** Returns once all has been written to the nodes' connections. */
+  void send() throws IOException, InterruptedException {
+    senders.forEach(sender -> sent.add(sender.volley().send()));
+    for (CompletableFuture<Instant> volley : sent) {
+      Stage.await("the nodes to take the backlog", volley);
     }
   }
 
   long sentBefore(Instant time) {
-    return sendTimes.stream().filter(time::isAfter).count();
+    return perSender * sent.stream().map(CompletableFuture::join).filter(time::isAfter).count();
   }
 
   /** Returns when the last answer came. */
   Instant awaitAnswers() throws IOException, InterruptedException {
     for (Sender sender : senders) {
-      for (CompletableFuture<Reply> reply : sender.replies()) {
+      for (CompletableFuture<Reply> reply : sender.volley().replies()) {
         Stage.await("the backlog's answers", reply);
       }
     }
@@ -77,7 +77,7 @@ final class Backlog implements AutoCloseable {
           "the backlog was applied out of order");
       long tasks = sender.producer().countTasks();
       stage.check(
-          tasks >= positions.size() && tasks <= sender.requests().size(),
+          tasks >= positions.size() && tasks <= perSender,
           "a queue has %,d tasks after %,d enqueues".formatted(tasks, positions.size()));
     }
   }
@@ -88,7 +88,7 @@ final class Backlog implements AutoCloseable {
   }
 
   private static Stream<Reply> replies(Sender sender) {
-    return sender.replies().stream().map(CompletableFuture::join);
+    return sender.volley().replies().stream().map(CompletableFuture::join);
   }
 
   private static Request.Builder afterTheLast(Request.Builder request) {

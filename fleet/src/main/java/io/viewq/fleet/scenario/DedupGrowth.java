@@ -13,12 +13,18 @@ import java.util.List;
  * so neither memory nor the disk that results take may grow.
  */
 final class DedupGrowth implements Script {
-  static final int WINDOWS = 3;
-
+  private static final int WINDOWS = 3;
   // At full length, a reading for each minute.
   private static final int READINGS = 30;
   private static final int READINGS_TO_FILL = READINGS / WINDOWS + 1;
   private static final double MIB = 1 << 20;
+
+  static Duration retryWindow(Duration length) {
+    if (length.toSeconds() < READINGS) {
+      throw new IllegalArgumentException("dedup-growth must last at least " + READINGS + "s");
+    }
+    return Duration.ofSeconds(length.toSeconds() / WINDOWS);
+  }
 
   @Override
   public void play(Stage stage) throws IOException, InterruptedException {

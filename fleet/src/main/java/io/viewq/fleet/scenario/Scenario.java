@@ -77,9 +77,13 @@ public enum Scenario {
 
   /** Returns how the fleet connects, which is as asked unless the scenario is about HTTP. */
   public Access access(Access asked, Workload workload) {
-    return script instanceof Stampede
-        ? new Access(/* http= */ true, workload.devices(), asked.threads())
-        : asked;
+    if (!(script instanceof Stampede)) {
+      return asked;
+    }
+    if (workload.devices() < 2) {
+      throw new IllegalArgumentException("a stampede needs at least two devices");
+    }
+    return new Access(/* http= */ true, workload.devices(), asked.threads());
   }
 
   /** Returns the tasks that a fleet of the given size first enqueues, if the scenario says. */
@@ -91,8 +95,7 @@ public enum Scenario {
 
   /** Returns the cluster's retry window, which shrinks with a run that is meant to fill it. */
   public Duration retryWindow(Duration length) {
-    return this == DEDUP_GROWTH
-        ? length.dividedBy(DedupGrowth.WINDOWS)
+    return this == DEDUP_GROWTH ? DedupGrowth.retryWindow(length)
         : LocalCluster.Shape.DEFAULT.retryWindow();
   }
 

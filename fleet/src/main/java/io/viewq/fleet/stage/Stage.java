@@ -125,7 +125,7 @@ public final class Stage {
     Thread.sleep(setup.warmup());
     // A cold cluster may have fallen behind, which is no part of any trial.
     drivers.awaitAnswers(System.nanoTime(), SETTLE_LIMIT);
-    connections = inspector.total("viewq_client_connections"::equals);
+    connections = inspector.countConnections();
     warmMillis = System.currentTimeMillis();
   }
 
