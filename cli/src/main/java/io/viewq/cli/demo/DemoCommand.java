@@ -13,7 +13,6 @@ import io.viewq.fleet.load.Verdict;
 import io.viewq.fleet.load.Workload;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -39,8 +38,8 @@ public final class DemoCommand implements Callable<Integer> {
           new Workload.Mix(/* locked= */ 0.1, /* requeued= */ 0.1, /* withNext= */ 0.25));
   private static final Duration BEFORE_KILL = Duration.ofSeconds(2);
   private static final Duration AFTER_RETURN = Duration.ofSeconds(1);
-  // The last round may begin this late, and the demo must end within a minute on two cores.
-  private static final Duration TIME_FOR_MORE_KILLS = Duration.ofSeconds(25);
+  // The demo must end within a minute on two cores.
+  private static final Duration LAST_ROUND_BY = Duration.ofSeconds(35);
   // Leaves a two-core machine the time to start a JVM.
   private static final int STEADY_RATE = 200;
   private static final Duration PATIENCE = Duration.ofSeconds(20);
@@ -76,14 +75,13 @@ public final class DemoCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     Onlooker onlooker = new Onlooker(WORKLOAD.devices());
     // Whether a kill finds operations on both sides of being ordered is down to chance.
-    Instant lastChance = Instant.now().plus(TIME_FOR_MORE_KILLS);
     boolean sawReplay = false;
     boolean sawRetry = false;
     do {
       Failover failover = killUnderLoad(cluster, fleet, onlooker, narrator);
       sawReplay |= !failover.replayed().isEmpty();
       sawRetry |= !failover.retried().isEmpty();
-    } while (!(sawReplay && sawRetry) && Instant.now().isBefore(lastChance));
+    } while (!(sawReplay && sawRetry) && narrator.elapsed().compareTo(LAST_ROUND_BY) < 0);
 
     fleet.drain();
     Verdict verdict = fleet.audit();

@@ -7,8 +7,10 @@ import io.viewq.fleet.cluster.LocalCluster;
 import io.viewq.fleet.load.Exchange;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * What became of the operations that a dead sequencer left unanswered. An operation's position,
@@ -28,15 +30,16 @@ record Failover(int groups, List<Case> replayed, List<Case> retried) {
     Map<Integer, ViewChange> successions = successions(cluster.inspector(), victim, before);
     List<Case> replayed = new ArrayList<>();
     List<Case> retried = new ArrayList<>();
+    // A device has one operation at a time. It may send more before the process is seen to end.
+    Set<Integer> interrupted = new HashSet<>();
     for (Exchange exchange : inFlight) {
       ViewChange view = successions.get(cluster.groupOf(exchange.zone()));
       if (view == null) {
         continue;
       }
-      if (exchange.answer().position() > view.position()) {
-        retried.add(new Case(exchange, view));
-      } else if (exchange.answer().replayed()) {
-        replayed.add(new Case(exchange, view));
+      boolean orderedLater = exchange.answer().position() > view.position();
+      if ((orderedLater || exchange.answer().replayed()) && interrupted.add(exchange.device())) {
+        (orderedLater ? retried : replayed).add(new Case(exchange, view));
       }
     }
     return new Failover(successions.size(), replayed, retried);

@@ -6,6 +6,7 @@ import io.viewq.fleet.link.Operation;
 import io.viewq.fleet.load.Exchange;
 import io.viewq.fleet.load.Verdict;
 import java.io.PrintWriter;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -19,9 +20,13 @@ final class Narrator {
     this.out = out;
   }
 
+  Duration elapsed() {
+    return Duration.ofNanos(System.nanoTime() - startNanos);
+  }
+
   /** Tells a step, whose text may have several lines. */
   void step(String text) {
-    double seconds = (System.nanoTime() - startNanos) / 1e9;
+    double seconds = elapsed().toMillis() / 1e3;
     out.printf("%5.1f s  %s%n", seconds, text.strip().replaceAll("\n(?=.)", "\n         "));
   }
 

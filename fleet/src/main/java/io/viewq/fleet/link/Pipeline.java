@@ -1,21 +1,21 @@
 package io.viewq.fleet.link;
 
-import java.time.Instant;
-import java.util.ArrayList;
-import java.util.List;
-import io.netty.buffer.Unpooled;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.viewq.fleet.FleetException;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;

@@ -5,6 +5,7 @@ import io.viewq.fleet.cluster.LocalNode;
 import io.viewq.fleet.stage.Script;
 import io.viewq.fleet.stage.Stage;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 

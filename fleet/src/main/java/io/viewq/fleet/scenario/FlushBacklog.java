@@ -79,7 +79,10 @@ final class FlushBacklog implements Script {
   }
 
   private static void score(Stage stage, Backlog backlog, Flush flush, Instant drained) {
-    stage.gauge("in flight at detection").atLeast(stage.setup().scaled(MESSAGES)).count(backlog.sentBefore(flush.detected()));
+    stage
+        .gauge("in flight at detection")
+        .atLeast(stage.setup().scaled(MESSAGES))
+        .count(backlog.sentBefore(flush.detected()));
     stage
         .gauge("view to last answer, ms")
         .atMost(1_000)

@@ -95,7 +95,8 @@ public enum Scenario {
 
   /** Returns the cluster's retry window, which shrinks with a run that is meant to fill it. */
   public Duration retryWindow(Duration length) {
-    return this == DEDUP_GROWTH ? DedupGrowth.retryWindow(length)
+    return this == DEDUP_GROWTH
+        ? DedupGrowth.retryWindow(length)
         : LocalCluster.Shape.DEFAULT.retryWindow();
   }
 

@@ -51,7 +51,7 @@ enum Stampede implements Script {
               herd.add(client, zone.getKey(), zone.getValue());
             }
             prepare(herd);
- stage.gauge("connections, with the herd's").count(stage.inspector().countConnections());
+            stage.gauge("connections, with the herd's").count(stage.inspector().countConnections());
             Waits waits = stage.waitsDuring(() -> stampede(stage, herd, trial.harm(victim)));
             stage.gauge("other devices' p99, ms").atMost(50).record(waits.p99Millis());
             herd.audit();
