@@ -2,6 +2,9 @@ package io.viewq.dispatch.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 public final class Key implements Comparable<Key> {
   /** A number's first byte is this plus its length, or less than this if it is negative. */
   private static final int ZERO = 0x80;
+
+  private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private final byte[] bytes;
   private final int hash;
@@ -70,13 +77,25 @@ public final class Key implements Comparable<Key> {
     return HexFormat.of().formatHex(bytes);
   }
 
-  /** FNV-1a. With {@link Arrays#hashCode}'s small multiplier, consecutive numbers would collide. */
+  /**
+   * Mixes in eight bytes at a time. With {@link Arrays#hashCode}'s small multiplier, consecutive
+   * numbers would collide.
+   */
   private static int hash(byte[] bytes) {
-    int hash = 0x811C9DC5;
-    for (byte b : bytes) {
-      hash = (hash ^ (b & 0xFF)) * 0x01000193;
+    long hash = bytes.length;
+    int at = 0;
+    for (; at + Long.BYTES <= bytes.length; at += Long.BYTES) {
+      hash = mix(hash ^ (long) WORDS.get(bytes, at));
     }
-    return hash;
+    long rest = 0;
+    for (; at < bytes.length; at++) {
+      rest = (rest << Byte.SIZE) | (bytes[at] & 0xFF);
+    }
+    return (int) mix(hash ^ rest);
+  }
+
+  private static long mix(long word) {
+    return Math.multiplyHigh(word, GOLDEN_RATIO) ^ (word * GOLDEN_RATIO);
   }
 
   /** Appends a key's fields. */
@@ -103,9 +122,10 @@ public final class Key implements Comparable<Key> {
     public Builder text(String value) {
       byte[] utf8 = value.getBytes(UTF_8);
       reserve(utf8.length + 1);
-      for (byte b : utf8) {
-        bytes[size++] = (byte) (b + 1);
+      for (int i = 0; i < utf8.length; i++) {
+        bytes[size + i] = (byte) (utf8[i] + 1);
       }
+      size += utf8.length;
       bytes[size++] = 0;
       return this;
     }

@@ -20,10 +20,10 @@ final class Filing {
   /** Saves the task and enters it under its queue and state. */
   void file(Task task) {
     tables.live().changed(task);
-    TaskQueue queue = tables.queues().findOrCreate(task.zone, task.queue);
+    TaskQueue queue = tables.queues().of(task);
     tables.queues().addToCount(queue, task.state, 1);
     if (task.state != TaskState.READY) {
-      indexes.add(Keys.inState(queue, task.state), Rank.ofTicket(task.ticket), task.key);
+      indexes.add(queue.indexOf(task.state), Rank.ofTicket(task.ticket), task.key);
     } else if (task.lock == null) {
       tables.offers().offer(queue, inClaimOrder(task));
     } else {
@@ -40,7 +40,7 @@ final class Filing {
     TaskQueue queue = tables.queues().of(task);
     tables.queues().addToCount(queue, task.state, -1);
     if (task.state != TaskState.READY) {
-      indexes.remove(Keys.inState(queue, task.state), Rank.ofTicket(task.ticket));
+      indexes.remove(queue.indexOf(task.state), Rank.ofTicket(task.ticket));
     } else if (task.lock == null) {
       tables.offers().withdraw(queue, inClaimOrder(task));
     } else {

@@ -47,18 +47,18 @@ final class Keys {
   }
 
   /** The index of the ready tasks that a queue offers to claims, in claim order. */
-  static Key offered(TaskQueue queue) {
-    return Key.tagged(0x22).number(queue.number).build();
+  static Key offered(long queue) {
+    return Key.tagged(0x22).number(queue).build();
   }
 
   /** The index of a queue's other ready tasks, in claim order. */
-  static Key blocked(TaskQueue queue) {
-    return Key.tagged(0x23).number(queue.number).build();
+  static Key blocked(long queue) {
+    return Key.tagged(0x23).number(queue).build();
   }
 
   /** The index of a queue's tasks in an unfinished state other than ready, by ticket. */
-  static Key inState(TaskQueue queue, TaskState state) {
-    return Key.tagged(0x24).number(queue.number).number(state.getNumber()).build();
+  static Key inState(long queue, TaskState state) {
+    return Key.tagged(0x24).number(queue).number(state.getNumber()).build();
   }
 
   /** The index of a worker's tasks, by token. */

@@ -15,6 +15,7 @@ final class Lifecycle {
   }
 
   void create(Task task, ByteString payload, long delayMillis, long nowMillis) {
+    task.join(tables.queues().findOrCreate(task.zone, task.queue));
     tables.live().create(task, payload);
     enterQueue(task, delayMillis, nowMillis);
   }
@@ -44,7 +45,7 @@ final class Lifecycle {
   /** A ready task stays as old as it was, and a delayed one keeps its time. */
   void update(Task task, String queue, long priority) {
     filing.unfile(task);
-    task.queue = queue;
+    task.join(tables.queues().findOrCreate(task.zone, queue));
     task.priority = priority;
     filing.file(task);
   }

@@ -21,28 +21,28 @@ final class Offers {
   }
 
   void offer(TaskQueue queue, IndexEntry task) {
-    indexes.add(Keys.offered(queue), task.rank(), task.target());
+    indexes.add(queue.offeredIndex, task.rank(), task.target());
     queue.offered++;
     queues.changed(queue);
     announce(queue);
   }
 
   void withdraw(TaskQueue queue, IndexEntry task) {
-    indexes.remove(Keys.offered(queue), task.rank());
+    indexes.remove(queue.offeredIndex, task.rank());
     queue.offered--;
     queues.changed(queue);
   }
 
   void block(TaskQueue queue, IndexEntry task) {
-    indexes.add(Keys.blocked(queue), task.rank(), task.target());
+    indexes.add(Keys.blocked(queue.number), task.rank(), task.target());
   }
 
   void unblock(TaskQueue queue, IndexEntry task) {
-    indexes.remove(Keys.blocked(queue), task.rank());
+    indexes.remove(Keys.blocked(queue.number), task.rank());
   }
 
   @Nullable IndexEntry first(TaskQueue queue) {
-    return claimable(queue) == 0 ? null : indexes.first(Keys.offered(queue));
+    return claimable(queue) == 0 ? null : indexes.first(queue.offeredIndex);
   }
 
   long claimable(TaskQueue queue) {
@@ -58,7 +58,7 @@ final class Offers {
 
   /** Returns up to {@code limit} ready tasks at or above the rank, blocked ones included. */
   List<IndexEntry> list(TaskQueue queue, Rank from, int limit) {
-    return Stream.of(Keys.offered(queue), Keys.blocked(queue))
+    return Stream.of(queue.offeredIndex, Keys.blocked(queue.number))
         .flatMap(index -> indexes.list(index, from, limit).stream())
         .sorted(Comparator.comparing(IndexEntry::rank))
         .limit(limit)

@@ -42,7 +42,7 @@ final class Queues {
 
   /** Returns the queue of a task that is on the board. */
   TaskQueue of(Task task) {
-    return get(Keys.queue(task.zone, task.queue));
+    return get(task.queueKey());
   }
 
   TaskQueue numbered(String zone, long number) {

@@ -99,6 +99,6 @@ final class Reads {
   private List<IndexEntry> list(TaskQueue queue, TaskState state, Rank from, int limit) {
     return state == TaskState.READY
         ? tables.offers().list(queue, from, limit)
-        : tables.indexes().list(Keys.inState(queue, state), from, limit);
+        : tables.indexes().list(queue.indexOf(state), from, limit);
   }
 }

@@ -16,9 +16,9 @@ final class Task {
   static final RowCodec<Task> CODEC = new Codec();
 
   final Key key;
-  final String zone;
   final String id;
 
+  String zone;
   String queue;
   TaskState state = TaskState.READY;
   long priority;
@@ -39,11 +39,28 @@ final class Task {
   /** Null if the payload has a row of its own. */
   @Nullable ByteString inlinePayload;
 
+  /** The key of the queue that it is filed under, unless that has not been needed yet. */
+  private @Nullable Key queueKey;
+
   Task(String zone, String id, String queue) {
     this.key = Keys.task(zone, id);
     this.zone = zone;
     this.id = id;
     this.queue = queue;
+  }
+
+  Key queueKey() {
+    if (queueKey == null) {
+      queueKey = Keys.queue(zone, queue);
+    }
+    return queueKey;
+  }
+
+  /** Takes the queue's own names and key, so that all its cached tasks share one copy of them. */
+  void join(TaskQueue home) {
+    zone = home.zone;
+    queue = home.name;
+    queueKey = home.key;
   }
 
   boolean isHeld() {

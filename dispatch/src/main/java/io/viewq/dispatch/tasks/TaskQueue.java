@@ -28,6 +28,11 @@ final class TaskQueue {
   /** Unique in the group; it stands for the queue in indexes. */
   final long number;
 
+  /** The keys of the two indexes that nearly every operation uses, built once. */
+  final Key offeredIndex;
+
+  private final Key claimedIndex;
+
   QueueSettings settings = DEFAULT_SETTINGS;
 
   /** The size of the index of {@link Keys#offered} tasks. */
@@ -41,6 +46,13 @@ final class TaskQueue {
     this.zone = zone;
     this.name = name;
     this.number = number;
+    this.offeredIndex = Keys.offered(number);
+    this.claimedIndex = Keys.inState(number, TaskState.CLAIMED);
+  }
+
+  /** Returns the key of the index of its tasks in an unfinished state other than ready. */
+  Key indexOf(TaskState state) {
+    return state == TaskState.CLAIMED ? claimedIndex : Keys.inState(number, state);
   }
 
   /** Changes the settings that the command names. */
@@ -117,7 +129,7 @@ final class TaskQueue {
 
     @Override
     public int heapBytes(TaskQueue queue) {
-      return 256 + queue.zone.length() + queue.name.length();
+      return 352 + queue.zone.length() + queue.name.length();
     }
   }
 }
