@@ -5,6 +5,8 @@ import io.viewq.dispatch.sessions.Session;
 import io.viewq.dispatch.sessions.SessionTable;
 import io.viewq.dispatch.sessions.Verdict;
 import io.viewq.dispatch.store.Store;
+import io.viewq.dispatch.tasks.Result;
+import io.viewq.dispatch.tasks.StoredResult;
 import io.viewq.dispatch.tasks.TaskBoard;
 import io.viewq.dispatch.tasks.Wording;
 import io.viewq.group.Checkpoint;
@@ -205,7 +207,7 @@ final class StateMachine {
               : () -> Refusals.OUT_OF_ORDER;
       case Verdict.Done done ->
           done.fingerprint() == message.fingerprint()
-              ? () -> replay(zone, Wording.explained(done.reply()))
+              ? () -> replay(zone, StoredResult.decode(done.result().get()))
               : () -> Refusals.MISMATCH;
       case Verdict.Barred barred -> () -> Refusals.of(barred);
     };
@@ -217,21 +219,19 @@ final class StateMachine {
     }
     String zone = message.request().getZone();
     Write write = message.request().getWrite();
-    Reply result =
-        board
-            .apply(zone, session.worker(), write, position, checkpoint.timeMillis())
-            .setPosition(position)
-            .build();
-    if (message.kind() == LogMessage.Kind.PROBE
-        && result.hasClaims()
-        && claimedIn(result).isEmpty()) {
+    Result result = board.apply(zone, session.worker(), write, position, checkpoint.timeMillis());
+    if (message.kind() == LogMessage.Kind.PROBE && result.isEmptyClaim()) {
       return Outcome.NONE;
     }
     sessions.remember(
-        session, write.getSeq(), message.fingerprint(), result, checkpoint.elapsedMillis());
+        session,
+        write.getSeq(),
+        message.fingerprint(),
+        StoredResult.encode(result, position),
+        checkpoint.elapsedMillis());
     listener.decided(write.getSession(), write.getSeq());
     spillResults();
-    return () -> Wording.explained(result);
+    return () -> StoredResult.asReply(result, position);
   }
 
   /**
@@ -255,7 +255,8 @@ final class StateMachine {
       case Verdict.Done done ->
           () ->
               resolved(
-                  Resolved.newBuilder().setOriginal(Wording.explained(done.reply())), position);
+                  Resolved.newBuilder().setOriginal(StoredResult.decode(done.result().get())),
+                  position);
       case Verdict.Barred.ABORTED -> () -> resolved(Resolved.newBuilder(), position);
       case Verdict.Barred barred -> () -> Refusals.of(barred);
     };

@@ -19,7 +19,6 @@ import io.viewq.protocol.wire.OpenSession;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.SessionOpened;
-import io.viewq.protocol.wire.TaskInfo;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -109,13 +108,13 @@ class MemoryBoundsTest {
     MemoryStore store = new MemoryStore();
     SessionTable table = new SessionTable(store, "", 600_000, 0);
     String name = table.open("z", OpenSession.getDefaultInstance(), 1, 0).session();
-    Reply large = Reply.newBuilder().setTask(TaskInfo.newBuilder().setPayload(LARGEST)).build();
+    ByteString large = LARGEST;
     for (long seq = 1; seq <= 2; seq++) {
       table.remember(
           ((Verdict.Undecided) table.check("z", name, seq, 0)).session(), seq, 7, large, 0);
     }
     store.write(Checkpoint.ORIGIN, changes -> table.writeBack(changes, 0));
-    assertThat(((Verdict.Done) table.check("z", name, 1, 0)).reply()).isEqualTo(large);
+    assertThat(((Verdict.Done) table.check("z", name, 1, 0)).result().get()).isEqualTo(large);
 
     List<byte[]> largeRows = new ArrayList<>();
     try (Cursor rows = store.scan(Table.RESULTS, new byte[0], new byte[] {-1})) {

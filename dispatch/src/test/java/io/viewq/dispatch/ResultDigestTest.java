@@ -2,8 +2,10 @@ package io.viewq.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.viewq.dispatch.sessions.SessionTable;
 import io.viewq.dispatch.sessions.Verdict;
+import io.viewq.dispatch.tasks.StoredResult;
 import io.viewq.group.Checkpoint;
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Claim;
@@ -63,7 +65,7 @@ class ResultDigestTest extends GroupScenario {
                 .tasks())
         .hasSize(3);
 
-    assertThat(a.dispatcher.resultDigest().hash()).isEqualTo(5994760553864298043L);
+    assertThat(a.dispatcher.resultDigest().hash()).isEqualTo(-1592125595756801537L);
   }
 
   @Test
@@ -80,8 +82,9 @@ class ResultDigestTest extends GroupScenario {
     Verdict verdict =
         new SessionTable(a.store, "", FakeGroup.RETRY_WINDOW_MILLIS, 0)
             .check(Device.ZONE, session, 1, stored.elapsedMillis());
-    assertThat(((Verdict.Done) verdict).reply().getFailure())
-        .isEqualTo(first.toBuilder().clearMessage().build());
+    ByteString result = ((Verdict.Done) verdict).result().get();
+    assertThat(StoredResult.decode(result).getFailure()).isEqualTo(first);
+    assertThat(result.toStringUtf8()).doesNotContain("no such task");
   }
 
   private Client send(Write.Builder command) {

@@ -86,10 +86,10 @@ final class Results {
   private long append(Decision decision, long nowMillis) {
     decision.previous().write(out);
     decision.jump().write(out);
-    Verdict.Done result = decision.result();
-    if (result != null) {
-      ByteString reply = result.encodedReply().get();
-      out.unsigned(result.fingerprint());
+    Verdict.Done done = decision.result();
+    if (done != null) {
+      ByteString reply = done.result().get();
+      out.unsigned(done.fingerprint());
       if (reply.size() <= ResultLog.BLOCK_BYTES) {
         out.bytes(reply);
       } else {

@@ -1,5 +1,6 @@
 package io.viewq.dispatch.sessions;
 
+import com.google.protobuf.ByteString;
 import io.viewq.dispatch.store.Changes;
 import io.viewq.dispatch.store.Key;
 import io.viewq.dispatch.store.RowCache;
@@ -8,7 +9,6 @@ import io.viewq.dispatch.store.RowWriter;
 import io.viewq.dispatch.store.Store;
 import io.viewq.dispatch.store.Table;
 import io.viewq.protocol.wire.OpenSession;
-import io.viewq.protocol.wire.Reply;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * back. All times are the group's elapsed time, and those of changes never go back.
  */
 public final class SessionTable {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final Key FORMAT = Key.tagged(Tags.FORMAT).build();
 
   private final Store store;
@@ -83,8 +83,9 @@ public final class SessionTable {
   }
 
   /** Stores the result of an operation that {@link #check} has just found undecided. */
-  public void remember(Session session, long seq, long fingerprint, Reply reply, long nowMillis) {
-    results.add(session, seq, new Verdict.Done(fingerprint, reply::toByteString), nowMillis);
+  public void remember(
+      Session session, long seq, long fingerprint, ByteString result, long nowMillis) {
+    results.add(session, seq, new Verdict.Done(fingerprint, () -> result), nowMillis);
     sessions.markActive(session, nowMillis);
   }
 

@@ -1,9 +1,6 @@
 package io.viewq.dispatch.sessions;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
-import io.viewq.protocol.wire.Reply;
-import java.io.UncheckedIOException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -13,23 +10,15 @@ public sealed interface Verdict {
   record Undecided(Session session) implements Verdict {}
 
   /**
-   * The operation was applied. Only the sender of a retry needs its reply, so that is fetched on
+   * The operation was applied. Only the sender of a retry needs its result, so that is fetched on
    * demand, and before the table next changes.
    */
-  record Done(long fingerprint, Supplier<ByteString> encodedReply) implements Verdict {
-    public Reply reply() {
-      try {
-        return Reply.parseFrom(encodedReply.get());
-      } catch (InvalidProtocolBufferException e) {
-        throw new UncheckedIOException("a remembered result is damaged", e);
-      }
-    }
-
+  record Done(long fingerprint, Supplier<ByteString> result) implements Verdict {
     @Override
     public boolean equals(@Nullable Object other) {
       return other instanceof Done done
           && fingerprint == done.fingerprint
-          && encodedReply.get().equals(done.encodedReply.get());
+          && result.get().equals(done.result.get());
     }
 
     @Override

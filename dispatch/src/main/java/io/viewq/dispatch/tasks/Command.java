@@ -5,15 +5,10 @@ import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Changed;
 import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.ClaimTask;
-import io.viewq.protocol.wire.ClaimedTask;
-import io.viewq.protocol.wire.Claims;
 import io.viewq.protocol.wire.Complete;
-import io.viewq.protocol.wire.Completed;
 import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.Configured;
 import io.viewq.protocol.wire.Enqueue;
-import io.viewq.protocol.wire.Enqueued;
-import io.viewq.protocol.wire.EnqueuedTask;
 import io.viewq.protocol.wire.Extend;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.QueueSettings;
@@ -24,38 +19,41 @@ import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Update;
 import io.viewq.protocol.wire.Write;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One worker's write, with the rules of each verb. Every check comes before the first change. */
 record Command(Tables tables, Lifecycle lifecycle, String zone, String worker, long nowMillis) {
-  Reply.Builder apply(Write write) throws Refusal {
-    Reply.Builder reply = Reply.newBuilder();
+  Result apply(Write write) throws Refusal {
     return switch (write.getCommandCase()) {
-      case ENQUEUE -> reply.setEnqueued(enqueue(write.getEnqueue()));
-      case CLAIM -> reply.setClaims(claim(write.getClaim()));
-      case CLAIM_TASK -> reply.setClaims(claimTask(write.getClaimTask()));
-      case COMPLETE -> reply.setCompleted(complete(write.getComplete()));
-      case REQUEUE -> reply.setChanged(requeue(write.getRequeue()));
-      case EXTEND -> reply.setChanged(extend(write.getExtend()));
-      case CANCEL -> reply.setChanged(cancel(write.getCancel()));
-      case RELEASE -> reply.setChanged(release(write.getRelease()));
-      case UPDATE -> reply.setChanged(update(write.getUpdate()));
-      case CONFIGURE -> reply.setConfigured(configure(write.getConfigure()));
+      case ENQUEUE -> enqueue(write.getEnqueue());
+      case CLAIM -> claim(write.getClaim());
+      case CLAIM_TASK -> claimTask(write.getClaimTask());
+      case COMPLETE -> complete(write.getComplete());
+      case REQUEUE -> changed(requeue(write.getRequeue()));
+      case EXTEND -> changed(extend(write.getExtend()));
+      case CANCEL -> changed(cancel(write.getCancel()));
+      case RELEASE -> changed(release(write.getRelease()));
+      case UPDATE -> changed(update(write.getUpdate()));
+      case CONFIGURE ->
+          new Result.Other(
+              Reply.newBuilder().setConfigured(configure(write.getConfigure())).build());
       case COMMAND_NOT_SET -> throw new Invariant.Violation("a write has no command");
     };
   }
 
-  private Enqueued.Builder enqueue(Enqueue enqueue) {
-    Enqueued.Builder result = Enqueued.newBuilder();
+  private Result enqueue(Enqueue enqueue) {
+    List<Result.Added.Entry> added = new ArrayList<>(enqueue.getTasksCount());
     for (NewTask given : enqueue.getTasksList()) {
       String id = given.hasId() ? given.getId() : TaskIds.madeUp(tables, zone, nowMillis);
       boolean isNew = !given.hasId() || !tables.isTaken(zone, id, nowMillis);
       if (isNew) {
         create(new Task(zone, id, enqueue.getQueue()), given);
       }
-      result.addTasks(EnqueuedTask.newBuilder().setId(id).setCreated(isNew));
+      added.add(new Result.Added.Entry(id, isNew));
     }
-    return result;
+    return new Result.Added(added);
   }
 
   private void create(Task task, NewTask given) {
@@ -66,8 +64,8 @@ record Command(Tables tables, Lifecycle lifecycle, String zone, String worker, l
     lifecycle.create(task, given.getPayload(), given.getDelayMs(), nowMillis);
   }
 
-  private Claims.Builder claim(Claim claim) {
-    Claims.Builder result = Claims.newBuilder();
+  private Result.Claimed claim(Claim claim) {
+    List<Grant> granted = new ArrayList<>();
     ReplyRoom room = new ReplyRoom(claim.hasMax() ? claim.getMax() : 1);
     for (int i = 0; i < claim.getQueuesCount() && !room.isFull(); i++) {
       TaskQueue queue = tables.queues().find(zone, claim.getQueues(i));
@@ -76,13 +74,13 @@ record Command(Tables tables, Lifecycle lifecycle, String zone, String worker, l
         if (task == null) {
           break;
         }
-        ClaimedTask taken =
+        Grant taken =
             take(task, claim.hasLeaseMs() ? claim.getLeaseMs() : queue.settings.getLeaseMs());
-        result.addTasks(taken);
-        room.add(taken.getPayload());
+        granted.add(taken);
+        room.add(taken.payload());
       }
     }
-    return result;
+    return new Result.Claimed(granted);
   }
 
   private @Nullable Task firstClaimable(TaskQueue queue) {
@@ -97,27 +95,26 @@ record Command(Tables tables, Lifecycle lifecycle, String zone, String worker, l
     return null;
   }
 
-  private Claims.Builder claimTask(ClaimTask claim) throws Refusal {
+  private Result claimTask(ClaimTask claim) throws Refusal {
 
     Task task = unfinished(claim.getTask());
     QueueSettings settings = tables.queues().of(task).settings;
     if (task.state != TaskState.READY || holderOfLock(task.lock) != null || settings.getPaused()) {
       throw unavailable(task);
     }
-    return Claims.newBuilder()
-        .addTasks(take(task, claim.hasLeaseMs() ? claim.getLeaseMs() : settings.getLeaseMs()));
+    return new Result.Claimed(
+        List.of(take(task, claim.hasLeaseMs() ? claim.getLeaseMs() : settings.getLeaseMs())));
   }
 
-  private ClaimedTask take(Task task, long leaseMillis) {
+  private Grant take(Task task, long leaseMillis) {
     lifecycle.claim(task, worker, leaseMillis, nowMillis);
-    return tables.live().asClaim(task, nowMillis);
+    return tables.live().asGrant(task, nowMillis);
   }
 
-  private Completed.Builder complete(Complete complete) throws Refusal {
+  private Result complete(Complete complete) throws Refusal {
     Task task = heldWith(complete.getTask(), complete.getToken());
     lifecycle.complete(task, complete.hasResult() ? complete.getResult() : null, nowMillis);
-    Completed.Builder result = Completed.newBuilder();
-    return complete.hasNext() ? result.setNext(claim(complete.getNext())) : result;
+    return new Result.Finished(complete.hasNext() ? claim(complete.getNext()) : null);
   }
 
   private Changed.Builder requeue(Requeue requeue) throws Refusal {
@@ -174,6 +171,10 @@ record Command(Tables tables, Lifecycle lifecycle, String zone, String worker, l
     tables.queues().changed(queue);
     tables.offers().announce(queue);
     return Configured.newBuilder().setQueue(queue.name).setSettings(queue.settings);
+  }
+
+  private static Result changed(Changed.Builder changed) {
+    return new Result.Other(Reply.newBuilder().setChanged(changed).build());
   }
 
   private static Changed.Builder stateOf(Task task) {

@@ -7,7 +7,6 @@ import io.viewq.dispatch.store.RowCodec;
 import io.viewq.dispatch.store.RowReader;
 import io.viewq.dispatch.store.RowWriter;
 import io.viewq.dispatch.store.Table;
-import io.viewq.protocol.wire.ClaimedTask;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of unfinished tasks and their payloads. */
@@ -65,20 +64,16 @@ final class LiveTasks {
   }
 
   /** Returns a held task as its holder sees it. */
-  ClaimedTask asClaim(Task task, long nowMillis) {
-    ClaimedTask.Builder claim =
-        ClaimedTask.newBuilder()
-            .setId(task.id)
-            .setQueue(task.queue)
-            .setPayload(payload(task))
-            .setPriority(task.priority)
-            .setAttempt(task.attempt)
-            .setToken(task.ticket)
-            .setLeaseMs(Deadlines.remainingMillis(task.dueMillis, nowMillis));
-    if (task.lock != null) {
-      claim.setLock(task.lock);
-    }
-    return claim.build();
+  Grant asGrant(Task task, long nowMillis) {
+    return new Grant(
+        task.id,
+        task.queue,
+        payload(task),
+        task.priority,
+        task.attempt,
+        task.ticket,
+        Deadlines.remainingMillis(task.dueMillis, nowMillis),
+        task.lock);
   }
 
   private static final class PayloadCodec implements RowCodec<ByteString> {

@@ -53,7 +53,7 @@ final class Reads {
       if (info.getHeldCount() == MAX_HELD_TASKS || bytes >= MAX_HELD_BYTES) {
         return info.setHeldTruncated(true).build();
       }
-      ClaimedTask task = tables.live().asClaim(tables.live().peek(entry), nowMillis);
+      ClaimedTask task = tables.live().asGrant(tables.live().peek(entry), nowMillis).message();
       info.addHeld(task);
       bytes += task.getSerializedSize();
     }

@@ -43,16 +43,15 @@ public final class TaskBoard {
   }
 
   /**
-   * Applies a valid command and returns its result or refusal, without {@code position}. A claim
-   * that finds nothing changes no task, and leaves {@link #claimable} at 0 for its queues.
+   * Applies a valid command and returns its result or refusal. A claim that finds nothing changes
+   * no task, and leaves {@link #claimable} at 0 for its queues.
    */
-  public Reply.Builder apply(
-      String zone, String worker, Write write, long position, long nowMillis) {
+  public Result apply(String zone, String worker, Write write, long position, long nowMillis) {
     cache.trim();
     try {
       return new Command(tables, lifecycle, zone, worker, nowMillis).apply(write);
     } catch (Refusal refusal) {
-      return refusal.reply();
+      return new Result.Other(refusal.reply().build());
     }
   }
 

@@ -176,7 +176,7 @@ class SessionTableModelTest {
       if (abort) {
         stored.table.abort(session, seq, nowMillis);
       } else {
-        stored.table.remember(session, seq, fingerprint, reply, nowMillis);
+        stored.table.remember(session, seq, fingerprint, reply.toByteString(), nowMillis);
       }
     }
     Verdict verdict =

@@ -36,7 +36,12 @@ final class StoredTable {
 
   /** Decides a free SEQ, with the SEQ as its fingerprint. */
   void decide(String session, long seq, Reply reply) {
-    table.remember(((Verdict.Undecided) check(session, seq)).session(), seq, seq, reply, nowMillis);
+    table.remember(
+        ((Verdict.Undecided) check(session, seq)).session(),
+        seq,
+        seq,
+        reply.toByteString(),
+        nowMillis);
   }
 
   void writeBack() {

@@ -1,5 +1,7 @@
 package io.viewq.dispatch.tasks;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.viewq.dispatch.store.CountingStore;
@@ -101,7 +103,10 @@ final class TestBoard {
       case Configure.Builder it -> write.setConfigure(it);
       default -> throw new IllegalArgumentException("not a command: " + command.getClass());
     }
-    return board.apply(zone, worker, write.build(), ++position, nowMillis).build();
+    Result result = board.apply(zone, worker, write.build(), ++position, nowMillis);
+    assertThat(StoredResult.decode(StoredResult.encode(result, position)))
+        .isEqualTo(StoredResult.asReply(result, position));
+    return result.reply().build();
   }
 
   Reply read(MessageLite.Builder query) {

@@ -1,0 +1,87 @@
+package io.viewq.dispatch.tasks;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnsafeByteOperations;
+import io.viewq.dispatch.store.RowReader;
+import io.viewq.dispatch.store.RowWriter;
+import io.viewq.group.Invariant;
+import io.viewq.protocol.wire.Reply;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** The form in which a result is kept for retries: its position, its kind, and its fields. */
+public final class StoredResult {
+  private static final int ADDED = 1;
+  private static final int CLAIMED = 2;
+  private static final int FINISHED = 3;
+  private static final int OTHER = 4;
+
+  private StoredResult() {}
+
+  public static ByteString encode(Result result, long position) {
+    RowWriter out = new RowWriter().unsigned(position);
+    switch (result) {
+      case Result.Added(List<Result.Added.Entry> tasks) -> {
+        out.unsigned(ADDED).unsigned(tasks.size());
+        tasks.forEach(task -> out.text(task.id()).flag(task.created()));
+      }
+      case Result.Claimed claimed -> write(claimed, out.unsigned(CLAIMED));
+      case Result.Finished(Result.Claimed next) -> {
+        out.unsigned(FINISHED).flag(next != null);
+        if (next != null) {
+          write(next, out);
+        }
+      }
+      case Result.Other(Reply message) -> out.unsigned(OTHER).bytes(message.toByteString());
+    }
+    return UnsafeByteOperations.unsafeWrap(out.finish()); // Nothing else has the array.
+  }
+
+  /** Returns the reply that the operation got. */
+  public static Reply decode(ByteString stored) {
+    RowReader in = new RowReader(stored.toByteArray());
+    long position = in.unsigned();
+    Result result =
+        switch (in.unsignedInt()) {
+          case ADDED ->
+              new Result.Added(list(in, () -> new Result.Added.Entry(in.text(), in.flag())));
+          case CLAIMED -> readClaimed(in);
+          case FINISHED -> new Result.Finished(in.flag() ? readClaimed(in) : null);
+          case OTHER -> new Result.Other(parse(in.bytes()));
+          default -> throw new Invariant.Violation("a remembered result is of an unknown kind");
+        };
+    return asReply(result, position);
+  }
+
+  /** The first answer and every replay are made here, so they cannot differ. */
+  public static Reply asReply(Result result, long position) {
+    return Wording.explained(result.reply().setPosition(position).build());
+  }
+
+  private static void write(Result.Claimed claimed, RowWriter out) {
+    out.unsigned(claimed.tasks().size());
+    claimed.tasks().forEach(task -> task.write(out));
+  }
+
+  private static Result.Claimed readClaimed(RowReader in) {
+    return new Result.Claimed(list(in, () -> Grant.read(in)));
+  }
+
+  private static <T> List<T> list(RowReader in, Supplier<T> element) {
+    List<T> elements = new ArrayList<>();
+    for (int left = in.unsignedInt(); left > 0; left--) {
+      elements.add(element.get());
+    }
+    return elements;
+  }
+
+  private static Reply parse(ByteString message) {
+    try {
+      return Reply.parseFrom(message);
+    } catch (InvalidProtocolBufferException e) {
+      throw new Invariant.Violation("a remembered result is malformed: " + e);
+    }
+  }
+}
