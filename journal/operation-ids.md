@@ -92,3 +92,4 @@ message, and those do take a barrier if their result carries tasks.
 With empty claims, so that the queues do almost nothing, a follower spent 2.5 to 2.7 microseconds an
 operation and the sender 3.4 to 3.9, on the same busy machine. The aim was 1.5. In a profile, over a
 third of the samples were in protobuf's lite runtime, building, parsing and encoding messages.
+[The apply path](apply-path.md) says what was done about that.

@@ -12,7 +12,7 @@ was shared, at load averages of 25 to 48, so compare rows rather than trust thei
 
 ## Write each change, or cache
 
-Every row is kept decoded in one write-back cache (`RowCache`), which knows whether the store has
+Rows are kept decoded in one write-back cache (`RowCache`), which knows whether the store has
 it. A task that is enqueued, claimed and completed between two write-backs costs the store one put
 of under 64 bytes: no look-up if its id was made up, and no tombstone (`CostTest`). Writing each
 change through was not built. Payloads over 1 KiB have their own row and are written once.
