@@ -77,6 +77,9 @@ The first four were measured together: 26.8 to 20.0 µs on the apply thread, and
 The profile is now flat. Keeping the indexes is about 30% of the thread, finding the session 13%, finding
 the task 10%, the look-up among finished tasks 5%, parsing the request 6% and write-backs 4%. Untried:
 
+- One hot queue is bound by its one apply thread: 55,000 operations a second with 4,096 devices, profiled,
+  at a load average of 36. Look-ups in the cache's maps were 28% of that thread, RocksDB's 12% and parsing
+  10%. Pages could point straight at their cached children, and other threads could parse.
 - A claimed task is in three indexes: its holder's, its queue's and that of leases. The last two could be one.
 - Each new id that a client chose misses twice in RocksDB. On real nodes that was 13% of the apply threads.
 - With a deep backlog, new tasks stay cached after they are written, though no claim will want them for long.
