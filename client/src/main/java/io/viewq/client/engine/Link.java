@@ -7,6 +7,7 @@ import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import java.io.IOException;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** The way to one node: a connection when one is wanted, and what is known of the node's health. */
@@ -28,6 +29,7 @@ final class Link implements Connection.Listener {
   private static final int HANDSHAKE_ALLOWANCE = 4;
   // TLS adds a round trip or two, and arithmetic that a slow device notices.
   private static final int TLS_HANDSHAKE_ALLOWANCE = 8;
+  private static final long HANDSHAKE_SPREAD_MILLIS = 20_000;
   private static final long MIN_RECONNECT_MILLIS = 50;
   private static final long DEAD_AFTER_MILLIS = 10_000;
   private static final long UNWANTED_AFTER_MILLIS = 12_000;
@@ -49,6 +51,7 @@ final class Link implements Connection.Listener {
   // When the node was first asked for something that it can answer at once, since it was heard.
   private long owedSince = EventLoop.NEVER;
   private long wantedAt;
+  private long opensAt = EventLoop.NEVER;
   private int failures;
   private long reconnectAt;
   private @Nullable String lastFailure;
@@ -110,9 +113,24 @@ final class Link implements Connection.Listener {
     Connection opened =
         Connection.open(loop, address.host, address.nativePort(), credentials.trust, this);
     connection = opened;
+    opensAt = EventLoop.NEVER;
     credentials.presentOn(opened);
     ping();
     return opened;
+  }
+
+  /**
+   * Like {@link #want}, for a link that the client can do without. A failover sends thousands of
+   * devices after a new sequencer and a new standby at the same moment, and their TLS handshakes
+   * would slow the survivors just when they have most to do. So each picks a later moment.
+   */
+  void wantEventually() {
+    if (connection == null && credentials.trust != null && opensAt == EventLoop.NEVER) {
+      opensAt = loop.polledAt() + ThreadLocalRandom.current().nextLong(HANDSHAKE_SPREAD_MILLIS);
+    }
+    if (opensAt == EventLoop.NEVER || loop.polledAt() >= opensAt) {
+      want();
+    }
   }
 
   /** Sends a request, and returns the connection that carries it. */

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -47,8 +48,8 @@ final class Route {
       return sequencer;
     }
     // Another node is one hop slower, which is better than waiting for a handshake that may hang.
-    warmUp();
     Link ready = first(this::isReady);
+    warmUp(ready != null ? Link::wantEventually : Link::want);
     if (ready != null) {
       return ready;
     }
@@ -85,16 +86,17 @@ final class Route {
   }
 
   /** Opens, or keeps open, the links to the sequencer and to a standby. */
-  void warmUp() {
+  void warmUp(Consumer<Link> want) {
     if (sequencer != null && sequencer.isAvailable()) {
-      sequencer.want();
+      want.accept(sequencer);
     }
     if (keepsStandby) {
       Predicate<Link> fits = link -> !link.equals(sequencer) && isPromising(link);
-      Link open = first(replicas, fits.and(Link::isOpen));
-      Link standby = open != null ? open : first(replicas, fits);
+      Link standby = first(replicas, fits.and(Link::isOpen));
+      standby = standby != null ? standby : first(replicas, fits.and(link -> !link.isFailing()));
+      standby = standby != null ? standby : first(replicas, fits);
       if (standby != null) {
-        standby.want();
+        want.accept(standby);
       }
     }
   }

@@ -81,7 +81,7 @@ final class Router {
   /** Keeps open the links that routes in use need, and closes the others. */
   void tidy() {
     routes.values().removeIf(route -> loop.polledAt() - route.usedAt > ROUTE_LIFETIME_MILLIS);
-    routes.values().forEach(Route::warmUp);
+    routes.values().forEach(route -> route.warmUp(Link::wantEventually));
     links.values().forEach(Link::tidy);
   }
 
@@ -113,12 +113,13 @@ final class Router {
     }
     Collections.rotate(replicas, rotation);
     route.setReplicas(replicas);
+    boolean isNew = route.mapVersion == 0;
     route.mapVersion = mapVersion;
     // A hint came from a node that had just served the group, which the map's author may not have.
     if (route.sequencerNumber() == 0) {
       onSequencerHint(route, placement.getSequencer());
     }
-    route.warmUp();
+    route.warmUp(isNew ? Link::want : Link::wantEventually);
   }
 
   private @Nullable Link linkTo(int node) {
