@@ -13,6 +13,11 @@
   <artifactId>viewq-simulator</artifactId>
   <description>Seeded simulation of the group layer, the log and dispatch.</description>
 
+  <properties>
+    <!-- Simulations run long enough for the optimising compiler to pay. -->
+    <test.jit>-XX:TieredStopAtLevel=4</test.jit>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.viewq</groupId>
@@ -31,6 +36,20 @@
 
   <build>
     <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- A simulation has one thread and its own clock, so a neighbour cannot disturb it. -->
+          <properties>
+            <configurationParameters>
+              junit.jupiter.execution.parallel.enabled = true
+              junit.jupiter.execution.parallel.mode.default = concurrent
+              junit.jupiter.execution.parallel.config.strategy = fixed
+              junit.jupiter.execution.parallel.config.fixed.parallelism = 2
+            </configurationParameters>
+          </properties>
+        </configuration>
+      </plugin>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
         <version>3.8.1</version>
