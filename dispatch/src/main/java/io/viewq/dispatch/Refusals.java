@@ -3,7 +3,6 @@ package io.viewq.dispatch;
 import io.viewq.dispatch.sessions.Verdict;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.wire.ErrorCode;
-import io.viewq.protocol.wire.Failure;
 import io.viewq.protocol.wire.Reply;
 
 /** The errors that are not an operation's result. They are constants, so refusing is cheap. */
@@ -25,17 +24,17 @@ final class Refusals {
           ErrorCode.OUT_OF_ORDER,
           "The operation that this one must follow is undecided. Send both again, in order.");
   static final Reply OVERLOADED =
-      retryAfter(
+      Replies.retryAfter(
           100,
           ErrorCode.OVERLOADED,
           "This node has too many requests under way in the zone's group. Retry the same ID soon.");
   static final Reply NO_QUORUM =
-      retryAfter(
+      Replies.retryAfter(
           200,
           ErrorCode.NO_QUORUM,
           "This node cannot reach a majority of the zone's group. Retry the same ID on any node.");
   static final Reply DISK_FULL =
-      retryAfter(
+      Replies.retryAfter(
           1_000,
           ErrorCode.DISK_FULL,
           "This node is too low on disk space for new tasks. Free some, and retry the same ID.");
@@ -73,10 +72,5 @@ final class Refusals {
       case OPERATION_EXPIRED -> OPERATION_EXPIRED;
       case SUPERSEDED -> SUPERSEDED;
     };
-  }
-
-  private static Reply retryAfter(int millis, ErrorCode code, String message) {
-    Failure failure = Replies.failure(code, message).getFailure();
-    return Reply.newBuilder().setFailure(failure.toBuilder().setRetryAfterMs(millis)).build();
   }
 }

@@ -15,6 +15,13 @@ public final class Replies {
         .build();
   }
 
+  /** Returns a failure that asks for the same request again after a pause. */
+  public static Reply retryAfter(int millis, ErrorCode code, String message) {
+    return Reply.newBuilder()
+        .setFailure(Failure.newBuilder().setCode(code).setMessage(message).setRetryAfterMs(millis))
+        .build();
+  }
+
   /** Whether the code leaves the operation undecided, so that its ID should be sent again. */
   public static boolean asksForRetry(ErrorCode code) {
     switch (code) {

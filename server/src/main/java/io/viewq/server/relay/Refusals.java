@@ -34,9 +34,6 @@ public final class Refusals {
   private Refusals() {}
 
   private static Reply retry(ErrorCode code, String message) {
-    Reply reply = Replies.failure(code, message);
-    return reply.toBuilder()
-        .setFailure(reply.getFailure().toBuilder().setRetryAfterMs(RETRY_AFTER_MILLIS))
-        .build();
+    return Replies.retryAfter(RETRY_AFTER_MILLIS, code, message);
   }
 }

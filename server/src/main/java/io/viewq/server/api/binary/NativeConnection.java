@@ -218,9 +218,6 @@ public final class NativeConnection extends Connection {
   }
 
   private static Reply overloaded(String message) {
-    Reply reply = Replies.failure(ErrorCode.OVERLOADED, message);
-    return reply.toBuilder()
-        .setFailure(reply.getFailure().toBuilder().setRetryAfterMs(RETRY_AFTER_MILLIS))
-        .build();
+    return Replies.retryAfter(RETRY_AFTER_MILLIS, ErrorCode.OVERLOADED, message);
   }
 }
