@@ -15,8 +15,8 @@ import java.util.stream.Stream;
 /** The scenarios, with their default numbers of trials and durations. */
 @SuppressWarnings("ImmutableEnumChecker") // Scripts keep no state.
 public enum Scenario {
-  SILENT(new Silent(), 20, "10s"),
-  KILLED(new Killed(), 20, "10s"),
+  SILENT(SequencerFault.SILENT, 20, "10s"),
+  KILLED(SequencerFault.KILLED, 20, "10s"),
   SIGTERM(Restarts.BUSIEST_SEQUENCER, 20, "1s"),
   ROLLING_RESTART(Restarts.ALL_IN_TURN, 3, "1s"),
   FOLLOWER_KILLED(FollowerFault.KILLED, 5, "10s"),
