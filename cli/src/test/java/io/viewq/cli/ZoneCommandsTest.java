@@ -15,6 +15,7 @@ import io.viewq.protocol.wire.OnOverdue;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Requeue;
 import io.viewq.protocol.wire.TaskState;
+import io.viewq.protocol.wire.WorkerInfo;
 import io.viewq.protocol.wire.Write;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -58,6 +59,16 @@ class ZoneCommandsTest extends CommandTest {
     assertThat(sentBy("enqueue dock pick -").getEnqueue().getTasksList())
         .extracting(task -> task.getPayload().toStringUtf8())
         .containsExactly("1.10", "{\"a\": \"é\"}");
+  }
+
+  @Test
+  void aTruncatedListOfHeldTasksSaysSo() {
+    WorkerInfo.Builder worker =
+        WorkerInfo.newBuilder().addHeld(ClaimedTask.newBuilder().setId("t"));
+    node.reply = Reply.newBuilder().setWorker(worker).build();
+    assertThat(viewq("worker dock w").out()).doesNotContain("It holds more");
+    node.reply = Reply.newBuilder().setWorker(worker.setHeldTruncated(true)).build();
+    assertThat(viewq("worker dock w").out()).contains("It holds more");
   }
 
   @Test

@@ -89,7 +89,10 @@ public final class Zone {
         reply -> reply.getQueues().getQueuesList());
   }
 
-  /** Reads the tasks that a worker holds. */
+  /**
+   * Reads the tasks that a worker holds, oldest claim first. The list ends at 100,000 tasks or 16
+   * MiB, and {@link Call#wholeReply} tells whether it was cut.
+   */
   public Call<List<ClaimedTask>> heldBy(String worker) {
     return call(
         request().setGetWorker(GetWorker.newBuilder().setWorker(worker)),

@@ -15,6 +15,7 @@ import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Resolved;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskPage;
+import io.viewq.protocol.wire.WorkerInfo;
 import io.viewq.server.config.Durations;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -47,7 +48,7 @@ final class ReplyText {
       case TASKS -> tasks(reply.getTasks());
       case QUEUE -> queues(List.of(reply.getQueue()));
       case QUEUES -> queues(reply.getQueues().getQueuesList());
-      case WORKER -> claims(reply.getWorker().getHeldList());
+      case WORKER -> worker(reply.getWorker());
       case SESSION_OPENED, CLUSTER, KIND_NOT_SET ->
           throw new IllegalArgumentException("no command prints " + reply.getKindCase().name());
     }
@@ -83,6 +84,13 @@ final class ReplyText {
           task.getPayload().toStringUtf8());
     }
     table.print(out);
+  }
+
+  private void worker(WorkerInfo worker) {
+    claims(worker.getHeldList());
+    if (worker.getHeldTruncated()) {
+      line("It holds more. List them with 'viewq tasks', as --state=claimed and --state=overdue.");
+    }
   }
 
   private void completed(Completed completed) {
