@@ -1,5 +1,7 @@
 package io.viewq.cli;
 
+import static io.viewq.cli.CommandException.usage;
+
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.viewq.client.AccessException;
@@ -78,7 +80,7 @@ public final class ClusterOptions {
   /** Returns the nodes as {@code host:port}, with their HTTP ports. */
   public List<String> nodes() {
     if (nodes != null && directory != null) {
-      throw new CommandException(ExitCode.USAGE, "give --nodes or --cluster, not both");
+      throw usage("give --nodes or --cluster, not both");
     }
     if (nodes != null) {
       return nodes;
@@ -122,7 +124,7 @@ public final class ClusterOptions {
     try {
       return credentials().javaClient(nodes()).build();
     } catch (IllegalArgumentException e) {
-      throw new CommandException(ExitCode.USAGE, String.valueOf(e.getMessage()));
+      throw usage(String.valueOf(e.getMessage()));
     }
   }
 
@@ -178,9 +180,5 @@ public final class ClusterOptions {
     } catch (JacksonException e) {
       throw usage("cannot read " + file + ": " + e.getOriginalMessage());
     }
-  }
-
-  private static CommandException usage(String message) {
-    return new CommandException(ExitCode.USAGE, message);
   }
 }

@@ -11,6 +11,11 @@ public final class CommandException extends RuntimeException {
     this.exitCode = exitCode;
   }
 
+  /** Returns a failure that the user mends by changing the command line. */
+  public static CommandException usage(String message) {
+    return new CommandException(ExitCode.USAGE, message);
+  }
+
   ExitCode exitCode() {
     return exitCode;
   }

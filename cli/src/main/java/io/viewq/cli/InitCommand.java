@@ -1,5 +1,7 @@
 package io.viewq.cli;
 
+import static io.viewq.cli.CommandException.usage;
+
 import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.ClusterDirectory;
@@ -89,7 +91,7 @@ final class InitCommand implements Runnable {
       ClusterConfig cluster = cluster();
       report(cluster, write(cluster));
     } catch (ConfigException e) {
-      throw new CommandException(ExitCode.USAGE, String.valueOf(e.getMessage()));
+      throw usage(String.valueOf(e.getMessage()));
     } catch (IOException e) {
       throw new CommandException(
           ExitCode.FAILED, "cannot write " + directory + ": " + FileErrors.describe(e));

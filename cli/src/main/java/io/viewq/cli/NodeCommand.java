@@ -1,5 +1,7 @@
 package io.viewq.cli;
 
+import static io.viewq.cli.CommandException.usage;
+
 import io.viewq.server.Node;
 import io.viewq.server.config.ConfigException;
 import io.viewq.server.config.NodeConfig;
@@ -58,7 +60,7 @@ final class NodeCommand implements Callable<Integer> {
           Sizing.ofThisMachine(),
           NodeCommand::crash);
     } catch (ConfigException e) {
-      throw new CommandException(ExitCode.USAGE, String.valueOf(e.getMessage()));
+      throw usage(String.valueOf(e.getMessage()));
     } catch (FileSystemException e) {
       throw new CommandException(
           ExitCode.FAILED, "cannot keep data in " + path + ": " + FileErrors.describe(e));

@@ -1,5 +1,7 @@
 package io.viewq.cli;
 
+import static io.viewq.cli.CommandException.usage;
+
 import io.viewq.cli.text.Terminal;
 import io.viewq.server.security.Grant;
 import io.viewq.server.security.Role;
@@ -95,7 +97,7 @@ final class TokenCommand implements Callable<Integer> {
     try {
       SecretFiles.write(file, tokens);
     } catch (FileAlreadyExistsException _) {
-      throw new CommandException(ExitCode.USAGE, file + " exists; choose another, or remove it");
+      throw usage(file + " exists; choose another, or remove it");
     }
   }
 }

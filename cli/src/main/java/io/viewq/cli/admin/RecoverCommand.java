@@ -1,5 +1,6 @@
 package io.viewq.cli.admin;
 
+import static io.viewq.cli.CommandException.usage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.viewq.cli.ClusterOptions;
@@ -78,7 +79,7 @@ public final class RecoverCommand implements Callable<Integer> {
       out.flush();
       String answer = new BufferedReader(new InputStreamReader(System.in, UTF_8)).readLine();
       if (answer == null || !answer.strip().equals("recover")) {
-        throw new CommandException(ExitCode.USAGE, "not confirmed, so nothing was changed");
+        throw usage("not confirmed, so nothing was changed");
       }
     }
   }

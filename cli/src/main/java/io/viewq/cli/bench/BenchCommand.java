@@ -1,7 +1,8 @@
 package io.viewq.cli.bench;
 
+import static io.viewq.cli.CommandException.usage;
+
 import io.viewq.cli.ClusterOptions;
-import io.viewq.cli.CommandException;
 import io.viewq.cli.ExitCode;
 import io.viewq.client.ViewqClient;
 import io.viewq.fleet.cluster.Launcher;
@@ -231,9 +232,5 @@ public final class BenchCommand implements Callable<Integer> {
     } catch (IllegalArgumentException e) {
       throw usage(String.valueOf(e.getMessage()));
     }
-  }
-
-  private static CommandException usage(String message) {
-    return new CommandException(ExitCode.USAGE, message);
   }
 }

@@ -1,6 +1,7 @@
 package io.viewq.cli.bench;
 
-import io.viewq.cli.CommandException;
+import static io.viewq.cli.CommandException.usage;
+
 import io.viewq.cli.ExitCode;
 import io.viewq.fleet.stage.Outcome;
 import io.viewq.fleet.stage.Setup;
@@ -52,9 +53,7 @@ record ScenarioReport(
           .build()
           .readValue(file, ScenarioReport.class);
     } catch (JacksonException e) {
-      throw new CommandException(
-          ExitCode.USAGE,
-          "cannot read a scenario's report in " + file + ": " + e.getOriginalMessage());
+      throw usage("cannot read a scenario's report in " + file + ": " + e.getOriginalMessage());
     }
   }
 }

@@ -1,7 +1,8 @@
 package io.viewq.cli.faults;
 
+import static io.viewq.cli.CommandException.usage;
+
 import io.viewq.cli.ClusterOptions;
-import io.viewq.cli.CommandException;
 import io.viewq.cli.ExitCode;
 import io.viewq.cli.text.Terminal;
 import io.viewq.client.ViewqClient;
@@ -217,9 +218,5 @@ public final class FaultsCommand implements Callable<Integer> {
 
   private PrintWriter out() {
     return spec.commandLine().getOut();
-  }
-
-  private static CommandException usage(String message) {
-    return new CommandException(ExitCode.USAGE, message);
   }
 }

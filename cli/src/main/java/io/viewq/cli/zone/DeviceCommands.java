@@ -1,8 +1,8 @@
 package io.viewq.cli.zone;
 
+import static io.viewq.cli.CommandException.usage;
+
 import com.google.protobuf.ByteString;
-import io.viewq.cli.CommandException;
-import io.viewq.cli.ExitCode;
 import io.viewq.protocol.Limits;
 import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.ClaimTask;
@@ -71,7 +71,7 @@ public final class DeviceCommands {
 
     private static void require(boolean condition, String message) {
       if (!condition) {
-        throw new CommandException(ExitCode.USAGE, message);
+        throw usage(message);
       }
     }
   }

@@ -1,8 +1,8 @@
 package io.viewq.cli.zone;
 
+import static io.viewq.cli.CommandException.usage;
+
 import com.google.protobuf.ByteString;
-import io.viewq.cli.CommandException;
-import io.viewq.cli.ExitCode;
 import io.viewq.protocol.Limits;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.NewTask;
@@ -55,7 +55,7 @@ public final class EnqueueCommand extends WriteCommand {
   Write.Builder write() {
     List<String> texts = payloads.equals(List.of("-")) ? linesOfInput() : payloads;
     if (id.isPresent() && texts.size() > 1) {
-      throw new CommandException(ExitCode.USAGE, "--id names one task, so give one payload");
+      throw usage("--id names one task, so give one payload");
     }
     NewTask.Builder task = NewTask.newBuilder().setPriority(priority).setDelayMs(delay.toMillis());
     id.ifPresent(task::setId);
@@ -70,9 +70,7 @@ public final class EnqueueCommand extends WriteCommand {
     try {
       ByteString input = ByteString.copyFrom(System.in.readNBytes(Limits.REQUEST_BYTES + 1));
       if (input.size() > Limits.REQUEST_BYTES || !input.isValidUtf8()) {
-        throw new CommandException(
-            ExitCode.USAGE,
-            "standard input must be UTF-8, and " + Limits.REQUEST_BYTES + " bytes at most");
+        throw usage("standard input must be UTF-8, and " + Limits.REQUEST_BYTES + " bytes at most");
       }
       return input.toStringUtf8().lines().filter(line -> !line.isBlank()).toList();
     } catch (IOException e) {
