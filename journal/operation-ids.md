@@ -48,7 +48,7 @@ average of 45 to 90 from other work, so only the ratios mean much.
 We expected 3 to beat 2 by far. It did not: it does the sessions' work too for what 2 spends on its
 rows alone, and option 2 was not built with sessions. An earlier set of runs, three times as long,
 gave 4.5 to 5.8 against 5.7 to 7.2 for the whole process. We kept 3, which also puts about 60 times
-fewer keys in the store, but the margin deserves another look on a quiet machine.
+fewer keys in the store. The margin was not measured on a quiet machine.
 
 What 3 costs is the retry, which every replica pays for:
 

@@ -6,7 +6,7 @@ A node holds replicas of 64 groups. Each acknowledgement needs a sync, the state
 860 million finished rows) is far larger than memory, and a disk may come back torn, damaged or old.
 
 All figures are from one 32-core AMD EPYC virtual machine with ext4 on a virtio disk. The sync figures
-were taken while it was nearly idle. The rest were taken while other builds kept its load average
+were taken while it was nearly idle. The rest were taken while other work kept its load average
 between 35 and 90, so they compare options and are not the product's speed.
 
 ## The shape
