@@ -38,8 +38,8 @@ public final class DemoCommand implements Callable<Integer> {
           new Workload.Mix(/* locked= */ 0.1, /* requeued= */ 0.1, /* withNext= */ 0.25));
   private static final Duration BEFORE_KILL = Duration.ofSeconds(2);
   private static final Duration AFTER_RETURN = Duration.ofSeconds(1);
-  // The demo must end within a minute on two cores.
-  private static final Duration LAST_ROUND_BY = Duration.ofSeconds(35);
+  // The demo must end within a minute on two cores, where a round can take 25 s.
+  private static final Duration LAST_ROUND_BY = Duration.ofSeconds(28);
   // Leaves a two-core machine the time to start a JVM.
   private static final int STEADY_RATE = 200;
   private static final Duration PATIENCE = Duration.ofSeconds(20);

@@ -26,10 +26,11 @@ public record Launcher(List<String> command, Map<String, String> environment) {
 
   /**
    * Returns a launcher for nodes that live for seconds. It turns off the optimising compiler, which
-   * would take most of a small machine for longer than that.
+   * would take most of a small machine for longer than that. And it starts the heap small, because
+   * ZGC zeroes all of the initial heap before any code runs.
    */
   public Launcher shortLived() {
-    return new Launcher(command, Map.of("JDK_JAVA_OPTIONS", "-XX:TieredStopAtLevel=1"));
+    return new Launcher(command, Map.of("JDK_JAVA_OPTIONS", "-XX:TieredStopAtLevel=1 -Xms128m"));
   }
 
   public ProcessBuilder viewq(String... arguments) {
