@@ -27,6 +27,7 @@ final class UpCommand implements Callable<Integer> {
 
   @Parameters(
       paramLabel = "DIR",
+      arity = "0..1",
       defaultValue = "viewq-cluster",
       description = "The cluster's files, created if needed (default: ./${DEFAULT-VALUE}).")
   private Path directory;
