@@ -13,6 +13,9 @@ import java.util.List;
 
 /** Streams the sequencer's log to one other replica, a window at a time, from memory or disk. */
 final class Feed {
+  /** The state is smaller than the whole log that led to it, and quicker to copy than to redo. */
+  private static final long LONGEST_REPLAY_ENTRIES = 5_000;
+
   private record Batch(long lastIndex, int bytes) {}
 
   private final Local local;
@@ -84,7 +87,8 @@ final class Feed {
     snapshotIndex = mismatch.snapshotIndex();
     if (mismatch.ack().round() >= rewoundInRound || needsSnapshot) {
       long common = log.outline().resumePoint(mismatch.log());
-      needsSnapshot = common == LogOutline.UNKNOWN;
+      needsSnapshot =
+          common == LogOutline.UNKNOWN || (common == 0 && log.stable() > LONGEST_REPLAY_ENTRIES);
       next = needsSnapshot ? log.last() + 1 : common + 1;
       resumedAfter = next - 1;
       unacknowledged.clear();
