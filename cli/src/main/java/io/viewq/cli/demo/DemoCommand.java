@@ -38,8 +38,8 @@ public final class DemoCommand implements Callable<Integer> {
           new Workload.Mix(/* locked= */ 0.1, /* requeued= */ 0.1, /* withNext= */ 0.25));
   private static final Duration BEFORE_KILL = Duration.ofSeconds(2);
   private static final Duration AFTER_RETURN = Duration.ofSeconds(1);
-  // The demo must end within a minute on two cores, where a round can take 25 s.
-  private static final Duration LAST_ROUND_BY = Duration.ofSeconds(28);
+  // The demo must end within a minute on two cores, even if its last round is a slow one.
+  private static final Duration ROUNDS_END_BY = Duration.ofSeconds(45);
   // Leaves a two-core machine the time to start a JVM.
   private static final int STEADY_RATE = 200;
   private static final Duration PATIENCE = Duration.ofSeconds(20);
@@ -77,11 +77,15 @@ public final class DemoCommand implements Callable<Integer> {
     // Whether a kill finds operations on both sides of being ordered is down to chance.
     boolean sawReplay = false;
     boolean sawRetry = false;
+    Duration nextRoundEnd;
     do {
+      Duration start = narrator.elapsed();
       Failover failover = killUnderLoad(cluster, fleet, onlooker, narrator);
       sawReplay |= !failover.replayed().isEmpty();
       sawRetry |= !failover.retried().isEmpty();
-    } while (!(sawReplay && sawRetry) && narrator.elapsed().compareTo(LAST_ROUND_BY) < 0);
+      Duration end = narrator.elapsed();
+      nextRoundEnd = end.plus(end.minus(start));
+    } while (!(sawReplay && sawRetry) && nextRoundEnd.compareTo(ROUNDS_END_BY) < 0);
 
     fleet.drain();
     Verdict verdict = fleet.audit();
