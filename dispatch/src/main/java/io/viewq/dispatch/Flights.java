@@ -19,6 +19,9 @@ final class Flights {
    */
   private static final long BOARDING_MILLIS = 500;
 
+  /** So few are slow because the network or a disk is, and refusing more would not help. */
+  private static final int FEW_FLIGHTS = 64;
+
   /** Writes that agree in all of this would be answered alike, so they can share one message. */
   private record Copy(
       LogMessage.Kind kind,
@@ -37,6 +40,7 @@ final class Flights {
   private final ArrayDeque<Flight> inOrder = new ArrayDeque<>();
   private final Map<Copy, Flight> byCopy = new HashMap<>();
 
+  private final Congestion congestion = new Congestion();
   private long sentTag;
   private long endedTag;
   private long timerTag;
@@ -80,7 +84,17 @@ final class Flights {
   List<Call> land(long tag) {
     loseUpTo(tag - 1);
     endedTag = Math.max(endedTag, tag);
-    return hasFlightUpTo(tag) ? removeFirst() : List.of();
+    if (!hasFlightUpTo(tag)) {
+      return List.of();
+    }
+    congestion.delivered(inOrder.getFirst().sentMillis(), clock.monotonicMillis());
+    return removeFirst();
+  }
+
+  /** Whether more is being multicast than the group gets through. */
+  boolean isBackedUp() {
+    return inOrder.size() > FEW_FLIGHTS
+        && congestion.isBackedUp(clock.monotonicMillis() - inOrder.getFirst().sentMillis());
   }
 
   /** Gives up every flight, as the group does when it installs a snapshot. */

@@ -58,7 +58,7 @@ final class Service {
 
     if (standing.isOut()) {
       caller.reply(Refusals.NO_QUORUM);
-    } else if (!admission.hasRoomFor(request.request())) {
+    } else if (!admission.hasRoomFor(request.request()) || flights.isBackedUp()) {
       caller.reply(Refusals.OVERLOADED);
     } else if (diskLow && addsTasks(request.request())) {
       caller.reply(Refusals.DISK_FULL);
