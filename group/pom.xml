@@ -12,12 +12,4 @@
 
   <artifactId>viewq-group</artifactId>
   <description>Virtually synchronous process groups.</description>
-
-  <dependencies>
-    <dependency>
-      <groupId>net.jqwik</groupId>
-      <artifactId>jqwik</artifactId>
-      <scope>test</scope>
-    </dependency>
-  </dependencies>
 </project>

@@ -37,6 +37,10 @@ final class SeedsTest {
           5733, a retry after the window shared a flight with its original
           5942, a checker took a wiped disk for lost although a true copy was put back
           6675, a checker took a wiped disk for lost although a true copy was put back
+          1290037, a late probe made a follower give up on its sequencer for good
+          1311523, a late request made a donor mix two snapshots in one transfer
+          3081520, retries kept a slow group's queue longer than their timeout for ever
+          3690538, a late request made a donor mix two snapshots in one transfer
           """)
   void aSeedThatOnceFailedPasses(long seed) {
     everyPromiseHolds(seed);

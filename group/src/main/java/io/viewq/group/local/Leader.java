@@ -36,6 +36,7 @@ public final class Leader {
   public void heard() {
     heardAt = local.awake().now();
     suspicion = null;
+    resigned = false;
     checkSuspicion();
   }
 
@@ -46,7 +47,10 @@ public final class Leader {
     }
   }
 
-  /** A leader never goes back to an epoch after it has looked for another. */
+  /**
+   * A leader that looks for another has given up its epoch. That too holds only until it speaks
+   * again: the probe may be a late one, from a life in which it had promised something else.
+   */
   public void onProbe(NodeId from, Message.Probe probe) {
     resigned |=
         from.equals(node) && probe.lacksSequencer() && !epoch.isAfter(probe.report().promised());

@@ -102,8 +102,14 @@ public sealed interface Message {
   /** Asks for one chunk of a transfer. Chunk 0 makes the donor take the snapshot. */
   record ChunkRequest(long transfer, long chunk) implements Message {}
 
-  /** Chunk 0 is the snapshot's encoded checkpoint. The one after the last has no bytes. */
-  record Chunk(long transfer, long chunk, byte @Nullable [] bytes) implements Message {}
+  /**
+   * Chunk 0 is the snapshot's encoded checkpoint. The one after the last has no bytes.
+   *
+   * @param snapshot drawn at random for each one taken. A late copy of the first request can make a
+   *     donor that has forgotten the transfer take another, whose chunks must not be mixed in.
+   */
+  record Chunk(long transfer, long snapshot, long chunk, byte @Nullable [] bytes)
+      implements Message {}
 
   default byte[] encode() {
     return MessageCodec.encode(this);

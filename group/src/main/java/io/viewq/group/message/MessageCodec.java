@@ -93,8 +93,8 @@ final class MessageCodec {
       case NeedsSnapshot m ->
           out.choice(Kind.NEEDS_SNAPSHOT).epoch(m.epoch()).list(m.donors(), Encoder::node);
       case ChunkRequest m -> out.choice(Kind.CHUNK_REQUEST).number(m.transfer()).number(m.chunk());
-      case Chunk(long transfer, long chunk, byte[] bytes) -> {
-        out.choice(Kind.CHUNK).number(transfer).number(chunk).flag(bytes != null);
+      case Chunk(long transfer, long snapshot, long chunk, byte[] bytes) -> {
+        out.choice(Kind.CHUNK).number(transfer).number(snapshot).number(chunk).flag(bytes != null);
         if (bytes != null) {
           out.bytes(bytes);
         }
@@ -141,7 +141,7 @@ final class MessageCodec {
     return switch (message) {
       case Submit m -> m.bundle().size();
       case Append m -> GroupLog.sizeOf(m.entries()) + 4 * m.entries().size();
-      case Chunk(_, _, byte[] bytes) when bytes != null -> bytes.length;
+      case Chunk(_, _, _, byte[] bytes) when bytes != null -> bytes.length;
       default -> 0;
     };
   }
@@ -154,7 +154,7 @@ final class MessageCodec {
   }
 
   private static Chunk chunk(Decoder in) {
-    Chunk chunk = new Chunk(in.number(), in.natural(), in.flag() ? in.bytes() : null);
+    Chunk chunk = new Chunk(in.number(), in.number(), in.natural(), in.flag() ? in.bytes() : null);
     if (chunk.chunk() == 0) {
       var _ = Checkpoint.decode(requireNonNullElse(chunk.bytes(), new byte[0]));
     }

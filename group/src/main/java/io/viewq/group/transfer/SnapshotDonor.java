@@ -50,6 +50,7 @@ public final class SnapshotDonor {
   private final class Donation {
     private final NodeId receiver;
     private final long transfer;
+    private final long id = local.environment().random().nextLong();
 
     private @Nullable Snapshot snapshot;
     private @Nullable Chunk sent;
@@ -69,7 +70,7 @@ public final class SnapshotDonor {
       if (closed) {
         close();
       } else {
-        ready(new Chunk(transfer, 0, opened.checkpoint().encode()));
+        ready(new Chunk(transfer, id, 0, opened.checkpoint().encode()));
       }
     }
 
@@ -91,7 +92,7 @@ public final class SnapshotDonor {
         if (chunk.bytes() != null) {
           local.await(
               snapshot.next(),
-              bytes -> ready(new Chunk(transfer, chunk.chunk() + 1, bytes.orElse(null))),
+              bytes -> ready(new Chunk(transfer, id, chunk.chunk() + 1, bytes.orElse(null))),
               _ -> close());
         }
       }

@@ -34,6 +34,7 @@ public final class SnapshotReceiver {
     final NodeId donor;
     final long id = local.environment().random().nextLong();
     Step step = Step.AWAITING_CHUNK;
+    long snapshot;
     long chunk;
     long askedAt;
     long progressAt = local.awake().now();
@@ -100,6 +101,11 @@ public final class SnapshotReceiver {
         || chunk.chunk() != current.chunk) {
       return;
     }
+    if (current.chunk > 0 && chunk.snapshot() != current.snapshot) {
+      abandon();
+      return;
+    }
+    current.snapshot = chunk.snapshot();
     byte[] bytes = chunk.bytes();
     current.step = bytes == null ? Step.AWAITING_APPLICATION : Step.WRITING;
     if (bytes != null && current.restore != null) {

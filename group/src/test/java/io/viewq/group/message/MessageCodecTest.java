@@ -73,13 +73,14 @@ final class MessageCodecTest {
           new Message.Fetched(EPOCH, Mark.ORIGIN, ENTRIES),
           new Message.NeedsSnapshot(EPOCH, List.of(NODE)),
           new Message.ChunkRequest(8, 9),
-          new Message.Chunk(8, 9, new byte[] {1, 2}),
+          new Message.Chunk(8, 7, 9, new byte[] {1, 2}),
           new Message.Chunk(
               8,
+              7,
               0,
               new Checkpoint(4, 9, 5, -7, List.of(new Checkpoint.DeliveredView(VIEW, 9, -8)))
                   .encode()),
-          new Message.Chunk(8, 10, null));
+          new Message.Chunk(8, 7, 10, null));
 
   @Test
   void everyKindComesBackAsItWasSent() {

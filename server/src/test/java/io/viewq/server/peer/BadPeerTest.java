@@ -136,8 +136,8 @@ class BadPeerTest {
         inGroup(-1, harmless),
         inGroup(0, newer),
         inGroup(0, new byte[] {1, 99}),
-        inGroup(0, new Message.Chunk(1, 0, new byte[] {1, 2, 3}).encode()),
-        inGroup(0, new Message.Chunk(1, 0, null).encode()),
+        inGroup(0, new Message.Chunk(1, 7, 0, new byte[] {1, 2, 3}).encode()),
+        inGroup(0, new Message.Chunk(1, 7, 0, null).encode()),
         inGroup(0, new Message.ChunkRequest(1, -1).encode()),
         inGroup(0, new Message.Fetched(Epoch.NONE, new Mark(Epoch.NONE, -1), List.of()).encode()),
         inGroup(
@@ -236,7 +236,7 @@ class BadPeerTest {
             new Message.Fetched(past, mark, entries),
             new Message.NeedsSnapshot(past, List.of(new NodeId(99))),
             new Message.ChunkRequest(edge(), edge()),
-            new Message.Chunk(edge(), 1, new byte[1]));
+            new Message.Chunk(edge(), 7, 1, new byte[1]));
     return all.get(random.nextInt(all.size()));
   }
 
