@@ -30,3 +30,13 @@ Where one node's time went, in cores:
 At the lower rate the batches are tiny, and the cost is system calls and wake-ups: the node's threads
 were scheduled 33,000 times a second, and the ordering thread spent 29% of its time in `sendto` and 15% in
 `futex`. At saturation the apply threads are the limit.
+
+## Against it
+
+Commit `ab6e2ffca21a`, after the work in [apply-path.md](apply-path.md), and the first version took turns
+on one idle machine, under `./viewq bench --devices 16384 --warmup 20s`:
+
+| | operations a second | server CPU-s per million |
+|---|---|---|
+| first version | 130,434; 163,334; 166,874 | 184; 160; 159 |
+| `ab6e2ffca21a` | 214,078; 239,995; 244,070 | 111; 102; 100 |
