@@ -16,7 +16,8 @@ each on an otherwise idle 32-core machine:
 
 That showed no clear gain, and the change was dropped. Then simulator seed 3081520 failed without it: a
 group with a 272-byte window and 10 ms syncs had 205 operations undecided two minutes after the last
-fault. With it the seed passes, so it is back in. It does not cure overload. Refusals are still slow, and
+fault. With it the seed passes, so it is back in. At first it refused every verb alike, which let a bulk load
+get claims refused; those now go on until the queue is 2 s long. It does not cure overload. Refusals are still slow, and
 devices that back off lose to producers that do not. Where refusals wait has not been profiled.
 
 ## Handshakes after a failover

@@ -8,6 +8,7 @@ package io.viewq.dispatch;
  */
 final class Congestion {
   private static final long SLOW_MILLIS = 200;
+  private static final long HOPELESS_MILLIS = 2_000;
   private static final long LASTING_MILLIS = 500;
 
   private boolean slow;
@@ -23,8 +24,12 @@ final class Congestion {
     lasting = slow && nowMillis - slowSinceMillis >= LASTING_MILLIS;
   }
 
-  /** Whether a new message would only lengthen the queue, given the oldest one's time in flight. */
-  boolean isBackedUp(long oldestAgeMillis) {
-    return lasting && oldestAgeMillis > SLOW_MILLIS;
+  /**
+   * Whether a new request would only lengthen the queue, given the oldest message's time in flight.
+   * Enqueues are refused much sooner, so that a bulk load cannot get claims and completions
+   * refused.
+   */
+  boolean refuses(boolean isEnqueue, long oldestAgeMillis) {
+    return lasting && oldestAgeMillis > (isEnqueue ? SLOW_MILLIS : HOPELESS_MILLIS);
   }
 }

@@ -2,6 +2,7 @@ package io.viewq.dispatch;
 
 import io.viewq.group.Clock;
 import io.viewq.group.Group;
+import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -91,10 +92,12 @@ final class Flights {
     return removeFirst();
   }
 
-  /** Whether more is being multicast than the group gets through. */
-  boolean isBackedUp() {
+  /** Whether so much more is being multicast than the group gets through that this must wait. */
+  boolean isTooBackedUpFor(Request request) {
     return inOrder.size() > FEW_FLIGHTS
-        && congestion.isBackedUp(clock.monotonicMillis() - inOrder.getFirst().sentMillis());
+        && congestion.refuses(
+            request.getWrite().hasEnqueue(),
+            clock.monotonicMillis() - inOrder.getFirst().sentMillis());
   }
 
   /** Gives up every flight, as the group does when it installs a snapshot. */

@@ -58,7 +58,8 @@ final class Service {
 
     if (standing.isOut()) {
       caller.reply(Refusals.NO_QUORUM);
-    } else if (!admission.hasRoomFor(request.request()) || flights.isBackedUp()) {
+    } else if (!admission.hasRoomFor(request.request())
+        || flights.isTooBackedUpFor(request.request())) {
       caller.reply(Refusals.OVERLOADED);
     } else if (diskLow && addsTasks(request.request())) {
       caller.reply(Refusals.DISK_FULL);

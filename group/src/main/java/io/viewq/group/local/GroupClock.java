@@ -111,9 +111,15 @@ public final class GroupClock {
   }
 
   private void set(Epoch newEpoch, long timeMillis) {
+    boolean isNew = !newEpoch.equals(epoch);
     epoch = newEpoch;
     floorMillis = timeMillis;
     offsetMillis = timeMillis - clock.monotonicMillis() - ROUNDING_MILLIS;
+    if (isNew) {
+      // Ahead of the epoch's first entry, so that whoever holds that can measure a downtime after
+      // it.
+      anchorWallClock();
+    }
   }
 
   /** Keeps a note on disk of how the wall clock relates to group time, to measure downtime by. */
