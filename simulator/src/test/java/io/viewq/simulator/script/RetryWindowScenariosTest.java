@@ -6,6 +6,7 @@ import static io.viewq.simulator.script.Scenario.C;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.group.NodeId;
+import io.viewq.group.View;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.TaskState;
@@ -65,6 +66,17 @@ final class RetryWindowScenariosTest extends DeviceStory {
 
   @Test
   void afterAColdStartThatOutlastsTheWindow() {
+    coldStartAfter(JUST_OUTSIDE);
+
+    assertRefusedEverywhere(ErrorCode.OPERATION_EXPIRED);
+  }
+
+  /** The new epoch has lasted too short a time for any replica's timers to have run. */
+  @Test
+  void afterAColdStartThatCameRightAfterAFailover() {
+    story.crash(A);
+    View view = story.awaitLogged(C, it -> it.cause() == View.Cause.FAILOVER);
+    story.runUntil("the view is delivered", () -> story.views().contains(view));
     coldStartAfter(JUST_OUTSIDE);
 
     assertRefusedEverywhere(ErrorCode.OPERATION_EXPIRED);
