@@ -28,3 +28,7 @@ It now does so ahead of the epoch's first entry. Counting notes from older epoch
 that only a minority saw, but could let one wrong clock end windows early, so it was not done. In the other
 case one restart lost about a second at a load average of 130. The guess is that a delayed report lowered
 the smallest reading; it is neither confirmed nor fixed.
+
+With the earlier anchor, the same two seeds still fail the window rule, by up to 4.7 s in the examples
+printed. The first example follows a kill of all nodes 0.4 s into a partition, which fits an epoch that only
+a minority had seen. Downtime needs a measure that does not depend on the last epoch.
