@@ -144,8 +144,7 @@ public final class Flush {
     }
     if (asking == 1) {
       // No view vouches for these replicas, so an answer might come from one that has since lost
-      // its
-      // disk and helped another epoch. Those who answer twice were all wedged at this one moment.
+      // its disk and helped another epoch. Those who answer twice were all wedged at one moment.
       firstAnswers = answers;
       answers = new TreeMap<>();
       asking = 2;
@@ -218,7 +217,7 @@ public final class Flush {
         last == null && !founded ? "the group is new" : reason(cut),
         founded,
         0,
-        downtimeMillis + (last == null ? 0 : last.downtimeMillis()));
+        downtimeMillis);
   }
 
   private String reason(Cut cut) {

@@ -17,7 +17,7 @@ import io.viewq.group.message.Standing;
 public final class DurableState {
   private static final int VERSION = 1;
 
-  /** Says that the wall clock read this much more than that epoch's group time. */
+  /** Says that the wall clock read this much more than that epoch's elapsed time. */
   record WallAnchor(Epoch epoch, long offsetMillis) {}
 
   private final Journal journal;

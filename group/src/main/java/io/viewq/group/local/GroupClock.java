@@ -2,16 +2,21 @@ package io.viewq.group.local;
 
 import io.viewq.group.Clock;
 import io.viewq.group.Epoch;
+import io.viewq.group.View;
 import io.viewq.group.local.DurableState.WallAnchor;
 import io.viewq.group.log.GroupLog;
-import io.viewq.group.message.Message;
 import io.viewq.group.message.Report;
 import io.viewq.group.message.Report.Reading;
+import io.viewq.group.message.Times;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 
 /**
  * Group time as one replica knows it. It never runs backwards in the log, nor faster than real
  * time: every estimate here is a lower bound, so in doubt time is lost and a lease ends late.
+ *
+ * <p><i>Elapsed time</i> is group time plus the {@link Downtime} that it has missed.
  */
 public final class GroupClock {
   /** The {@link #servedAtMillis} of a group whose clock stopped, so that nobody can tell. */
@@ -23,11 +28,14 @@ public final class GroupClock {
   /** Each hop between whole-millisecond clocks could otherwise gain almost this much. */
   private static final long ROUNDING_MILLIS = 1;
 
+  /** Two monotonic clocks take at least this long to drift a millisecond apart. */
+  private static final long MILLIS_PER_DRIFT = 1_000;
+
   /**
    * How far the wall clock may stray from its anchor. Each restart of all replicas loses this much,
    * and a retry window has only a second to spare before its results are refused too late.
    */
-  private static final long WALL_DRIFT_MILLIS = 50;
+  private static final long WALL_DRIFT_MILLIS = 20;
 
   /** A replica's report, and when it arrived by the monotonic clock. */
   public record Answer(Report report, long receivedMillis) {}
@@ -38,6 +46,7 @@ public final class GroupClock {
   private Epoch epoch = Epoch.NONE;
   private long offsetMillis;
   private long floorMillis;
+  private long downtimeMillis;
   private long servedAtMillis = NEVER;
 
   GroupClock(Clock clock, DurableState state) {
@@ -51,6 +60,10 @@ public final class GroupClock {
 
   public long offsetMillis() {
     return offsetMillis;
+  }
+
+  public Times times() {
+    return new Times(now(), downtimeMillis, servedAtMillis);
   }
 
   /** Returns the last group time at which the group is known to have worked. */
@@ -71,11 +84,19 @@ public final class GroupClock {
     servedAtMillis = Math.max(servedAtMillis, atMillis);
   }
 
-  /** Follows the sequencer's newest word. Keeping the highest estimate would add up clock drift. */
-  public void follow(Message.Append append) {
-    if (!append.epoch().equals(epoch) || append.timeMillis() > floorMillis) {
-      set(append.epoch(), append.timeMillis());
-      servedAtMillis = append.servedAtMillis();
+  /** Follows the word of that epoch's sequencer. */
+  public void follow(Epoch followed, Times word) {
+    if (!followed.equals(epoch)) {
+      begin(followed, word);
+      return;
+    }
+    served(word.servedAtMillis());
+    // A word that is further behind than drift explains was delayed, and would lose that time.
+    // Never going back at all would add up the drift.
+    long estimateMillis = now();
+    long driftMillis = (estimateMillis - floorMillis) / MILLIS_PER_DRIFT;
+    if (word.timeMillis() >= estimateMillis - driftMillis) {
+      set(word.timeMillis());
     }
   }
 
@@ -83,61 +104,69 @@ public final class GroupClock {
    * Starts a new epoch's clock where that of the adopted log has got to. Readings of any other
    * epoch are ignored: time may have been lost since, and they would bring it back as a jump.
    *
-   * @return how much time passed while no replica ran, as far as the wall clocks of a majority
-   *     agree
+   * @return the new epoch's {@link View#downtimeMillis}
    */
   public long carryOver(Epoch next, GroupLog adopted, Collection<Answer> answers, int majority) {
     Epoch previous = adopted.outline().end().epoch();
     long timeMillis = adopted.lastTimeMillis();
-    long wallTimeMillis = Long.MAX_VALUE;
-    int wallClocks = 0;
-    boolean carried = false;
-    servedAtMillis = NEVER;
+    long servedMillis = NEVER;
+    List<Reading> elapsed = new ArrayList<>();
     for (Answer answer : answers) {
       Report report = answer.report;
       long ageMillis = clock.monotonicMillis() - answer.receivedMillis - ROUNDING_MILLIS;
-      if (report.monotonic().epoch().equals(previous)) {
-        carried = true;
-        timeMillis = Math.max(timeMillis, report.monotonic().timeMillis() + ageMillis);
-        served(report.servedAtMillis());
+      if (report.time().epoch().equals(previous)) {
+        timeMillis = Math.max(timeMillis, report.time().timeMillis() + ageMillis);
+        servedMillis = Math.max(servedMillis, report.servedAtMillis());
       }
-      if (report.wall().epoch().equals(previous)) {
-        wallClocks++;
-        wallTimeMillis = Math.min(wallTimeMillis, report.wall().timeMillis() + ageMillis);
-      }
+      elapsed.add(new Reading(report.elapsed().epoch(), report.elapsed().timeMillis() + ageMillis));
     }
-    set(next, timeMillis);
-    return carried || wallClocks < majority ? 0 : Math.max(0, wallTimeMillis - timeMillis);
+    View last = adopted.lastView();
+    long missedMillis =
+        Math.max(
+            last == null ? 0 : last.downtimeMillis(),
+            Downtime.missedBy(new Reading(previous, timeMillis), elapsed, majority));
+    begin(next, new Times(timeMillis, missedMillis, servedMillis));
+    return missedMillis;
   }
 
-  private void set(Epoch newEpoch, long timeMillis) {
-    boolean isNew = !newEpoch.equals(epoch);
-    epoch = newEpoch;
+  private void begin(Epoch next, Times times) {
+    epoch = next;
+    downtimeMillis = times.downtimeMillis();
+    servedAtMillis = times.servedAtMillis();
+    set(times.timeMillis());
+    // Ahead of the epoch's first entry, so that whoever holds that can measure a downtime after it.
+    anchorWallClock();
+  }
+
+  private void set(long timeMillis) {
     floorMillis = timeMillis;
     offsetMillis = timeMillis - clock.monotonicMillis() - ROUNDING_MILLIS;
-    if (isNew) {
-      // Ahead of the epoch's first entry, so that whoever holds that can measure a downtime after
-      // it.
-      anchorWallClock();
-    }
   }
 
-  /** Keeps a note on disk of how the wall clock relates to group time, to measure downtime by. */
+  /** Keeps a note on disk of how the wall clock relates to elapsed time, to measure downtime by. */
   public void anchorWallClock() {
+    if (epoch.equals(Epoch.NONE)) {
+      return;
+    }
+    // Read first, so that a pause between the two readings loses time and gains none.
+    long elapsedMillis = now() + downtimeMillis;
+    long wallOffsetMillis = clock.wallMillis() - elapsedMillis;
     WallAnchor saved = state.wallAnchor();
-    long wallOffsetMillis = clock.wallMillis() - now();
     if (!saved.epoch().equals(epoch)
         || Math.abs(wallOffsetMillis - saved.offsetMillis()) > WALL_DRIFT_MILLIS) {
       state.anchor(new WallAnchor(epoch, wallOffsetMillis));
     }
   }
 
-  Reading monotonicReading() {
+  Reading timeReading() {
     return epoch.equals(Epoch.NONE) ? Reading.NONE : new Reading(epoch, now());
   }
 
-  /** Gives away the drift that the anchor allows, to stay a lower bound. */
-  Reading wallReading() {
+  /** Asks the wall clock only after a restart, and then gives away the drift that it may have. */
+  Reading elapsedReading() {
+    if (!epoch.equals(Epoch.NONE)) {
+      return new Reading(epoch, now() + downtimeMillis);
+    }
     WallAnchor anchor = state.wallAnchor();
     return anchor.epoch().equals(Epoch.NONE)
         ? Reading.NONE

@@ -63,8 +63,8 @@ public record Local(
         state.promised(),
         willing,
         log.summary(),
-        groupClock.monotonicReading(),
-        groupClock.wallReading(),
+        groupClock.timeReading(),
+        groupClock.elapsedReading(),
         groupClock.servedAtMillis());
   }
 

@@ -51,7 +51,7 @@ public final class Follower {
   /** Takes an append. While {@code frozen}, the log is about to be replaced and must not change. */
   public void onAppend(Message.Append append, boolean frozen) {
     sequencer.heard();
-    local.groupClock().follow(append);
+    local.groupClock().follow(append.epoch(), append.times());
     if (append.round() >= round) {
       owesAck |= append.round() > round;
       round = append.round();

@@ -31,7 +31,6 @@ public sealed interface Message {
    *
    * @param round rises whenever the sequencer wants to hear that it is still followed
    * @param wantedIndex some replica still needs the entries after this
-   * @param servedAtMillis the last group time at which the group is known to have worked
    */
   record Append(
       Epoch epoch,
@@ -40,8 +39,7 @@ public sealed interface Message {
       List<Entry> entries,
       long stableIndex,
       long wantedIndex,
-      long timeMillis,
-      long servedAtMillis)
+      Times times)
       implements Message {}
 
   /**

@@ -72,7 +72,7 @@ final class MessageCodec {
       case Append m -> {
         write(out.choice(Kind.APPEND).epoch(m.epoch()).number(m.round()), m.previous());
         write(out, m.entries()).number(m.stableIndex()).number(m.wantedIndex());
-        out.number(m.timeMillis()).number(m.servedAtMillis());
+        write(out, m.times());
       }
       case Ack m -> write(out.choice(Kind.ACK), m);
       case Mismatch m ->
@@ -116,8 +116,7 @@ final class MessageCodec {
                   entries(in),
                   in.number(),
                   in.number(),
-                  in.number(),
-                  in.number());
+                  times(in));
           case ACK -> ack(in);
           case MISMATCH -> new Mismatch(ack(in), outline(in), in.natural());
           case BARRIER_REQUEST -> new BarrierRequest(in.number());
@@ -205,11 +204,20 @@ final class MessageCodec {
     return log;
   }
 
+  private static Encoder write(Encoder out, Times times) {
+    out.number(times.timeMillis()).number(times.downtimeMillis());
+    return out.number(times.servedAtMillis());
+  }
+
+  private static Times times(Decoder in) {
+    return new Times(in.number(), in.number(), in.number());
+  }
+
   private static Encoder write(Encoder out, Report report) {
     out.incarnation(report.incarnation()).choice(report.standing()).epoch(report.promised());
     write(out.flag(report.willing()), report.log());
-    out.epoch(report.monotonic().epoch()).number(report.monotonic().timeMillis());
-    out.epoch(report.wall().epoch()).number(report.wall().timeMillis());
+    out.epoch(report.time().epoch()).number(report.time().timeMillis());
+    out.epoch(report.elapsed().epoch()).number(report.elapsed().timeMillis());
     return out.number(report.servedAtMillis());
   }
 

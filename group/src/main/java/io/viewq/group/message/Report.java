@@ -8,6 +8,8 @@ import io.viewq.group.log.LogOutline;
  * What a replica says about itself when a new sequencer is sought.
  *
  * @param willing whether it would be the candidate
+ * @param time group time, which a restart forgets
+ * @param elapsed group time plus downtime, which the wall clock carries through a restart
  */
 public record Report(
     Incarnation incarnation,
@@ -15,11 +17,11 @@ public record Report(
     Epoch promised,
     boolean willing,
     LogOutline log,
-    Reading monotonic,
-    Reading wall,
+    Reading time,
+    Reading elapsed,
     long servedAtMillis) {
 
-  /** The group time of an epoch, as one of the replica's own clocks carries it forward. */
+  /** A time of an epoch, as one of the replica's own clocks carries it forward. */
   public record Reading(Epoch epoch, long timeMillis) {
     public static final Reading NONE = new Reading(Epoch.NONE, 0);
   }

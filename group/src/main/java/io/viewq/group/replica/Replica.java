@@ -230,8 +230,8 @@ public final class Replica implements Group {
         giveUp(local.self() + " resigned");
       }
     }
+    local.groupClock().anchorWallClock();
     if (reporter.status().serving()) {
-      local.groupClock().anchorWallClock();
       search.succeeded();
     }
     local.environment().journal().release(deliverer.savedIndex(), wantedIndex());

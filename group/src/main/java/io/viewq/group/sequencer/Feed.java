@@ -1,7 +1,6 @@
 package io.viewq.group.sequencer;
 
 import io.viewq.group.Epoch;
-import io.viewq.group.local.GroupClock;
 import io.viewq.group.local.Local;
 import io.viewq.group.log.Entry;
 import io.viewq.group.log.GroupLog;
@@ -138,7 +137,6 @@ final class Feed {
   }
 
   private void append(List<Entry> entries, long round, long wantedIndex) {
-    GroupClock clock = local.groupClock();
     local.send(
         replica.node(),
         new Message.Append(
@@ -148,8 +146,7 @@ final class Feed {
             entries,
             log.stable(),
             wantedIndex,
-            clock.now(),
-            clock.servedAtMillis()));
+            local.groupClock().times()));
     sentStable = log.stable();
     owesNews = false;
     if (!entries.isEmpty()) {

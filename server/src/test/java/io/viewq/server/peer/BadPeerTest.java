@@ -18,6 +18,7 @@ import io.viewq.group.log.Mark;
 import io.viewq.group.message.Message;
 import io.viewq.group.message.Report;
 import io.viewq.group.message.Standing;
+import io.viewq.group.message.Times;
 import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.DescribeCluster;
 import io.viewq.protocol.wire.ListQueues;
@@ -221,7 +222,8 @@ class BadPeerTest {
     List<Message> all =
         List.of(
             new Message.Submit(past, edge(), edge(), bundle),
-            new Message.Append(past, edge(), mark, entries, edge(), edge(), edge(), edge()),
+            new Message.Append(
+                past, edge(), mark, entries, edge(), edge(), new Times(edge(), edge(), edge())),
             ack,
             new Message.Mismatch(ack, log, edge()),
             new Message.BarrierRequest(edge()),

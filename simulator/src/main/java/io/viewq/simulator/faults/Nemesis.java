@@ -37,7 +37,7 @@ public final class Nemesis {
   private final int longestMillis;
   private final Map<NodeId, List<Node.Image>> images = new HashMap<>();
 
-  /** A cold start trusts the wall clock that shows the least downtime, so most must be right. */
+  /** A cold start trusts what a majority of the wall clocks show, so most must be right. */
   private final List<Node> badClocks;
 
   private boolean active;

@@ -1,17 +1,22 @@
 package io.viewq.simulator.script;
 
+import static io.viewq.simulator.script.Packets.packets;
 import static io.viewq.simulator.script.Scenario.A;
 import static io.viewq.simulator.script.Scenario.B;
 import static io.viewq.simulator.script.Scenario.C;
+import static io.viewq.simulator.script.Scenario.D;
+import static io.viewq.simulator.script.Scenario.E;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.group.NodeId;
 import io.viewq.group.View;
+import io.viewq.group.message.Message;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.simulator.clients.Call;
 import io.viewq.simulator.clients.Queues;
+import io.viewq.simulator.cluster.Interception;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -80,6 +85,50 @@ final class RetryWindowScenariosTest extends DeviceStory {
     coldStartAfter(JUST_OUTSIDE);
 
     assertRefusedEverywhere(ErrorCode.OPERATION_EXPIRED);
+  }
+
+  @Test
+  void afterAColdStartFromAnEpochThatOnlyAMinoritySaw() {
+    Interception lost = story.intercept(packets().from(B).to(D, E).of(Message.Append.class));
+    story.crash(A);
+    View view = story.awaitLogged(C, it -> it.cause() == View.Cause.FAILOVER);
+    assertThat(view.sequencer()).isEqualTo(B);
+    assertThat(story.views()).doesNotContain(view);
+    story.reboot(ALL);
+    lost.lift();
+    coldStartAfter(Duration.ofMinutes(9));
+
+    assertThat(story.views()).contains(view);
+    assertTheEdge();
+  }
+
+  /** Old messages that arrive late must not set a replica's estimate of the time back. */
+  @Test
+  void afterAColdStartThatCameRightAfterLateMessages() {
+    Interception held = story.intercept(packets().from(A).to(C, D, E).of(Message.Append.class));
+    story.runFor(Duration.ofMillis(400));
+    story.partition(A, B);
+    Interception probes = story.intercept(packets().of(Message.Probe.class));
+    story.runFor(Duration.ofSeconds(5));
+    assertThat(held.hasCaught()).isTrue();
+    held.release();
+    story.runFor(Duration.ofMillis(200));
+    story.reboot(ALL);
+    story.mend();
+    probes.lift();
+    coldStartAfter(Duration.ofMinutes(9));
+
+    assertTheEdge();
+  }
+
+  @Test
+  void afterAColdStartInWhichTwoClocksLostTheTime() {
+    story.reboot(ALL);
+    story.node(A).jumpWallClock(-Duration.ofDays(365).toMillis());
+    story.node(D).jumpWallClock(-Duration.ofHours(1).toMillis());
+    coldStartAfter(Duration.ofMinutes(9));
+
+    assertTheEdge();
   }
 
   @Test
