@@ -19,16 +19,4 @@ chosen by the asker does not name one answer once the answerer can forget.
 
 ## Fault runs
 
-Results still replayed more than 2 s after a window in which all nodes had restarted. Each such restart
-gave away the second by which a wall clock was allowed to drift from group time. That is now 50 ms.
-
-Later runs found it again, twice. When all nodes were killed within half a second of a failover, a
-10-second outage was not credited at all, because a replica noted its wall clock only once it was serving.
-It now does so ahead of the epoch's first entry. Counting notes from older epochs would also cover an epoch
-that only a minority saw, but could let one wrong clock end windows early, so it was not done. In the other
-case one restart lost about a second at a load average of 130. The guess is that a delayed report lowered
-the smallest reading; it is neither confirmed nor fixed.
-
-With the earlier anchor, the same two seeds still fail the window rule, by up to 4.7 s in the examples
-printed. The first example follows a kill of all nodes 0.4 s into a partition, which fits an epoch that only
-a minority had seen. Downtime needs a measure that does not depend on the last epoch.
+The only rule that they broke was the retry window's late edge: see [downtime.md](downtime.md).
