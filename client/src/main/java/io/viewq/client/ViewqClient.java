@@ -6,8 +6,10 @@ import io.viewq.client.engine.Engine;
 import io.viewq.client.engine.Settings;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.DescribeCluster;
+import io.viewq.protocol.wire.Found;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Search;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -64,6 +66,14 @@ public final class ViewqClient implements AutoCloseable {
   /** Returns the zone of that name, which exists on first use. */
   public Zone zone(String name) {
     return new Zone(engine, name);
+  }
+
+  /**
+   * Reads one page of the queues, overdue tasks or dead tasks of all zones. Go on until a page has
+   * no {@code next}, and look at each one's {@code unavailable_groups}.
+   */
+  public Call<Found> search(Search page) {
+    return call(Request.newBuilder().setSearch(page).build()).returning(Reply::getFound);
   }
 
   /** Asks for the nodes and the placement of groups. A node answers this without a quorum. */

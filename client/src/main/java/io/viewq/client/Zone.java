@@ -2,11 +2,13 @@ package io.viewq.client;
 
 import io.viewq.client.engine.Engine;
 import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.GetLock;
 import io.viewq.protocol.wire.GetQueue;
 import io.viewq.protocol.wire.GetTask;
 import io.viewq.protocol.wire.GetWorker;
 import io.viewq.protocol.wire.ListQueues;
 import io.viewq.protocol.wire.ListTasks;
+import io.viewq.protocol.wire.LockInfo;
 import io.viewq.protocol.wire.OpenSession;
 import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.Reply;
@@ -97,6 +99,15 @@ public final class Zone {
     return call(
         request().setGetWorker(GetWorker.newBuilder().setWorker(worker)),
         reply -> reply.getWorker().getHeldList());
+  }
+
+  /**
+   * Reads the task with which a lock is held, which names its holder. Empty if the lock is free.
+   */
+  public Call<Optional<TaskInfo>> lock(String lock) {
+    return call(
+        request().setGetLock(GetLock.newBuilder().setLock(lock)),
+        reply -> Optional.of(reply.getLock()).filter(LockInfo::hasTask).map(LockInfo::getTask));
   }
 
   Request.Builder request() {

@@ -9,6 +9,7 @@ import io.viewq.protocol.wire.Complete;
 import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.Extend;
+import io.viewq.protocol.wire.GetLock;
 import io.viewq.protocol.wire.GetQueue;
 import io.viewq.protocol.wire.GetTask;
 import io.viewq.protocol.wire.GetWorker;
@@ -21,6 +22,8 @@ import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Requeue;
 import io.viewq.protocol.wire.Resolve;
+import io.viewq.protocol.wire.Search;
+import io.viewq.protocol.wire.Sought;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Update;
 import io.viewq.protocol.wire.Write;
@@ -57,7 +60,7 @@ final class ExtremeRequests {
   private final List<Opening> openings = new ArrayList<>();
   private final List<Hold> holds = new ArrayList<>();
   private final List<String> cursors =
-      new ArrayList<>(List.of("", "ready_-9999999999999999_9999999999999999", "dead_0_0"));
+      new ArrayList<>(List.of("", "ready-0-8000000000000000-fffffffffffffff", "dead-0-0-0"));
   private final List<Request> writes = new ArrayList<>();
   private long lastSeq;
 
@@ -106,11 +109,19 @@ final class ExtremeRequests {
 
   private Request read() {
     Request.Builder read = Request.newBuilder().setZone(any(ZONES));
-    return (switch (random.nextInt(6)) {
+    return (switch (random.nextInt(8)) {
           case 0 -> read.setGetTask(GetTask.newBuilder().setTask(holdIn(read.getZone()).task()));
           case 1 -> read.setGetQueue(GetQueue.newBuilder().setQueue(name()));
           case 2 -> read.setListQueues(ListQueues.getDefaultInstance());
           case 3 -> read.setGetWorker(GetWorker.newBuilder().setWorker(name()));
+          case 4 -> read.setGetLock(GetLock.newBuilder().setLock(name()));
+          case 5 ->
+              read.clearZone()
+                  .setSearch(
+                      Search.newBuilder()
+                          .setSoughtValue(
+                              random.nextInt(Sought.ALL_QUEUES_VALUE, Sought.DEAD_TASKS_VALUE + 1))
+                          .setLimit(count()));
           default -> read.setListTasks(listing());
         })
         .build();

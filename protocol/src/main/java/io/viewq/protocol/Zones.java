@@ -2,6 +2,7 @@ package io.viewq.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.viewq.protocol.wire.Request;
 import java.util.zip.CRC32;
 
 /** Puts zones in groups. Stored data depends on this function, so it can never change. */
@@ -10,6 +11,13 @@ public final class Zones {
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
   private Zones() {}
+
+  /** Returns the group that a request is for. */
+  public static int groupOf(Request request, int groups) {
+    return request.hasSearch()
+        ? Integer.remainderUnsigned(request.getSearch().getGroup(), groups)
+        : groupOf(request.getZone(), groups);
+  }
 
   /** Returns the zone's group, counted from 0. */
   public static int groupOf(String zone, int groups) {

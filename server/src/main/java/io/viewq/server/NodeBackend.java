@@ -33,7 +33,11 @@ final class NodeBackend implements Backend {
 
   @Override
   public void submit(ValidRequest request, Caller caller) {
-    router.submit(request, caller);
+    if (request.request().hasSearch()) {
+      new Sweep(request.request(), caller, groups, router::submit, new SystemClock()).begin();
+    } else {
+      router.submit(request, caller);
+    }
   }
 
   @Override

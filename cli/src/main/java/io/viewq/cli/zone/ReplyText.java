@@ -49,7 +49,7 @@ final class ReplyText {
       case QUEUE -> queues(List.of(reply.getQueue()));
       case QUEUES -> queues(reply.getQueues().getQueuesList());
       case WORKER -> worker(reply.getWorker());
-      case SESSION_OPENED, CLUSTER, KIND_NOT_SET ->
+      case LOCK, FOUND, SESSION_OPENED, CLUSTER, KIND_NOT_SET ->
           throw new IllegalArgumentException("no command prints " + reply.getKindCase().name());
     }
     if (reply.getRevokedCount() > 0) {

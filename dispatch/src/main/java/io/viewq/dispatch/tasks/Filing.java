@@ -33,6 +33,10 @@ final class Filing {
     if (timers != null) {
       indexes.add(timers, Rank.of(task.dueMillis, task.ticket), task.key);
     }
+    Key stuck = stuckIn(task.state);
+    if (stuck != null) {
+      indexes.add(stuck, ZoneOrder.rank(task.zone, task.ticket), task.key);
+    }
   }
 
   /** Undoes {@link #file}, and returns the task's queue. */
@@ -50,6 +54,10 @@ final class Filing {
     if (timers != null) {
       indexes.remove(timers, Rank.of(task.dueMillis, task.ticket));
     }
+    Key stuck = stuckIn(task.state);
+    if (stuck != null) {
+      indexes.remove(stuck, ZoneOrder.rank(task.zone, task.ticket));
+    }
     return queue;
   }
 
@@ -59,7 +67,7 @@ final class Filing {
     task.ticket = tables.ledger().nextTicket();
     indexes.add(Keys.heldBy(task.zone, worker), Rank.ofTicket(task.ticket), task.key);
     if (task.lock != null) {
-      tables.locks().named(task.zone, task.lock).take(worker);
+      tables.locks().named(task.zone, task.lock).take(worker, task.id);
     }
   }
 
@@ -77,6 +85,14 @@ final class Filing {
 
   private static IndexEntry inClaimOrder(Task task) {
     return new IndexEntry(Rank.of(task.priority, task.ticket), task.key);
+  }
+
+  private static @Nullable Key stuckIn(TaskState state) {
+    return switch (state) {
+      case OVERDUE -> Keys.OVERDUE;
+      case DEAD -> Keys.DEAD;
+      default -> null;
+    };
   }
 
   private static @Nullable Key timersOf(TaskState state) {

@@ -13,6 +13,15 @@ final class Keys {
   /** The index of claimed tasks, by when their leases end. */
   static final Key LEASES = Key.tagged(0x03).build();
 
+  /** The index of all zones' queues, in {@link ZoneOrder} and then by number. */
+  static final Key QUEUES = Key.tagged(0x04).build();
+
+  /** The index of all zones' overdue tasks, in {@link ZoneOrder} and then by ticket. */
+  static final Key OVERDUE = Key.tagged(0x05).build();
+
+  /** The same, for dead tasks. */
+  static final Key DEAD = Key.tagged(0x06).build();
+
   private Keys() {}
 
   static Key task(String zone, String id) {

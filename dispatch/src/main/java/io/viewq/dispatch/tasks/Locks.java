@@ -24,7 +24,9 @@ import org.jspecify.annotations.Nullable;
 final class Locks {
   static final int LANES_PARKED_AT_ONCE = 8;
 
-  private final RowCache.Rows<String> holders;
+  private record Holder(String worker, String task) {}
+
+  private final RowCache.Rows<Holder> holders;
   private final Indexes indexes;
   private final Queues queues;
   private final Offers offers;
@@ -56,12 +58,19 @@ final class Locks {
     }
 
     @Nullable String holder() {
-      return holders.get(holder);
+      Holder held = holders.get(holder);
+      return held == null ? null : held.worker();
     }
 
-    void take(String worker) {
+    /** Returns the id of the task with which the lock is held. For reading only. */
+    @Nullable String heldTask() {
+      Holder held = holders.peek(holder);
+      return held == null ? null : held.task();
+    }
+
+    void take(String worker, String task) {
       Invariant.check(holder() == null, "a lock is taken twice");
-      holders.create(holder, worker);
+      holders.create(holder, new Holder(worker, task));
       IndexEntry front = indexes.first(lanes);
       for (int parked = 0; front != null && parked < LANES_PARKED_AT_ONCE; parked++) {
         long number = front.rank().queue();
@@ -153,20 +162,20 @@ final class Locks {
     offers.block(queue, task);
   }
 
-  private static final class HolderCodec implements RowCodec<String> {
+  private static final class HolderCodec implements RowCodec<Holder> {
     @Override
-    public void write(String worker, RowWriter out) {
-      out.text(worker);
+    public void write(Holder holder, RowWriter out) {
+      out.text(holder.worker()).text(holder.task());
     }
 
     @Override
-    public String read(Key key, RowReader in) {
-      return in.text();
+    public Holder read(Key key, RowReader in) {
+      return new Holder(in.text(), in.text());
     }
 
     @Override
-    public int heapBytes(String worker) {
-      return 44 + worker.length();
+    public int heapBytes(Holder holder) {
+      return 112 + holder.worker().length() + holder.task().length();
     }
   }
 }

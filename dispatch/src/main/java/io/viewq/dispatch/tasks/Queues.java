@@ -30,12 +30,17 @@ final class Queues {
     return rows.peek(Keys.queue(zone, name));
   }
 
+  TaskQueue peek(IndexEntry entry) {
+    return Linked.row(rows.peek(entry.target()), entry.target());
+  }
+
   TaskQueue findOrCreate(String zone, String name) {
     TaskQueue queue = find(zone, name);
     if (queue == null) {
       queue = new TaskQueue(zone, name, ledger.nextQueueNumber());
       rows.create(queue.key, queue);
       indexes.add(Keys.queuesOf(zone), Rank.ofTicket(queue.number), queue.key);
+      indexes.add(Keys.QUEUES, ZoneOrder.rank(zone, queue.number), queue.key);
     }
     return queue;
   }
@@ -66,7 +71,7 @@ final class Queues {
       throw Refusal.tooManyQueues(limit);
     }
     return entries.stream()
-        .map(entry -> Linked.row(rows.peek(entry.target()), entry.target()).describe())
+        .map(entry -> peek(entry).describe())
         .sorted(Comparator.comparing(QueueInfo::getQueue))
         .toList();
   }

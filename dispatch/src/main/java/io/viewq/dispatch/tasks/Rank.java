@@ -1,7 +1,8 @@
 package io.viewq.dispatch.tasks;
 
 /**
- * A place in an index. Ranks sort by their components, in order.
+ * A place in an index. Ranks sort by their components, in order. In an index in {@link ZoneOrder},
+ * the first two hold a zone's name.
  *
  * @param queue a queue's number, in an index that is divided by queue; otherwise 0
  * @param value a priority or a time, in an index that sorts by one; otherwise 0

@@ -1,8 +1,10 @@
 package io.viewq.dispatch.tasks;
 
 import io.viewq.group.Invariant;
+import io.viewq.protocol.Limits;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.ListTasks;
+import io.viewq.protocol.wire.LockInfo;
 import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.QueueList;
 import io.viewq.protocol.wire.Reply;
@@ -15,8 +17,6 @@ import java.util.List;
 
 /** Answers reads. They run on one replica only, so they must change no row. */
 final class Reads {
-  private static final int DEFAULT_PAGE_TASKS = 100;
-
   // These lists have no pages. Their limits keep a reply within what nodes pass to each other.
   static final int MAX_HELD_TASKS = 100_000;
   static final int MAX_HELD_BYTES = 16 << 20;
@@ -40,6 +40,8 @@ final class Reads {
       case LIST_TASKS -> reply.setTasks(page(zone, request.getListTasks()));
       case GET_WORKER ->
           reply.setWorker(worker(zone, request.getGetWorker().getWorker(), nowMillis));
+      case GET_LOCK -> reply.setLock(lock(zone, request.getGetLock().getLock(), nowMillis));
+      case SEARCH -> reply.setFound(new Searches(tables).page(request.getSearch()));
       default -> throw new Invariant.Violation(request.getKindCase() + " is not a read");
     };
   }
@@ -69,6 +71,12 @@ final class Reads {
     return task.describe().setId(task.id).setPayload(tables.live().payload(task)).build();
   }
 
+  private LockInfo.Builder lock(String zone, String name, long nowMillis) throws Refusal {
+    LockInfo.Builder info = LockInfo.newBuilder().setLock(name);
+    String held = tables.locks().named(zone, name).heldTask();
+    return held == null ? info : info.setTask(task(zone, held, nowMillis));
+  }
+
   private QueueInfo queue(String zone, String name) {
     TaskQueue queue = tables.queues().find(zone, name);
     return queue == null
@@ -79,7 +87,7 @@ final class Reads {
   private TaskPage.Builder page(String zone, ListTasks request) throws Refusal {
     TaskState state = request.getState();
     Rank from = request.hasAfter() ? PageCursor.parse(state, request.getAfter()) : Rank.LOWEST;
-    int limit = request.hasLimit() ? request.getLimit() : DEFAULT_PAGE_TASKS;
+    int limit = request.hasLimit() ? request.getLimit() : Limits.DEFAULT_PAGE_SIZE;
     TaskQueue queue = tables.queues().find(zone, request.getQueue());
     // One entry more tells whether there is a next page.
     List<IndexEntry> entries = queue == null ? List.of() : list(queue, state, from, limit + 1);

@@ -6,6 +6,7 @@ import io.viewq.protocol.Limits;
 import io.viewq.protocol.wire.ListTasks;
 import io.viewq.protocol.wire.OpenSession;
 import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Search;
 import io.viewq.protocol.wire.Write;
 
 /**
@@ -40,6 +41,11 @@ public record ValidRequest(Request request, long fingerprint) {
         Fields.allKnown(request.getGetWorker());
         Fields.name("worker", request.getGetWorker().getWorker());
       }
+      case GET_LOCK -> {
+        Fields.allKnown(request.getGetLock());
+        Fields.name("lock", request.getGetLock().getLock());
+      }
+      case SEARCH -> checkSearch(request.getSearch());
       case LIST_QUEUES -> Fields.allKnown(request.getListQueues());
       case LIST_TASKS -> checkListing(request.getListTasks());
       case DESCRIBE_CLUSTER -> Fields.allKnown(request.getDescribeCluster());
@@ -47,8 +53,14 @@ public record ValidRequest(Request request, long fingerprint) {
       case AUTHENTICATE -> Fields.allKnown(request.getAuthenticate());
       case KIND_NOT_SET -> throw invalid("The request asks for nothing. Set one of its kinds.");
     }
-    if (!request.hasDescribeCluster() && !request.hasAbandon() && !request.hasAuthenticate()) {
-      Fields.name("zone", request.getZone());
+    switch (request.getKindCase()) {
+      case DESCRIBE_CLUSTER, ABANDON, AUTHENTICATE -> {}
+      case SEARCH -> {
+        if (!request.getZone().isEmpty()) {
+          throw invalid("A search has no `zone`. Give a `zone_prefix` instead.");
+        }
+      }
+      default -> Fields.name("zone", request.getZone());
     }
     if (!request.getActingAs().isEmpty()) {
       Fields.name("acting_as", request.getActingAs());
@@ -85,6 +97,22 @@ public record ValidRequest(Request request, long fingerprint) {
       Fields.name("worker", opening.getWorker());
     }
     Fields.text("key", opening.getKey());
+  }
+
+  private static void checkSearch(Search search) throws InvalidRequestException {
+    Fields.allKnown(search);
+    switch (search.getSought()) {
+      case ALL_QUEUES, OVERDUE_TASKS, DEAD_TASKS -> {}
+      case SOUGHT_UNSPECIFIED, UNRECOGNIZED ->
+          throw invalid("Across zones, `state` must be overdue or dead. List others by queue.");
+    }
+    if (!search.getZonePrefix().isEmpty()) {
+      Fields.name("zone_prefix", search.getZonePrefix());
+    }
+    if (search.hasLimit()) {
+      Fields.range("limit", search.getLimit(), 1, Limits.TASKS_PER_REQUEST);
+    }
+    Fields.text("after", search.getAfter());
   }
 
   private static void checkListing(ListTasks listing) throws InvalidRequestException {

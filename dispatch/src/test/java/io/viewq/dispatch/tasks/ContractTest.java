@@ -184,7 +184,8 @@ class ContractTest {
 
   @Test
   void aBadCursorIsRefused() {
-    for (String cursor : List.of("", "what", "dead_0_1", "ready_0_", "ready_0_" + "9".repeat(20))) {
+    for (String cursor :
+        List.of("", "what", "dead-0-0-1", "ready-0-0-", "ready-0-0-" + "9".repeat(20))) {
       assertThat(board.read(listing("pick", READY).setAfter(cursor)).getFailure().getCode())
           .isEqualTo(INVALID_REQUEST);
     }

@@ -53,7 +53,7 @@ class ModelTest {
     finishEverything();
     assertSameRows();
     assertThat(calm.store.contents(Table.FINISHED)).isEmpty();
-    assertThat(calm.store.contents(Table.INDEXES)).as("the list of queues").hasSize(1);
+    assertThat(calm.store.contents(Table.INDEXES)).as("the lists of queues").hasSize(2);
     assertThat(calm.store.contents(Table.ROWS)).hasSize(reference.queues().size() + 1);
   }
 

@@ -15,6 +15,7 @@ import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.EnqueuedTask;
 import io.viewq.protocol.wire.Extend;
+import io.viewq.protocol.wire.GetLock;
 import io.viewq.protocol.wire.GetQueue;
 import io.viewq.protocol.wire.GetTask;
 import io.viewq.protocol.wire.ListQueues;
@@ -25,6 +26,7 @@ import io.viewq.protocol.wire.Release;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Requeue;
+import io.viewq.protocol.wire.Search;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskPage;
 import io.viewq.protocol.wire.TaskState;
@@ -116,6 +118,8 @@ final class TestBoard {
       case GetQueue.Builder it -> request.setGetQueue(it);
       case ListQueues.Builder it -> request.setListQueues(it);
       case ListTasks.Builder it -> request.setListTasks(it);
+      case GetLock.Builder it -> request.setGetLock(it);
+      case Search.Builder it -> request.setSearch(it);
       default -> throw new IllegalArgumentException("not a read: " + query.getClass());
     }
     return board.read(request.build(), nowMillis).build();

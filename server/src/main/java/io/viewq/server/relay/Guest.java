@@ -51,7 +51,7 @@ final class Guest implements Link.Listener {
 
   private void serve(Link link, RelayFrame.Ask ask) {
     Request request = ask.request().request();
-    int group = Zones.groupOf(request.getZone(), groups);
+    int group = Zones.groupOf(request, groups);
     if (!(ask.insists() ? replicas.holds(group) : replicas.serves(group))) {
       new RelayFrame.Decline(ask.id()).sendOn(link);
     } else if (!link.hasRoom()) {

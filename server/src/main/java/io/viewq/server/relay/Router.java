@@ -72,7 +72,7 @@ public final class Router implements AutoCloseable {
 
   /** See {@link io.viewq.server.api.Backend#submit}. */
   public void submit(ValidRequest request, Caller caller) {
-    int group = Zones.groupOf(request.request().getZone(), placement.groups());
+    int group = Zones.groupOf(request.request(), placement.groups());
     if (replicas.serves(group)) {
       replicas.submit(group, request, caller);
     } else if (budget.tryTake(Errand.bytesOf(request))) {

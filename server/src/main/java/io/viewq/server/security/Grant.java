@@ -10,6 +10,7 @@ import io.viewq.protocol.Limits;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.OpenSession;
 import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Search;
 import io.viewq.server.config.ConfigException;
 import java.security.SecureRandom;
 import java.time.Instant;
@@ -69,6 +70,10 @@ public record Grant(
   public ValidRequest permit(ValidRequest valid) throws InvalidRequestException {
     Request request = valid.request();
     require(Permission.neededBy(request));
+    if (request.hasSearch()) {
+      return new ValidRequest(
+          request.toBuilder().setSearch(confine(request.getSearch())).build(), 0);
+    }
     requireZone(request.getZone());
     if (request.hasGetWorker() && !Ownership.owns(name, request.getGetWorker().getWorker())) {
       require(Permission.READ_ANY_WORKER);
@@ -99,6 +104,14 @@ public record Grant(
       throw forbidden(
           "This token is only for zones whose names begin with '%s'.".formatted(zonePrefix));
     }
+  }
+
+  private Search confine(Search search) throws InvalidRequestException {
+    if (zonePrefix.startsWith(search.getZonePrefix())) {
+      return search.toBuilder().setZonePrefix(zonePrefix).build();
+    }
+    requireZone(search.getZonePrefix());
+    return search;
   }
 
   /** A made-up name follows from the key, if there is one, so that opening stays safe to repeat. */

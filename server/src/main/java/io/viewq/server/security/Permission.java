@@ -7,6 +7,7 @@ import io.viewq.protocol.wire.Write;
 public enum Permission {
   READ("read tasks and queues"),
   READ_ANY_WORKER("read what other workers hold"),
+  SEARCH("search across zones"),
   USE_SESSIONS("open sessions or resolve operations"),
   WORK("claim, complete, requeue or extend"),
   PRODUCE("enqueue, cancel or update"),
@@ -26,7 +27,9 @@ public enum Permission {
     return switch (request.getKindCase()) {
       case WRITE -> neededBy(request.getWrite());
       case OPEN_SESSION, RESOLVE -> USE_SESSIONS;
+      case SEARCH -> SEARCH;
       case GET_TASK,
+          GET_LOCK,
           GET_QUEUE,
           LIST_QUEUES,
           LIST_TASKS,

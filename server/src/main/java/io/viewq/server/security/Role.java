@@ -32,7 +32,7 @@ public enum Role {
     return this == ADMIN
         || switch (permission) {
           case READ -> true;
-          case READ_ANY_WORKER -> this != DEVICE;
+          case READ_ANY_WORKER, SEARCH -> this != DEVICE;
           case USE_SESSIONS -> this != READ_ONLY;
           case WORK -> this == DEVICE || this == SUPERVISOR;
           case PRODUCE -> this == PRODUCER || this == SUPERVISOR;

@@ -24,6 +24,8 @@ enum Verb {
   LIST_QUEUES,
   LIST_TASKS,
   GET_WORKER,
+  GET_LOCK,
+  SEARCH,
   DESCRIBE_CLUSTER,
   /** A request that was refused before it was understood. */
   UNKNOWN;
@@ -38,6 +40,8 @@ enum Verb {
       case LIST_QUEUES -> LIST_QUEUES;
       case LIST_TASKS -> LIST_TASKS;
       case GET_WORKER -> GET_WORKER;
+      case GET_LOCK -> GET_LOCK;
+      case SEARCH -> SEARCH;
       case DESCRIBE_CLUSTER -> DESCRIBE_CLUSTER;
       case ABANDON, AUTHENTICATE, KIND_NOT_SET -> UNKNOWN;
     };

@@ -45,7 +45,7 @@ public final class HttpApi {
           Errors.notFound(
               "There is no such path. Under /v1/zones/ZONE/, POST to sessions, resolve, "
                   + Commands.VERBS
-                  + ", or GET tasks/ID, queues, queues/QUEUE, queues/QUEUE/tasks or"
+                  + ", or GET tasks/ID, queues, queues/QUEUE, queues/QUEUE/tasks, locks/LOCK or"
                   + " workers/WORKER."));
     }
     return endpoint.route(received, target);
@@ -74,6 +74,8 @@ public final class HttpApi {
     }
     return switch (String.join("/", path)) {
       case "metrics" -> monitoring(grant, pages::metrics);
+      case "v1/queues" -> ZoneRoutes.allQueues();
+      case "v1/tasks" -> ZoneRoutes.allTasks();
       case "v1/cluster" -> page(pages::cluster);
       case "v1/node" -> monitoring(grant, pages::node);
       case "v1/node/recover" -> {

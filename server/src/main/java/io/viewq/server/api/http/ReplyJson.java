@@ -5,10 +5,13 @@ import io.viewq.protocol.wire.Changed;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Completed;
 import io.viewq.protocol.wire.Failure;
+import io.viewq.protocol.wire.Found;
+import io.viewq.protocol.wire.LockInfo;
 import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.QueueSettings;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Resolved;
+import io.viewq.protocol.wire.Sought;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskState;
 
@@ -62,7 +65,7 @@ public final class ReplyJson {
 
   private static void reply(JsonWriter json, Reply reply) {
     result(json, reply);
-    if (reply.getPosition() != 0 || !reply.hasFailure()) {
+    if (reply.getPosition() != 0 || !(reply.hasFailure() || reply.hasFound())) {
       json.put("position", reply.getPosition());
     }
     if (reply.getReplayed()) {
@@ -104,6 +107,8 @@ public final class ReplyJson {
           json.put("worker", reply.getWorker().getWorker())
               .objects("held", reply.getWorker().getHeldList(), ReplyJson::claim)
               .putIfSet("held_truncated", reply.getWorker().getHeldTruncated());
+      case LOCK -> lock(json, reply.getLock());
+      case FOUND -> found(json, reply.getFound());
       case CLUSTER, KIND_NOT_SET ->
           throw new IllegalArgumentException("No zone replies with " + reply.getKindCase());
     }
@@ -152,8 +157,27 @@ public final class ReplyJson {
     }
   }
 
+  private static void lock(JsonWriter json, LockInfo lock) {
+    json.put("lock", lock.getLock());
+    if (lock.hasTask()) {
+      json.put("holder", lock.getTask().getHolder())
+          .object("task", out -> task(out, lock.getTask()));
+    }
+  }
+
+  private static void found(JsonWriter json, Found found) {
+    if (found.getSought() == Sought.ALL_QUEUES) {
+      json.objects("queues", found.getQueuesList(), ReplyJson::queue);
+    } else {
+      json.objects("tasks", found.getTasksList(), ReplyJson::task);
+    }
+    json.numbers("unavailable_groups", found.getUnavailableGroupsList())
+        .putIf(found.hasNext(), "next", found.getNext());
+  }
+
   private static void task(JsonWriter json, TaskInfo task) {
-    json.put("id", task.getId())
+    json.putIf(task.hasZone(), "zone", task.getZone())
+        .put("id", task.getId())
         .put("queue", task.getQueue())
         .put("state", task.getState())
         .put("priority", task.getPriority())
@@ -171,7 +195,8 @@ public final class ReplyJson {
   }
 
   private static void queue(JsonWriter json, QueueInfo queue) {
-    json.put("queue", queue.getQueue())
+    json.putIf(queue.hasZone(), "zone", queue.getZone())
+        .put("queue", queue.getQueue())
         .put("ready", queue.getReady())
         .put("delayed", queue.getDelayed())
         .put("claimed", queue.getClaimed())

@@ -4,6 +4,7 @@ import static io.viewq.dispatch.validation.InvalidRequestException.invalid;
 
 import io.netty.handler.codec.http.HttpMethod;
 import io.viewq.dispatch.validation.InvalidRequestException;
+import io.viewq.protocol.wire.GetLock;
 import io.viewq.protocol.wire.GetQueue;
 import io.viewq.protocol.wire.GetTask;
 import io.viewq.protocol.wire.GetWorker;
@@ -12,13 +13,16 @@ import io.viewq.protocol.wire.ListTasks;
 import io.viewq.protocol.wire.OpenSession;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Resolve;
+import io.viewq.protocol.wire.Search;
+import io.viewq.protocol.wire.Sought;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Write;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** The paths below {@code /v1/zones/{zone}}, each of which becomes a {@link Request}. */
+/** The paths that become a {@link Request}: those below a zone, and the searches across zones. */
 final class ZoneRoutes {
   private static final List<String> LISTING_PARAMETERS = List.of("state", "limit", "after");
 
@@ -52,8 +56,25 @@ final class ZoneRoutes {
           get(zone, (to, _, _) -> to.setGetQueue(GetQueue.newBuilder().setQueue(name)));
       case "workers" ->
           get(zone, (to, _, _) -> to.setGetWorker(GetWorker.newBuilder().setWorker(name)));
+      case "locks" -> get(zone, (to, _, _) -> to.setGetLock(GetLock.newBuilder().setLock(name)));
       default -> null;
     };
+  }
+
+  static Endpoint allQueues() {
+    return call(
+        HttpMethod.GET,
+        List.of("zone_prefix", "limit", "after"),
+        "",
+        (to, _, target) -> to.setSearch(search(Sought.ALL_QUEUES, target.query())));
+  }
+
+  static Endpoint allTasks() {
+    return call(
+        HttpMethod.GET,
+        List.of("state", "zone_prefix", "limit", "after"),
+        "",
+        (to, _, target) -> to.setSearch(search(tasksIn(target.query()), target.query())));
   }
 
   private static @Nullable Endpoint findVerb(String zone, String verb) {
@@ -95,16 +116,34 @@ final class ZoneRoutes {
       throws InvalidRequestException {
     ListTasks.Builder listing =
         ListTasks.newBuilder().setQueue(queue).setState(state(query.getOrDefault("state", "")));
-    String limit = query.get("limit");
-    if (limit != null) {
-      try {
-        listing.setLimit(Integer.parseInt(limit));
-      } catch (NumberFormatException e) {
-        throw invalid("`limit` must be a number of tasks, such as 100.");
-      }
+    limit(query).ifPresent(listing::setLimit);
+    Optional.ofNullable(query.get("after")).ifPresent(listing::setAfter);
+    return listing;
+  }
+
+  private static Search.Builder search(Sought sought, Map<String, String> query)
+      throws InvalidRequestException {
+    Search.Builder search =
+        Search.newBuilder().setSought(sought).setZonePrefix(query.getOrDefault("zone_prefix", ""));
+    limit(query).ifPresent(search::setLimit);
+    Optional.ofNullable(query.get("after")).ifPresent(search::setAfter);
+    return search;
+  }
+
+  private static Optional<Integer> limit(Map<String, String> query) throws InvalidRequestException {
+    try {
+      return Optional.ofNullable(query.get("limit")).map(Integer::parseInt);
+    } catch (NumberFormatException e) {
+      throw invalid("`limit` must be a number, such as 100.");
     }
-    String after = query.get("after");
-    return after == null ? listing : listing.setAfter(after);
+  }
+
+  private static Sought tasksIn(Map<String, String> query) {
+    return switch (state(query.getOrDefault("state", ""))) {
+      case OVERDUE -> Sought.OVERDUE_TASKS;
+      case DEAD -> Sought.DEAD_TASKS;
+      default -> Sought.SOUGHT_UNSPECIFIED;
+    };
   }
 
   private static TaskState state(String word) {

@@ -1,0 +1,124 @@
+package io.viewq.server;
+
+import io.viewq.dispatch.Caller;
+import io.viewq.dispatch.validation.InvalidRequestException;
+import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.group.Clock;
+import io.viewq.protocol.Limits;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Found;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Search;
+import java.util.function.BiConsumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Fills one page of a search. It asks one group at a time, so nothing is fetched only to be thrown
+ * away, and only one thread at a time is in here.
+ */
+final class Sweep implements Caller {
+  /**
+   * After this no further group is asked, so that a slow one still answers within the API's time.
+   */
+  static final long PAGE_MILLIS = 250;
+
+  /** A group's number, and that group's own cursor unless it is to be listed from its start. */
+  private static final Pattern CURSOR = Pattern.compile("([0-9]{1,9})(?:[.](.+))?");
+
+  private final Request request;
+  private final Caller caller;
+  private final int groups;
+  private final BiConsumer<ValidRequest, Caller> router;
+  private final Clock clock;
+  private final long endMillis;
+  private final int limit;
+  private final Found.Builder page;
+  private int group;
+
+  Sweep(
+      Request request,
+      Caller caller,
+      int groups,
+      BiConsumer<ValidRequest, Caller> router,
+      Clock clock) {
+    Search search = request.getSearch();
+    this.request = request;
+    this.caller = caller;
+    this.groups = groups;
+    this.router = router;
+    this.clock = clock;
+    this.endMillis = clock.monotonicMillis() + PAGE_MILLIS;
+    this.limit = search.hasLimit() ? search.getLimit() : Limits.DEFAULT_PAGE_SIZE;
+    this.page = Found.newBuilder().setSought(search.getSought());
+  }
+
+  void begin() {
+    Search search = request.getSearch();
+    Matcher cursor = CURSOR.matcher(search.hasAfter() ? search.getAfter() : "0");
+    group = cursor.matches() ? Integer.parseInt(cursor.group(1)) : groups;
+    if (group >= groups) {
+      caller.reply(
+          InvalidRequestException.invalid(
+                  "`after` is not a cursor of this search. Pass the `next` of the previous page.")
+              .reply());
+    } else {
+      ask(cursor.group(2) == null ? fromStart() : fromStart().setAfter(cursor.group(2)));
+    }
+  }
+
+  @Override
+  public void reply(Reply reply) {
+    ErrorCode code = reply.getFailure().getCode();
+    if (code == ErrorCode.NO_QUORUM || code == ErrorCode.OUTCOME_UNKNOWN) {
+      // One group's outage must not hide what all the others have.
+      page.addUnavailableGroups(group);
+      moveOn();
+    } else if (reply.hasFailure()) {
+      caller.reply(reply);
+    } else {
+      take(reply.getFound());
+    }
+  }
+
+  @Override
+  public boolean isGone() {
+    return caller.isGone();
+  }
+
+  private void take(Found part) {
+    page.addAllQueues(part.getQueuesList()).addAllTasks(part.getTasksList());
+    if (part.hasNext()) {
+      finish(page.setNext(group + "." + part.getNext()));
+    } else {
+      moveOn();
+    }
+  }
+
+  private void moveOn() {
+    if (++group == groups) {
+      finish(page);
+    } else if (room() == 0 || clock.monotonicMillis() >= endMillis) {
+      finish(page.setNext(Integer.toString(group)));
+    } else {
+      ask(fromStart());
+    }
+  }
+
+  private Search.Builder fromStart() {
+    return request.getSearch().toBuilder().setGroup(group).setLimit(room()).clearAfter();
+  }
+
+  private int room() {
+    return limit - page.getQueuesCount() - page.getTasksCount();
+  }
+
+  private void ask(Search.Builder part) {
+    router.accept(new ValidRequest(request.toBuilder().setSearch(part).build(), 0), this);
+  }
+
+  private void finish(Found.Builder found) {
+    caller.reply(Reply.newBuilder().setFound(found).build());
+  }
+}

@@ -1,0 +1,127 @@
+package io.viewq.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.viewq.dispatch.Caller;
+import io.viewq.dispatch.validation.InvalidRequestException;
+import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.group.Clock;
+import io.viewq.protocol.Replies;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Found;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Search;
+import io.viewq.protocol.wire.Sought;
+import io.viewq.protocol.wire.TaskInfo;
+import io.viewq.server.security.Grant;
+import io.viewq.server.security.Role;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SweepTest implements Clock {
+  private static final int[] TASKS_BY_GROUP = {2, 0, 3, 1};
+
+  private int groupWithoutQuorum = -1;
+  private long millisPerGroup;
+  private long nowMillis;
+
+  @Test
+  void pagesOfAnySizeListEachTaskOnce() throws Exception {
+    for (int limit = 1; limit < 8; limit++) {
+      List<String> ids = new ArrayList<>();
+      Found page = Found.newBuilder().setNext("0").build();
+      while (page.hasNext()) {
+        page = sweep(search().setLimit(limit).setAfter(page.getNext())).getFound();
+        assertThat(page.getTasksCount()).isLessThanOrEqualTo(limit);
+        page.getTasksList().forEach(task -> ids.add(task.getId()));
+      }
+      assertThat(ids).containsExactly("0/0", "0/1", "2/0", "2/1", "2/2", "3/0");
+    }
+  }
+
+  @Test
+  void aGroupWithoutAQuorumIsNamedAndPassedOver() throws Exception {
+    groupWithoutQuorum = 2;
+
+    Found page = sweep(search()).getFound();
+
+    assertThat(page.getTasksList())
+        .extracting(TaskInfo::getId)
+        .containsExactly("0/0", "0/1", "3/0");
+    assertThat(page.getUnavailableGroupsList()).containsExactly(2);
+  }
+
+  @Test
+  void aSlowGroupEndsThePage() throws Exception {
+    millisPerGroup = Sweep.PAGE_MILLIS;
+
+    assertThat(sweep(search()).getFound().getNext()).isEqualTo("1");
+  }
+
+  @Test
+  void aMadeUpCursorIsRefused() throws Exception {
+    for (String cursor : List.of("", "4", "-1", "1.", "x")) {
+      assertThat(sweep(search().setAfter(cursor)).getFailure().getCode())
+          .isEqualTo(ErrorCode.INVALID_REQUEST);
+    }
+  }
+
+  @Test
+  void aTokenSearchesOnlyItsOwnZones() throws Exception {
+    Grant grant = Grant.of(Role.SUPERVISOR, "sam").inZones("wh07-");
+
+    assertThat(prefixFor(grant, "")).isEqualTo("wh07-");
+    assertThat(prefixFor(grant, "wh")).isEqualTo("wh07-");
+    assertThat(prefixFor(grant, "wh07-freezer")).isEqualTo("wh07-freezer");
+    assertThatThrownBy(() -> prefixFor(grant, "wh08")).hasMessageContaining("only for zones");
+    assertThatThrownBy(() -> prefixFor(Grant.of(Role.DEVICE, "robot"), ""))
+        .hasMessageContaining("may not search");
+  }
+
+  private static String prefixFor(Grant grant, String asked) throws InvalidRequestException {
+    Request request = Request.newBuilder().setSearch(search().setZonePrefix(asked)).build();
+    return grant.permit(ValidRequest.of(request)).request().getSearch().getZonePrefix();
+  }
+
+  private static Search.Builder search() {
+    return Search.newBuilder().setSought(Sought.DEAD_TASKS);
+  }
+
+  private Reply sweep(Search.Builder search) throws InterruptedException {
+    RecordingCaller caller = new RecordingCaller();
+    Request request = Request.newBuilder().setSearch(search).build();
+    new Sweep(request, caller, TASKS_BY_GROUP.length, this::answer, this).begin();
+    return caller.await();
+  }
+
+  private void answer(ValidRequest request, Caller caller) {
+    nowMillis += millisPerGroup;
+    Search part = request.request().getSearch();
+    if (part.getGroup() == groupWithoutQuorum) {
+      caller.reply(Replies.failure(ErrorCode.NO_QUORUM, "down"));
+      return;
+    }
+    Found.Builder found = Found.newBuilder();
+    int next = part.hasAfter() ? Integer.parseInt(part.getAfter()) : 0;
+    while (next < TASKS_BY_GROUP[part.getGroup()] && found.getTasksCount() < part.getLimit()) {
+      found.addTasks(TaskInfo.newBuilder().setId(part.getGroup() + "/" + next++));
+    }
+    if (next < TASKS_BY_GROUP[part.getGroup()]) {
+      found.setNext(Integer.toString(next));
+    }
+    caller.reply(Reply.newBuilder().setFound(found).build());
+  }
+
+  @Override
+  public long monotonicMillis() {
+    return nowMillis;
+  }
+
+  @Override
+  public long wallMillis() {
+    return nowMillis;
+  }
+}
