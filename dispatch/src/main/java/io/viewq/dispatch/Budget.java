@@ -8,8 +8,9 @@ final class Budget {
   private final long maxBytes;
   private final @Nullable Budget whole;
 
-  private int count;
-  private long bytes;
+  // Dispatchers on different threads share some budgets.
+  private volatile int count;
+  private volatile long bytes;
 
   Budget(int maxCount, long maxBytes) {
     this(maxCount, maxBytes, null);
@@ -39,7 +40,7 @@ final class Budget {
     add(-1, -requestBytes);
   }
 
-  private void add(int requests, int requestBytes) {
+  private synchronized void add(int requests, int requestBytes) {
     count += requests;
     bytes += requestBytes;
     if (whole != null) {

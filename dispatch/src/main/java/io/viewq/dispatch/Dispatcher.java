@@ -31,6 +31,7 @@ public final class Dispatcher implements Application {
   private final Store store;
   private final Group group;
   private final Executor thread;
+  private final Waiters waiters = new Waiters();
   private final Standing standing;
   private final StateMachine state;
   private final Service service;
@@ -41,7 +42,7 @@ public final class Dispatcher implements Application {
   /** Completes on the dispatcher's thread, once the latest restore has been committed. */
   private CompletableFuture<Void> restored = CompletableFuture.completedFuture(null);
 
-  /** Makes a dispatcher that is alone on its thread, and so needs no bounds but its own. */
+  /** Makes a dispatcher that is alone on its node, and so needs no bounds but its own. */
   public Dispatcher(DispatchConfig config, Store store, Group group, Clock clock, Executor thread) {
     this(config, store, group, clock, thread, new RequestMemory(Long.MAX_VALUE / 2));
   }
@@ -50,7 +51,7 @@ public final class Dispatcher implements Application {
    * Resumes from the store's checkpoint.
    *
    * @param thread runs a task on the dispatcher's thread, later, and then {@link #drain}
-   * @param memory the same for all the dispatchers of that thread
+   * @param memory the same for all the dispatchers of a node
    */
   public Dispatcher(
       DispatchConfig config,
@@ -59,7 +60,6 @@ public final class Dispatcher implements Application {
       Clock clock,
       Executor thread,
       RequestMemory memory) {
-    Waiters waiters = new Waiters();
     this.store = store;
     this.group = group;
     this.thread = thread;
@@ -95,6 +95,11 @@ public final class Dispatcher implements Application {
     if (service.hasReadsToAnswer()) {
       thread.execute(() -> {}); // The host drains after each task.
     }
+  }
+
+  /** Whether a delivery from another sender may end a wait here, and so should not be put off. */
+  public boolean hasWaitingClaims() {
+    return waiters.hasAny();
   }
 
   /** Sets whether enqueues are refused for lack of disk space. */

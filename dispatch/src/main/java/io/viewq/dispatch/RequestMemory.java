@@ -1,8 +1,8 @@
 package io.viewq.dispatch;
 
 /**
- * The heap that requests under way may take, over all the dispatchers of one thread. Each group's
- * own bounds are set for a busy group, and add up to more than a heap.
+ * The heap that requests under way may take, over all the dispatchers of one node. Each group's own
+ * bounds are set for a busy group, and add up to more than a heap.
  */
 public final class RequestMemory {
   final Budgets budgets;

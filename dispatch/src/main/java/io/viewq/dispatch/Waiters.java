@@ -85,6 +85,10 @@ final class Waiters implements StateMachine.Listener {
     }
   }
 
+  boolean hasAny() {
+    return !waitEnds.isEmpty() || !unparked.isEmpty();
+  }
+
   /** Ends the waits whose time is up. */
   void expire(long nowMillis) {
     while (!waitEnds.isEmpty() && waitEnds.firstKey() <= nowMillis) {

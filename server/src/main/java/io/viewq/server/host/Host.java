@@ -1,7 +1,7 @@
 package io.viewq.server.host;
 
 import io.viewq.dispatch.DispatchConfig;
-import io.viewq.dispatch.RequestMemory;
+import io.viewq.dispatch.Dispatcher;
 import io.viewq.group.Status;
 import io.viewq.group.detector.StallWatch;
 import io.viewq.group.replica.Replica;
@@ -9,6 +9,7 @@ import io.viewq.server.api.Backend.ReplicaState;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.Sizing;
 import io.viewq.server.loop.IoLoop;
+import io.viewq.server.loop.Workers;
 import io.viewq.server.peer.PeerPort;
 import io.viewq.storage.log.SharedLog;
 import java.util.ArrayList;
@@ -23,7 +24,7 @@ public final class Host implements AutoCloseable {
   private static final int SAMPLE_MILLIS = 100;
 
   private final OrderingThread ordering;
-  private final List<ApplyThread> applyThreads = new ArrayList<>();
+  private final Applying applying;
   private final DetectorThread detector;
   private final Checkpointer checkpointer;
   private final List<HostedGroup> groups;
@@ -37,10 +38,7 @@ public final class Host implements AutoCloseable {
    */
   public Host(Surroundings node, Sizing sizing, IoLoop loop) {
     ordering = new OrderingThread(loop, node);
-    for (int i = 0; i < sizing.applyThreads(); i++) {
-      RequestMemory memory = new RequestMemory(sizing.requestBytes() / sizing.applyThreads());
-      applyThreads.add(new ApplyThread("apply-" + i, ordering, memory, node.failed()));
-    }
+    applying = new Applying(sizing, node.failed());
     groups = recoverGroups(node, sizing);
     byNumber = new HostedGroup[node.cluster().groups()];
     for (HostedGroup group : groups) {
@@ -54,11 +52,12 @@ public final class Host implements AutoCloseable {
     loop.every(CacheShares.PERIOD_MILLIS, () -> shares.rebalance(groups));
     loop.every(DiskGuard.PERIOD_MILLIS, new DiskGuard(node, suspicions(), groups)::check);
     loop.every(WaitLog.PERIOD_MILLIS, new WaitLog(groups)::check);
+    loop.every(Dispatcher.TICK_MILLIS, () -> groups.forEach(HostedGroup::tick));
     loop.every(SAMPLE_MILLIS, () -> groups.forEach(HostedGroup::sample));
   }
 
   public void start() {
-    applyThreads.forEach(ApplyThread::start);
+    applying.workers().start();
     ordering.loop().start();
     detector.start();
   }
@@ -139,7 +138,7 @@ public final class Host implements AutoCloseable {
   public void close() {
     detector.close();
     ordering.loop().close();
-    applyThreads.forEach(ApplyThread::close);
+    applying.workers().close();
   }
 
   private List<HostedGroup> recoverGroups(Surroundings node, Sizing sizing) {
@@ -154,8 +153,7 @@ public final class Host implements AutoCloseable {
               cluster.retryWindow().toMillis(),
               cluster.keepFinished().toMillis(),
               sizing.cacheBytes() / numbers.size());
-      ApplyThread apply = applyThreads.get(recovered.size() % applyThreads.size());
-      recovered.add(new HostedGroup(config, node, ordering, apply));
+      recovered.add(new HostedGroup(config, node, ordering, applying));
     }
     return List.copyOf(recovered);
   }
@@ -164,10 +162,10 @@ public final class Host implements AutoCloseable {
     List<StallWatch> watches = new ArrayList<>();
     watches.add(
         DetectorThread.watch("the log's disk", log::syncs, () -> log.oldestWaitMillis() > 0));
-    // These threads always have work, since they tick.
+    // It always has work, since it ticks.
     watches.add(DetectorThread.watch("the ordering thread", ordering.loop()::progress, () -> true));
-    for (ApplyThread apply : applyThreads) {
-      watches.add(DetectorThread.watch("an apply thread", apply::progress, () -> true));
+    for (Workers.Activity apply : applying.workers().activities()) {
+      watches.add(DetectorThread.watch("an apply thread", apply::progress, apply::isBusy));
     }
     return watches;
   }

@@ -15,48 +15,65 @@ import io.viewq.group.Status;
 import io.viewq.group.View;
 import io.viewq.group.replica.Replica;
 import io.viewq.server.loop.Agenda;
+import io.viewq.server.loop.Budget;
+import io.viewq.server.loop.IoLoop;
+import io.viewq.server.loop.Strand;
+import io.viewq.server.loop.Workers.Haste;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
- * This node's part in one group: a replica on the ordering thread, a dispatcher on an apply thread,
- * and the calls between them, which keep their order and travel in batches.
+ * This node's part in one group: a replica on the ordering thread, a dispatcher on the apply
+ * threads, and the calls between them, which keep their order and travel in batches.
  */
 public final class HostedGroup {
   /** What a queued request takes of the heap beyond its encoded size, roughly. */
   private static final int REQUEST_OVERHEAD_BYTES = 1 << 10;
 
+  /**
+   * Deliveries that nobody here waits for gather up to this size, or until the next tick. That
+   * spares a follower most wake-ups, and a request that comes meanwhile has little ahead of it.
+   */
+  private static final int GATHERED_BYTES = 4 << 10;
+
   /** A replica's status as its dispatcher last heard it, and since when it has not been serving. */
   private record Standing(Status status, long lapsedMillis) {}
 
   private final Clock clock;
-  private final ApplyThread apply;
-  private final Agenda.Item drain;
+  private final IoLoop ordering;
+  private final Budget waiting;
+  private final Strand strand;
+  private final ToReplica toReplica = new ToReplica();
+  private final ToDispatcher toDispatcher;
   private final ViewLog views;
   private final Dispatcher dispatcher;
   private final ReplicaHost replica;
 
   private volatile Standing standing = new Standing(Status.STARTING, Long.MIN_VALUE);
   private volatile Checkpoint delivered = Checkpoint.ORIGIN;
+  private volatile boolean hasWaitingClaims;
 
-  HostedGroup(
-      DispatchConfig config, Surroundings node, OrderingThread ordering, ApplyThread apply) {
+  HostedGroup(DispatchConfig config, Surroundings node, OrderingThread thread, Applying applying) {
     int group = config.group();
     this.clock = node.clock();
-    this.apply = apply;
-    this.drain = apply.work().item(this::drain);
+    this.ordering = thread.loop();
+    this.waiting = applying.waiting();
+    this.strand = new Strand(applying.workers(), this::endTurn);
+    this.toDispatcher = new ToDispatcher();
     this.views = new ViewLog(group, node);
     this.dispatcher =
         new Dispatcher(
             config,
             node.storage().store(group),
-            new ToReplica(),
+            toReplica,
             clock,
             task -> execute(_ -> task.run()),
-            apply.requestMemory());
-    this.replica = new ReplicaHost(group, node, ordering, new ToDispatcher());
-    apply.onTick(() -> touch().tick());
+            applying.admitted());
+    this.replica = new ReplicaHost(group, node, thread, toDispatcher);
   }
 
   public int number() {
@@ -78,21 +95,19 @@ public final class HostedGroup {
     return now.status.serving() || now.lapsedMillis > clock.monotonicMillis() - millis;
   }
 
-  /** Queues a request, or returns false if its thread is too far behind. For any thread. */
+  /** Queues a request, or returns false if the apply threads are too far behind. For any thread. */
   public boolean offer(ValidRequest request, Caller caller) {
     int bytes = request.request().getSerializedSize() + REQUEST_OVERHEAD_BYTES;
-    return apply.offer(
-        new ApplyThread.Admission() {
-          @Override
-          public int bytes() {
-            return bytes;
-          }
-
-          @Override
-          public void run() {
-            touch().submit(request, caller);
-          }
+    if (!waiting.tryTake(bytes)) {
+      return false;
+    }
+    strand.addRequest(
+        () -> {
+          waiting.giveBack(bytes);
+          dispatcher.submit(request, caller);
         });
+    strand.askForTurn(Haste.URGENT);
+    return true;
   }
 
   ReplicaHost replica() {
@@ -106,64 +121,97 @@ public final class HostedGroup {
 
   /** Gives the dispatcher an event, later. For any thread. */
   void execute(Consumer<Dispatcher> event) {
-    apply.execute(() -> event.accept(touch()));
+    strand.addEvent(() -> event.accept(dispatcher));
+    strand.askForTurn(Haste.URGENT);
   }
 
-  private Dispatcher touch() {
-    drain.markDue();
-    apply.step();
-    return dispatcher;
+  /** Runs the dispatcher's timers, and all that has gathered. For the ordering thread. */
+  void tick() {
+    strand.addEvent(dispatcher::tick);
+    toDispatcher.askForTurn(Haste.LEISURELY);
   }
 
-  private void drain() {
+  private void endTurn() {
     dispatcher.drain();
-    apply.step();
+    toReplica.handOver();
+    // Set before the check: a delivery that is added after the check sees it.
+    hasWaitingClaims = dispatcher.hasWaitingClaims();
+    if (hasWaitingClaims && strand.hasEvents()) {
+      strand.askForTurn(Haste.URGENT);
+    }
   }
 
-  /** Runs on the apply thread, so that no request that relies on a status gets there before it. */
+  /** Runs in a turn, so that no request that relies on a status gets there before it. */
   private void publish(Status status) {
     Standing old = standing;
     standing =
         new Standing(status, old.status.serving() ? clock.monotonicMillis() : old.lapsedMillis);
   }
 
-  /** Called on the apply thread. */
+  /** Called in the dispatcher's turns. Only what a client waits for wakes the ordering thread. */
   private final class ToReplica implements Group {
+    private List<Consumer<Replica>> calls = new ArrayList<>();
+    private boolean isAwaited;
+
     @Override
     public void multicast(byte[] message) {
-      post(to -> to.multicast(message));
+      calls.add(to -> to.multicast(message));
+      isAwaited = true;
     }
 
     @Override
     public void barrier(long barrier) {
-      post(to -> to.barrier(barrier));
+      calls.add(to -> to.barrier(barrier));
+      isAwaited = true;
     }
 
     @Override
     public void applied(Checkpoint checkpoint) {
-      post(to -> to.applied(checkpoint));
+      calls.add(to -> to.applied(checkpoint));
     }
 
     @Override
     public void saved(Checkpoint checkpoint) {
-      post(to -> to.saved(checkpoint));
+      calls.add(to -> to.saved(checkpoint));
     }
 
     @Override
     public void attest(Checkpoint checkpoint, long resultDigest) {
-      post(to -> to.attest(checkpoint, resultDigest));
+      calls.add(to -> to.attest(checkpoint, resultDigest));
     }
 
-    private void post(Consumer<Replica> call) {
-      apply.outbound().add(() -> call.accept(replica.touch()));
+    void handOver() {
+      if (calls.isEmpty()) {
+        return;
+      }
+      List<Consumer<Replica>> batch = calls;
+      calls = new ArrayList<>();
+      ordering.inNextPass(() -> batch.forEach(call -> call.accept(replica.touch())));
+      if (isAwaited) {
+        isAwaited = false;
+        ordering.wake();
+      }
     }
   }
 
   /** Called on the ordering thread. */
   private final class ToDispatcher implements Application {
+    private final Agenda.Item urgentTurn = ordering.output().item(() -> askForTurn(Haste.URGENT));
+    private final Agenda.Item leisurelyTurn =
+        ordering.output().item(() -> askForTurn(Haste.LEISURELY));
+    private long gatheredBytes;
+
     @Override
     public void deliver(Delivery delivery) {
-      post(to -> to.deliver(delivery));
+      for (ByteBuffer message : delivery.messages()) {
+        gatheredBytes += message.remaining();
+      }
+      strand.addEvent(() -> dispatcher.deliver(delivery));
+      if (delivery.local() || hasWaitingClaims) {
+        urgentTurn.markDue();
+      } else if (gatheredBytes >= GATHERED_BYTES) {
+        leisurelyTurn.markDue();
+      }
     }
 
     @Override
@@ -198,7 +246,13 @@ public final class HostedGroup {
     }
 
     private void post(Consumer<Dispatcher> call) {
-      apply.inbound().add(() -> call.accept(touch()));
+      strand.addEvent(() -> call.accept(dispatcher));
+      urgentTurn.markDue();
+    }
+
+    void askForTurn(Haste haste) {
+      gatheredBytes = 0;
+      strand.askForTurn(haste);
     }
 
     /** What the call itself throws is left to stop the node, not hidden in the future. */

@@ -6,10 +6,11 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.FastThreadLocalThread;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
@@ -30,7 +31,8 @@ public final class IoLoop implements Executor, AutoCloseable {
   private final ManualIoEventLoop netty;
   private final Agenda work = new Agenda();
   private final Agenda output = new Agenda();
-  private final AtomicLong passes = new AtomicLong();
+  private final Queue<Runnable> forNextPass = new ConcurrentLinkedQueue<>();
+  private final Progress passes = new Progress();
   private Runnable afterWork = () -> {};
 
   public IoLoop(String name, Consumer<Throwable> failed) {
@@ -38,7 +40,13 @@ public final class IoLoop implements Executor, AutoCloseable {
     // Netty gives a thread its own buffer cache only if the thread promises to clean up after it.
     thread =
         Threads.create(name, () -> FastThreadLocalThread.runWithFastThreadLocal(this::run), failed);
-    netty = new ManualIoEventLoop(thread, EpollIoHandler.newFactory());
+    netty =
+        new ManualIoEventLoop(thread, EpollIoHandler.newFactory()) {
+          @Override
+          protected boolean canBlock() {
+            return forNextPass.isEmpty();
+          }
+        };
   }
 
   /** Sets what each pass does between its work and its output. Call it before {@link #start}. */
@@ -65,7 +73,7 @@ public final class IoLoop implements Executor, AutoCloseable {
 
   /** Counts passes, for any thread that wants to know whether this one is stuck. */
   public long progress() {
-    return passes.get();
+    return passes.steps();
   }
 
   /** Runs a task later, in order, unless the loop is closed first. For any thread. */
@@ -76,6 +84,16 @@ public final class IoLoop implements Executor, AutoCloseable {
     } catch (RejectedExecutionException _) {
       // The node has stopped, and the task has nothing left to act on.
     }
+  }
+
+  /** Runs a task whenever the loop next wakes, which this does not cause. For any thread. */
+  public void inNextPass(Runnable task) {
+    forNextPass.add(task);
+  }
+
+  /** Has a pass begin after this call. For any thread. */
+  public void wake() {
+    netty.wakeup();
   }
 
   /** Runs a task once, after a delay. */
@@ -110,10 +128,13 @@ public final class IoLoop implements Executor, AutoCloseable {
 
   private void run() {
     while (!netty.isShuttingDown()) {
+      for (Runnable task = forNextPass.poll(); task != null; task = forNextPass.poll()) {
+        task.run();
+      }
       work.run();
       afterWork.run();
       output.run();
-      passes.lazySet(passes.get() + 1);
+      passes.step();
       netty.run(UNTIL_WOKEN, TASK_NANOS);
     }
     while (!netty.isTerminated()) {

@@ -1,0 +1,190 @@
+package io.viewq.server.loop;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Threads that give {@link Strand}s their turns, as few of them as keep up. Waking a thread costs
+ * more than a small turn does, so a second is woken only for a turn that is overdue: because there
+ * is too much work for one, or because that one is held up by a long turn or by the disk.
+ */
+public final class Workers implements AutoCloseable {
+  /** How soon a turn is needed. */
+  public enum Haste {
+    /** Nobody is waiting for it. */
+    LEISURELY(MILLISECONDS.toNanos(20)),
+    URGENT(MICROSECONDS.toNanos(250));
+
+    private final long patienceNanos;
+
+    Haste(long patienceNanos) {
+      this.patienceNanos = patienceNanos;
+    }
+  }
+
+  /** A thread, as a watchdog sees it. */
+  public interface Activity {
+    /** Counts the tasks that it has begun. */
+    long progress();
+
+    boolean isBusy();
+  }
+
+  private record Turn(Strand strand, long dueNanos) {}
+
+  private final List<Worker> workers = new ArrayList<>();
+
+  // These are guarded by this object's lock. A strand has one turn in them at most.
+  private final Deque<Turn> urgent = new ArrayDeque<>();
+  private final Deque<Turn> leisurely = new ArrayDeque<>();
+
+  /** The last to fall asleep is the first to be woken, since its core's cache is still warm. */
+  private final Deque<Worker> asleep = new ArrayDeque<>();
+
+  private boolean isWaking;
+  private volatile boolean isClosed;
+
+  public Workers(String name, int threads, Consumer<Throwable> failed) {
+    for (int i = 0; i < threads; i++) {
+      workers.add(new Worker(name + "-" + i, failed));
+    }
+  }
+
+  public void start() {
+    workers.forEach(worker -> worker.thread.start());
+  }
+
+  public List<Activity> activities() {
+    return List.copyOf(workers);
+  }
+
+  /** Ends the threads after their present turns. */
+  @Override
+  public void close() {
+    isClosed = true;
+    workers.forEach(worker -> LockSupport.unpark(worker.thread));
+    workers.forEach(worker -> Threads.join(worker.thread));
+  }
+
+  /** Sees to it that the strand gets a turn that begins after this call, and that soon. */
+  void schedule(Strand strand, Haste haste) {
+    Worker helper;
+    synchronized (this) {
+      long nowNanos = System.nanoTime();
+      Haste earlier = strand.wanted;
+      if (earlier == null || earlier.compareTo(haste) < 0) {
+        strand.wanted = haste;
+        if (!strand.isRunning) {
+          if (earlier != null) {
+            leisurely.removeIf(turn -> turn.strand == strand);
+          }
+          enqueue(strand, haste, nowNanos);
+        }
+      }
+      helper = takeHelper(nowNanos);
+    }
+    wake(helper);
+  }
+
+  private void enqueue(Strand strand, Haste haste, long nowNanos) {
+    Deque<Turn> turns = haste == Haste.URGENT ? urgent : leisurely;
+    turns.add(new Turn(strand, nowNanos + haste.patienceNanos));
+  }
+
+  /** Ends the worker's turn, if it had one, and begins its next; null if it may sleep. */
+  private @Nullable Strand next(Worker worker, @Nullable Strand finished) {
+    Turn turn;
+    Worker helper;
+    synchronized (this) {
+      long nowNanos = System.nanoTime();
+      if (finished == null) {
+        isWaking = false;
+      } else {
+        finished.isRunning = false;
+        Haste again = finished.wanted;
+        if (again != null) {
+          enqueue(finished, again, nowNanos);
+        }
+      }
+      turn = dueFirst().poll();
+      if (turn == null) {
+        worker.isAsleep = true;
+        asleep.push(worker);
+        return null;
+      }
+      turn.strand.wanted = null;
+      turn.strand.isRunning = true;
+      helper = takeHelper(nowNanos);
+    }
+    wake(helper);
+    return turn.strand;
+  }
+
+  private Deque<Turn> dueFirst() {
+    if (urgent.isEmpty() || leisurely.isEmpty()) {
+      return urgent.isEmpty() ? leisurely : urgent;
+    }
+    return urgent.element().dueNanos - leisurely.element().dueNanos <= 0 ? urgent : leisurely;
+  }
+
+  /** Returns a worker that must be woken. One wakes at a time, as one may well be enough. */
+  private @Nullable Worker takeHelper(long nowNanos) {
+    Turn first = dueFirst().peek();
+    if (first == null || isWaking || asleep.isEmpty()) {
+      return null;
+    }
+    if (asleep.size() < workers.size() && nowNanos - first.dueNanos < 0) {
+      return null;
+    }
+    isWaking = true;
+    return asleep.pop();
+  }
+
+  private static void wake(@Nullable Worker helper) {
+    if (helper != null) {
+      helper.isAsleep = false;
+      LockSupport.unpark(helper.thread);
+    }
+  }
+
+  private final class Worker implements Activity {
+    private final Thread thread;
+    private final Progress progress = new Progress();
+    private volatile boolean isAsleep;
+
+    Worker(String name, Consumer<Throwable> failed) {
+      thread = Threads.create(name, this::run, failed);
+    }
+
+    @Override
+    public long progress() {
+      return progress.steps();
+    }
+
+    @Override
+    public boolean isBusy() {
+      return !isAsleep;
+    }
+
+    private void run() {
+      Strand strand = null;
+      while (!isClosed) {
+        strand = next(this, strand);
+        if (strand != null) {
+          strand.takeTurn(progress);
+        }
+        while (strand == null && isAsleep && !isClosed) {
+          LockSupport.park(this);
+        }
+      }
+    }
+  }
+}
