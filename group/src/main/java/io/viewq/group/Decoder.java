@@ -103,6 +103,14 @@ public final class Decoder {
     return new Incarnation(number(), number());
   }
 
+  public Wish wish() {
+    return new Wish(natural(), list(Decoder::node));
+  }
+
+  public Lineup lineup() {
+    return new Lineup(natural(), list(Decoder::node), flag() ? node() : null, wish());
+  }
+
   public View view() {
     return new View(
         number(),
@@ -110,7 +118,7 @@ public final class Decoder {
         epoch(),
         node(),
         list(Decoder::node),
-        new Roster(list(seat -> new Roster.Seat(seat.node(), seat.incarnation()))),
+        new Roster(lineup(), list(it -> new Roster.Admission(it.node(), it.incarnation()))),
         choice(CAUSES),
         text(),
         flag(),

@@ -65,15 +65,26 @@ public final class Encoder {
     return number(incarnation.disk()).number(incarnation.start());
   }
 
+  public Encoder wish(Wish wish) {
+    return number(wish.version()).list(wish.replicas(), Encoder::node);
+  }
+
+  public Encoder lineup(Lineup lineup) {
+    NodeId recruit = lineup.recruit();
+    number(lineup.generation()).list(lineup.replicas(), Encoder::node).flag(recruit != null);
+    return (recruit == null ? this : node(recruit)).wish(lineup.wish());
+  }
+
   public Encoder view(View view) {
     return number(view.id())
         .number(view.index())
         .epoch(view.epoch())
         .node(view.sequencer())
         .list(view.members(), Encoder::node)
+        .lineup(view.lineup())
         .list(
-            view.roster().seats(),
-            (out, seat) -> out.node(seat.node()).incarnation(seat.incarnation()))
+            view.roster().admissions(),
+            (out, it) -> out.node(it.node()).incarnation(it.incarnation()))
         .choice(view.cause())
         .text(view.reason())
         .flag(view.founded())

@@ -47,10 +47,22 @@ public record View(
     /** A replica became a member, a voter or both. */
     JOINED,
     /** A member was removed. */
-    REMOVED
+    REMOVED,
+    /** The group took up a newer {@link Wish}. */
+    WISHED,
+    /** A newcomer has copied the group, and became its recruit. */
+    ENLISTED,
+    /** The recruit got a seat, and became a member. */
+    SEATED,
+    /** A replica that is not wanted gave up its seat. */
+    RELEASED
   }
 
   public View {
     members = List.copyOf(members);
+  }
+
+  public Lineup lineup() {
+    return roster.lineup();
   }
 }

@@ -16,6 +16,7 @@ import java.io.UncheckedIOException;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.SortedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -116,6 +117,26 @@ public final class NodeStorage implements AutoCloseable {
   /** Returns a group's store, the same one each time. For any thread. */
   public Store store(int group) {
     return state.stores().store(group);
+  }
+
+  /** Returns the groups of which the log or the store holds anything. Call it at start-up. */
+  public SortedSet<Integer> recoveredGroups() {
+    SortedSet<Integer> groups = directory.log().groups();
+    groups.addAll(state.stores().recoveredGroups());
+    return groups;
+  }
+
+  /**
+   * Deletes a group's journal and state, after which a new replica of it may be started. Call it on
+   * the ordering thread, once the replica has departed and its application has stopped.
+   *
+   * <p>The journal goes first. A crash in between leaves a state without a journal, which is a
+   * blank replica; the reverse would look like a damaged disk.
+   */
+  public CompletableFuture<Void> drop(int group) {
+    CompletableFuture<Void> journalDropped = new CompletableFuture<>();
+    directory.log().drop(group, () -> journalDropped.complete(null));
+    return journalDropped.thenCompose(_ -> state.stores().erase(group));
   }
 
   /** Makes all writes so far to every store durable. It waits out a full disk. For any thread. */

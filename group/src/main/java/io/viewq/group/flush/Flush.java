@@ -40,7 +40,7 @@ public final class Flush {
    * Why the candidate flushes.
    *
    * @param cause the kind of flush that it expects to need
-   * @param expected the replicas that a wider flush waits for
+   * @param expected the replicas that were heard in step 1, and that a wider flush waits for
    */
   public record Intent(Cause cause, String reason, Set<NodeId> expected) {
     boolean isWide() {
@@ -113,7 +113,11 @@ public final class Flush {
 
   private void sendWedge() {
     resendAt = local.awake().now() + RESEND_MILLIS;
-    local.sendToPeers(new Message.Wedge(epoch, asking));
+    // A candidate that slept through a move may know of some replicas only by their probes.
+    TreeSet<NodeId> asked = new TreeSet<>(local.whereabouts().peers());
+    asked.addAll(intent.expected);
+    asked.remove(local.self());
+    asked.forEach(node -> local.send(node, new Message.Wedge(epoch, asking)));
   }
 
   public void onPromise(NodeId from, Message.Promise promise) {
@@ -132,7 +136,7 @@ public final class Flush {
   private @Nullable Cut decide() {
     NavigableMap<NodeId, Report> reports = reports();
     boolean vouched = intent.cause == Cause.RECOVERED;
-    if (!(FlushRules.judge(local.config(), reports, vouched) instanceof Cut possible)
+    if (!(FlushRules.judge(local, reports, vouched) instanceof Cut possible)
         || !possible.counted().contains(local.self())) {
       return null;
     }
@@ -186,7 +190,7 @@ public final class Flush {
   private Sequencer install(Cut cut) {
     Invariant.check(log.last() == cut.log().last(), "the log goes on after %s", cut);
     long downtimeMillis =
-        local.groupClock().carryOver(epoch, log, answers.values(), local.config().majority());
+        local.groupClock().carryOver(epoch, log, answers.values(), cut.lineup().majority());
     NavigableMap<NodeId, Report> reports = reports();
     View view = nextView(cut, reports, downtimeMillis);
     return new Sequencer(local, view, cut.isWide() ? cut.counted() : List.of(), reports);
@@ -195,9 +199,11 @@ public final class Flush {
   private View nextView(Cut cut, NavigableMap<NodeId, Report> reports, long downtimeMillis) {
     View last = log.lastView();
     TreeSet<NodeId> members = new TreeSet<>(cut.counted());
-    Roster roster = Roster.vacant(local.config().replicas());
-    // After a recovery the absent replicas may hold a different history, so they lose their seats.
-    if (last != null && cut.cause() != Cause.RECOVERED) {
+    boolean recovers = cut.cause() == Cause.RECOVERED;
+    Roster roster =
+        new Roster(recovers ? cut.lineup().recoveredIn(epoch) : cut.lineup(), List.of());
+    // After a recovery the absent replicas may hold a different history, so they lose their votes.
+    if (last != null && !recovers) {
       members.addAll(last.members());
       roster = last.roster();
     }
@@ -205,7 +211,7 @@ public final class Flush {
       roster = roster.admit(node, Invariant.present(reports.get(node)).incarnation());
     }
     // A recovery from empty disks cannot wait, as a new group does, for all replicas to be voters.
-    boolean founded = cut.cause() == Cause.RECOVERED || (last != null && last.founded());
+    boolean founded = recovers || (last != null && last.founded());
     return new View(
         last == null ? 1 : last.id() + 1,
         log.last() + 1,

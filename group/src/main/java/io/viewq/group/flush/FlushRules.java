@@ -2,12 +2,13 @@ package io.viewq.group.flush;
 
 import static java.util.Comparator.comparing;
 
-import io.viewq.group.GroupConfig;
 import io.viewq.group.Incarnation;
 import io.viewq.group.Invariant;
+import io.viewq.group.Lineup;
 import io.viewq.group.NodeId;
 import io.viewq.group.View;
 import io.viewq.group.View.Cause;
+import io.viewq.group.local.Local;
 import io.viewq.group.log.LogOutline;
 import io.viewq.group.log.Mark;
 import io.viewq.group.message.Report;
@@ -22,18 +23,24 @@ import java.util.function.Predicate;
 /**
  * Decides whether the replicas that answered may form a view, and on whose log. These are the
  * primary-partition rules; {@code docs/group-protocol.md} argues each of them.
+ *
+ * <p>Any node may answer, and its log may be adopted. But only those count that have a seat in the
+ * adopted log's last roster.
  */
 public final class FlushRules {
   /** A decision on one set of answers. */
-  sealed interface Verdict {}
+  sealed interface Verdict {
+    /** Returns the lineup against which the answers were counted. */
+    Lineup lineup();
+  }
 
   /**
    * The answers suffice.
    *
    * @param holder the replica whose log is adopted
-   * @param counted the replicas that the new view seats; the candidate must be one of them
+   * @param counted the replicas that the new view admits; the candidate must be one of them
    */
-  public record Cut(Cause cause, NodeId holder, LogOutline log, List<NodeId> counted)
+  public record Cut(Cause cause, NodeId holder, LogOutline log, Lineup lineup, List<NodeId> counted)
       implements Verdict {
     /** Whether it counts replicas that are not voters, and so must ask twice. */
     boolean isWide() {
@@ -42,73 +49,92 @@ public final class FlushRules {
   }
 
   /** The answers do not suffice, and the group waits for what this says. */
-  record Wait(String forWhat) implements Verdict {}
+  record Wait(Lineup lineup, String forWhat) implements Verdict {}
 
-  private final GroupConfig config;
+  private final NodeId self;
   private final NavigableMap<NodeId, Report> answers;
 
-  private FlushRules(GroupConfig config, NavigableMap<NodeId, Report> answers) {
-    this.config = config;
+  /** The newest lineup that any answerer's host has on record. It is stable. */
+  private final Lineup recorded;
+
+  private FlushRules(Local local, NavigableMap<NodeId, Report> answers) {
+    this.self = local.self();
     this.answers = answers;
+    recorded =
+        answers.values().stream()
+            .map(Report::recorded)
+            .reduce(local.whereabouts().assignment().lineup(), Lineup::orNewer);
   }
 
   /** Judges the answers. {@code vouched} says that an operator accepts any majority of disks. */
-  public static Verdict judge(
-      GroupConfig config, NavigableMap<NodeId, Report> answers, boolean vouched) {
-    if (answers.size() < config.majority()) {
-      return new Wait(
-          "%d of the replicas %s; only %s can be reached"
-              .formatted(config.majority(), config.roster(), answers.keySet()));
-    }
-    FlushRules rules = new FlushRules(config, answers);
+  static Verdict judge(Local local, NavigableMap<NodeId, Report> answers, boolean vouched) {
+    FlushRules rules = new FlushRules(local, answers);
     Verdict verdict = rules.amongAdmittedDisks();
     return verdict instanceof Cut ? verdict : rules.amongAllDisks(vouched).orElse(verdict);
   }
 
   private Verdict amongAdmittedDisks() {
     Optional<NodeId> holder = highestLog(report -> report.standing() != Standing.BLANK);
+    Lineup lineup = holder.map(node -> lineupOf(logOf(node))).orElse(recorded);
+    List<NodeId> present = presentIn(lineup);
+    if (present.size() < lineup.majority()) {
+      return new Wait(
+          lineup,
+          "%d of the replicas %s; only %s can be reached"
+              .formatted(lineup.majority(), ascending(lineup), present));
+    }
     if (holder.isEmpty()) {
       return new Wait(
-          "all of %s, since none of %s remembers the group"
-              .formatted(config.roster(), answers.keySet()));
+          lineup,
+          "all of %s, since none of %s remembers the group".formatted(ascending(lineup), present));
     }
     LogOutline log = logOf(holder.get());
-    for (View view : log.viewsFrom(knownStable(log))) {
-      long present = view.members().stream().filter(answers::containsKey).count();
-      if (2 * present <= view.members().size()) {
-        return new Wait(
-            "a majority of %s, the members of view %d; only %s can be reached"
-                .formatted(view.members(), view.id(), answers.keySet()));
-      }
+    Optional<String> lack = lackOfMembers(log);
+    if (lack.isPresent()) {
+      return new Wait(lineup, lack.get());
     }
-    if (lacksStableEntry(log)) {
-      return new Wait("a replica that has been admitted and holds all that was delivered");
+    if (isOutdated(log) || lacksStableEntry(log)) {
+      return new Wait(lineup, "a replica that has been admitted and holds all that was delivered");
     }
+    return byDisks(holder.get(), lineup);
+  }
+
+  private Verdict byDisks(NodeId holder, Lineup lineup) {
+    LogOutline log = logOf(holder);
     List<NodeId> voters = seated(log, FlushRules::isVoter);
-    if (voters.size() >= config.majority()) {
-      return new Cut(Cause.FAILOVER, holder.get(), log, voters);
+    if (voters.size() >= lineup.majority()) {
+      return new Cut(Cause.FAILOVER, holder, log, lineup, voters);
     }
     // Any of these disks might be an old copy. One more than a majority outvotes one such copy.
     List<NodeId> disks = seated(log, FlushRules::hasSeatedDisk);
-    int coldQuorum = Math.min(config.majority() + 1, config.replicas().size());
+    int coldQuorum = Math.min(lineup.majority() + 1, lineup.replicas().size());
     if (disks.size() >= coldQuorum) {
-      return new Cut(Cause.COLD_START, holder.get(), log, disks);
+      return new Cut(Cause.COLD_START, holder, log, lineup, disks);
     }
     return new Wait(
+        lineup,
         "%d voters or %d intact disks; of %s, the voters are %s and the intact disks %s"
-            .formatted(config.majority(), coldQuorum, answers.keySet(), voters, disks));
+            .formatted(lineup.majority(), coldQuorum, presentIn(lineup), voters, disks));
   }
 
   private Optional<Verdict> amongAllDisks(boolean vouched) {
-    NodeId holder = highestLog(_ -> true).orElseThrow();
+    return highestLog(_ -> true).flatMap(holder -> amongAllDisks(holder, vouched));
+  }
+
+  private Optional<Verdict> amongAllDisks(NodeId holder, boolean vouched) {
     LogOutline log = logOf(holder);
-    List<NodeId> all = List.copyOf(answers.keySet());
+    Lineup lineup = lineupOf(log);
+    List<NodeId> present = presentIn(lineup);
     boolean nothingToLose = answers.values().stream().noneMatch(FlushRules::holdsOperations);
-    if (all.size() == config.replicas().size()
-        && (nothingToLose || seated(log, FlushRules::hasSeatedDisk).size() >= config.majority())) {
-      return Optional.of(new Cut(Cause.FULL_ROSTER, holder, log, all));
+    if (present.size() == lineup.replicas().size()
+        && !isOutdated(log)
+        && lackOfMembers(log).isEmpty()
+        && (nothingToLose || seated(log, FlushRules::hasSeatedDisk).size() >= lineup.majority())) {
+      return Optional.of(new Cut(Cause.FULL_ROSTER, holder, log, lineup, present));
     }
-    return vouched ? Optional.of(new Cut(Cause.RECOVERED, holder, log, all)) : Optional.empty();
+    return vouched && present.size() >= lineup.majority()
+        ? Optional.of(new Cut(Cause.RECOVERED, holder, log, lineup, present))
+        : Optional.empty();
   }
 
   /** Among equal logs the candidate's own wins, which saves fetching it. */
@@ -116,7 +142,33 @@ public final class FlushRules {
     return answers.entrySet().stream()
         .filter(answer -> eligible.test(answer.getValue()))
         .map(Map.Entry::getKey)
-        .max(comparing((NodeId node) -> logOf(node).end()).thenComparing(config.self()::equals));
+        .max(comparing((NodeId node) -> logOf(node).end()).thenComparing(self::equals));
+  }
+
+  /**
+   * Whether the group is known to have moved on from this log. A replica that departed and has come
+   * back looks like one that lost its disk, and would otherwise help its old roster to go on.
+   */
+  private boolean isOutdated(LogOutline adopted) {
+    View view = adopted.lastView();
+    return (view == null ? 0 : view.lineup().generation()) < recorded.generation();
+  }
+
+  /**
+   * Names a view of which too few members answer. Those before the recorded lineup are over, even
+   * if no log shows it: a member that has departed since will never answer.
+   */
+  private Optional<String> lackOfMembers(LogOutline adopted) {
+    for (View view : adopted.viewsFrom(knownStable(adopted))) {
+      long present = view.members().stream().filter(answers::containsKey).count();
+      boolean isOver = view.lineup().generation() < recorded.generation();
+      if (2 * present <= view.members().size() && !isOver) {
+        return Optional.of(
+            "a majority of %s, the members of view %d; only %s can be reached"
+                .formatted(view.members(), view.id(), answers.keySet()));
+      }
+    }
+    return Optional.empty();
   }
 
   private long knownStable(LogOutline adopted) {
@@ -138,15 +190,32 @@ public final class FlushRules {
 
   private List<NodeId> seated(LogOutline adopted, BiPredicate<Report, Incarnation> counts) {
     View view = adopted.lastView();
-    return answers.entrySet().stream()
-        .filter(
-            a -> view != null && counts.test(a.getValue(), view.roster().incarnationOf(a.getKey())))
-        .map(Map.Entry::getKey)
-        .toList();
+    return view == null
+        ? List.of()
+        : presentIn(view.lineup()).stream()
+            .filter(node -> counts.test(reportOf(node), view.roster().incarnationOf(node)))
+            .toList();
+  }
+
+  private List<NodeId> presentIn(Lineup lineup) {
+    return answers.keySet().stream().filter(lineup::seats).toList();
+  }
+
+  private Lineup lineupOf(LogOutline log) {
+    View view = log.lastView();
+    return view == null ? recorded : view.lineup().orNewer(recorded);
+  }
+
+  private Report reportOf(NodeId node) {
+    return Invariant.present(answers.get(node));
   }
 
   private LogOutline logOf(NodeId node) {
-    return Invariant.present(answers.get(node)).log();
+    return reportOf(node).log();
+  }
+
+  private static List<NodeId> ascending(Lineup lineup) {
+    return lineup.replicas().stream().sorted().toList();
   }
 
   private static boolean isVoter(Report report, Incarnation seat) {

@@ -1,6 +1,9 @@
 package io.viewq.group.flush;
 
+import static java.util.stream.Collectors.toCollection;
+
 import io.viewq.group.Epoch;
+import io.viewq.group.Lineup;
 import io.viewq.group.NodeId;
 import io.viewq.group.View.Cause;
 import io.viewq.group.flush.FlushRules.Cut;
@@ -13,6 +16,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -108,10 +112,8 @@ public final class Search {
 
   /** Lets the next flush accept any majority of disks, if only that would end the wait. */
   public boolean vouch() {
-    NavigableMap<NodeId, Report> reports = reports(true);
-    if (beganAt == NOT_YET
-        || !majorityLacksSequencer()
-        || FlushRules.judge(local.config(), reports, false) instanceof Cut) {
+    Verdict verdict = FlushRules.judge(local, reports(true), false);
+    if (beganAt == NOT_YET || verdict instanceof Cut || !mostHaveNoSequencer(verdict.lineup())) {
       return false;
     }
     vouchedUntil = local.awake().now() + VOUCHED_MILLIS;
@@ -138,17 +140,22 @@ public final class Search {
         feasibleSince = Math.min(feasibleSince, now);
         boolean eligible = willing && cut.counted().contains(local.self());
         yield eligible && now - feasibleSince >= delayMillis(cut, reports)
-            ? new Candidacy(cut, reports.keySet())
+            ? new Candidacy(cut, seatedAmong(reports, cut.lineup()))
             : null;
       }
     };
   }
 
   private Verdict judge(NavigableMap<NodeId, Report> reports) {
-    if (reports.size() >= local.config().majority() && !majorityLacksSequencer()) {
-      return new Wait("contact with the sequencer, which other replicas still follow");
-    }
-    return FlushRules.judge(local.config(), reports, local.awake().now() < vouchedUntil);
+    Verdict verdict = FlushRules.judge(local, reports, local.awake().now() < vouchedUntil);
+    Lineup lineup = verdict.lineup();
+    return seatedAmong(reports, lineup).size() >= lineup.majority() && !mostHaveNoSequencer(lineup)
+        ? new Wait(lineup, "contact with the sequencer, which other replicas still follow")
+        : verdict;
+  }
+
+  private static Set<NodeId> seatedAmong(NavigableMap<NodeId, Report> reports, Lineup lineup) {
+    return reports.keySet().stream().filter(lineup::seats).collect(toCollection(TreeSet::new));
   }
 
   private NavigableMap<NodeId, Report> reports(boolean willing) {
@@ -163,23 +170,24 @@ public final class Search {
     return reports;
   }
 
-  private boolean majorityLacksSequencer() {
-    long others =
-        heard.entrySet().stream()
-            .filter(answer -> local.suspicions().trusts(answer.getKey()))
-            .filter(answer -> answer.getValue().probe.lacksSequencer())
-            .count();
-    return others + 1 >= local.config().majority();
+  private boolean mostHaveNoSequencer(Lineup lineup) {
+    return lineup.replicas().stream().filter(this::hasNoSequencer).count() >= lineup.majority();
+  }
+
+  private boolean hasNoSequencer(NodeId node) {
+    Heard answer = heard.get(node);
+    return node.equals(local.self())
+        || (answer != null && answer.probe.lacksSequencer() && local.suspicions().trusts(node));
   }
 
   private long delayMillis(Cut cut, NavigableMap<NodeId, Report> reports) {
     long ahead =
-        local.config().replicas().stream()
+        cut.lineup().replicas().stream()
             .takeWhile(node -> !node.equals(local.self()))
             .filter(node -> mightBeCandidate(node, reports.get(node), cut))
             .count();
     boolean awaitsMore =
-        cut.cause() == Cause.COLD_START && reports.size() < local.config().replicas().size();
+        cut.cause() == Cause.COLD_START && !reports.keySet().containsAll(cut.lineup().replicas());
     long turnMillis = cut.isWide() ? WIDE_TURN_MILLIS : TURN_MILLIS;
     return ahead * turnMillis + backoffMillis + (awaitsMore ? COLD_START_WAIT_MILLIS : 0);
   }

@@ -9,6 +9,7 @@ import io.viewq.group.NodeId;
 import io.viewq.group.View;
 import io.viewq.group.log.Mark;
 import io.viewq.group.message.Standing;
+import java.util.random.RandomGenerator;
 
 /**
  * What a replica must remember besides its log. It is written to the journal in order with the
@@ -23,6 +24,7 @@ public final class DurableState {
   private final Journal journal;
   private final Incarnation incarnation;
 
+  private long tenure;
   private Epoch promised = Epoch.NONE;
   private Incarnation admitted = Incarnation.NONE;
   private Incarnation durablyAdmitted = Incarnation.NONE;
@@ -30,10 +32,20 @@ public final class DurableState {
   private WallAnchor wallAnchor = new WallAnchor(Epoch.NONE, 0);
   private String divergence = "";
 
-  DurableState(Journal journal, Incarnation incarnation) {
-    this.journal = journal;
-    this.incarnation = incarnation;
-    journal.recoveredState().ifPresent(this::load);
+  DurableState(Environment environment) {
+    journal = environment.journal();
+    journal.recoveredState().ifPresentOrElse(this::load, () -> beginTenure(environment.random()));
+    incarnation = environment.incarnation().during(tenure);
+  }
+
+  private void beginTenure(RandomGenerator random) {
+    tenure = random.nextLong();
+    save();
+  }
+
+  /** Returns the node's incarnation in this group. */
+  public Incarnation incarnation() {
+    return incarnation;
   }
 
   /** Returns the newest epoch heard of. No older one is acknowledged. */
@@ -79,15 +91,15 @@ public final class DurableState {
     }
   }
 
-  /** Notes a view of this replica's log that is stable. One that seats it makes it a voter. */
+  /** Notes a view of this replica's log that is stable. One that admits it makes it a voter. */
   public void noteStable(View view, NodeId self) {
-    boolean seats = view.roster().incarnationOf(self).equals(incarnation);
-    if (seats) {
+    boolean admits = view.roster().incarnationOf(self).equals(incarnation);
+    if (admits) {
       admitted = incarnation;
     }
     stableView = Mark.of(view);
     save();
-    if (seats && standing() != Standing.VOTER) {
+    if (admits && standing() != Standing.VOTER) {
       journal.sync(() -> durablyAdmitted = incarnation);
     }
   }
@@ -99,7 +111,7 @@ public final class DurableState {
 
   private void save() {
     Encoder out = new Encoder(128).number(VERSION).epoch(promised).incarnation(admitted);
-    out.epoch(stableView.epoch()).number(stableView.index()).text(divergence);
+    out.epoch(stableView.epoch()).number(stableView.index()).text(divergence).number(tenure);
     journal.saveState(out.epoch(wallAnchor.epoch).number(wallAnchor.offsetMillis).toArray());
   }
 
@@ -110,6 +122,7 @@ public final class DurableState {
     durablyAdmitted = admitted;
     stableView = new Mark(in.epoch(), in.number());
     divergence = in.text();
+    tenure = in.number();
     wallAnchor = in.end(new WallAnchor(in.epoch(), in.number()));
   }
 }

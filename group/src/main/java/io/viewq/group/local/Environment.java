@@ -11,6 +11,7 @@ import java.util.random.RandomGenerator;
 /**
  * All that a replica uses of the world outside.
  *
+ * @param random differs for each replica that is started, even of one group in one process
  * @param thread runs a task on the replica's thread, later, and then {@link Replica#drain}
  * @param transferSlots shared by a node's replicas; one is held for each snapshot being received
  */

@@ -14,9 +14,11 @@ import java.util.function.Consumer;
 
 /** The parts of a replica that outlive its phases, and that all of them work with. */
 public record Local(
-    GroupConfig config,
+    NodeId self,
+    Tuning tuning,
     Environment environment,
     GroupLog log,
+    Whereabouts whereabouts,
     DurableState state,
     GroupClock groupClock,
     AwakeClock awake,
@@ -24,28 +26,27 @@ public record Local(
 
   public static Local recover(GroupConfig config, Environment environment, Checkpoint saved) {
     GroupLog log = new GroupLog(environment.journal(), config.tuning(), saved);
-    DurableState state = new DurableState(environment.journal(), environment.incarnation());
+    DurableState state = new DurableState(environment);
     if (log.outline().holds(state.stableView())) {
       log.stabilize(state.stableView().index());
     }
     state.promise(log.outline().end().epoch());
     Clock clock = environment.clock();
     return new Local(
-        config,
+        config.self(),
+        config.tuning(),
         environment,
         log,
+        new Whereabouts(config.self(), log, config.assignment()),
         state,
         new GroupClock(clock, state),
         new AwakeClock(clock),
-        new Suspicions(config));
+        new Suspicions(config.self()));
   }
 
-  public NodeId self() {
-    return config.self();
-  }
-
-  public Tuning tuning() {
-    return config.tuning();
+  /** Returns how many of the replicas with a seat this one trusts, itself included. */
+  public int reach() {
+    return suspicions.trustedAmong(whereabouts.latest().replicas());
   }
 
   public void send(NodeId to, Message message) {
@@ -53,16 +54,17 @@ public record Local(
   }
 
   public void sendToPeers(Message message) {
-    config.peers().forEach(peer -> send(peer, message));
+    whereabouts.peers().forEach(peer -> send(peer, message));
   }
 
   public Report report(boolean willing) {
     return new Report(
-        environment.incarnation(),
+        state.incarnation(),
         state.standing(),
         state.promised(),
         willing,
         log.summary(),
+        whereabouts.assignment().lineup(),
         groupClock.timeReading(),
         groupClock.elapsedReading(),
         groupClock.servedAtMillis());

@@ -1,38 +1,46 @@
 package io.viewq.group.local;
 
-import io.viewq.group.GroupConfig;
 import io.viewq.group.NodeId;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
-/** The failure detector's present verdicts on one group's replicas, this one included. */
+/** The failure detector's present verdicts on the nodes that it watches, this one included. */
 public final class Suspicions {
+  private final Set<NodeId> trusted = new HashSet<>();
   private final Map<NodeId, String> reasons = new HashMap<>();
-  private final int replicas;
 
-  Suspicions(GroupConfig config) {
-    replicas = config.replicas().size();
-    config.peers().forEach(peer -> reasons.put(peer, "has not been heard from"));
+  Suspicions(NodeId self) {
+    trusted.add(self);
   }
 
   public void suspect(NodeId node, String why) {
+    trusted.remove(node);
     reasons.put(node, why);
   }
 
   public void trust(NodeId node) {
+    trusted.add(node);
     reasons.remove(node);
   }
 
   public boolean trusts(NodeId node) {
-    return !reasons.containsKey(node);
+    return trusted.contains(node);
   }
 
-  public int trusted() {
-    return replicas - reasons.size();
+  int trustedAmong(List<NodeId> nodes) {
+    int count = 0;
+    for (NodeId node : nodes) {
+      count += trusts(node) ? 1 : 0;
+    }
+    return count;
   }
 
   /** Says what is wrong with a node, as in "n3 went silent". */
   public String describe(NodeId node) {
-    return node + " " + reasons.getOrDefault(node, "stopped answering for this group");
+    String why = trusts(node) ? "stopped answering for this group" : "has not been heard from";
+    return node + " " + reasons.getOrDefault(node, why);
   }
 }

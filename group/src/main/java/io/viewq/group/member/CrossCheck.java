@@ -60,7 +60,14 @@ public final class CrossCheck {
         .ifPresent(own -> local.send(peer, own));
   }
 
-  public void record(NodeId node, Attestation attestation) {
+  /** Takes another's word, if it has a seat: a newcomer only repeats the replica that it copied. */
+  public void onAttestation(NodeId from, Attestation attestation) {
+    if (local.whereabouts().latest().seats(from)) {
+      record(from, attestation);
+    }
+  }
+
+  private void record(NodeId node, Attestation attestation) {
     Point point = points.computeIfAbsent(attestation.mark(), _ -> new Point());
     point.said.put(node, attestation);
     disputed |= Collections.frequency(point.said.values(), attestation) < point.said.size();
@@ -82,7 +89,7 @@ public final class CrossCheck {
     for (Attestation other : point.said.values()) {
       List<NodeId> opponents = new ArrayList<>(point.said.keySet());
       opponents.removeIf(node -> !other.equals(point.said.get(node)));
-      boolean outvoted = heardOut || opponents.size() >= local.config().majority();
+      boolean outvoted = heardOut || opponents.size() >= local.whereabouts().latest().majority();
       if (own != null && opponents.size() > allies && outvoted && !isCondemned()) {
         condemn(own, other, opponents);
       }

@@ -89,10 +89,10 @@ public final class Follower {
         new Message.Ack(
             sequencer.epoch(),
             round,
-            local.environment().incarnation(),
+            local.state().incarnation(),
             standing,
             held,
-            fit ? local.suspicions().trusted() : 0);
+            fit ? local.reach() : 0);
     local.send(
         sequencer.node(),
         owesMismatch ? new Message.Mismatch(ack, log.summary(), snapshotIndex) : ack);

@@ -215,7 +215,7 @@ final class MessageCodec {
 
   private static Encoder write(Encoder out, Report report) {
     out.incarnation(report.incarnation()).choice(report.standing()).epoch(report.promised());
-    write(out.flag(report.willing()), report.log());
+    write(out.flag(report.willing()), report.log()).lineup(report.recorded());
     out.epoch(report.time().epoch()).number(report.time().timeMillis());
     out.epoch(report.elapsed().epoch()).number(report.elapsed().timeMillis());
     return out.number(report.servedAtMillis());
@@ -228,6 +228,7 @@ final class MessageCodec {
         in.epoch(),
         in.flag(),
         outline(in),
+        in.lineup(),
         new Reading(in.epoch(), in.number()),
         new Reading(in.epoch(), in.number()),
         in.number());

@@ -2,12 +2,14 @@ package io.viewq.group.message;
 
 import io.viewq.group.Epoch;
 import io.viewq.group.Incarnation;
+import io.viewq.group.Lineup;
 import io.viewq.group.log.LogOutline;
 
 /**
  * What a replica says about itself when a new sequencer is sought.
  *
  * @param willing whether it would be the candidate
+ * @param recorded the lineup that its host has on record
  * @param time group time, which a restart forgets
  * @param elapsed group time plus downtime, which the wall clock carries through a restart
  */
@@ -17,6 +19,7 @@ public record Report(
     Epoch promised,
     boolean willing,
     LogOutline log,
+    Lineup recorded,
     Reading time,
     Reading elapsed,
     long servedAtMillis) {

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Following             a handover                               Flushing
  * Flushing              the cut is made                          Sequencing
  * Flushing, Sequencing  superseded, or without a majority        Unattached
+ * any phase             the group has moved away from this node  Departed
  * </pre>
  *
  * A phase is dropped whole when the promise rises, so nothing that it had under way can acknowledge
@@ -38,12 +39,15 @@ sealed interface Phase {
   /** It is the sequencer. */
   record Sequencing(Sequencer sequencer) implements Phase {}
 
+  /** It has left the group, and does nothing more. */
+  record Departed() implements Phase {}
+
   /** Returns the other replica whose epoch this is, if any. */
   default @Nullable Leader leader() {
     return switch (this) {
       case Following(Follower follower) -> follower.leader();
       case Wedged(Participant participant) -> participant.leader();
-      case Unattached _, Flushing _, Sequencing _ -> null;
+      case Unattached _, Flushing _, Sequencing _, Departed _ -> null;
     };
   }
 

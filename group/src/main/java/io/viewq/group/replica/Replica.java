@@ -1,16 +1,16 @@
 package io.viewq.group.replica;
 
 import io.viewq.group.Application;
+import io.viewq.group.Assignment;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Epoch;
 import io.viewq.group.Group;
 import io.viewq.group.GroupConfig;
 import io.viewq.group.NodeId;
+import io.viewq.group.RosterStatus;
 import io.viewq.group.Status;
 import io.viewq.group.View;
-import io.viewq.group.View.Cause;
 import io.viewq.group.flush.Flush;
-import io.viewq.group.flush.FlushRules;
 import io.viewq.group.flush.Participant;
 import io.viewq.group.flush.Search;
 import io.viewq.group.local.Environment;
@@ -28,6 +28,7 @@ import io.viewq.group.message.Message;
 import io.viewq.group.message.Message.Append;
 import io.viewq.group.message.Message.Probe;
 import io.viewq.group.message.Message.Wedge;
+import io.viewq.group.replica.Phase.Departed;
 import io.viewq.group.replica.Phase.Flushing;
 import io.viewq.group.replica.Phase.Following;
 import io.viewq.group.replica.Phase.Sequencing;
@@ -36,16 +37,14 @@ import io.viewq.group.replica.Phase.Wedged;
 import io.viewq.group.sequencer.Sequencer;
 import io.viewq.group.transfer.SnapshotDonor;
 import io.viewq.group.transfer.SnapshotReceiver;
-import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One node's part in one group. It owns no thread, socket, file or clock: a host feeds it events,
  * all on one thread, and calls {@link #drain} after each run of them.
  *
- * <p>This class routes the events and moves between {@link Phase}s. The rules are in the parts, and
- * {@code docs/group-protocol.md} explains them.
+ * <p>This class routes the events. The rules are in the parts, and {@code docs/group-protocol.md}
+ * explains them.
  */
 public final class Replica implements Group {
   /** How often the host calls {@link #tick}. */
@@ -59,10 +58,8 @@ public final class Replica implements Group {
   private final SnapshotDonor donor;
   private final SnapshotReceiver receiver;
   private final CrossCheck crossCheck;
+  private final Allegiance allegiance;
   private final StatusReporter reporter;
-
-  private Phase phase = new Unattached("the replicas restarted");
-  private boolean retiring;
 
   /**
    * Recovers from the journal. The application hears nothing before the first {@link #drain}. Every
@@ -81,6 +78,7 @@ public final class Replica implements Group {
     search = new Search(local);
     donor = new SnapshotDonor(local, application);
     receiver = new SnapshotReceiver(local, application, deliverer, this::snapshotInstalled);
+    allegiance = new Allegiance(local, search, receiver);
     reporter = new StatusReporter(local, application, deliverer, search, receiver);
     local.log().onStable(this::onStable);
     noteStableView();
@@ -108,23 +106,26 @@ public final class Replica implements Group {
 
   @Override
   public void attest(Checkpoint checkpoint, long resultDigest) {
-    crossCheck.attest(checkpoint, resultDigest);
+    if (!hasStopped()) {
+      crossCheck.attest(checkpoint, resultDigest);
+    }
   }
 
-  /** Handles a message from another replica. */
+  /** Handles a message from any other node: the group may have moved there unbeknown to this. */
   public void receive(NodeId from, Message message) {
-    if (!local.config().isPeer(from) || crossCheck.isCondemned()) {
+    if (from.equals(local.self()) || hasStopped()) {
       return;
     }
+    Phase phase = allegiance.phase();
     switch (message) {
-      case Append append -> onAppend(from, append);
-      case Wedge wedge -> onWedge(from, wedge);
+      case Append append -> allegiance.onAppend(from, append);
+      case Wedge wedge -> allegiance.onWedge(from, wedge);
       case Probe probe -> onProbe(from, probe);
-      case Message.Handover handover -> onHandover(handover);
-      case Message.Superseded(Epoch newer) -> onSuperseded(newer);
-      case Message.NeedsSnapshot needs -> onNeedsSnapshot(needs);
+      case Message.Handover handover -> allegiance.onHandover(handover);
+      case Message.Superseded(Epoch newer) -> allegiance.onSuperseded(newer);
+      case Message.NeedsSnapshot needs -> allegiance.onNeedsSnapshot(needs);
       case Message.BarrierReply reply -> barriers.onReply(reply);
-      case Message.Attestation attestation -> crossCheck.record(from, attestation);
+      case Message.Attestation attestation -> crossCheck.onAttestation(from, attestation);
       case Message.Chunk chunk -> receiver.onChunk(chunk);
       case Message.ChunkRequest request when !receiver.isCommitting() ->
           donor.onRequest(from, request);
@@ -142,99 +143,33 @@ public final class Replica implements Group {
     }
   }
 
-  private void onAppend(NodeId from, Append append) {
-    if (refuses(from, append.epoch())) {
-      return;
-    }
-    Follower follower =
-        phase instanceof Following(Follower same) && same.leader().epoch().equals(append.epoch())
-            ? same
-            : follow(from, append.epoch());
-    follower.onAppend(append, receiver.isCommitting());
-  }
-
-  private Follower follow(NodeId sequencer, Epoch epoch) {
-    Follower follower = new Follower(local, sequencer, epoch);
-    phase = new Following(follower);
-    return follower;
-  }
-
-  private void onWedge(NodeId from, Wedge wedge) {
-    if (refuses(from, wedge.epoch())) {
-      return;
-    }
-    if (wedge.epoch().isAfter(local.state().promised()) || phase instanceof Unattached) {
-      phase = new Wedged(new Participant(local, from, wedge.epoch()));
-    }
-    if (phase instanceof Wedged(Participant participant)) {
-      participant.onWedge(wedge);
-    }
-  }
-
-  private boolean refuses(NodeId from, Epoch epoch) {
-    Epoch promised = local.state().promised();
-    if (promised.isAfter(epoch)) {
-      local.send(from, new Message.Superseded(promised));
-      return true;
-    }
-    return false;
-  }
-
   private void onProbe(NodeId from, Probe probe) {
-    search.onProbe(from, probe);
-    Leader leader = phase.leader();
-    if (leader != null) {
-      leader.onProbe(from, probe);
-    }
+    allegiance.onProbe(from, probe);
     if (probe.asks()) {
-      local.send(from, new Probe(local.report(isWilling()), phase.loss() != null, false));
       resendTo(from);
-    }
-  }
-
-  private void onHandover(Message.Handover handover) {
-    if (phase instanceof Following(Follower follower)
-        && follower.leader().epoch().equals(handover.epoch())
-        && isWilling()) {
-      flush(new Flush.Intent(Cause.HANDOVER, handover.reason(), Set.of()));
-    }
-  }
-
-  /** A replica that has promised a newer epoch can never follow this one, so this one must end. */
-  private void onSuperseded(Epoch newer) {
-    search.noteEpoch(newer);
-    if ((phase instanceof Flushing || phase instanceof Sequencing)
-        && newer.isAfter(local.state().promised())) {
-      giveUp(local.self() + " learned of a newer epoch");
-    }
-  }
-
-  private void onNeedsSnapshot(Message.NeedsSnapshot needs) {
-    if (needs.epoch().equals(local.state().promised()) && !(phase instanceof Sequencing)) {
-      if (phase instanceof Flushing) {
-        giveUp(local.self() + " was too far behind to take over");
-      }
-      receiver.start(needs.donors());
     }
   }
 
   /** Runs the timers. */
   public void tick() {
+    if (hasStopped()) {
+      return;
+    }
     local.awake().tick();
     crossCheck.tick();
     donor.tick();
     receiver.tick();
-    if (phase instanceof Sequencing(Sequencer sequencer)) {
-      sequencer.tick(retiring);
-      if (sequencer.mustResign()) {
-        giveUp(local.self() + " resigned");
-      }
-    }
+    allegiance.tick();
     local.groupClock().anchorWallClock();
     if (reporter.status().serving()) {
       search.succeeded();
     }
     local.environment().journal().release(deliverer.savedIndex(), wantedIndex());
+    if (local.whereabouts().hasLeft() && !receiver.isCommitting()) {
+      receiver.abandon();
+      allegiance.depart();
+      reporter.update(allegiance.phase());
+    }
   }
 
   /**
@@ -242,21 +177,20 @@ public final class Replica implements Group {
    * The journal's callbacks count as events.
    */
   public void drain() {
-    if (crossCheck.isCondemned()) {
+    if (hasStopped()) {
       return;
     }
-    seekSequencer();
-    if (phase instanceof Flushing(Flush flush)) {
-      advance(flush);
-    }
+    allegiance.step();
+    Phase phase = allegiance.phase();
     do {
       sendToSequencer();
       switch (phase) {
         case Sequencing(Sequencer sequencer) -> sequencer.step(barriers::onReply);
         case Following(Follower follower) ->
-            follower.step(isWilling() && reporter.status().ready(), receiver.snapshotIndex());
+            follower.step(
+                allegiance.isWilling() && reporter.status().ready(), receiver.snapshotIndex());
         case Wedged(Participant participant) -> participant.step();
-        case Flushing _, Unattached _ -> {}
+        case Flushing _, Unattached _, Departed _ -> {}
       }
       local.log().sync();
       deliverer.deliver();
@@ -266,43 +200,8 @@ public final class Replica implements Group {
     reporter.update(phase);
   }
 
-  private void seekSequencer() {
-    String loss = phase.loss();
-    if (loss == null) {
-      search.end();
-      return;
-    }
-    Search.Candidacy candidacy = search.step(isWilling());
-    if (candidacy == null) {
-      return;
-    }
-    FlushRules.Cut cut = candidacy.cut();
-    if (local.log().last() < cut.log().floor()) {
-      // Others take their turns meanwhile, but this may be the only replica that reaches them all.
-      receiver.start(List.of(cut.holder()));
-    } else {
-      flush(new Flush.Intent(cut.cause(), loss, candidacy.expected()));
-    }
-  }
-
-  private void flush(Flush.Intent intent) {
-    receiver.abandon();
-    phase = new Flushing(new Flush(local, search.nextEpoch(intent.cause()), intent));
-    search.end();
-  }
-
-  private void advance(Flush flush) {
-    Sequencer sequencer = flush.step();
-    if (sequencer != null) {
-      phase = new Sequencing(sequencer);
-    } else if (flush.hasFailed()) {
-      giveUp(flush.reason());
-    }
-  }
-
-  private void giveUp(String why) {
-    search.backOff();
-    phase = new Unattached(why);
+  private boolean hasStopped() {
+    return crossCheck.isCondemned() || allegiance.phase() instanceof Departed;
   }
 
   private void sendToSequencer() {
@@ -324,11 +223,11 @@ public final class Replica implements Group {
         || !view.members().contains(local.self())) {
       return null;
     }
-    return switch (phase) {
+    return switch (allegiance.phase()) {
       case Sequencing(Sequencer sequencer) ->
           new Route(view, m -> sequencer.receive(local.self(), m));
       case Following _ -> new Route(view, m -> local.send(view.sequencer(), m));
-      case Wedged _, Flushing _, Unattached _ -> null;
+      case Wedged _, Flushing _, Unattached _, Departed _ -> null;
     };
   }
 
@@ -351,52 +250,46 @@ public final class Replica implements Group {
     deliverer.restartAt(checkpoint);
     outbox.giveUp();
     noteStableView();
-    Epoch epoch = Mark.of(checkpoint).epoch();
-    if (epoch.isAfter(local.state().promised())) {
-      local.state().promise(epoch);
-      phase = new Unattached("a snapshot came from a newer epoch");
-    } else if (phase instanceof Following(Follower follower)) {
-      follower.logReplaced();
-    }
+    allegiance.snapshotInstalled(Mark.of(checkpoint).epoch());
   }
 
   private long wantedIndex() {
-    return switch (phase) {
+    return switch (allegiance.phase()) {
       case Sequencing(Sequencer sequencer) -> sequencer.wantedIndex();
       case Following(Follower follower) -> follower.wantedIndex();
-      case Wedged _, Flushing _, Unattached _ -> 0;
+      case Wedged _, Flushing _, Unattached _, Departed _ -> 0;
     };
   }
 
-  private boolean isWilling() {
-    return !retiring && local.suspicions().trusts(local.self()) && !receiver.isCommitting();
+  /** Passes on the host's record of where the group lives and should. Old news does no harm. */
+  public void assign(Assignment assignment) {
+    local.whereabouts().assign(assignment);
   }
 
   /** Passes on the failure detector's suspicion of a peer, or of this node's own disk. */
   public void suspect(NodeId node, String why) {
-    if (local.config().replicas().contains(node)) {
-      local.suspicions().suspect(node, why);
-    }
-    Leader leader = phase.leader();
+    local.suspicions().suspect(node, why);
+    Leader leader = allegiance.phase().leader();
     if (leader != null) {
       leader.checkSuspicion();
     }
   }
 
-  /** Ends a suspicion. */
+  /** Ends a suspicion. The host tells a new replica, or one with new peers, whom it trusts. */
   public void trust(NodeId node) {
     local.suspicions().trust(node);
   }
 
   /** Says that the link to a peer is new, so that what was sent before may be lost. */
   public void reconnected(NodeId peer) {
-    if (local.config().isPeer(peer)) {
+    if (!hasStopped() && local.whereabouts().peers().contains(peer)) {
       resendTo(peer);
       crossCheck.repeatTo(peer);
     }
   }
 
   private void resendTo(NodeId peer) {
+    Phase phase = allegiance.phase();
     if (phase instanceof Sequencing(Sequencer sequencer)) {
       sequencer.poke(peer);
     } else if (phase instanceof Following(Follower follower)
@@ -408,7 +301,7 @@ public final class Replica implements Group {
 
   /** Prepares for shutdown: hands over if this is the sequencer, and never becomes it again. */
   public void retire() {
-    retiring = true;
+    allegiance.retire();
   }
 
   /**
@@ -423,6 +316,11 @@ public final class Replica implements Group {
 
   public Status status() {
     return reporter.status();
+  }
+
+  /** Says where the group lives and how its move goes. The host asks a few times a second. */
+  public RosterStatus rosterStatus() {
+    return reporter.rosterStatus(allegiance.phase());
   }
 
   /** Returns how far this replica has delivered. */

@@ -1,20 +1,25 @@
 package io.viewq.group.replica;
 
 import io.viewq.group.Application;
+import io.viewq.group.Lineup;
 import io.viewq.group.NodeId;
+import io.viewq.group.RosterStatus;
 import io.viewq.group.Status;
 import io.viewq.group.Status.Role;
 import io.viewq.group.View;
 import io.viewq.group.flush.Search;
 import io.viewq.group.local.Local;
+import io.viewq.group.local.Whereabouts;
 import io.viewq.group.member.Deliverer;
 import io.viewq.group.member.Follower;
 import io.viewq.group.message.Standing;
+import io.viewq.group.replica.Phase.Departed;
 import io.viewq.group.replica.Phase.Flushing;
 import io.viewq.group.replica.Phase.Following;
 import io.viewq.group.replica.Phase.Sequencing;
 import io.viewq.group.replica.Phase.Unattached;
 import io.viewq.group.replica.Phase.Wedged;
+import io.viewq.group.sequencer.Sequencer;
 import io.viewq.group.transfer.SnapshotReceiver;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +54,20 @@ final class StatusReporter {
     return status;
   }
 
+  RosterStatus rosterStatus(Phase phase) {
+    Whereabouts whereabouts = local.whereabouts();
+    Lineup lineup = whereabouts.stable();
+    String waitsFor = "";
+    if (!lineup.isSettled()
+        || whereabouts.assignment().wish().version() > lineup.wish().version()) {
+      waitsFor =
+          phase instanceof Sequencing(Sequencer sequencer)
+              ? sequencer.moveWaitsFor()
+              : "the sequencer";
+    }
+    return new RosterStatus(lineup, whereabouts.peers(), waitsFor, phase instanceof Departed);
+  }
+
   void update(Phase phase) {
     String obstacle = obstacle(phase);
     boolean serving = obstacle == null;
@@ -78,6 +97,7 @@ final class StatusReporter {
       case Following(Follower follower) -> obstacleInEpoch(follower.sequencerStable());
       case Sequencing _ -> obstacleInEpoch(local.log().stable());
       case Wedged _, Flushing _, Unattached _ -> "a flush";
+      case Departed _ -> "its host to drop it, since the group has moved away";
     };
   }
 
@@ -101,7 +121,7 @@ final class StatusReporter {
     View view = deliverer.delivered().view().orElse(null);
     if (view == null
         || !view.members().contains(local.self())
-        || !view.roster().incarnationOf(local.self()).equals(local.environment().incarnation())) {
+        || !view.roster().incarnationOf(local.self()).equals(local.state().incarnation())) {
       return Role.JOINING;
     }
     return phase instanceof Sequencing ? Role.SEQUENCER : Role.FOLLOWER;

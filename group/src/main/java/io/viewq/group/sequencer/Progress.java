@@ -101,13 +101,17 @@ final class Progress {
     }
   }
 
-  boolean isSeatedIn(Roster roster) {
+  boolean isAdmittedIn(Roster roster) {
     return roster.incarnationOf(node).equals(incarnation);
   }
 
-  /** Whether its word counts towards a majority of that view. */
+  boolean isVoter() {
+    return standing == Standing.VOTER;
+  }
+
+  /** Whether its word counts towards a majority of that view. Every member has a seat. */
   boolean votesIn(View view) {
-    return standing == Standing.VOTER && isSeatedIn(view.roster()) && view.members().contains(node);
+    return isVoter() && isAdmittedIn(view.roster()) && view.members().contains(node);
   }
 
   boolean isResponsive() {

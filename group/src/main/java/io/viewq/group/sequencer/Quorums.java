@@ -18,7 +18,8 @@ final class Quorums {
   private final List<Progress> replicas;
   private final View first;
   private final List<NodeId> seatedByFlush;
-  private final long[] scratch;
+
+  private long[] scratch = new long[0];
 
   /** {@code seatedByFlush} names all whom a wider flush counted; it is empty after a normal one. */
   Quorums(Local local, List<Progress> replicas, View first, List<NodeId> seatedByFlush) {
@@ -26,7 +27,6 @@ final class Quorums {
     this.replicas = replicas;
     this.first = first;
     this.seatedByFlush = seatedByFlush;
-    scratch = new long[replicas.size()];
   }
 
   /** Whether the flush's view is stable, and with it all that this epoch inherited. */
@@ -64,7 +64,7 @@ final class Quorums {
   long reserveMatch() {
     View view = latestView();
     return ranked(
-        local.config().majority() + 1,
+        view.lineup().majority() + 1,
         replica -> replica.votesIn(view) && replica.isInStep() ? replica.match() : 0);
   }
 
@@ -74,7 +74,7 @@ final class Quorums {
       return ranked(
           seatedByFlush.size(),
           replica ->
-              seatedByFlush.contains(replica.node()) && replica.isSeatedIn(latest.roster())
+              seatedByFlush.contains(replica.node()) && replica.isAdmittedIn(latest.roster())
                   ? value.applyAsLong(replica)
                   : 0);
     }
@@ -96,15 +96,18 @@ final class Quorums {
     Roster latestRoster = latestView().roster();
     boolean isPast = view.index() < latestView().index();
     return ranked(
-        local.config().majority(),
+        view.lineup().majority(),
         replica ->
-            replica.votesIn(view) && (!isPast || replica.isSeatedIn(latestRoster))
+            replica.votesIn(view) && (!isPast || replica.isAdmittedIn(latestRoster))
                 ? value.applyAsLong(replica)
                 : 0);
   }
 
   /** Returns the highest value that at least {@code count} replicas have reached. */
   private long ranked(int count, ToLongFunction<Progress> value) {
+    if (scratch.length != replicas.size()) {
+      scratch = new long[replicas.size()];
+    }
     for (int i = 0; i < scratch.length; i++) {
       scratch[i] = value.applyAsLong(replicas.get(i));
     }

@@ -10,16 +10,12 @@ import io.viewq.group.local.Local;
 import io.viewq.group.log.Bundle;
 import io.viewq.group.log.Entry;
 import io.viewq.group.log.GroupLog;
-import io.viewq.group.log.LogOutline;
 import io.viewq.group.message.Message;
 import io.viewq.group.message.Report;
 import io.viewq.group.message.Standing;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** The sequencer: it gives bundles and views their places, streams them, and finds them stable. */
 public final class Sequencer {
@@ -29,12 +25,11 @@ public final class Sequencer {
   private final Local local;
   private final GroupLog log;
   private final Epoch epoch;
-  private final Progress own;
-  private final List<Progress> replicas = new ArrayList<>();
-  private final List<Feed> feeds = new ArrayList<>();
+  private final Replicas replicas;
   private final Intake intake = new Intake();
   private final Rounds rounds;
   private final Quorums quorums;
+  private final Moves moves;
   private final Membership membership;
   private final Succession succession;
   private final ServiceWatch service;
@@ -55,52 +50,38 @@ public final class Sequencer {
     epoch = first.epoch();
     view = first;
     ableAt = local.awake().now();
-    own = new Progress(local, local.self());
-    for (NodeId node : local.config().replicas()) {
-      replicas.add(node.equals(local.self()) ? own : startFeed(node, reports.get(node)));
-    }
+    replicas = new Replicas(local, first, reports);
     append(first);
     rounds = new Rounds(local);
-    quorums = new Quorums(local, replicas, first, seatedByFlush);
-    membership = new Membership(local, replicas, quorums);
+    quorums = new Quorums(local, replicas.all(), first, seatedByFlush);
+    moves = new Moves(local, replicas);
+    membership = new Membership(local, replicas, quorums, moves);
     succession = new Succession(local, replicas);
     service = new ServiceWatch(local, rounds);
   }
 
-  private Progress startFeed(NodeId node, @Nullable Report report) {
-    Progress replica = new Progress(local, node);
-    long common = LogOutline.UNKNOWN;
-    if (report != null) {
-      replica.introduce(report);
-      common = log.outline().resumePoint(report.log());
-    }
-    feeds.add(new Feed(local, epoch, replica, common == LogOutline.UNKNOWN ? log.last() : common));
-    return replica;
-  }
-
   /** Returns the index after which some responsive replica still needs the log. */
   public long wantedIndex() {
-    long wanted = log.stable();
-    for (Feed feed : feeds) {
-      if (feed.replica().isResponsive()) {
-        wanted = Math.min(wanted, feed.wantedIndex());
-      }
-    }
-    return wanted;
+    return replicas.wantedIndex();
+  }
+
+  /** Says what holds up a move that is under way. */
+  public String moveWaitsFor() {
+    return moves.waitingFor(view);
   }
 
   public void receive(NodeId from, Message message) {
+    Feed feed = replicas.feedTo(from);
     switch (message) {
       case Message.Submit submit when submit.epoch().equals(epoch) -> intake.offer(submit, view);
-      case Message.Ack ack -> onAck(from, ack);
-      case Message.Mismatch mismatch -> onMismatch(from, mismatch);
+      case Message.Ack ack when feed != null -> onAck(feed, ack);
+      case Message.Mismatch mismatch when feed != null -> onMismatch(feed, mismatch);
       case Message.BarrierRequest request -> rounds.onBarrier(from, request);
       default -> {}
     }
   }
 
-  private boolean onAck(NodeId from, Message.Ack ack) {
-    Feed feed = feedTo(from);
+  private boolean onAck(Feed feed, Message.Ack ack) {
     if (!ack.epoch().equals(epoch) || !feed.replica().update(ack)) {
       return false;
     }
@@ -109,36 +90,24 @@ public final class Sequencer {
     return true;
   }
 
-  private void onMismatch(NodeId from, Message.Mismatch mismatch) {
-    if (onAck(from, mismatch.ack()) && !feedTo(from).rewind(mismatch, rounds)) {
-      local.send(from, new Message.NeedsSnapshot(epoch, donorsFor(from)));
+  private void onMismatch(Feed feed, Message.Mismatch mismatch) {
+    if (onAck(feed, mismatch.ack()) && !feed.rewind(mismatch, rounds)) {
+      NodeId node = feed.replica().node();
+      local.send(node, new Message.NeedsSnapshot(epoch, replicas.donorsFor(node, view)));
     }
-  }
-
-  /**
-   * Followers come first, in an order that spreads a rebuild over them; the sequencer is busier.
-   */
-  private List<NodeId> donorsFor(NodeId receiver) {
-    List<NodeId> donors = new ArrayList<>();
-    for (Feed feed : feeds) {
-      if (feed.replica().isInStep() && !feed.replica().node().equals(receiver)) {
-        donors.add(feed.replica().node());
-      }
-    }
-    Collections.shuffle(donors, local.environment().random());
-    donors.add(local.self());
-    return donors;
   }
 
   /** Sends the replica news at once, since it may have missed some. */
   public void poke(NodeId peer) {
-    feedTo(peer).poke();
+    Feed feed = replicas.feedTo(peer);
+    if (feed != null) {
+      feed.poke();
+    }
   }
 
   /** Runs the timers. */
   public void tick(boolean retiring) {
-    replicas.forEach(Progress::tick);
-    feeds.forEach(Feed::tick);
+    replicas.tick(view);
     if (view.index() <= log.stable()) {
       membership.propose(view, service.awaitsOpening()).ifPresent(this::change);
     }
@@ -155,11 +124,13 @@ public final class Sequencer {
   /** Acts on what has arrived. This replica's own barrier is answered to {@code ownBarrier}. */
   public void step(Consumer<Message.BarrierReply> ownBarrier) {
     if (rounds.call()) {
-      feeds.forEach(Feed::poke);
+      replicas.feeds().forEach(Feed::poke);
     }
-    Incarnation incarnation = local.environment().incarnation();
+    Incarnation incarnation = local.state().incarnation();
     Standing standing = local.state().standing();
-    own.update(new Message.Ack(epoch, rounds.current(), incarnation, standing, log.synced(), 0));
+    replicas
+        .own()
+        .update(new Message.Ack(epoch, rounds.current(), incarnation, standing, log.synced(), 0));
     log.stabilize(quorums.stableIndex());
 
     long confirmedRound = quorums.confirmedRound();
@@ -171,14 +142,14 @@ public final class Sequencer {
             if (node.equals(local.self())) {
               ownBarrier.accept(reply);
             } else {
-              feedTo(node).awaits(reply.index());
+              awaits(node, reply.index());
               local.send(node, reply);
             }
           });
     }
     order();
     long wantedIndex = wantedIndex();
-    for (Feed feed : feeds) {
+    for (Feed feed : replicas.feeds()) {
       feed.send(rounds.current(), wantedIndex);
     }
   }
@@ -195,9 +166,7 @@ public final class Sequencer {
     while (!intake.isEmpty() && hasRoom(reserveMatch)) {
       Bundle bundle = intake.next();
       log.append(stamp.on(bundle));
-      if (!bundle.node().equals(local.self())) {
-        feedTo(bundle.node()).awaits(log.last());
-      }
+      awaits(bundle.node(), log.last());
     }
   }
 
@@ -215,6 +184,7 @@ public final class Sequencer {
         intake.remove(member, next);
       }
     }
+    replicas.include(next, Map.of());
     append(next);
     if (next.cause() == View.Cause.FOUNDED || next.cause() == View.Cause.RESUMED) {
       service.opened();
@@ -224,19 +194,17 @@ public final class Sequencer {
   private void append(View next) {
     view = next;
     log.append(stamp().on(next));
-    feeds.forEach(feed -> feed.awaits(log.last()));
+    replicas.feeds().forEach(feed -> feed.awaits(log.last()));
   }
 
   private Entry.Stamp stamp() {
     return new Entry.Stamp(epoch, local.groupClock().now(), log.stable());
   }
 
-  private Feed feedTo(NodeId peer) {
-    for (Feed feed : feeds) {
-      if (feed.replica().node().equals(peer)) {
-        return feed;
-      }
+  private void awaits(NodeId node, long index) {
+    Feed feed = replicas.feedTo(node);
+    if (feed != null) {
+      feed.awaits(index);
     }
-    throw new Invariant.Violation(peer + " is not a peer in this group");
   }
 }

@@ -1,14 +1,18 @@
 package io.viewq.group.sequencer;
 
+import io.viewq.group.Lineup;
 import io.viewq.group.NodeId;
 import io.viewq.group.View;
 import io.viewq.group.local.Local;
 import io.viewq.group.message.Message;
-import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Decides when the sequencer hands over: as it shuts down, or once a preferred replica is back. */
+/**
+ * Decides when the sequencer hands over: as it shuts down, before it gives up its seat, or once a
+ * preferred replica is back.
+ */
 final class Succession {
   /** A preferred replica must be fit for one to two times this long, so groups move one by one. */
   private static final long SETTLE_MILLIS = 10_000;
@@ -17,16 +21,16 @@ final class Succession {
   private static final long PAUSE_MILLIS = 200;
 
   private final Local local;
-  private final List<Progress> byPreference;
+  private final Replicas replicas;
   private final long settleMillis;
 
   private @Nullable NodeId preferred;
   private long preferredSince;
   private long pausedUntil;
 
-  Succession(Local local, List<Progress> byPreference) {
+  Succession(Local local, Replicas replicas) {
     this.local = local;
-    this.byPreference = byPreference;
+    this.replicas = replicas;
     settleMillis = local.environment().random().nextLong(SETTLE_MILLIS, 2 * SETTLE_MILLIS);
   }
 
@@ -40,25 +44,38 @@ final class Succession {
       return;
     }
     if (retiring) {
-      heir(view, byPreference, local.config().majority())
+      heir(view, replicas.seatedIn(view), view.lineup().majority())
           .ifPresent(heir -> handOver(heir, view, local.self() + " is shutting down"));
       return;
     }
     // An heir that reaches fewer replicas would cut some off, so it does not get the role back.
-    int rank = local.config().replicas().indexOf(local.self());
-    NodeId heir =
-        heir(view, byPreference.subList(0, rank), local.suspicions().trusted()).orElse(null);
+    Stream<Progress> ahead =
+        replicas
+            .seatedIn(view)
+            .takeWhile(replica -> !replica.node().equals(local.self()))
+            .filter(replica -> view.lineup().wish().wants(replica.node()));
+    NodeId heir = heir(view, ahead, local.reach()).orElse(null);
     if (heir == null || !heir.equals(preferred)) {
       preferred = heir;
       preferredSince = local.awake().now();
+    } else if (mustLeave(view)) {
+      handOver(heir, view, local.self() + " is about to give up its seat");
     } else if (local.awake().since(preferredSince) >= settleMillis) {
-      preferred = null;
       handOver(heir, view, local.self() + " handed over, to even out the load");
     }
   }
 
-  private Optional<NodeId> heir(View view, List<Progress> candidates, int reach) {
-    return candidates.stream()
+  /** Whether a move has come to the step that releases this replica. */
+  private boolean mustLeave(View view) {
+    Lineup lineup = view.lineup();
+    return view.index() <= local.log().stable()
+        && Moves.hasSeatTooMany(lineup)
+        && lineup.replicas().stream()
+            .allMatch(node -> lineup.wish().wants(node) != node.equals(local.self()));
+  }
+
+  private Optional<NodeId> heir(View view, Stream<Progress> candidates, int reach) {
+    return candidates
         .filter(replica -> replica.votesIn(view) && replica.isInStep() && replica.reach() >= reach)
         .map(Progress::node)
         .filter(node -> !node.equals(local.self()))
@@ -66,6 +83,7 @@ final class Succession {
   }
 
   private void handOver(NodeId heir, View view, String reason) {
+    preferred = null;
     pausedUntil = local.awake().now() + PAUSE_MILLIS;
     local.send(heir, new Message.Handover(view.epoch(), reason));
   }

@@ -40,7 +40,7 @@ public final class SnapshotDonor {
 
   public void tick() {
     for (Donation donation : donations.values()) {
-      if (local.awake().since(donation.askedAt) > IDLE_MILLIS) {
+      if (local.awake().since(donation.askedAt) > IDLE_MILLIS || local.whereabouts().hasLeft()) {
         donation.close();
       }
     }

@@ -80,7 +80,7 @@ public final class SnapshotReceiver {
   public void start(List<NodeId> donors) {
     List<NodeId> trusted =
         donors.stream()
-            .filter(local.config().peers()::contains)
+            .filter(donor -> !donor.equals(local.self()))
             .filter(local.suspicions()::trusts)
             .toList();
     if (transfer == null

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Epoch;
 import io.viewq.group.Incarnation;
+import io.viewq.group.Lineup;
 import io.viewq.group.NodeId;
 import io.viewq.group.Roster;
 import io.viewq.group.View;
@@ -49,6 +50,7 @@ final class MessageCodecTest {
           EPOCH,
           true,
           LOG,
+          Lineup.founding(List.of(NODE)).enlisting(new NodeId(4_000)),
           new Reading(EPOCH, 5),
           Reading.NONE,
           -1);

@@ -9,6 +9,7 @@ import io.viewq.group.local.Environment;
 import io.viewq.group.replica.Replica;
 import io.viewq.server.loop.Agenda;
 import io.viewq.server.loop.IoLoop;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -30,7 +31,7 @@ final class ReplicaHost {
         new Environment(
             node.storage().directory().incarnation(),
             node.clock(),
-            new SplittableRandom(node.identity().process() + group),
+            new SplittableRandom(new SecureRandom().nextLong()),
             new WatchedJournal(node.log().journal(group), drain),
             thread.transport(group),
             task -> execute(_ -> task.run()),

@@ -42,6 +42,7 @@ final class ViewLog {
   }
 
   private boolean includesThisNode(View view) {
-    return view.members().contains(self) && view.roster().incarnationOf(self).equals(incarnation);
+    return view.members().contains(self)
+        && view.roster().incarnationOf(self).hasStartOf(incarnation);
   }
 }

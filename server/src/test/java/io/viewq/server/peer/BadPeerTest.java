@@ -9,6 +9,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Epoch;
 import io.viewq.group.Incarnation;
+import io.viewq.group.Lineup;
 import io.viewq.group.NodeId;
 import io.viewq.group.detector.Heartbeat;
 import io.viewq.group.log.Bundle;
@@ -216,7 +217,16 @@ class BadPeerTest {
     Message.Ack ack = new Message.Ack(past, edge(), incarnation, Standing.VOTER, edge(), 99);
     Report.Reading reading = new Report.Reading(past, ~edge());
     Report report =
-        new Report(incarnation, Standing.VOTER, past, true, log, reading, reading, edge());
+        new Report(
+            incarnation,
+            Standing.VOTER,
+            past,
+            true,
+            log,
+            Lineup.founding(List.of(new NodeId(99))),
+            reading,
+            reading,
+            edge());
     Bundle bundle = Bundle.of(new NodeId(99), edge(), edge(), List.of(new byte[1]), 1);
     List<Entry> entries = List.of(new Entry.Stamp(past, edge(), edge()).on(bundle));
     List<Message> all =

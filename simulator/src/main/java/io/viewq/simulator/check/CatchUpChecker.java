@@ -59,7 +59,7 @@ final class CatchUpChecker extends Checker {
     Optional<Incarnation> seat =
         reached.view().map(view -> view.roster().incarnationOf(replica.node()));
     require(
-        seat.equals(Optional.of(voter.incarnation)),
+        seat.filter(voter.incarnation::hasStartOf).isPresent(),
         "a replica is ready without having delivered its admission",
         replica,
         reached);

@@ -1,5 +1,7 @@
 package io.viewq.simulator.check;
 
+import static java.util.Objects.requireNonNull;
+
 import io.viewq.group.Epoch;
 import io.viewq.group.Incarnation;
 import io.viewq.group.NodeId;
@@ -110,8 +112,14 @@ final class FlushChecker extends Checker {
         answered);
     if (view.cause() == View.Cause.FAILOVER || view.cause() == View.Cause.HANDOVER) {
       long voters =
-          previous.roster().seats().stream()
-              .filter(seat -> seat.incarnation().equals(poll.answered.get(seat.node())))
+          previous.lineup().replicas().stream()
+              .filter(answered::contains)
+              .filter(
+                  node ->
+                      previous
+                          .roster()
+                          .incarnationOf(node)
+                          .hasStartOf(requireNonNull(poll.answered.get(node))))
               .count();
       require(voters >= majority, "a flush lacked a majority of voters", previous, view, answered);
     }

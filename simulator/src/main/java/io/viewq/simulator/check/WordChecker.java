@@ -50,7 +50,7 @@ final class WordChecker extends Checker {
       case Promised promise -> check(promise);
       case StatusChanged(var replica, var status) when status.ready() ->
           require(
-              stateOf(replica).admitted().equals(history.incarnationOf(replica)),
+              stateOf(replica).admitted().hasStartOf(history.incarnationOf(replica)),
               "a replica is ready before its admission is on disk",
               replica);
       default -> {}

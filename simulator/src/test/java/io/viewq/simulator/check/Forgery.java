@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Epoch;
 import io.viewq.group.Incarnation;
+import io.viewq.group.Lineup;
 import io.viewq.group.NodeId;
 import io.viewq.group.Roster;
+import io.viewq.group.Roster.Admission;
 import io.viewq.group.View;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.wire.ErrorCode;
@@ -110,7 +112,8 @@ final class Forgery {
   /** Returns a view whose sequencer is its first member. */
   static View view(long id, long index, Epoch epoch, View.Cause cause, ReplicaId... members) {
     List<NodeId> nodes = Stream.of(members).map(ReplicaId::node).toList();
-    Roster roster = new Roster(nodes.stream().map(node -> new Roster.Seat(node, SEATED)).toList());
+    List<Admission> admissions = nodes.stream().map(node -> new Admission(node, SEATED)).toList();
+    Roster roster = new Roster(Lineup.founding(List.of(A.node(), B.node(), C.node())), admissions);
     return new View(id, index, epoch, nodes.getFirst(), nodes, roster, cause, "", true, 0, 0);
   }
 

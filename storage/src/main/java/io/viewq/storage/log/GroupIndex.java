@@ -44,6 +44,11 @@ final class GroupIndex {
         spans.clear();
         lastIndex = record.index() - 1;
       }
+      case DROP -> {
+        spans.clear();
+        lastIndex = 0;
+        state = Optional.empty();
+      }
       case POSITION -> {
         Invariant.check(
             spans.isEmpty() || lastIndex == record.index(), "a segment misplaces a group");

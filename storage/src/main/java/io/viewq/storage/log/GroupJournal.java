@@ -113,6 +113,13 @@ final class GroupJournal implements Journal {
     this.wantedIndex = wantedIndex;
   }
 
+  /** Discards everything. Nothing more may be written, so nothing is carried forward either. */
+  void drop() {
+    lastEntryMark = queue.add(LogRecord.drop(synced.group()));
+    reader.cancelAll();
+    carrying = true;
+  }
+
   GroupIndex synced() {
     return synced;
   }

@@ -49,6 +49,12 @@ final class JournalReader {
     requests.forEach(request -> request.toIndex = Math.min(request.toIndex, fromIndex - 1));
   }
 
+  /** Ends the reads that are under way, without calling back. */
+  void cancelAll() {
+    discarded(1);
+    requests.clear();
+  }
+
   private void start(Request request) {
     if (request.fromIndex < index.firstIndex() || request.fromIndex > request.toIndex) {
       host.ordering().execute(() -> finish(request, List.of()));
@@ -68,7 +74,9 @@ final class JournalReader {
   }
 
   private void finish(Request request, List<byte[]> entries) {
-    requests.remove(request);
+    if (!requests.remove(request)) {
+      return;
+    }
     int current = Math.clamp(request.toIndex - request.fromIndex + 1, 0, entries.size());
     request.done.accept(entries.subList(0, current));
   }

@@ -20,6 +20,9 @@ final class LogIndex {
 
   void apply(Segment segment, PlacedRecord placed) {
     of(placed.record().group()).apply(segment, placed);
+    if (placed.record().kind() == LogRecord.Kind.DROP) {
+      groups.remove(placed.record().group());
+    }
   }
 
   /** Returns the records with which a segment begins, so that no quiet group pins an older one. */

@@ -13,7 +13,9 @@ record LogRecord(Kind kind, int group, long index, byte[] payload) {
     /** Replaces the state record. */
     STATE,
     /** Repeats the group's last index, for when the segments before this one are gone. */
-    POSITION
+    POSITION,
+    /** Discards all entries and the state record: the node no longer holds the group. */
+    DROP
   }
 
   static LogRecord entry(int group, long index, byte[] entry) {
@@ -30,6 +32,10 @@ record LogRecord(Kind kind, int group, long index, byte[] payload) {
 
   static LogRecord position(int group, long lastIndex) {
     return new LogRecord(Kind.POSITION, group, lastIndex, NOTHING);
+  }
+
+  static LogRecord drop(int group) {
+    return new LogRecord(Kind.DROP, group, 0, NOTHING);
   }
 
   int sizeBytes() {

@@ -6,7 +6,9 @@ import io.viewq.storage.identity.Witness;
 import java.io.IOException;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
@@ -72,6 +74,28 @@ public final class SharedLog {
   /** Returns a group's journal, the same one each time. */
   public Journal journal(int group) {
     return journals.computeIfAbsent(group, _ -> new GroupJournal(index.of(group), queue, host));
+  }
+
+  /** Returns the groups that have a journal. */
+  public SortedSet<Integer> groups() {
+    return new TreeSet<>(journals.keySet());
+  }
+
+  /**
+   * Discards a group's journal, which its replica must have stopped using, and calls back once that
+   * is durable. From then on {@link #journal} would give an empty one. Until then its entries are
+   * kept, so a crash leaves all of it or none.
+   */
+  public void drop(int group, Runnable dropped) {
+    GroupJournal journal = journals.get(group);
+    if (journal != null) {
+      journal.drop();
+    }
+    queue.await(
+        () -> {
+          journals.remove(group);
+          dropped.run();
+        });
   }
 
   /**

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 
@@ -74,6 +75,10 @@ final class Catalog {
     return heads.getOrDefault(group, new Head(new KeySpace(group, 0), Checkpoint.ORIGIN));
   }
 
+  Set<Integer> groups() {
+    return heads.keySet();
+  }
+
   /** Returns the generations that were being received when the last run ended. */
   List<KeySpace> unfinished() {
     return unfinished;
@@ -87,6 +92,10 @@ final class Catalog {
     batch.putInCatalog(
         key(GROUP, bytesOf(head.space().group())),
         head.space().qualify(head.checkpoint().encode()));
+  }
+
+  static void deleteHead(AtomicWrite batch, int group) {
+    batch.deleteFromCatalog(key(GROUP, bytesOf(group)));
   }
 
   static void putRestoring(AtomicWrite batch, KeySpace space) {

@@ -106,6 +106,18 @@ final class RocksStore implements Store {
     head = received;
   }
 
+  /** Deletes all rows and the checkpoint, in one step. */
+  void erase() {
+    lastWrite.join();
+    KeySpace space = head.space();
+    database.write(
+        batch -> {
+          batch.drop(space);
+          Catalog.deleteHead(batch, space.group());
+        });
+    head = new Catalog.Head(space, Checkpoint.ORIGIN);
+  }
+
   private void commit(Catalog.Head next, Consumer<AtomicWrite> rows) {
     database.write(rows.andThen(batch -> Catalog.putHead(batch, next)));
   }

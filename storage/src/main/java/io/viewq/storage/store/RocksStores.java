@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -79,6 +80,10 @@ public final class RocksStores implements AutoCloseable {
 
   /** Returns a group's store, the same one each time. */
   public Store store(int group) {
+    return rocksStore(group);
+  }
+
+  private RocksStore rocksStore(int group) {
     return stores.computeIfAbsent(
         group, _ -> new RocksStore(database, threads, catalog.head(group)));
   }
@@ -88,6 +93,17 @@ public final class RocksStores implements AutoCloseable {
     CompletableFuture<?>[] writes =
         stores.values().stream().map(RocksStore::lastWrite).toArray(CompletableFuture<?>[]::new);
     return CompletableFuture.allOf(writes).thenCompose(_ -> threads.flusher().flush());
+  }
+
+  /** Returns the groups whose state was found at start-up. */
+  public Set<Integer> recoveredGroups() {
+    return catalog.groups();
+  }
+
+  /** Empties a group's store, durably. No thread may use it meanwhile. */
+  public CompletableFuture<Void> erase(int group) {
+    return CompletableFuture.runAsync(rocksStore(group)::erase, threads.receiver())
+        .thenCompose(_ -> threads.flusher().flush());
   }
 
   /** Call it once no thread uses a store. */

@@ -1,0 +1,82 @@
+package io.viewq.group.local;
+
+import io.viewq.group.Assignment;
+import io.viewq.group.Lineup;
+import io.viewq.group.NodeId;
+import io.viewq.group.View;
+import io.viewq.group.log.GroupLog;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where the group lives, as far as this replica knows from its log and from its host. Either may be
+ * behind the other: a replica that slept through moves finds the group through its assignment.
+ */
+public final class Whereabouts {
+  private final NodeId self;
+  private final GroupLog log;
+
+  private Assignment assignment;
+
+  Whereabouts(NodeId self, GroupLog log, Assignment assignment) {
+    this.self = self;
+    this.log = log;
+    this.assignment = assignment;
+  }
+
+  public Assignment assignment() {
+    return assignment;
+  }
+
+  public void assign(Assignment told) {
+    assignment = assignment.merge(told);
+  }
+
+  /** Returns the newest lineup heard of, which may never become stable. */
+  public Lineup latest() {
+    return newestWith(log.lastView());
+  }
+
+  /** Returns the newest lineup that is known to be stable. */
+  public Lineup stable() {
+    return newestWith(log.stableView());
+  }
+
+  private Lineup newestWith(@Nullable View view) {
+    return view == null ? assignment.lineup() : view.lineup().orNewer(assignment.lineup());
+  }
+
+  /** Returns all other nodes that may hold the group, in ascending order. */
+  public List<NodeId> peers() {
+    Set<NodeId> nodes = new TreeSet<>(assignment.nodes());
+    for (View view : log.outline().viewsFrom(log.stable())) {
+      if (view.lineup().generation() >= assignment.lineup().generation()) {
+        nodes.addAll(view.lineup().nodes());
+      }
+    }
+    nodes.remove(self);
+    return List.copyOf(nodes);
+  }
+
+  /**
+   * Whether the group can never need this replica's log or promise again.
+   *
+   * <p>It takes the host's record, not just the view that released the replica. So whatever replica
+   * the host starts here later knows that the old rosters are over, and helps none of them.
+   *
+   * <p>A record that is behind this log may not know that the node is wanted again. One that has
+   * taken up a later wish is not behind: this log then ends in a view that was cut.
+   */
+  public boolean hasLeft() {
+    if (assignment.names(self)) {
+      return false;
+    }
+    View last = log.lastView();
+    Lineup recorded = assignment.lineup();
+    return last == null
+        || recorded.generation() >= last.lineup().generation()
+        || recorded.wish().version() > last.lineup().wish().version();
+  }
+}

@@ -1,0 +1,199 @@
+package io.viewq.group.replica;
+
+import io.viewq.group.Epoch;
+import io.viewq.group.NodeId;
+import io.viewq.group.View.Cause;
+import io.viewq.group.flush.Flush;
+import io.viewq.group.flush.FlushRules;
+import io.viewq.group.flush.Participant;
+import io.viewq.group.flush.Search;
+import io.viewq.group.local.Leader;
+import io.viewq.group.local.Local;
+import io.viewq.group.member.Follower;
+import io.viewq.group.message.Message;
+import io.viewq.group.message.Message.Append;
+import io.viewq.group.message.Message.Probe;
+import io.viewq.group.message.Message.Wedge;
+import io.viewq.group.replica.Phase.Flushing;
+import io.viewq.group.replica.Phase.Following;
+import io.viewq.group.replica.Phase.Sequencing;
+import io.viewq.group.replica.Phase.Unattached;
+import io.viewq.group.replica.Phase.Wedged;
+import io.viewq.group.sequencer.Sequencer;
+import io.viewq.group.transfer.SnapshotReceiver;
+import java.util.List;
+import java.util.Set;
+
+/** Which epoch a replica serves, and in what {@link Phase}. Every change of phase is made here. */
+final class Allegiance {
+  private final Local local;
+  private final Search search;
+  private final SnapshotReceiver receiver;
+
+  private Phase phase = new Unattached("the replicas restarted");
+  private boolean retiring;
+
+  Allegiance(Local local, Search search, SnapshotReceiver receiver) {
+    this.local = local;
+    this.search = search;
+    this.receiver = receiver;
+  }
+
+  Phase phase() {
+    return phase;
+  }
+
+  void onAppend(NodeId from, Append append) {
+    if (refuses(from, append.epoch())) {
+      return;
+    }
+    Follower follower =
+        phase instanceof Following(Follower same) && same.leader().epoch().equals(append.epoch())
+            ? same
+            : follow(from, append.epoch());
+    follower.onAppend(append, receiver.isCommitting());
+  }
+
+  private Follower follow(NodeId sequencer, Epoch epoch) {
+    Follower follower = new Follower(local, sequencer, epoch);
+    phase = new Following(follower);
+    return follower;
+  }
+
+  void onWedge(NodeId from, Wedge wedge) {
+    if (refuses(from, wedge.epoch())) {
+      return;
+    }
+    if (wedge.epoch().isAfter(local.state().promised()) || phase instanceof Unattached) {
+      phase = new Wedged(new Participant(local, from, wedge.epoch()));
+    }
+    if (phase instanceof Wedged(Participant participant)) {
+      participant.onWedge(wedge);
+    }
+  }
+
+  private boolean refuses(NodeId from, Epoch epoch) {
+    Epoch promised = local.state().promised();
+    if (promised.isAfter(epoch)) {
+      local.send(from, new Message.Superseded(promised));
+      return true;
+    }
+    return false;
+  }
+
+  void onProbe(NodeId from, Probe probe) {
+    search.onProbe(from, probe);
+    Leader leader = phase.leader();
+    if (leader != null) {
+      leader.onProbe(from, probe);
+    }
+    if (probe.asks()) {
+      local.send(from, new Probe(local.report(isWilling()), phase.loss() != null, false));
+    }
+  }
+
+  void onHandover(Message.Handover handover) {
+    if (phase instanceof Following(Follower follower)
+        && follower.leader().epoch().equals(handover.epoch())
+        && isWilling()) {
+      flush(new Flush.Intent(Cause.HANDOVER, handover.reason(), Set.of()));
+    }
+  }
+
+  /** A replica that has promised a newer epoch can never follow this one, so this one must end. */
+  void onSuperseded(Epoch newer) {
+    search.noteEpoch(newer);
+    if ((phase instanceof Flushing || phase instanceof Sequencing)
+        && newer.isAfter(local.state().promised())) {
+      giveUp(local.self() + " learned of a newer epoch");
+    }
+  }
+
+  void onNeedsSnapshot(Message.NeedsSnapshot needs) {
+    if (needs.epoch().equals(local.state().promised()) && !(phase instanceof Sequencing)) {
+      if (phase instanceof Flushing) {
+        giveUp(local.self() + " was too far behind to take over");
+      }
+      receiver.start(needs.donors());
+    }
+  }
+
+  /** Goes on from a snapshot of that epoch, which has replaced the log. */
+  void snapshotInstalled(Epoch epoch) {
+    if (epoch.isAfter(local.state().promised())) {
+      local.state().promise(epoch);
+      phase = new Unattached("a snapshot came from a newer epoch");
+    } else if (phase instanceof Following(Follower follower)) {
+      follower.logReplaced();
+    }
+  }
+
+  void tick() {
+    if (phase instanceof Sequencing(Sequencer sequencer)) {
+      sequencer.tick(retiring);
+      if (sequencer.mustResign()) {
+        giveUp(local.self() + " resigned");
+      }
+    }
+  }
+
+  /** Looks for a sequencer if there is none, and takes this replica's own flush further. */
+  void step() {
+    seekSequencer();
+    if (phase instanceof Flushing(Flush flush)) {
+      advance(flush);
+    }
+  }
+
+  private void seekSequencer() {
+    String loss = phase.loss();
+    if (loss == null) {
+      search.end();
+      return;
+    }
+    Search.Candidacy candidacy = search.step(isWilling());
+    if (candidacy == null) {
+      return;
+    }
+    FlushRules.Cut cut = candidacy.cut();
+    if (local.log().last() < cut.log().floor()) {
+      // Others take their turns meanwhile, but this may be the only replica that reaches them all.
+      receiver.start(List.of(cut.holder()));
+    } else {
+      flush(new Flush.Intent(cut.cause(), loss, candidacy.expected()));
+    }
+  }
+
+  private void flush(Flush.Intent intent) {
+    receiver.abandon();
+    phase = new Flushing(new Flush(local, search.nextEpoch(intent.cause()), intent));
+    search.end();
+  }
+
+  private void advance(Flush flush) {
+    Sequencer sequencer = flush.step();
+    if (sequencer != null) {
+      phase = new Sequencing(sequencer);
+    } else if (flush.hasFailed()) {
+      giveUp(flush.reason());
+    }
+  }
+
+  private void giveUp(String why) {
+    search.backOff();
+    phase = new Unattached(why);
+  }
+
+  void retire() {
+    retiring = true;
+  }
+
+  void depart() {
+    phase = new Phase.Departed();
+  }
+
+  /** Whether this replica would become the sequencer. */
+  boolean isWilling() {
+    return !retiring && local.suspicions().trusts(local.self()) && !receiver.isCommitting();
+  }
+}
