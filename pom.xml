@@ -27,6 +27,7 @@
     <module>fleet</module>
     <module>cli</module>
     <module>simulator</module>
+    <module>dist</module>
   </modules>
 
   <properties>
@@ -35,6 +36,8 @@
     <maven.compiler.testRelease>25</maven.compiler.testRelease>
     <!-- Most tests run for seconds, too short for the optimising compiler to pay. -->
     <test.jit>-XX:TieredStopAtLevel=1</test.jit>
+    <!-- Only the Java client and its protocol are libraries, and so have sources and Javadoc. -->
+    <internal>true</internal>
     <protobuf.version>4.36.2</protobuf.version>
     <errorprone>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF -XepExcludedPaths:.*/target/generated-.* -XepOpt:NullAway:AnnotatedPackages=io.viewq -XepOpt:NullAway:UnannotatedSubPackages=io.viewq.protocol.wire -XepOpt:NullAway:JSpecifyMode=true</errorprone>
   </properties>
@@ -287,6 +290,50 @@
                     <arg>${errorprone} -Xep:NullAway:OFF</arg>
                   </compilerArgs>
                 </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+    <profile>
+      <id>document</id>
+      <activation>
+        <property>
+          <name>!quick</name>
+        </property>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-source-plugin</artifactId>
+            <version>3.3.1</version>
+            <configuration>
+              <skipSource>${internal}</skipSource>
+            </configuration>
+            <executions>
+              <execution>
+                <goals>
+                  <goal>jar-no-fork</goal>
+                </goals>
+              </execution>
+            </executions>
+          </plugin>
+          <plugin>
+            <artifactId>maven-javadoc-plugin</artifactId>
+            <version>3.12.0</version>
+            <configuration>
+              <skip>${internal}</skip>
+              <quiet>true</quiet>
+              <doclint>reference</doclint>
+              <detectOfflineLinks>false</detectOfflineLinks>
+              <excludePackageNames>io.viewq.client.engine:io.viewq.client.io</excludePackageNames>
+            </configuration>
+            <executions>
+              <execution>
+                <goals>
+                  <goal>jar</goal>
+                </goals>
               </execution>
             </executions>
           </plugin>

@@ -15,6 +15,7 @@
 
   <properties>
     <maven.compiler.release>11</maven.compiler.release>
+    <internal>false</internal>
   </properties>
 
   <dependencies>

@@ -6,11 +6,11 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 
 /** Puts into words the failures of which Java's message gives only the path. */
-final class FileErrors {
+public final class FileErrors {
   private FileErrors() {}
 
   /** Describes a failure to make or use a directory. */
-  static String describe(IOException failure) {
+  public static String describe(IOException failure) {
     return failure.getMessage()
         + switch (failure) {
           case AccessDeniedException _ -> ": permission denied";

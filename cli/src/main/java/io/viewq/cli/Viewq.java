@@ -7,16 +7,19 @@ import static io.viewq.protocol.wire.TaskState.OVERDUE;
 import static io.viewq.protocol.wire.TaskState.READY;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.viewq.cli.admin.CanStopCommand;
 import io.viewq.cli.admin.RecoverCommand;
 import io.viewq.cli.admin.StatusCommand;
 import io.viewq.cli.bench.BenchCommand;
 import io.viewq.cli.bench.DriveCommand;
+import io.viewq.cli.bulk.ImportCommand;
 import io.viewq.cli.demo.DemoCommand;
 import io.viewq.cli.faults.FaultsCommand;
 import io.viewq.cli.text.Terminal;
 import io.viewq.cli.zone.DeviceCommands;
 import io.viewq.cli.zone.EnqueueCommand;
 import io.viewq.cli.zone.QueryCommands;
+import io.viewq.cli.zone.SearchCommand;
 import io.viewq.cli.zone.SupervisorCommands;
 import io.viewq.client.OperationId;
 import io.viewq.fleet.FleetException;
@@ -31,6 +34,7 @@ import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -50,35 +54,44 @@ import picocli.CommandLine.UnmatchedArgumentException;
     description = "A replicated task-dispatch service.",
     mixinStandardHelpOptions = true,
     versionProvider = Viewq.Version.class,
-    scope = CommandLine.ScopeType.INHERIT,
-    subcommands = {
-      InitCommand.class,
-      TokenCommand.class,
-      NodeCommand.class,
-      UpCommand.class,
-      DemoCommand.class,
-      BenchCommand.class,
-      FaultsCommand.class,
-      DriveCommand.class,
-      StatusCommand.class,
-      RecoverCommand.class,
-      EnqueueCommand.class,
-      DeviceCommands.ClaimCommand.class,
-      DeviceCommands.CompleteCommand.class,
-      DeviceCommands.RequeueCommand.class,
-      DeviceCommands.ExtendCommand.class,
-      SupervisorCommands.CancelCommand.class,
-      SupervisorCommands.ReleaseCommand.class,
-      SupervisorCommands.UpdateCommand.class,
-      SupervisorCommands.ConfigureCommand.class,
-      QueryCommands.ResolveCommand.class,
-      QueryCommands.TaskCommand.class,
-      QueryCommands.TasksCommand.class,
-      QueryCommands.QueuesCommand.class,
-      QueryCommands.WorkerCommand.class,
-      CommandLine.HelpCommand.class,
-    })
+    scope = CommandLine.ScopeType.INHERIT)
 public final class Viewq {
+  private static final Class<?>[] COMMANDS = {
+    InitCommand.class,
+    TokenCommand.class,
+    NodeCommand.class,
+    UpCommand.class,
+    DemoCommand.class,
+    BenchCommand.class,
+    FaultsCommand.class,
+    DriveCommand.class,
+    StatusCommand.class,
+    CanStopCommand.class,
+    RecoverCommand.class,
+    EnqueueCommand.class,
+    ImportCommand.class,
+    DeviceCommands.ClaimCommand.class,
+    DeviceCommands.CompleteCommand.class,
+    DeviceCommands.RequeueCommand.class,
+    DeviceCommands.ExtendCommand.class,
+    SupervisorCommands.CancelCommand.class,
+    SupervisorCommands.ReleaseCommand.class,
+    SupervisorCommands.UpdateCommand.class,
+    SupervisorCommands.ConfigureCommand.class,
+    QueryCommands.ResolveCommand.class,
+    QueryCommands.TaskCommand.class,
+    QueryCommands.TasksCommand.class,
+    QueryCommands.QueuesCommand.class,
+    QueryCommands.WorkerCommand.class,
+    QueryCommands.LockCommand.class,
+    SearchCommand.ZonesCommand.class,
+    SearchCommand.OverdueCommand.class,
+    SearchCommand.DeadCommand.class,
+    WarmUpCommand.class,
+    CompletionCommand.class,
+    CommandLine.HelpCommand.class,
+  };
+
   // What the JVM makes of the bytes of an argument that the locale cannot decode.
   private static final char UNDECODABLE = '\uFFFD';
 
@@ -99,7 +112,7 @@ public final class Viewq {
           err, ExitCode.USAGE, "an argument is not text in this locale; try LC_ALL=C.UTF-8");
     }
     int exitCode =
-        new CommandLine(new Viewq())
+        commandLineFor(args)
             .setOut(out)
             .setErr(err)
             // A name that starts with @ is a name, not a file to read arguments from.
@@ -118,6 +131,19 @@ public final class Viewq {
     return out.checkError() && exitCode == ExitCode.OK.number()
         ? fail(err, ExitCode.FAILED, "the command succeeded, but its output could not be written")
         : exitCode;
+  }
+
+  /** Reading every command's options would take longer than most commands do. */
+  private static CommandLine commandLineFor(String[] args) {
+    String name = args.length == 0 ? "" : args[0];
+    boolean concernsAll = name.equals("help") || name.equals("completion");
+    List<Class<?>> named =
+        Stream.of(COMMANDS)
+            .filter(type -> type.getAnnotation(Command.class).name().equals(name))
+            .toList();
+    CommandLine line = new CommandLine(new Viewq());
+    (concernsAll || named.isEmpty() ? List.of(COMMANDS) : named).forEach(line::addSubcommand);
+    return line;
   }
 
   private static int onBadUsage(PrintWriter err, ParameterException e) {

@@ -37,6 +37,23 @@ record Health(String clusterId, List<Node> nodes, List<Group> groups) {
     boolean serves() {
       return sequencer != null;
     }
+
+    boolean isOn(String node) {
+      return ready.contains(node) || notReady.stream().map(Unready::node).anyMatch(node::equals);
+    }
+
+    /** Returns the group as it would be once those nodes had stopped, under any sequencer. */
+    Group without(List<String> stopped) {
+      List<String> left = ready.stream().filter(node -> !stopped.contains(node)).toList();
+      List<Unready> unready = new ArrayList<>(notReady);
+      ready.stream()
+          .filter(stopped::contains)
+          .forEach(node -> unready.add(new Unready(node, "stopped")));
+      int spare = spare(left.size(), left.size() + unready.size());
+      return serves() && spare >= 0
+          ? new Group(group, left.getFirst(), left, unready, spare)
+          : new Group(group, null, left, unready, 0);
+    }
   }
 
   /** A replica that is not ready, and why. */
@@ -97,9 +114,13 @@ record Health(String clusterId, List<Node> nodes, List<Group> groups) {
         sequencer = replica.sequences() ? node.name() : sequencer;
       }
     }
+    int spare = spare(ready.size(), roster.size());
+    return new Group(group, sequencer, ready, notReady, sequencer == null ? 0 : Math.max(0, spare));
+  }
+
+  private static int spare(int ready, int roster) {
     // Ready replicas are members of the view, which is part of the roster, so a majority of the
     // roster among them is one of the view as well.
-    int spare = ready.size() - (roster.size() / 2 + 1);
-    return new Group(group, sequencer, ready, notReady, sequencer == null ? 0 : Math.max(0, spare));
+    return ready - (roster / 2 + 1);
   }
 }

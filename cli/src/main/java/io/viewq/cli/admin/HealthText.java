@@ -13,7 +13,6 @@ import java.io.PrintWriter;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
-import java.util.StringJoiner;
 
 /** Prints a cluster's condition for people. */
 final class HealthText {
@@ -69,24 +68,11 @@ final class HealthText {
         .forEach(
             (condition, numbers) ->
                 table.row(
-                    ranges(numbers),
+                    Terminal.ranges(numbers),
                     condition.serves() ? "serving" : "waiting",
                     condition.canLose(),
                     condition.reasons()));
     table.print(out);
-  }
-
-  /** Writes ascending numbers like {@code 0-3,7}. */
-  static String ranges(List<Integer> numbers) {
-    StringJoiner text = new StringJoiner(",");
-    int start = 0;
-    for (int end = 1; end <= numbers.size(); end++) {
-      if (end == numbers.size() || numbers.get(end) != numbers.get(end - 1) + 1) {
-        text.add(numbers.get(start) + (end - 1 > start ? "-" + numbers.get(end - 1) : ""));
-        start = end;
-      }
-    }
-    return text.toString();
   }
 
   private static String reasons(Group group) {

@@ -3,6 +3,7 @@ package io.viewq.cli.admin;
 import io.viewq.cli.ClusterOptions;
 import io.viewq.cli.CommandException;
 import io.viewq.cli.ExitCode;
+import io.viewq.cli.text.Json;
 import io.viewq.client.ViewqClient;
 import io.viewq.fleet.link.Credentials;
 import io.viewq.protocol.wire.ClusterMap;
@@ -18,18 +19,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import tools.jackson.databind.DeserializationFeature;
-import tools.jackson.databind.PropertyNamingStrategies;
-import tools.jackson.databind.json.JsonMapper;
 
 /** Asks a cluster's nodes, over HTTP, what each of them knows by itself. */
 final class Nodes implements AutoCloseable {
-  static final JsonMapper JSON =
-      JsonMapper.builder()
-          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-          .build();
-
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   private record NodePage(List<NodeReport.Replica> groups) {}
@@ -104,12 +96,12 @@ final class Nodes implements AutoCloseable {
               if (response.statusCode() == 401 || response.statusCode() == 403) {
                 throw new CommandException(
                     ExitCode.DENIED,
-                    JSON.readTree(response.body()).at("/error/message").asString());
+                    Json.MAPPER.readTree(response.body()).at("/error/message").asString());
               }
               if (response.statusCode() != 200) {
                 throw new IllegalStateException("HTTP status " + response.statusCode());
               }
-              return JSON.readValue(response.body(), page);
+              return Json.MAPPER.readValue(response.body(), page);
             });
   }
 

@@ -102,7 +102,7 @@ public final class RecoverCommand implements Callable<Integer> {
     try {
       List<Integer> groups = nodes.recover(node.address()).join();
       if (!groups.isEmpty()) {
-        out.println(node.name() + " is recovering groups " + HealthText.ranges(groups) + ".");
+        out.println(node.name() + " is recovering groups " + Terminal.ranges(groups) + ".");
       }
       return groups;
     } catch (CompletionException e) {

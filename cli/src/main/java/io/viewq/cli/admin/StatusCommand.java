@@ -2,6 +2,7 @@ package io.viewq.cli.admin;
 
 import io.viewq.cli.ClusterOptions;
 import io.viewq.cli.ExitCode;
+import io.viewq.cli.text.Json;
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -37,7 +38,7 @@ public final class StatusCommand implements Callable<Integer> {
 
   private void print(PrintWriter out, Health health) {
     if (json) {
-      out.println(Nodes.JSON.writeValueAsString(health));
+      out.println(Json.MAPPER.writeValueAsString(health));
       return;
     }
     HealthText.summary(out, health);

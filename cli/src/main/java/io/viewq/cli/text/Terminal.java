@@ -1,6 +1,8 @@
 package io.viewq.cli.text;
 
+import java.util.List;
 import java.util.Locale;
+import java.util.StringJoiner;
 
 /** Keeps users' text from moving the cursor, starting lines or reordering what is around it. */
 public final class Terminal {
@@ -26,6 +28,19 @@ public final class Terminal {
   /** Returns a constant's name as the API spells it. */
   public static String word(Enum<?> constant) {
     return constant.name().toLowerCase(Locale.ROOT);
+  }
+
+  /** Writes ascending numbers like {@code 0-3,7}. */
+  public static String ranges(List<Integer> numbers) {
+    StringJoiner text = new StringJoiner(",");
+    int start = 0;
+    for (int end = 1; end <= numbers.size(); end++) {
+      if (end == numbers.size() || numbers.get(end) != numbers.get(end - 1) + 1) {
+        text.add(numbers.get(start) + (end - 1 > start ? "-" + numbers.get(end - 1) : ""));
+        start = end;
+      }
+    }
+    return text.toString();
   }
 
   private static boolean isPlain(int point) {

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -25,6 +26,21 @@ public final class DeviceCommands {
 
   private DeviceCommands() {}
 
+  static final class ClaimOptions {
+    @Option(names = "--max", paramLabel = "N", description = "Take up to this many (default: 1).")
+    private Optional<Integer> max;
+
+    @Option(names = "--lease", paramLabel = "DURATION", description = LEASE)
+    private Optional<Duration> lease;
+
+    Claim.Builder from(List<String> queues) {
+      Claim.Builder claim = Claim.newBuilder().addAllQueues(queues);
+      max.ifPresent(claim::setMax);
+      lease.map(Duration::toMillis).ifPresent(claim::setLeaseMs);
+      return claim;
+    }
+  }
+
   /** {@code viewq claim}. */
   @Command(name = "claim", description = "Takes tasks from queues, or one named task.")
   public static final class ClaimCommand extends WriteCommand {
@@ -34,11 +50,7 @@ public final class DeviceCommands {
     @Option(names = "--task", paramLabel = "TASK", description = "Take this task instead.")
     private Optional<String> task;
 
-    @Option(names = "--max", paramLabel = "N", description = "Take up to this many (default: 1).")
-    private Optional<Integer> max;
-
-    @Option(names = "--lease", paramLabel = "DURATION", description = LEASE)
-    private Optional<Duration> lease;
+    @Mixin private ClaimOptions options;
 
     @Option(
         names = "--wait",
@@ -53,20 +65,17 @@ public final class DeviceCommands {
 
     private Write.Builder byName(String name) {
       require(
-          queues.isEmpty() && max.isEmpty() && wait.isZero(),
+          queues.isEmpty() && options.max.isEmpty() && wait.isZero(),
           "--task goes with no QUEUE, --max or --wait");
       ClaimTask.Builder claim = ClaimTask.newBuilder().setTask(name);
-      lease.map(Duration::toMillis).ifPresent(claim::setLeaseMs);
+      options.lease.map(Duration::toMillis).ifPresent(claim::setLeaseMs);
       return Write.newBuilder().setClaimTask(claim);
     }
 
     private Write.Builder fromQueues() {
       require(!queues.isEmpty(), "name a QUEUE to claim from, or a --task");
       require(wait.toMillis() <= Limits.WAIT_MILLIS, "--wait is a minute at most");
-      Claim.Builder claim = Claim.newBuilder().addAllQueues(queues);
-      max.ifPresent(claim::setMax);
-      lease.map(Duration::toMillis).ifPresent(claim::setLeaseMs);
-      return Write.newBuilder().setClaim(claim).setWaitMs((int) wait.toMillis());
+      return Write.newBuilder().setClaim(options.from(queues)).setWaitMs((int) wait.toMillis());
     }
 
     private static void require(boolean condition, String message) {
@@ -96,12 +105,16 @@ public final class DeviceCommands {
         description = "Claim the next task from there in the same step. May be repeated.")
     private List<String> next = new ArrayList<>();
 
+    @Mixin private ClaimOptions nextClaim;
+
     @Override
     Write.Builder write() {
       Complete.Builder complete = Complete.newBuilder().setTask(task).setToken(token);
       result.map(ByteString::copyFromUtf8).ifPresent(complete::setResult);
       if (!next.isEmpty()) {
-        complete.setNext(Claim.newBuilder().addAllQueues(next));
+        complete.setNext(nextClaim.from(next));
+      } else if (nextClaim.max.isPresent() || nextClaim.lease.isPresent()) {
+        throw usage("--max and --lease go with --next");
       }
       return Write.newBuilder().setComplete(complete);
     }

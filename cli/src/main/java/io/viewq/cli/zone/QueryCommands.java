@@ -78,6 +78,18 @@ public final class QueryCommands {
     }
   }
 
+  /** {@code viewq lock}. */
+  @Command(name = "lock", description = "Tells who holds a lock, such as a pallet's.")
+  public static final class LockCommand extends ZoneCommand {
+    @Parameters(index = "1", paramLabel = "LOCK")
+    private String lock;
+
+    @Override
+    Reply replyFrom(Zone zone) {
+      return ask(zone.lock(lock));
+    }
+  }
+
   /** {@code viewq resolve}. */
   @Command(
       name = "resolve",

@@ -9,6 +9,7 @@ import io.viewq.protocol.wire.Configured;
 import io.viewq.protocol.wire.Enqueued;
 import io.viewq.protocol.wire.EnqueuedTask;
 import io.viewq.protocol.wire.Failure;
+import io.viewq.protocol.wire.LockInfo;
 import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.QueueSettings;
 import io.viewq.protocol.wire.Reply;
@@ -49,7 +50,9 @@ final class ReplyText {
       case QUEUE -> queues(List.of(reply.getQueue()));
       case QUEUES -> queues(reply.getQueues().getQueuesList());
       case WORKER -> worker(reply.getWorker());
-      case LOCK, FOUND, SESSION_OPENED, CLUSTER, KIND_NOT_SET ->
+      case LOCK -> lock(reply.getLock());
+      case FOUND -> FoundText.print(out, reply.getFound());
+      case SESSION_OPENED, CLUSTER, KIND_NOT_SET ->
           throw new IllegalArgumentException("no command prints " + reply.getKindCase().name());
     }
     if (reply.getRevokedCount() > 0) {
@@ -90,6 +93,15 @@ final class ReplyText {
     claims(worker.getHeldList());
     if (worker.getHeldTruncated()) {
       line("It holds more. List them with 'viewq tasks', as --state=claimed and --state=overdue.");
+    }
+  }
+
+  private void lock(LockInfo lock) {
+    if (lock.hasTask()) {
+      line("%s is held by %s.".formatted(lock.getLock(), lock.getTask().getHolder()));
+      task(lock.getTask());
+    } else {
+      line("Nobody holds " + lock.getLock() + " in this zone.");
     }
   }
 

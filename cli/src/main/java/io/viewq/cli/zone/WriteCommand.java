@@ -1,12 +1,10 @@
 package io.viewq.cli.zone;
 
-import io.viewq.cli.text.Terminal;
+import io.viewq.cli.text.Parting;
 import io.viewq.client.Operation;
-import io.viewq.client.OperationId;
 import io.viewq.client.Zone;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Write;
-import java.util.concurrent.atomic.AtomicBoolean;
 import picocli.CommandLine.Option;
 
 /** A command that opens a session for one operation. */
@@ -25,19 +23,10 @@ abstract class WriteCommand extends ZoneCommand {
   final Reply replyFrom(Zone zone) {
     Write write = write().build();
     Operation<Reply> operation = zone.openSession(worker).deadline(timeout).run().write(write);
-    AtomicBoolean undecided = new AtomicBoolean(true);
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> warnIf(undecided, operation.id())));
-    try {
+    String warning =
+        "interrupted during operation " + operation.id() + ". " + howToResolve(operation.id());
+    try (Parting _ = new Parting(spec.commandLine().getErr(), warning)) {
       return operation.deadline(timeout.plusMillis(write.getWaitMs())).run();
-    } finally {
-      undecided.set(false);
-    }
-  }
-
-  private void warnIf(AtomicBoolean undecided, OperationId id) {
-    if (undecided.get()) {
-      String warning = "viewq: interrupted during operation " + id + ". " + howToResolve(id);
-      spec.commandLine().getErr().println(Terminal.escape(warning));
     }
   }
 }

@@ -1,99 +1,35 @@
 package io.viewq.cli.zone;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import io.viewq.cli.ClusterOptions;
-import io.viewq.cli.CommandException;
-import io.viewq.cli.ExitCode;
-import io.viewq.client.Call;
-import io.viewq.client.NoAnswerException;
 import io.viewq.client.OperationId;
 import io.viewq.client.OutcomeUnknownException;
 import io.viewq.client.ViewqClient;
 import io.viewq.client.ViewqException;
 import io.viewq.client.Zone;
 import io.viewq.protocol.wire.Reply;
-import io.viewq.server.api.http.ReplyJson;
-import java.io.PrintWriter;
-import java.time.Duration;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
-/** A command that gets one reply from a zone, and prints it. */
+/** A command that gets its reply from one zone. */
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
-abstract class ZoneCommand implements Runnable {
-  @Spec CommandSpec spec;
-
-  @Mixin private ClusterOptions cluster;
-
+abstract class ZoneCommand extends ReplyCommand {
   @Parameters(index = "0", paramLabel = "ZONE", description = "The zone, such as wh07-freezer.")
   private String zone;
 
-  @Option(names = "--json", description = "Print the reply as the HTTP API would give it.")
-  private boolean json;
-
-  @Option(
-      names = "--timeout",
-      defaultValue = "10s",
-      paramLabel = "DURATION",
-      description = "How long to go on trying a request (default: ${DEFAULT-VALUE}).")
-  Duration timeout;
-
   abstract Reply replyFrom(Zone zone);
 
-  final Reply ask(Call<?> call) {
-    return call.wholeReply().deadline(timeout).run();
+  @Override
+  final Reply replyFrom(ViewqClient client) {
+    return replyFrom(client.zone(zone));
+  }
+
+  @Override
+  final String explain(ViewqException failure) {
+    return failure instanceof OutcomeUnknownException unknown
+        ? unknown.getMessage() + ". " + howToResolve(unknown.id())
+        : super.explain(failure);
   }
 
   final String howToResolve(OperationId id) {
     return "To learn whether it happened: viewq resolve '%s' %s"
         .formatted(zone.replace("'", "'\\''"), id);
-  }
-
-  @Override
-  public final void run() {
-    try (ViewqClient client = cluster.client()) {
-      ClusterOptions.reach(client);
-      print(replyFrom(client.zone(zone)));
-    } catch (ViewqException e) {
-      // Without an operation, "outcome_unknown" would suggest that something may have changed.
-      if (json && exitCodeOf(e) != ExitCode.UNAVAILABLE) {
-        print(e.reply());
-      }
-      throw new CommandException(exitCodeOf(e), explain(e));
-    }
-  }
-
-  private void print(Reply reply) {
-    PrintWriter out = spec.commandLine().getOut();
-    if (json) {
-      out.print(new String(ReplyJson.bodyOf(reply), UTF_8));
-    } else {
-      new ReplyText(out).print(reply);
-    }
-  }
-
-  private String explain(ViewqException failure) {
-    return switch (failure) {
-      case OutcomeUnknownException e -> e.getMessage() + ". " + howToResolve(e.id());
-      case NoAnswerException e -> e.getMessage() + ". No task changed; see 'viewq status'.";
-      default -> ReplyText.describe(failure.reply().getFailure());
-    };
-  }
-
-  private static ExitCode exitCodeOf(ViewqException failure) {
-    return switch (failure.code()) {
-      case INVALID_REQUEST, TOO_LARGE -> ExitCode.USAGE;
-      case UNAUTHENTICATED, FORBIDDEN -> ExitCode.DENIED;
-      case OPERATION_EXPIRED, SESSION_EXPIRED -> ExitCode.OUTCOME_UNKNOWN;
-      case OUTCOME_UNKNOWN ->
-          failure instanceof OutcomeUnknownException
-              ? ExitCode.OUTCOME_UNKNOWN
-              : ExitCode.UNAVAILABLE;
-      default -> ExitCode.REFUSED;
-    };
   }
 }

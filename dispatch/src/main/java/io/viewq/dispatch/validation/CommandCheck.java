@@ -48,6 +48,10 @@ final class CommandCheck {
     return check.fingerprint.value();
   }
 
+  static void check(NewTask task) throws InvalidRequestException {
+    new CommandCheck().newTask(task);
+  }
+
   private void enqueue(Enqueue enqueue) throws InvalidRequestException {
     Fields.allKnown(enqueue);
     name("queue", enqueue.getQueue());

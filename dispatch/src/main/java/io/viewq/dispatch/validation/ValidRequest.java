@@ -4,6 +4,7 @@ import static io.viewq.dispatch.validation.InvalidRequestException.invalid;
 
 import io.viewq.protocol.Limits;
 import io.viewq.protocol.wire.ListTasks;
+import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.OpenSession;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Search;
@@ -66,6 +67,11 @@ public record ValidRequest(Request request, long fingerprint) {
       Fields.name("acting_as", request.getActingAs());
     }
     return new ValidRequest(request, fingerprint);
+  }
+
+  /** Checks one task as an enqueue would. */
+  public static void check(NewTask task) throws InvalidRequestException {
+    CommandCheck.check(task);
   }
 
   private static void checkEnvelope(Write write) throws InvalidRequestException {

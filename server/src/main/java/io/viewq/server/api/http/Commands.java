@@ -36,7 +36,7 @@ final class Commands {
       Shape.<OpenSession.Builder>empty()
           .optional("worker", (to, json) -> to.setWorker(Fields.name("worker", json.string())));
 
-  private static final Shape<NewTask.Builder> NEW_TASK =
+  static final Shape<NewTask.Builder> NEW_TASK =
       Shape.<NewTask.Builder>empty()
           .optional("id", (to, json) -> to.setId(json.string()))
           .required("payload", (to, json) -> to.setPayload(json.verbatim()))

@@ -42,19 +42,24 @@ final class JsonBody {
 
   /** Reads a body of that shape into the target. No body at all counts as an empty object. */
   static <T> T read(byte[] body, Shape<T> shape, T target) throws InvalidRequestException {
-    CharBuffer text = decode(body.length == 0 ? new byte[] {'{', '}'} : body);
+    return read("The body", decode(body.length == 0 ? new byte[] {'{', '}'} : body), shape, target);
+  }
+
+  /** Reads text that errors call {@code subject}. */
+  static <T> T read(String subject, CharBuffer text, Shape<T> shape, T target)
+      throws InvalidRequestException {
     try (JsonParser parser =
         PARSERS.createParser(ObjectReadContext.empty(), text.array(), 0, text.limit())) {
       if (parser.nextToken() != JsonToken.START_OBJECT) {
-        throw invalid("The body must be a JSON object.");
+        throw invalid(subject + " must be a JSON object.");
       }
       new JsonBody(text.array(), parser).members(shape, target);
       if (parser.nextToken() != null) {
-        throw invalid("The body goes on after its object. Send one object.");
+        throw invalid(subject + " goes on after its object. Send one object.");
       }
       return target;
     } catch (JacksonException e) {
-      throw JsonText.refusal("The body", e);
+      throw JsonText.refusal(subject, e);
     }
   }
 

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 
 import io.viewq.dispatch.validation.InvalidRequestException;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** The fields that a JSON object may have, and how each is copied to a {@code T}. */
@@ -37,6 +38,19 @@ record Shape<T>(List<Field<T>> fields) {
 
   Shape<T> optionalJson(String name, Reader<T> reader) {
     return with(new Field<>(name, Need.OPTIONAL_JSON, reader));
+  }
+
+  /** Returns this shape for a larger target, of which a {@code T} is part. */
+  <U> Shape<U> within(Function<U, T> part) {
+    return new Shape<>(
+        fields.stream()
+            .map(
+                field ->
+                    new Field<U>(
+                        field.name(),
+                        field.need(),
+                        (to, json) -> field.reader().read(part.apply(to), json)))
+            .toList());
   }
 
   int indexOf(String name) throws InvalidRequestException {

@@ -1,0 +1,92 @@
+package io.viewq.cli.admin;
+
+import static io.viewq.cli.CommandException.usage;
+
+import io.viewq.cli.ClusterOptions;
+import io.viewq.cli.ExitCode;
+import io.viewq.cli.text.Json;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code viewq can-stop}. */
+@Command(
+    name = "can-stop",
+    description = "Tells whether every group would go on serving without these nodes.")
+@SuppressWarnings("NullAway.Init") // Picocli sets the fields.
+public final class CanStopCommand implements Callable<Integer> {
+  /** The answer, with the groups that stand in the way as they would be afterwards. */
+  private record Verdict(boolean safe, List<String> nodes, List<Health.Group> endangered) {}
+
+  @Spec private CommandSpec spec;
+
+  @Mixin private ClusterOptions cluster;
+
+  @Parameters(
+      arity = "1..*",
+      paramLabel = "NODE",
+      description = "A name such as n2, a HOST:PORT, or a HOST for all its nodes.")
+  private List<String> names;
+
+  @Option(
+      names = "--spare",
+      paramLabel = "N",
+      description = "Each of their groups must then still survive this many failures (default: 0).")
+  private int spare;
+
+  @Option(names = "--json", description = "Print the answer as JSON.")
+  private boolean json;
+
+  @Override
+  public Integer call() {
+    try (Nodes nodes = Nodes.of(cluster)) {
+      Health health = nodes.survey();
+      List<String> stopping =
+          names.stream().flatMap(name -> find(health, name).stream()).distinct().toList();
+      List<Health.Group> endangered =
+          health.groups().stream()
+              .filter(group -> stopping.stream().anyMatch(group::isOn))
+              .map(group -> group.without(stopping))
+              .filter(group -> !group.serves() || group.canLose() < spare)
+              .toList();
+      print(spec.commandLine().getOut(), new Verdict(endangered.isEmpty(), stopping, endangered));
+      return (endangered.isEmpty() ? ExitCode.OK : ExitCode.REFUSED).number();
+    }
+  }
+
+  private static List<String> find(Health health, String name) {
+    List<String> found =
+        health.nodes().stream()
+            .filter(node -> List.of(node.node(), node.address(), hostOf(node)).contains(name))
+            .map(Health.Node::node)
+            .toList();
+    if (found.isEmpty()) {
+      throw usage(
+          "'%s' is not a node or a host of this cluster; 'viewq status' lists them"
+              .formatted(name));
+    }
+    return found;
+  }
+
+  private static String hostOf(Health.Node node) {
+    return node.address().substring(0, node.address().lastIndexOf(':'));
+  }
+
+  private void print(PrintWriter out, Verdict verdict) {
+    String nodes = String.join(", ", verdict.nodes());
+    if (json) {
+      out.println(Json.MAPPER.writeValueAsString(verdict));
+    } else if (verdict.safe()) {
+      out.printf("Yes: every group on %s serves, and would go on serving.%n", nodes);
+    } else {
+      out.printf("No: without %s, these groups would be left like this.%n%n", nodes);
+      HealthText.likeGroups(out, verdict.endangered());
+    }
+  }
+}

@@ -1,0 +1,167 @@
+package io.viewq.cli.bulk;
+
+import static io.viewq.cli.CommandException.usage;
+
+import io.viewq.cli.ClusterOptions;
+import io.viewq.cli.CommandException;
+import io.viewq.cli.ExitCode;
+import io.viewq.cli.FileErrors;
+import io.viewq.cli.text.Json;
+import io.viewq.cli.text.Parting;
+import io.viewq.cli.text.ProgressBar;
+import io.viewq.cli.text.Terminal;
+import io.viewq.client.AccessException;
+import io.viewq.client.ViewqClient;
+import io.viewq.client.ViewqException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code viewq import}. */
+@Command(
+    name = "import",
+    description = "Adds the tasks in a JSON Lines or CSV file. It is safe to run again.")
+@SuppressWarnings("NullAway.Init") // Picocli sets the fields.
+public final class ImportCommand implements Callable<Integer> {
+  private static final String RERUN = "Run the same command again: it adds only what is missing.";
+
+  @Spec private CommandSpec spec;
+
+  @Mixin private InputOptions input;
+
+  @Mixin private ClusterOptions cluster;
+
+  @Option(
+      names = "--label",
+      paramLabel = "TEXT",
+      description =
+          "Tells this import from an earlier one of the same rows, so that those without an id are added again.")
+  private String label = "";
+
+  @Option(names = "--dry-run", description = "Check the file, and send nothing.")
+  private boolean dryRun;
+
+  @Option(
+      names = "--scratch",
+      paramLabel = "DIR",
+      defaultValue = "${env:TMPDIR:-/tmp}",
+      description = "Has room for a copy of the tasks (default: ${DEFAULT-VALUE}).")
+  private Path scratch;
+
+  @Option(
+      names = "--timeout",
+      defaultValue = "30s",
+      paramLabel = "DURATION",
+      description =
+          "Give up once no task has been accepted for this long (default: ${DEFAULT-VALUE}).")
+  private Duration timeout;
+
+  @Option(names = "--json", description = "Print the counts as JSON.")
+  private boolean json;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    try (InputStream bytes = input.open();
+        Spool spool = openSpool()) {
+      if (dryRun) {
+        long rows = check(bytes, spool).rows();
+        print(Map.of("valid", rows), "%s valid. Nothing was sent.".formatted(tasks(rows)));
+        return ExitCode.OK.number();
+      }
+      try (ViewqClient client = cluster.client()) {
+        ClusterOptions.reach(client);
+        Upload.Tally tally = send(client, spool, check(bytes, spool));
+        print(tally, describe(tally));
+        return ExitCode.OK.number();
+      }
+    }
+  }
+
+  private Spool openSpool() {
+    try {
+      return new Spool(scratch);
+    } catch (IOException e) {
+      throw usage("cannot write in --scratch: " + FileErrors.describe(e));
+    }
+  }
+
+  private Intake.Contents check(InputStream bytes, Spool spool)
+      throws IOException, InterruptedException {
+    Source source = input.rowsOf(bytes);
+    Intake.Contents contents;
+    try (ProgressBar bar = new ProgressBar(err(), "Checking")) {
+      contents =
+          new Intake(source, spool)
+              .readAll(label, rows -> bar.show(rows, InputOptions.shareRead(bytes)));
+    }
+    long bad = contents.bad().count();
+    if (bad > 0) {
+      contents.bad().complaints().forEach(this::note);
+      throw usage(
+          "%d %s bad, so nothing was imported".formatted(bad, bad == 1 ? "row is" : "rows are"));
+    }
+    // A misspelt column would otherwise go into the payload unnoticed.
+    if (source instanceof Csv table && !table.payloadFields().isEmpty()) {
+      note("Columns in each payload: " + String.join(", ", table.payloadFields()));
+    }
+    return contents;
+  }
+
+  private Upload.Tally send(ViewqClient client, Spool spool, Intake.Contents contents)
+      throws IOException, InterruptedException {
+    try (ProgressBar bar = new ProgressBar(err(), "Sending");
+        Parting _ = new Parting(err(), "interrupted. " + RERUN)) {
+      Upload upload =
+          new Upload(
+              client,
+              contents.digest(),
+              timeout,
+              tasks -> bar.show(tasks, (double) tasks / (double) contents.rows()));
+      try {
+        spool.forEach(upload::send);
+        upload.finish();
+        return upload.tally();
+      } catch (ViewqException | CommandException e) {
+        boolean isDenied = e instanceof AccessException;
+        throw new CommandException(
+            isDenied ? ExitCode.DENIED : ExitCode.OUTCOME_UNKNOWN,
+            "%s At least %d of %d tasks are in. %s"
+                .formatted(e.getMessage(), upload.tally().total(), contents.rows(), RERUN));
+      }
+    }
+  }
+
+  private static String describe(Upload.Tally tally) {
+    String created = tasks(tally.created()) + " added.";
+    return tally.existing() == 0
+        ? created
+        : "%s %s there already, the first on line %d."
+            .formatted(created, tasks(tally.existing()), tally.firstExistingLine());
+  }
+
+  private static String tasks(long count) {
+    return count == 1 ? "1 task was" : String.format(Locale.ROOT, "%,d tasks were", count);
+  }
+
+  private void print(Object facts, String words) {
+    spec.commandLine().getOut().println(json ? Json.MAPPER.writeValueAsString(facts) : words);
+  }
+
+  private void note(String text) {
+    err().println(Terminal.escape(text));
+  }
+
+  private PrintWriter err() {
+    return spec.commandLine().getErr();
+  }
+}

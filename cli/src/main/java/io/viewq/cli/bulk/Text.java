@@ -1,0 +1,74 @@
+package io.viewq.cli.bulk;
+
+import static io.viewq.cli.CommandException.usage;
+import static io.viewq.dispatch.validation.InvalidRequestException.invalid;
+
+import io.viewq.dispatch.validation.InvalidRequestException;
+import io.viewq.protocol.Limits;
+import java.io.BufferedReader;
+import java.io.FilterReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.Reader;
+import java.nio.charset.Charset;
+import java.nio.charset.CodingErrorAction;
+import java.util.List;
+
+/** A file's characters, without its byte-order mark, and with a bound on the length of a line. */
+final class Text extends FilterReader {
+  private static final char BYTE_ORDER_MARK = '\uFEFF';
+
+  /** Stands for bytes that do not decode. A decoder that threw could not tell their line. */
+  private static final String UNDECODABLE = "\uFFFF";
+
+  private long lineLength;
+
+  private Text(Reader decoded) {
+    super(decoded);
+  }
+
+  static BufferedReader of(InputStream bytes, Charset encoding) throws IOException {
+    Reader decoded =
+        new InputStreamReader(
+            bytes,
+            encoding
+                .newDecoder()
+                .onMalformedInput(CodingErrorAction.REPLACE)
+                .onUnmappableCharacter(CodingErrorAction.REPLACE)
+                .replaceWith(UNDECODABLE));
+    BufferedReader text = new BufferedReader(new Text(decoded), 1 << 16);
+    text.mark(1);
+    if (text.read() != BYTE_ORDER_MARK) {
+      text.reset();
+    }
+    return text;
+  }
+
+  /** UTF-16 without its mark is valid UTF-8, but for the zeros. */
+  static void checkDecoded(List<String> cells) throws InvalidRequestException {
+    for (String cell : cells) {
+      if (cell.contains(UNDECODABLE) || cell.indexOf(0) >= 0) {
+        throw invalid(
+            "It is not in the expected encoding. Save the file as UTF-8, or give --encoding, such as windows-1252 or UTF-16.");
+      }
+    }
+  }
+
+  @Override
+  public int read(char[] buffer, int offset, int length) throws IOException {
+    int count = super.read(buffer, offset, length);
+    int end = offset + Math.max(0, count);
+    int start = end;
+    while (start > offset && buffer[start - 1] != '\n' && buffer[start - 1] != '\r') {
+      start--;
+    }
+    lineLength = (start == offset ? lineLength : 0) + end - start;
+    if (lineLength > Limits.REQUEST_BYTES) {
+      throw usage(
+          "a line has over %d characters; give each task a line of its own"
+              .formatted(Limits.REQUEST_BYTES));
+    }
+    return count;
+  }
+}

@@ -1,0 +1,144 @@
+package io.viewq.cli.bulk;
+
+import io.viewq.cli.CommandException;
+import io.viewq.cli.ExitCode;
+import io.viewq.client.Session;
+import io.viewq.client.ViewqClient;
+import io.viewq.client.ViewqException;
+import io.viewq.protocol.wire.EnqueuedTask;
+import io.viewq.protocol.wire.NewTask;
+import io.viewq.server.config.Durations;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends batches, many at once. Each zone has one session, which applies them in order through any
+ * failover. No batch has a deadline of its own, since giving one up would let the next overtake it.
+ */
+final class Upload {
+  /** Of the batches that await their answers. */
+  private static final int WINDOW_BYTES = 16 << 20;
+
+  /** What a batch counts for at least, which bounds their number too. */
+  private static final int MIN_BATCH_BYTES = 16 << 10;
+
+  private static final long POLL_MILLIS = 100;
+
+  /**
+   * The tasks that have been acknowledged. It is also what {@code --json} prints.
+   *
+   * @param firstExistingLine of a task whose id was taken already
+   */
+  record Tally(long created, long existing, @Nullable Long firstExistingLine) {
+    long total() {
+      return created + existing;
+    }
+  }
+
+  private final ViewqClient client;
+  private final String digest;
+  private final Duration patience;
+  private final LongConsumer onTasks;
+  private final Semaphore window = new Semaphore(WINDOW_BYTES);
+
+  /** Each completes once its zone's batches so far have been started. */
+  private final Map<String, CompletableFuture<Session>> turns = new HashMap<>();
+
+  private volatile Tally tally = new Tally(0, 0, null);
+  private volatile long lastAnswerNanos = System.nanoTime();
+  private volatile @Nullable Throwable failure;
+
+  Upload(ViewqClient client, String digest, Duration patience, LongConsumer onTasks) {
+    this.client = client;
+    this.digest = digest;
+    this.patience = patience;
+    this.onTasks = onTasks;
+  }
+
+  Tally tally() {
+    return tally;
+  }
+
+  /** Waits for room, then starts the batch. */
+  void send(Batch batch) throws InterruptedException {
+    List<NewTask> tasks = batch.rows().stream().map(this::named).toList();
+    int bytes = Math.max(MIN_BATCH_BYTES, batch.bytes());
+    reserve(bytes);
+    Destination to = batch.destination();
+    CompletableFuture<Session> turn =
+        turns.computeIfAbsent(to.zone(), zone -> client.zone(zone).openSession().start());
+    CompletableFuture<Session> next =
+        turn.whenComplete(
+            (session, refusal) -> {
+              if (refusal != null) {
+                fail(refusal);
+                return;
+              }
+              var _ =
+                  session
+                      .enqueue(to.queue(), tasks)
+                      .start()
+                      .thenAccept(answers -> count(batch, answers))
+                      .thenRun(() -> window.release(bytes))
+                      .exceptionally(this::fail);
+            });
+    turns.put(to.zone(), next);
+  }
+
+  /** Waits for every answer. */
+  void finish() throws InterruptedException {
+    reserve(WINDOW_BYTES);
+  }
+
+  /** A rerun makes up the same ids, and no other file or row does. */
+  private NewTask named(Batch.Row row) {
+    NewTask task = row.decode();
+    return task.hasId() ? task : task.toBuilder().setId(digest + '-' + row.number()).build();
+  }
+
+  private void reserve(int bytes) throws InterruptedException {
+    do {
+      onTasks.accept(tally.total());
+      switch (failure) {
+        case null -> {}
+        case ViewqException refusal -> throw refusal;
+        case Throwable other -> throw new IllegalStateException(other);
+      }
+      if (System.nanoTime() - lastAnswerNanos > patience.toNanos()) {
+        throw new CommandException(
+            ExitCode.OUTCOME_UNKNOWN,
+            "no task was accepted for %s: a group is not serving, is overloaded or has a full disk. See 'viewq status'."
+                .formatted(Durations.format(patience)));
+      }
+    } while (!window.tryAcquire(bytes, POLL_MILLIS, TimeUnit.MILLISECONDS));
+  }
+
+  private synchronized void count(Batch batch, List<EnqueuedTask> answers) {
+    long existing = 0;
+    Long firstLine = tally.firstExistingLine();
+    for (int i = 0; i < answers.size(); i++) {
+      if (!answers.get(i).getCreated()) {
+        existing++;
+        long line = batch.rows().get(i).line();
+        firstLine = firstLine == null ? line : Math.min(firstLine, line);
+      }
+    }
+    tally =
+        new Tally(
+            tally.created() + answers.size() - existing, tally.existing() + existing, firstLine);
+    lastAnswerNanos = System.nanoTime();
+  }
+
+  private @Nullable Void fail(Throwable cause) {
+    failure = cause instanceof CompletionException ? cause.getCause() : cause;
+    return null;
+  }
+}

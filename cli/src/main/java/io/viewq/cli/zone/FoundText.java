@@ -1,0 +1,64 @@
+package io.viewq.cli.zone;
+
+import io.viewq.cli.text.Table;
+import io.viewq.cli.text.Terminal;
+import io.viewq.protocol.wire.Found;
+import io.viewq.protocol.wire.QueueInfo;
+import io.viewq.protocol.wire.TaskInfo;
+import java.io.PrintWriter;
+import java.util.Comparator;
+import java.util.List;
+
+/** Prints what a search found, by zone. */
+final class FoundText {
+  private FoundText() {}
+
+  static void print(PrintWriter out, Found found) {
+    if (found.getQueuesCount() > 0) {
+      queues(found.getQueuesList()).print(out);
+    } else if (found.getTasksCount() > 0) {
+      tasks(found.getTasksList()).print(out);
+    } else {
+      out.println("None found.");
+    }
+    if (found.hasNext()) {
+      out.println("For more, add --after=" + Terminal.escape(found.getNext()));
+    }
+  }
+
+  private static Table queues(List<QueueInfo> queues) {
+    Table table =
+        new Table("ZONE", "QUEUE", "READY", "DELAYED", "CLAIMED", "OVERDUE", "DEAD", "PAUSED");
+    queues.stream()
+        .sorted(Comparator.comparing(QueueInfo::getZone).thenComparing(QueueInfo::getQueue))
+        .forEach(
+            queue ->
+                table.row(
+                    queue.getZone(),
+                    queue.getQueue(),
+                    queue.getReady(),
+                    queue.getDelayed(),
+                    queue.getClaimed(),
+                    queue.getOverdue(),
+                    queue.getDead(),
+                    queue.getSettings().getPaused()));
+    return table;
+  }
+
+  private static Table tasks(List<TaskInfo> tasks) {
+    Table table = new Table("ZONE", "QUEUE", "TASK", "ATTEMPT", "HOLDER", "LOCK", "REASON");
+    tasks.stream()
+        .sorted(Comparator.comparing(TaskInfo::getZone))
+        .forEach(
+            task ->
+                table.row(
+                    task.getZone(),
+                    task.getQueue(),
+                    task.getId(),
+                    task.getAttempt(),
+                    task.getHolder(),
+                    task.getLock(),
+                    task.getReason()));
+    return table;
+  }
+}

@@ -1,0 +1,91 @@
+package io.viewq.cli.zone;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.viewq.cli.ClusterOptions;
+import io.viewq.cli.CommandException;
+import io.viewq.cli.ExitCode;
+import io.viewq.client.Call;
+import io.viewq.client.NoAnswerException;
+import io.viewq.client.OutcomeUnknownException;
+import io.viewq.client.ViewqClient;
+import io.viewq.client.ViewqException;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.server.api.http.ReplyJson;
+import java.io.PrintWriter;
+import java.time.Duration;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** A command that gets one reply from the cluster, and prints it. */
+@SuppressWarnings("NullAway.Init") // Picocli sets the fields.
+abstract class ReplyCommand implements Runnable {
+  @Spec CommandSpec spec;
+
+  @Mixin private ClusterOptions cluster;
+
+  @Option(names = "--json", description = "Print the reply as the HTTP API would give it.")
+  private boolean json;
+
+  @Option(
+      names = "--timeout",
+      defaultValue = "10s",
+      paramLabel = "DURATION",
+      description = "How long to go on trying a request (default: ${DEFAULT-VALUE}).")
+  Duration timeout;
+
+  abstract Reply replyFrom(ViewqClient client);
+
+  final Reply ask(Call<?> call) {
+    return call.wholeReply().deadline(timeout).run();
+  }
+
+  /** May still fail the command. */
+  void afterPrinting(Reply reply) {}
+
+  @Override
+  public final void run() {
+    try (ViewqClient client = cluster.client()) {
+      ClusterOptions.reach(client);
+      Reply reply = replyFrom(client);
+      print(reply);
+      afterPrinting(reply);
+    } catch (ViewqException e) {
+      // Without an operation, "outcome_unknown" would suggest that something may have changed.
+      if (json && exitCodeOf(e) != ExitCode.UNAVAILABLE) {
+        print(e.reply());
+      }
+      throw new CommandException(exitCodeOf(e), explain(e));
+    }
+  }
+
+  private void print(Reply reply) {
+    PrintWriter out = spec.commandLine().getOut();
+    if (json) {
+      out.print(new String(ReplyJson.bodyOf(reply), UTF_8));
+    } else {
+      new ReplyText(out).print(reply);
+    }
+  }
+
+  String explain(ViewqException failure) {
+    return failure instanceof NoAnswerException
+        ? failure.getMessage() + ". No task changed; see 'viewq status'."
+        : ReplyText.describe(failure.reply().getFailure());
+  }
+
+  private static ExitCode exitCodeOf(ViewqException failure) {
+    return switch (failure.code()) {
+      case INVALID_REQUEST, TOO_LARGE -> ExitCode.USAGE;
+      case UNAUTHENTICATED, FORBIDDEN -> ExitCode.DENIED;
+      case OPERATION_EXPIRED, SESSION_EXPIRED -> ExitCode.OUTCOME_UNKNOWN;
+      case OUTCOME_UNKNOWN ->
+          failure instanceof OutcomeUnknownException
+              ? ExitCode.OUTCOME_UNKNOWN
+              : ExitCode.UNAVAILABLE;
+      default -> ExitCode.REFUSED;
+    };
+  }
+}

@@ -1,0 +1,62 @@
+# shellcheck shell=bash
+# Starts the JVM, for a checkout's ./viewq and for an installed bin/viewq.
+
+# shellcheck source=scripts/find-jdk.sh
+source "${BASH_SOURCE[0]%/*}/find-jdk.sh"
+
+# launch LAUNCHER LIB ARGUMENT...: becomes the JVM that runs the jars in LIB.
+launch() {
+  local launcher=$1 lib=$2 home options tuning
+  shift 2
+  home=$(find_jdk java)
+  read -ra options <<<"${VIEWQ_JAVA_OPTS:-}"
+
+  local cache=$lib/viewq.aot
+  local lasting=(-XX:+UseCompactObjectHeaders -Dio.netty.leakDetection.level=disabled)
+  local brief=(-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -XX:-UsePerfData)
+  case ${1:-} in
+    # A pause of 200 ms makes a node's peers suspect it, hence ZGC. The heap is modest because the
+    # store's memory is outside it, and five nodes may share a machine. The JVM's statistics file
+    # would make each pause wait for a busy disk.
+    node) tuning=("${lasting[@]}" -XX:+UseZGC -XX:MaxRAMPercentage=15 -XX:ErgoHeapSizeLimit=3g
+      -XX:+PerfDisableSharedMem -XX:+ExitOnOutOfMemoryError) ;;
+    bench | demo | faults) tuning=("${lasting[@]}" -XX:MaxGCPauseMillis=15) ;;
+    # A driver's pauses would count as its devices' waits.
+    drive) tuning=("${lasting[@]}" -XX:+UseZGC -XX:ErgoHeapSizeLimit=3g -XX:+PerfDisableSharedMem) ;;
+    import) tuning=(-XX:+UseParallelGC -XX:-UsePerfData) ;;
+    warm-up) tuning=("${brief[@]}" -XX:AOTCacheOutput="$cache.new") ;;
+    *)
+      tuning=("${brief[@]}")
+      # The JVM passes over a cache that another JDK made. Its complaint would spoil the output.
+      if is_newer "$cache" "$lib"/*.jar; then tuning+=(-XX:AOTCache="$cache" -Xlog:disable); fi
+      ;;
+  esac
+  if [[ -t 2 ]]; then tuning+=(-Dviewq.terminal=true); fi
+
+  local java=("$home/bin/java" --enable-native-access=ALL-UNNAMED
+    --sun-misc-unsafe-memory-access=allow "${tuning[@]}" "${options[@]}"
+    -Dviewq.launcher="$launcher" -cp "$lib/*" io.viewq.cli.Viewq "$@")
+  if [[ $* == warm-up ]]; then
+    warm_up "$cache" "${java[@]}"
+  else
+    exec "${java[@]}"
+  fi
+}
+
+# is_newer FILE OTHER...
+is_newer() {
+  local file=$1 other
+  for other in "${@:2}"; do [[ $file -nt $other ]] || return 1; done
+}
+
+# warm_up CACHE COMMAND...: the cache gets its name only once it is whole.
+warm_up() {
+  local cache=$1 output
+  if [[ ! -w ${cache%/*} ]]; then
+    echo "viewq: cannot write to ${cache%/*}. Run this as the user who installed viewq." >&2
+    return 1
+  fi
+  output=$("${@:2}" 2>&1) || { echo "$output" >&2 && return 1; }
+  mv "$cache.new" "$cache"
+  echo "Wrote $cache. Run this again after upgrading viewq or Java."
+}

@@ -1,0 +1,37 @@
+package io.viewq.server.api.http;
+
+import io.viewq.dispatch.validation.InvalidRequestException;
+import io.viewq.protocol.wire.NewTask;
+import java.nio.CharBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** A task as {@code enqueue} takes it, which may also name its zone and queue: a line to import. */
+public final class TaskLine {
+  private static final Shape<TaskLine> SHAPE =
+      Commands.NEW_TASK
+          .within(TaskLine::task)
+          .optional("zone", (to, json) -> to.zone = json.string())
+          .optional("queue", (to, json) -> to.queue = json.string());
+
+  private final NewTask.Builder task = NewTask.newBuilder();
+  private @Nullable String zone;
+  private @Nullable String queue;
+
+  private TaskLine() {}
+
+  public static TaskLine read(String line) throws InvalidRequestException {
+    return JsonBody.read("The line", CharBuffer.wrap(line.toCharArray()), SHAPE, new TaskLine());
+  }
+
+  public NewTask.Builder task() {
+    return task;
+  }
+
+  public @Nullable String zone() {
+    return zone;
+  }
+
+  public @Nullable String queue() {
+    return queue;
+  }
+}
