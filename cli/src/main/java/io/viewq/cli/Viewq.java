@@ -10,6 +10,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.viewq.cli.admin.CanStopCommand;
 import io.viewq.cli.admin.RecoverCommand;
 import io.viewq.cli.admin.StatusCommand;
+import io.viewq.cli.admin.ViewsCommand;
 import io.viewq.cli.bench.BenchCommand;
 import io.viewq.cli.bench.DriveCommand;
 import io.viewq.cli.bulk.ImportCommand;
@@ -66,6 +67,7 @@ public final class Viewq {
     FaultsCommand.class,
     DriveCommand.class,
     StatusCommand.class,
+    ViewsCommand.class,
     CanStopCommand.class,
     RecoverCommand.class,
     EnqueueCommand.class,

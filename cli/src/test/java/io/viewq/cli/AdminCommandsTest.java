@@ -38,6 +38,23 @@ class AdminCommandsTest extends CommandTest {
   }
 
   @Test
+  void aNodeCanStopOnlyIfAMajorityIsLeft() {
+    assertThat(viewq("can-stop n1").exitCode()).isEqualTo(3);
+    serve();
+    assertThat(viewq("can-stop n1").exitCode()).isZero();
+    assertThat(viewq("can-stop n1 --spare 1").exitCode()).isEqualTo(3);
+    assertThat(viewq("can-stop 127.0.0.1 --json").out())
+        .contains("\"safe\":false", "\"nodes\":[\"n1\",\"n2\",\"n3\"]");
+    assertThat(viewq("can-stop n4").exitCode()).isEqualTo(2);
+
+    nodes.getLast().close();
+    assertThat(viewq("can-stop n3").exitCode()).isZero();
+    Outcome refusal = viewq("can-stop n2");
+    assertThat(refusal.exitCode()).isEqualTo(3);
+    assertThat(refusal.out()).contains("n3: unreachable | n2: stopped");
+  }
+
+  @Test
   void statusSaysWhatAGroupWaitsFor() {
     Outcome outcome = viewq("status");
     assertThat(outcome.exitCode()).isEqualTo(4);

@@ -16,6 +16,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -44,6 +45,10 @@ final class Nodes implements AutoCloseable {
     }
   }
 
+  ClusterMap map() {
+    return map;
+  }
+
   Health survey() {
     return Health.of(map, reports());
   }
@@ -53,6 +58,31 @@ final class Nodes implements AutoCloseable {
     List<CompletableFuture<NodeReport>> reports =
         map.getNodesList().stream().map(this::report).toList();
     return reports.stream().map(Nodes::await).toList();
+  }
+
+  /**
+   * Asks those nodes at once for a page, and returns the answers, of which there is at least one.
+   */
+  <T> List<T> ask(List<Integer> numbers, String path, Class<T> page) {
+    List<CompletableFuture<T>> asked =
+        map.getNodesList().stream()
+            .filter(node -> numbers.contains(node.getNumber()))
+            .map(node -> fetch(request(node, path), page))
+            .toList();
+    List<T> answers = new ArrayList<>();
+    String problem = "";
+    for (CompletableFuture<T> answer : asked) {
+      try {
+        answers.add(answer.join());
+      } catch (CompletionException e) {
+        rethrowDenial(e);
+        problem = describe(e);
+      }
+    }
+    if (answers.isEmpty()) {
+      throw new CommandException(ExitCode.UNAVAILABLE, "no node answered " + path + ": " + problem);
+    }
+    return answers;
   }
 
   /** Vouches for the disks of the groups that wait at a node, and returns those groups. */

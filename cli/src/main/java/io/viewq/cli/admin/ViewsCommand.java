@@ -1,0 +1,127 @@
+package io.viewq.cli.admin;
+
+import static io.viewq.cli.CommandException.usage;
+
+import io.viewq.cli.ClusterOptions;
+import io.viewq.cli.text.Json;
+import io.viewq.cli.text.Table;
+import io.viewq.cli.text.Terminal;
+import io.viewq.protocol.Zones;
+import io.viewq.protocol.wire.ClusterMap;
+import java.io.PrintWriter;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.format.DateTimeFormatter;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code viewq views}. */
+@Command(
+    name = "views",
+    description = "Tells why views changed: lately in the whole cluster, or in one group.")
+@SuppressWarnings("NullAway.Init") // Picocli sets the fields.
+public final class ViewsCommand implements Runnable {
+  private static final DateTimeFormatter TIME =
+      DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ssxxx", Locale.ROOT)
+          .withZone(ZoneId.systemDefault());
+
+  /** Part of {@code GET /v1/overview}, newest first. */
+  private record Timeline(List<Event> events) {}
+
+  private record Event(long atMs, String cause, String reason, List<Integer> groups) {}
+
+  /** Part of {@code GET /v1/node/groups/G}, oldest first. */
+  private record History(int group, long delivered, List<View> views) {}
+
+  private record View(
+      long id,
+      long position,
+      List<String> members,
+      String sequencer,
+      String cause,
+      String reason) {}
+
+  @Spec private CommandSpec spec;
+
+  @Mixin private ClusterOptions cluster;
+
+  @Option(names = "--group", paramLabel = "N", description = "List this group's last 100 views.")
+  private Optional<Integer> group;
+
+  @Option(names = "--zone", paramLabel = "ZONE", description = "The same, for this zone's group.")
+  private Optional<String> zone;
+
+  @Option(names = "--json", description = "Print the list as JSON.")
+  private boolean json;
+
+  @Override
+  public void run() {
+    if (group.isPresent() && zone.isPresent()) {
+      throw usage("give --group or --zone, not both");
+    }
+    try (Nodes nodes = Nodes.of(cluster)) {
+      int groups = nodes.map().getGroupsCount();
+      group
+          .or(() -> zone.map(name -> Zones.groupOf(name, groups)))
+          .ifPresentOrElse(number -> printHistory(nodes, number), () -> printTimeline(nodes));
+    }
+  }
+
+  private void printTimeline(Nodes nodes) {
+    Timeline timeline =
+        nodes.ask(List.of(nodes.map().getNode()), "/v1/overview", Timeline.class).getFirst();
+    Table table = new Table("TIME", "CAUSE", "REASON", "GROUPS");
+    for (Event event : timeline.events().reversed()) {
+      table.row(
+          TIME.format(Instant.ofEpochMilli(event.atMs())),
+          event.cause(),
+          event.reason(),
+          Terminal.ranges(event.groups()));
+    }
+    print(timeline, table);
+  }
+
+  /** Replicas list the same views, but one that is cut off lacks the latest. */
+  private void printHistory(Nodes nodes, int number) {
+    ClusterMap map = nodes.map();
+    if (number < 0 || number >= map.getGroupsCount()) {
+      throw usage("the cluster's groups are 0 to " + (map.getGroupsCount() - 1));
+    }
+    History history =
+        Collections.max(
+            nodes.ask(
+                map.getGroups(number).getReplicasList(),
+                "/v1/node/groups/" + number,
+                History.class),
+            Comparator.comparingLong(History::delivered));
+    Table table = new Table("GROUP", "VIEW", "POSITION", "MEMBERS", "SEQUENCER", "CAUSE", "REASON");
+    for (View view : history.views()) {
+      table.row(
+          history.group(),
+          view.id(),
+          view.position(),
+          String.join(",", view.members()),
+          view.sequencer(),
+          view.cause(),
+          view.reason());
+    }
+    print(history, table);
+  }
+
+  private void print(Object facts, Table table) {
+    PrintWriter out = spec.commandLine().getOut();
+    if (json) {
+      out.println(Json.MAPPER.writeValueAsString(facts));
+    } else {
+      table.print(out);
+    }
+  }
+}

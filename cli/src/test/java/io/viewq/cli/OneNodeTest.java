@@ -1,0 +1,169 @@
+package io.viewq.cli;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.cli.CommandTest.Outcome;
+import io.viewq.cli.text.Json;
+import io.viewq.fleet.cluster.Launcher;
+import io.viewq.fleet.cluster.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Runs the commands that need more than a scripted answer against one real node. */
+@Timeout(120)
+class OneNodeTest {
+  @TempDir private static Path scratch;
+  private static LocalCluster cluster;
+
+  @BeforeAll
+  static void start() throws Exception {
+    cluster =
+        LocalCluster.temporary(
+            Launcher.current().shortLived(), scratch, new LocalCluster.Shape(1, 4));
+    cluster.start();
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    cluster.close();
+  }
+
+  @Test
+  void anImportKeepsEachQueuesOrderAndARerunAddsNothing() throws IOException {
+    String rows =
+        IntStream.range(0, 7_500)
+            .mapToObj(i -> "{\"zone\": \"order-%d\", \"payload\": %d}\n".formatted(i % 3, i / 3))
+            .collect(joining());
+
+    assertThat(load("a.jsonl", rows, "--queue q").out()).contains("7,500 tasks were added");
+    assertThat(load("b.jsonl", rows.replace("\n", "\r\n\r\n"), "--queue q --json").out())
+        .contains("\"created\":0,\"existing\":7500");
+
+    List<Integer> payloads = new ArrayList<>();
+    for (int i = 0; i < 3; i++) {
+      Json.MAPPER
+          .readTree(viewq("claim order-1 q --max 1000 --json").out())
+          .at("/tasks")
+          .forEach(task -> payloads.add(task.at("/payload").intValue()));
+    }
+    assertThat(payloads).isEqualTo(IntStream.range(0, 2_500).boxed().toList());
+  }
+
+  @Test
+  void equalRowsAreDifferentTasksInOneFileAndInAnother() throws IOException {
+    String options = "--zone equal --queue q --format payloads";
+    assertThat(load("a", "1\n1\n", options).out()).contains("2 tasks were added");
+    assertThat(load("a", "1\n1\n2\n", options).out()).contains("3 tasks were added");
+    assertThat(load("a", "1\n1\n", options).out())
+        .contains("2 tasks were there already, the first on line 1");
+    assertThat(load("a", "1\n1\n", options + " --label tuesday").out())
+        .contains("2 tasks were added");
+  }
+
+  @Test
+  void aBadRowIsNamedAndNothingIsImported() throws IOException {
+    String table =
+        """
+        id,priority,note
+        a,1,"two
+        lines"
+
+        b,high,x
+        a,2,x
+        4.00638E+12,2,x
+        c,3
+        """;
+
+    Outcome outcome = load("bad.csv", table, "--zone bad --queue q");
+
+    assertThat(outcome.exitCode()).isEqualTo(2);
+    assertThat(outcome.err())
+        .contains(
+            "line 5: `priority` is 'high'",
+            "line 6: Line 2 has the id 'a' too",
+            "line 7: `id`",
+            "line 8: It ends before",
+            "4 rows are bad");
+    assertThat(viewq("zones bad").out()).contains("None found.");
+  }
+
+  @Test
+  void aQuoteThatNeverEndsDoesNotSwallowTheRest() throws IOException {
+    assertThat(load("open.csv", "a\n1\n\"2\n3\n", "--zone open --queue q").err())
+        .contains("line 3: Missing closing quote");
+  }
+
+  @Test
+  void aSpreadsheetsTableBecomesTasksWithItsDigits() throws IOException {
+    String table =
+        "\uFEFFZone;ID;Reply To;Weight;Bin;\r\nsheet ;007;done;1.10;\"A;\"\"é\"\"\";\r\n;;;;;\r\n";
+
+    assertThat(load("sheet.csv", table, "--queue q").err()).contains("--delimiter");
+    assertThat(load("sheet.csv", table, "--queue q --delimiter ;").err())
+        .contains("Columns in each payload: Weight, Bin");
+    assertThat(viewq("task sheet 007 --json").out())
+        .contains("{\"Weight\":\"1.10\",\"Bin\":\"A;\\\"é\\\"\"}");
+  }
+
+  @Test
+  void bytesThatDoNotDecodeAreNamedByTheirLine() throws IOException {
+    Path file =
+        Files.writeString(
+            scratch.resolve("latin"),
+            "{\"payload\": 1}\n{\"id\": \"é\", \"payload\": [1.10, 12345678901234567890]}",
+            ISO_8859_1);
+    String command = "import " + file + " --zone latin --queue q";
+
+    assertThat(viewq(command).err()).contains("line 2: ", "--encoding");
+    assertThat(viewq(command + " --encoding latin1").exitCode()).isZero();
+    assertThat(viewq("task latin é").out()).contains("[1.10, 12345678901234567890]");
+  }
+
+  @Test
+  void aSupervisorFindsHoldersAndDeadTasks() {
+    for (int i = 0; i < 6; i++) {
+      viewq("configure site-%d pick --max-attempts 1".formatted(i));
+      viewq("enqueue site-%d pick null --id t --lock pallet".formatted(i));
+      JsonNode claim =
+          Json.MAPPER.readTree(
+              viewq("claim site-%d pick --worker robot --json".formatted(i)).out());
+      if (i > 0) {
+        viewq("requeue site-%d t %s --reason jammed".formatted(i, claim.at("/tasks/0/token")));
+      }
+    }
+
+    assertThat(viewq("lock site-0 pallet").out()).contains("pallet is held by robot.");
+    assertThat(viewq("lock site-1 pallet").out()).contains("Nobody holds");
+    assertThat(viewq("dead site-").out().lines().filter(line -> line.endsWith("jammed")))
+        .hasSize(5);
+    assertThat(viewq("dead site- --limit 2").out()).hasLineCount(4).contains("--after=");
+    assertThat(viewq("overdue").out()).contains("None found.");
+  }
+
+  @Test
+  void viewsAreListedWithTheirCauses() {
+    assertThat(viewq("views --zone any").out()).contains("founded");
+    assertThat(viewq("views --group 4").exitCode()).isEqualTo(2);
+  }
+
+  private static Outcome load(String name, String text, String options) throws IOException {
+    return viewq("import " + Files.writeString(scratch.resolve(name), text) + " " + options);
+  }
+
+  private static Outcome viewq(String line) {
+    return CommandTest.run(
+        (line + " --nodes " + cluster.nodes().getFirst().address()).split(" ", -1));
+  }
+}
