@@ -65,4 +65,16 @@
       <artifactId>slf4j-api</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <resource>
+        <directory>../dashboard/src/main</directory>
+        <targetPath>web/dashboard</targetPath>
+      </resource>
+    </resources>
+  </build>
 </project>

@@ -74,7 +74,7 @@ final class ScriptedNode implements Backend, AutoCloseable {
   @Override
   public CompletableFuture<List<ReplicaState>> replicas() {
     return CompletableFuture.completedFuture(
-        List.of(new ReplicaState(0, status, Checkpoint.ORIGIN)));
+        List.of(new ReplicaState(0, status, Checkpoint.ORIGIN, List.of())));
   }
 
   @Override

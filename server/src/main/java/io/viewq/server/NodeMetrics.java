@@ -64,6 +64,10 @@ final class NodeMetrics {
         "viewq_group_members",
         "Members of the last view delivered.",
         group -> group.delivered().view().map(view -> view.members().size()).orElse(0));
+    perGroup(
+        "viewq_group_replicas",
+        "Replicas in the roster of the last view delivered.",
+        group -> group.delivered().view().map(view -> view.roster().seats().size()).orElse(0));
   }
 
   private void addPeers(Suspicions suspicions) {

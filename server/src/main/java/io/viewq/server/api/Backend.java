@@ -4,14 +4,18 @@ import io.viewq.dispatch.Caller;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Status;
+import io.viewq.group.View;
 import io.viewq.protocol.wire.ClusterMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The node as its client ports see it. Any thread may call it, and no call blocks. */
 public interface Backend {
-  /** One of this node's replicas. */
-  record ReplicaState(int group, Status status, Checkpoint delivered) {}
+  /** One of this node's replicas, with the last few views that it has seen as they happened. */
+  record ReplicaState(int group, Status status, Checkpoint delivered, List<SeenView> recent) {}
+
+  /** A view, and this node's wall clock when it was delivered here. */
+  record SeenView(View view, long wallMillis) {}
 
   /**
    * Serves a request for any zone, here or through a node that can. Unless the caller leaves, it

@@ -22,6 +22,7 @@ import io.viewq.server.api.connection.Handshakes;
 import io.viewq.server.api.connection.PortLimits;
 import io.viewq.server.api.http.HttpApi;
 import io.viewq.server.api.http.HttpConnection;
+import io.viewq.server.api.survey.Surveyor;
 import io.viewq.server.security.Gate;
 import io.viewq.server.security.NodeSecurity;
 import io.viewq.server.security.TokenVerifier;
@@ -51,6 +52,7 @@ public final class ClientPorts implements AutoCloseable {
   private final List<Channel> listeners = new CopyOnWriteArrayList<>();
   private final EventLoopGroup loops;
   private final Connections connections;
+  private final Surveyor surveyor;
   private final @Nullable Handshakes handshakes;
 
   /**
@@ -63,9 +65,12 @@ public final class ClientPorts implements AutoCloseable {
   private ClientPorts(
       EventLoopGroup loops,
       PortLimits limits,
+      Backend backend,
       PrometheusRegistry registry,
       @Nullable Secured secured) {
     this.loops = loops;
+    this.surveyor =
+        new Surveyor(backend, registry, secured == null ? null : secured.security().tls());
     this.connections = new Connections(loops, limits, registry);
     this.handshakes =
         secured == null
@@ -105,8 +110,8 @@ public final class ClientPorts implements AutoCloseable {
       throws IOException {
     InetAddress address = InetAddress.getByName(host);
     InetSocketAddress httpAddress = new InetSocketAddress(address, port);
-    HttpApi api = new HttpApi(httpAddress, backend, registry);
-    ClientPorts ports = new ClientPorts(loops, limits, registry, secured);
+    ClientPorts ports = new ClientPorts(loops, limits, backend, registry, secured);
+    HttpApi api = new HttpApi(httpAddress, backend, registry, ports.surveyor);
     TokenVerifier tokens = secured == null ? null : secured.security().tokens();
     try {
       ports.listen(
@@ -142,6 +147,7 @@ public final class ClientPorts implements AutoCloseable {
     }
     acceptor.shutdownGracefully(0, CLOSING_GRACE.toMillis(), MILLISECONDS).awaitUninterruptibly();
     connections.close(CLOSING_GRACE);
+    surveyor.close();
   }
 
   private void listen(InetSocketAddress address, Connections.Factory protocol, byte[] plainRefusal)

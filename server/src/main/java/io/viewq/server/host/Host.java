@@ -178,6 +178,7 @@ public final class Host implements AutoCloseable {
 
   private static ReplicaState stateOf(HostedGroup group) {
     Replica replica = group.replica().peek();
-    return new ReplicaState(group.number(), replica.status(), replica.delivered());
+    return new ReplicaState(
+        group.number(), replica.status(), replica.delivered(), group.views().recent());
   }
 }

@@ -80,6 +80,10 @@ public final class HostedGroup {
     return replica.group();
   }
 
+  ViewLog views() {
+    return views;
+  }
+
   public Status status() {
     return standing.status;
   }

@@ -4,17 +4,23 @@ import io.viewq.group.Incarnation;
 import io.viewq.group.NodeId;
 import io.viewq.group.Status;
 import io.viewq.group.View;
+import io.viewq.server.api.Backend.SeenView;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Logs a group's views as they happen, but not those that a starting node merely replays. */
 final class ViewLog {
   private static final Logger LOG = LoggerFactory.getLogger(ViewLog.class);
+  private static final int RECENT_VIEWS = 16;
 
   private final int group;
   private final NodeId self;
   private final Incarnation incarnation;
   private final long recoveredIndex;
+  private final Deque<SeenView> recent = new ArrayDeque<>();
   private boolean isLive;
 
   ViewLog(int group, Surroundings node) {
@@ -31,6 +37,10 @@ final class ViewLog {
   void delivered(View view) {
     isLive |= view.index() > recoveredIndex && includesThisNode(view);
     if (isLive) {
+      if (recent.size() == RECENT_VIEWS) {
+        recent.removeFirst();
+      }
+      recent.add(new SeenView(view, System.currentTimeMillis()));
       LOG.info(
           "group {} view {}: sequencer {}, members {} ({})",
           group,
@@ -39,6 +49,11 @@ final class ViewLog {
           view.members(),
           view.reason());
     }
+  }
+
+  /** Returns the last views logged, oldest first. Like the rest, it is for the ordering thread. */
+  List<SeenView> recent() {
+    return List.copyOf(recent);
   }
 
   private boolean includesThisNode(View view) {

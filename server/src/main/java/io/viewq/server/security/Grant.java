@@ -88,6 +88,16 @@ public record Grant(
     return new ValidRequest(confined.build(), valid.fingerprint());
   }
 
+  /** Whether {@link #require} would pass. */
+  public boolean allows(Permission permission) {
+    try {
+      require(permission);
+      return true;
+    } catch (InvalidRequestException _) {
+      return false;
+    }
+  }
+
   public void require(Permission permission) throws InvalidRequestException {
     if (!role.has(permission)) {
       throw forbidden(

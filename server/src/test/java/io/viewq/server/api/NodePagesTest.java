@@ -14,6 +14,7 @@ import io.viewq.group.View;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.server.api.Backend.ReplicaState;
+import io.viewq.server.api.Backend.SeenView;
 import io.viewq.server.api.HttpSocket.Answer;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -55,7 +56,7 @@ class NodePagesTest {
   @Test
   void replicasShowTheirViewsAndWhatTheyWaitFor() throws Exception {
     node.backend.replicas.complete(
-        List.of(new ReplicaState(0, Status.STARTING, Checkpoint.ORIGIN), follower(4)));
+        List.of(new ReplicaState(0, Status.STARTING, Checkpoint.ORIGIN, List.of()), follower(4)));
     HttpSocket client = node.http();
     String follower =
         """
@@ -100,7 +101,7 @@ class NodePagesTest {
   void unknownPathsAndMethodsGetErrorsInTheUsualForm() throws Exception {
     HttpSocket client = node.http();
 
-    for (String path : List.of("/", "*", "/v1/zones", "/v1/zones/z/", "/v1/zones/z/tasks/a/b")) {
+    for (String path : List.of("/x", "*", "/v1/zones", "/v1/zones/z/", "/v1/zones/z/tasks/a/b")) {
       assertThat(client.get(path).error()).as(path).isEqualTo("404 not_found");
     }
     assertThat(client.get("/v1/zones/z/claim").error()).isEqualTo("405 method_not_allowed");
@@ -140,6 +141,7 @@ class NodePagesTest {
     return new ReplicaState(
         group,
         new Status(Status.Role.FOLLOWER, members.getLast(), true, true, 0, ""),
-        new Checkpoint(9, 9, 0, -1, List.of(new DeliveredView(view, 7, 0xab))));
+        new Checkpoint(9, 9, 0, -1, List.of(new DeliveredView(view, 7, 0xab))),
+        List.of(new SeenView(view, 1_000)));
   }
 }

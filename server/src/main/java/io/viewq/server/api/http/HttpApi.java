@@ -6,6 +6,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.server.api.Backend;
+import io.viewq.server.api.survey.Surveyor;
 import io.viewq.server.security.Gate;
 import io.viewq.server.security.Grant;
 import io.viewq.server.security.Permission;
@@ -25,9 +26,10 @@ public final class HttpApi {
   private final BrowserGuard guard;
   private final NodePages pages;
 
-  public HttpApi(InetSocketAddress address, Backend backend, PrometheusRegistry registry) {
+  public HttpApi(
+      InetSocketAddress address, Backend backend, PrometheusRegistry registry, Surveyor surveyor) {
     this.guard = new BrowserGuard(address);
-    this.pages = new NodePages(backend, registry);
+    this.pages = new NodePages(backend, registry, surveyor);
   }
 
   Route route(Received received, Gate gate) throws InvalidRequestException {
@@ -36,9 +38,10 @@ public final class HttpApi {
       return new Route.Done(Errors.of(ErrorCode.FORBIDDEN, objection));
     }
     Target target = Target.parse(received.head().uri());
-    Endpoint endpoint = findProbe(target.path());
+    Endpoint endpoint = findPublic(target.path());
     if (endpoint == null) {
-      endpoint = find(target.path(), gate.present(tokenOf(received)));
+      String token = tokenOf(received);
+      endpoint = find(target.path(), gate.present(token), token);
     }
     if (endpoint == null) {
       return new Route.Done(
@@ -51,16 +54,17 @@ public final class HttpApi {
     return endpoint.route(received, target);
   }
 
-  /** Finds the paths that need no token, since load balancers and supervisors have none. */
-  private @Nullable Endpoint findProbe(List<String> path) {
+  /** Finds the paths that need no token, since load balancers and new browsers have none. */
+  private @Nullable Endpoint findPublic(List<String> path) {
     return switch (path.size() == 1 ? path.getFirst() : "") {
       case "live" -> page(pages::live);
       case "ready" -> page(pages::ready);
-      default -> null;
+      default -> StaticFiles.find(path);
     };
   }
 
-  private @Nullable Endpoint find(List<String> path, Grant grant) throws InvalidRequestException {
+  private @Nullable Endpoint find(List<String> path, Grant grant, String token)
+      throws InvalidRequestException {
     if (isBelow(ZONES, path)) {
       String zone = path.get(ZONES.size());
       grant.requireZone(zone);
@@ -77,6 +81,9 @@ public final class HttpApi {
       case "v1/queues" -> ZoneRoutes.allQueues();
       case "v1/tasks" -> ZoneRoutes.allTasks();
       case "v1/cluster" -> page(pages::cluster);
+      case "v1/whoami" -> page(() -> NodePages.bearer(grant));
+      case "v1/overview" -> monitoring(grant, () -> pages.overview(token));
+      case "v1/node/report" -> monitoring(grant, pages::report);
       case "v1/node" -> monitoring(grant, pages::node);
       case "v1/node/recover" -> {
         grant.require(Permission.RECOVER);

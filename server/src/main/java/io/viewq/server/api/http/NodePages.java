@@ -16,14 +16,19 @@ import io.viewq.protocol.wire.GroupPlacement;
 import io.viewq.protocol.wire.NodeAddress;
 import io.viewq.server.api.Backend;
 import io.viewq.server.api.Backend.ReplicaState;
+import io.viewq.server.api.survey.Surveyor;
+import io.viewq.server.security.Grant;
+import io.viewq.server.security.Permission;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,9 +39,11 @@ final class NodePages {
 
   private final Backend backend;
   private final PrometheusRegistry registry;
+  private final Surveyor surveyor;
   private final PrometheusTextFormatWriter metricsWriter = PrometheusTextFormatWriter.create();
 
-  NodePages(Backend backend, PrometheusRegistry registry) {
+  NodePages(Backend backend, PrometheusRegistry registry, Surveyor surveyor) {
+    this.surveyor = surveyor;
     this.backend = backend;
     this.registry = registry;
   }
@@ -108,13 +115,35 @@ final class NodePages {
                                 + " GET /v1/cluster says which nodes have.")));
   }
 
+  CompletableFuture<Response> report() {
+    return inTime(surveyor.report(), Response::encoded);
+  }
+
+  CompletableFuture<Response> overview(String token) {
+    return inTime(surveyor.overview(token), Response::encoded);
+  }
+
+  static Response bearer(Grant grant) {
+    List<String> allowed =
+        Stream.of(Permission.values())
+            .filter(grant::allows)
+            .map(permission -> permission.name().toLowerCase(Locale.ROOT))
+            .toList();
+    return Response.ok(
+        json ->
+            json.put("name", grant.name())
+                .put("role", grant.role().toString())
+                .put("zone_prefix", grant.zonePrefix())
+                .strings("may", allowed));
+  }
+
   CompletableFuture<Response> recover() {
     return inTime(
         backend.recover(), groups -> Response.ok(json -> ownName(json).numbers("groups", groups)));
   }
 
   /** Renders on the common pool, so that a long page delays neither messages nor clients. */
-  private static <T> CompletableFuture<Response> inTime(
+  static <T> CompletableFuture<Response> inTime(
       CompletableFuture<T> facts, Function<T, Response> page) {
     return facts
         .thenApplyAsync(page)

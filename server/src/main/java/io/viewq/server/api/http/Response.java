@@ -22,6 +22,10 @@ record Response(HttpResponseStatus status, String headers, byte[] body) {
     return json(HttpResponseStatus.OK, members);
   }
 
+  static Response encoded(byte[] json) {
+    return new Response(HttpResponseStatus.OK, JSON, json);
+  }
+
   static void writeContinue(IntFunction<ByteBuf> output) {
     write(output, "HTTP/1.1 100 Continue\r\n\r\n");
   }

@@ -1,0 +1,88 @@
+// The answers that the dashboard reads. openapi.yaml explains their fields.
+
+interface Bearer {
+  name: string;
+  role: string;
+  zone_prefix: string;
+  may: string[];
+}
+
+interface Overview {
+  cluster_id: string;
+  node: string;
+  rates: Rates;
+  nodes: NodeHealth[];
+  groups: GroupHealth[];
+  events: ViewEvent[];
+}
+
+interface Rates {
+  requests: number;
+  refused: number;
+  median_wait_ms: number;
+  p99_wait_ms: number;
+}
+
+interface NodeHealth {
+  node: string;
+  address: string;
+  problem?: string;
+  rates?: Rates;
+  vitals?: {
+    ready: boolean;
+    stuck: boolean;
+    disk_low: boolean;
+    disk_free_bytes: number;
+    connections: number;
+  };
+}
+
+interface GroupHealth {
+  group: number;
+  state: "serving" | "waiting" | "unknown";
+  can_lose: number;
+  view: number;
+  sequencer?: string;
+  ready: string[];
+  not_ready: { node: string; reason: string }[];
+}
+
+interface ViewEvent {
+  at_ms: number;
+  cause: string;
+  reason: string;
+  groups: number[];
+}
+
+interface Queue {
+  zone: string;
+  queue: string;
+  paused: boolean;
+  ready: number;
+  delayed: number;
+  claimed: number;
+  overdue: number;
+  dead: number;
+  completed: number;
+}
+
+interface Task {
+  zone: string;
+  id: string;
+  queue: string;
+  state?: string;
+  attempt: number;
+  holder?: string;
+  lock?: string;
+  reason?: string;
+  payload?: unknown;
+  result?: unknown;
+}
+
+interface JSON {
+  parse(
+    text: string,
+    reviver: (key: string, value: unknown, at?: { source: string }) => unknown,
+  ): unknown;
+  rawJSON(text: string): unknown;
+}

@@ -1,0 +1,92 @@
+// Builds elements. A string always becomes a text node, so nobody's text can become markup.
+
+import { printable } from "./format.js";
+
+/** @typedef {Node | string | false | undefined} Child */
+/** @typedef {"good" | "fair" | "poor" | "bad" | ""} Tone */
+
+/**
+ * @template T
+ * @typedef {{title: string, cell: (row: T) => Child | Child[], isNumber?: boolean}} Column
+ */
+
+/**
+ * @template {keyof HTMLElementTagNameMap} K
+ * @param {K} tag
+ * @param {Partial<HTMLElementTagNameMap[NoInfer<K>]>} properties
+ * @param {Child[]} children
+ * @returns {HTMLElementTagNameMap[K]}
+ */
+export function el(tag, properties = {}, ...children) {
+  const element = Object.assign(document.createElement(tag), properties);
+  fill(element, ...children);
+  return element;
+}
+
+/** @param {Element} parent @param {Child[]} children */
+export function fill(parent, ...children) {
+  parent.replaceChildren(...children.map((child) => child || ""));
+}
+
+/** @param {string} id */
+export function byId(id) {
+  return /** @type {HTMLElement} */ (document.getElementById(id));
+}
+
+/** @param {string} id */
+export function inputById(id) {
+  return /** @type {HTMLInputElement} */ (byId(id));
+}
+
+/** @type {Map<string, string>} */
+const shown = new Map();
+
+/**
+ * Fills a panel unless it shows these facts already, so that refreshing keeps focus and selections.
+ * @param {string} id @param {unknown} facts @param {() => Child[]} render
+ */
+export function show(id, facts, render) {
+  const key = JSON.stringify(facts);
+  if (shown.get(id) !== key) {
+    shown.set(id, key);
+    fill(byId(id), ...render());
+  }
+}
+
+/**
+ * @template T
+ * @param {Column<T>[]} columns @param {T[]} rows
+ */
+export function table(columns, rows) {
+  const align = (/** @type {Column<T>} */ column) => ({
+    className: column.isNumber ? "number" : "",
+  });
+  const line = (/** @type {T} */ row) =>
+    el("tr", {}, ...columns.map((column) => el("td", align(column), ...[column.cell(row)].flat())));
+  return el(
+    "table",
+    {},
+    el(
+      "thead",
+      {},
+      el("tr", {}, ...columns.map((column) => el("th", align(column), column.title))),
+    ),
+    el("tbody", {}, ...rows.map(line)),
+  );
+}
+
+/** @param {Tone} tone @param {string} text */
+export function badge(tone, text) {
+  return el("span", { className: `badge ${tone}` }, text);
+}
+
+/** Shows a name that a user chose, which must not reorder or hide the text around it.
+ * @param {string | undefined} text */
+export function userText(text = "") {
+  return el("bdi", { className: "name", title: printable(text) }, printable(text));
+}
+
+/** @param {"empty" | "quiet" | "problem"} kind @param {Child[]} children */
+export function note(kind, ...children) {
+  return el("p", { className: kind }, ...children);
+}

@@ -1,0 +1,51 @@
+const WHOLE = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
+const ROUGH = new Intl.NumberFormat("en", { maximumSignificantDigits: 2 });
+
+/** @param {number} value */
+export function number(value) {
+  return (value < 10 ? ROUGH : WHOLE).format(value);
+}
+
+/** @param {number} count @param {string} noun */
+export function counted(count, noun) {
+  return `${number(count)} ${noun}${count === 1 ? "" : "s"}`;
+}
+
+/** Takes 0 for no requests at all. @param {number} millis */
+export function wait(millis) {
+  if (millis === 0) {
+    return "–";
+  }
+  return millis < 1000 ? `${number(millis)} ms` : `${number(millis / 1000)} s`;
+}
+
+/** @param {number} bytes */
+export function size(bytes) {
+  return bytes < 1e9 ? `${number(bytes / 1e6)} MB` : `${number(bytes / 1e9)} GB`;
+}
+
+/** Gives the date too, unless it is today's. @param {number} epochMillis */
+export function time(epochMillis) {
+  const date = new Date(epochMillis);
+  const clock = date.toLocaleTimeString("en-GB");
+  return date.toDateString() === new Date().toDateString()
+    ? clock
+    : `${date.toLocaleDateString("en-GB", { day: "numeric", month: "short" })} ${clock}`;
+}
+
+/** Writes ascending numbers as "0–3, 7". @param {number[]} numbers */
+export function ranges(numbers) {
+  const firsts = numbers.filter((value, index) => numbers[index - 1] !== value - 1);
+  const lasts = numbers.filter((value, index) => numbers[index + 1] !== value + 1);
+  return firsts
+    .map((first, run) => (first === lasts[run] ? first : `${first}–${lasts[run]}`))
+    .join(", ");
+}
+
+/** Spells out the characters that cannot be seen or that turn text round. @param {string} text */
+export function printable(text) {
+  return text.replace(
+    /[\p{Cc}\p{Bidi_Control}\u200b\ufeff]/gu,
+    (hidden) => `\\u${hidden.charCodeAt(0).toString(16).padStart(4, "0")}`,
+  );
+}

@@ -1,0 +1,82 @@
+import { get, messageOf } from "./api.js";
+import { byId, fill } from "./dom.js";
+import { time } from "./format.js";
+import { showGroups } from "./groups.js";
+import { showNodes } from "./nodes.js";
+import { poll } from "./poll.js";
+import { showRates } from "./rates.js";
+import { enableRelease } from "./release.js";
+import { enableSearch, searchAgain } from "./search.js";
+import { isSignedOut, signIn } from "./sign-in.js";
+import { showTimeline } from "./timeline.js";
+import { showVerdict, verdictOn } from "./verdict.js";
+import { refreshWork } from "./work.js";
+
+const CLUSTER_REST_MS = 2_000;
+const WORK_REST_MS = 5_000;
+// A look at the queues asks every group, so with more groups it is taken less often.
+const WORK_REST_PER_GROUP_MS = 40;
+
+const bearer = await signIn();
+let groupCount = 0;
+let seenAtMs = Date.now();
+let hurryWork = () => {};
+
+byId("board").hidden = false;
+enableSearch();
+if (bearer.may.includes("supervise")) {
+  enableRelease(() => {
+    hurryWork();
+    searchAgain();
+  });
+}
+if (bearer.may.includes("monitor")) {
+  poll(refreshCluster);
+} else {
+  for (const panel of document.querySelectorAll(".monitor")) {
+    panel.remove();
+  }
+  showVerdict({
+    tone: "",
+    headline: `A ${bearer.role}'s token does not show the nodes and groups`,
+    detail: "A read-only or a supervisor's token does.",
+  });
+}
+if (bearer.may.includes("search")) {
+  hurryWork = poll(async () => {
+    await refreshWork();
+    return Math.max(WORK_REST_MS, groupCount * WORK_REST_PER_GROUP_MS);
+  });
+} else {
+  byId("work").remove();
+}
+
+async function refreshCluster() {
+  try {
+    showCluster(await get("v1/overview"));
+    seenAtMs = Date.now();
+    byId("board").classList.remove("stale");
+  } catch (error) {
+    if (isSignedOut(error)) {
+      location.reload();
+    }
+    byId("board").classList.add("stale");
+    showVerdict({
+      tone: "bad",
+      headline: `No news from this node since ${time(seenAtMs)}`,
+      detail: `${messageOf(error)} The cluster may be well: every other node serves this page too.`,
+    });
+  }
+  return CLUSTER_REST_MS;
+}
+
+/** @param {Overview} overview */
+function showCluster(overview) {
+  groupCount = overview.groups.length;
+  fill(byId("origin"), `Cluster ${overview.cluster_id}, as seen from ${overview.node}`);
+  showVerdict(verdictOn(overview));
+  showRates(overview);
+  showNodes(overview);
+  showGroups(overview.groups);
+  showTimeline(overview.events);
+}

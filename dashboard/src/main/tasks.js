@@ -1,0 +1,24 @@
+import { badge, table, userText } from "./dom.js";
+import { releaseButton } from "./release.js";
+
+/** @type {Record<string, import("./dom.js").Tone>} */
+const TONES = { overdue: "poor", dead: "bad", completed: "good" };
+
+/**
+ * @template {Task} T
+ * @param {T[]} tasks @param {import("./dom.js").Column<T>[]} extraColumns
+ */
+export function taskTable(tasks, extraColumns = []) {
+  return table(
+    [
+      { title: "State", cell: ({ state = "held" }) => badge(TONES[state] ?? "", state) },
+      { title: "Zone", cell: ({ zone }) => userText(zone) },
+      { title: "Task", cell: ({ id }) => userText(id) },
+      { title: "Holder", cell: ({ holder }) => userText(holder) },
+      { title: "Lock", cell: ({ lock }) => userText(lock) },
+      ...extraColumns,
+      { title: "", isNumber: true, cell: releaseButton },
+    ],
+    tasks,
+  );
+}

@@ -1,0 +1,35 @@
+import { badge, el, note, show } from "./dom.js";
+import { counted, ranges, time } from "./format.js";
+
+/** @type {Record<string, import("./dom.js").Tone>} */
+const TONES = {
+  failover: "poor",
+  removed: "poor",
+  cold_start: "fair",
+  recovered: "bad",
+  joined: "good",
+  resumed: "good",
+  founded: "good",
+};
+
+/** @param {ViewEvent[]} events */
+export function showTimeline(events) {
+  show("timeline", [events, new Date().toDateString()], () =>
+    events.length > 0 ? events.map(render) : [note("empty", "None since these nodes started.")],
+  );
+}
+
+/** @param {ViewEvent} event */
+function render({ at_ms, cause, reason, groups }) {
+  const which =
+    groups.length === 1
+      ? `Group ${groups[0]}`
+      : `${counted(groups.length, "group")}: ${ranges(groups)}`;
+  return el(
+    "div",
+    { className: "event" },
+    el("time", { className: "quiet", title: new Date(at_ms).toISOString() }, time(at_ms)),
+    el("span", {}, badge(TONES[cause] ?? "", cause.replace("_", " ")), " ", reason),
+    el("small", { title: which }, which),
+  );
+}

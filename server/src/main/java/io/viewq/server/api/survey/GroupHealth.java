@@ -1,0 +1,72 @@
+package io.viewq.server.api.survey;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One group, by its replicas' reports.
+ *
+ * @param sequencer null unless it serves
+ * @param canLose how many more of its ready replicas may fail with the group still serving
+ */
+record GroupHealth(
+    int group,
+    State state,
+    int canLose,
+    long view,
+    @Nullable String sequencer,
+    List<String> ready,
+    List<Unready> notReady) {
+
+  enum State {
+    SERVING,
+    WAITING,
+    /** Some of its nodes have not been asked yet. */
+    UNKNOWN
+  }
+
+  record Unready(String node, String reason) {}
+
+  static GroupHealth of(int group, List<String> roster, Function<String, Finding> findings) {
+    List<String> ready = new ArrayList<>();
+    List<Unready> notReady = new ArrayList<>();
+    Report.Replica newest = null;
+    for (String node : roster) {
+      Finding finding = findings.apply(node);
+      Report.Replica replica = replicaIn(finding, group);
+      if (replica != null && replica.ready()) {
+        ready.add(node);
+        newest = newest == null || replica.view() > newest.view() ? replica : newest;
+      } else {
+        notReady.add(new Unready(node, whyNotReady(finding, replica)));
+      }
+    }
+    boolean isKnown = roster.stream().map(findings).noneMatch(Finding.Unasked.class::isInstance);
+    State state = newest == null ? State.WAITING : State.SERVING;
+    return new GroupHealth(
+        group,
+        isKnown ? state : State.UNKNOWN,
+        Math.max(0, ready.size() - (roster.size() / 2 + 1)),
+        newest == null ? 0 : newest.view(),
+        newest == null ? null : newest.sequencer(),
+        ready,
+        notReady);
+  }
+
+  private static Report.@Nullable Replica replicaIn(Finding finding, int group) {
+    return finding instanceof Finding.Reported(Report report, _)
+        ? report.replicas().stream().filter(held -> held.group() == group).findAny().orElse(null)
+        : null;
+  }
+
+  private static String whyNotReady(Finding finding, Report.@Nullable Replica replica) {
+    return switch (finding) {
+      case Finding.Unasked _ -> "not asked yet";
+      case Finding.Failed(String problem) -> problem;
+      case Finding.Reported _ ->
+          replica == null ? "has no replica yet" : "waiting for " + replica.waitingFor();
+    };
+  }
+}

@@ -1,0 +1,146 @@
+package io.viewq.server.api.survey;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.util.NetUtil;
+import io.viewq.group.NodeId;
+import io.viewq.protocol.wire.NodeAddress;
+import io.viewq.server.security.Tls;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request for another node's report. It has a connection of its own, so a node keeps none to
+ * the cluster at large. It carries the viewer's token, so it opens no door that was not open.
+ */
+final class Inquiry extends SimpleChannelInboundHandler<FullHttpResponse> {
+  private static final long PATIENCE_MILLIS = 1_500;
+  private static final int MAX_REPORT_BYTES = 4 << 20;
+
+  private final NodeAddress node;
+  private final String token;
+  private final @Nullable Tls tls;
+  private final CompletableFuture<Report> report = new CompletableFuture<>();
+
+  Inquiry(NodeAddress node, String token, @Nullable Tls tls) {
+    this.node = node;
+    this.token = token;
+    this.tls = tls;
+  }
+
+  CompletableFuture<Report> start(EventLoopGroup loop) {
+    ChannelFuture connecting =
+        new Bootstrap()
+            .group(loop)
+            .channel(EpollSocketChannel.class)
+            .handler(pipeline())
+            .connect(node.getHost(), node.getPort());
+    connecting.addListener(
+        outcome -> {
+          if (!outcome.isSuccess()) {
+            fail("cannot be connected to");
+          }
+        });
+    var _ = loop.schedule(() -> fail("does not answer"), PATIENCE_MILLIS, MILLISECONDS);
+    var _ = report.whenComplete((_, _) -> close(connecting.channel()));
+    return report;
+  }
+
+  private ChannelInitializer<Channel> pipeline() {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        if (tls != null) {
+          channel.pipeline().addLast(tls.dialPeer(channel.alloc()));
+        }
+        channel
+            .pipeline()
+            .addLast(
+                new HttpClientCodec(), new HttpObjectAggregator(MAX_REPORT_BYTES), Inquiry.this);
+      }
+    };
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    if (tls == null) {
+      send(context);
+    }
+  }
+
+  /** The token goes only to a certificate that is this node's. */
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (tls != null && event instanceof SslHandshakeCompletionEvent handshake) {
+      String objection =
+          handshake.isSuccess()
+              ? tls.objectionTo(context.channel(), new NodeId(node.getNumber()))
+              : Tls.describe(handshake.cause());
+      if (objection == null) {
+        send(context);
+      } else {
+        fail("fails at TLS: " + objection);
+      }
+    }
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response) {
+    if (response.status().equals(HttpResponseStatus.OK)) {
+      report.complete(
+          Json.MAPPER.readValue(ByteBufUtil.getBytes(response.content()), Report.class));
+    } else {
+      fail("answers " + response.status());
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    fail("closes the connection");
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    fail(cause instanceof IOException ? "closes the connection" : "sends no valid report");
+  }
+
+  private void send(ChannelHandlerContext context) {
+    FullHttpRequest request =
+        new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/v1/node/report");
+    request
+        .headers()
+        .set(HttpHeaderNames.HOST, NetUtil.toSocketAddressString(node.getHost(), node.getPort()));
+    if (tls != null) {
+      request.headers().set(HttpHeaderNames.AUTHORIZATION, "Bearer " + token);
+    }
+    var _ = context.writeAndFlush(request);
+  }
+
+  private static void close(Channel channel) {
+    var _ = channel.close();
+  }
+
+  private void fail(String problem) {
+    report.completeExceptionally(new IOException(problem));
+  }
+}

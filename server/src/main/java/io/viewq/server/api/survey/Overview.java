@@ -1,0 +1,81 @@
+package io.viewq.server.api.survey;
+
+import io.viewq.group.NodeId;
+import io.viewq.protocol.wire.ClusterMap;
+import io.viewq.protocol.wire.NodeAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The body of {@code GET /v1/overview}. */
+record Overview(
+    String clusterId,
+    String node,
+    Rates rates,
+    List<Node> nodes,
+    List<GroupHealth> groups,
+    List<Timeline.Event> events) {
+
+  /** Requests and refusals a second, and how long the requests took. */
+  record Rates(double requests, double refused, double medianWaitMs, double p99WaitMs) {
+    static Rates of(Traffic rates) {
+      return new Rates(
+          rounded(rates.requests()),
+          rounded(rates.refused()),
+          rounded(rates.waitMillis(0.5)),
+          rounded(rates.waitMillis(0.99)));
+    }
+
+    private static double rounded(double value) {
+      return Math.rint(value * 100) / 100;
+    }
+  }
+
+  /** A node has either vitals and rates, or a problem, or neither until it has been asked. */
+  record Node(
+      String node,
+      String address,
+      Report.@Nullable Vitals vitals,
+      @Nullable Rates rates,
+      @Nullable String problem) {}
+
+  static Overview of(ClusterMap map, Map<String, Finding> known) {
+    Function<String, Finding> findings = node -> known.getOrDefault(node, new Finding.Unasked());
+    List<Finding.Reported> reported =
+        known.values().stream()
+            .filter(Finding.Reported.class::isInstance)
+            .map(Finding.Reported.class::cast)
+            .toList();
+    return new Overview(
+        map.getClusterId(),
+        nameOf(map.getNode()),
+        Rates.of(
+            reported.stream().map(Finding.Reported::rates).reduce(Traffic.NONE, Traffic::plus)),
+        map.getNodesList().stream().map(node -> node(node, findings)).toList(),
+        IntStream.range(0, map.getGroupsCount())
+            .mapToObj(group -> GroupHealth.of(group, rosterOf(map, group), findings))
+            .toList(),
+        Timeline.of(reported.stream().flatMap(found -> found.report().changes().stream())));
+  }
+
+  static String nameOf(int node) {
+    return new NodeId(node).toString();
+  }
+
+  private static List<String> rosterOf(ClusterMap map, int group) {
+    return map.getGroups(group).getReplicasList().stream().sorted().map(Overview::nameOf).toList();
+  }
+
+  private static Node node(NodeAddress node, Function<String, Finding> findings) {
+    String name = nameOf(node.getNumber());
+    String address = node.getHost() + ":" + node.getPort();
+    return switch (findings.apply(name)) {
+      case Finding.Unasked _ -> new Node(name, address, null, null, null);
+      case Finding.Failed(String problem) -> new Node(name, address, null, null, problem);
+      case Finding.Reported(Report report, Traffic rates) ->
+          new Node(name, address, report.vitals(), Rates.of(rates), null);
+    };
+  }
+}

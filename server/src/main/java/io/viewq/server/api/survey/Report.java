@@ -1,0 +1,30 @@
+package io.viewq.server.api.survey;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one node says of itself to a survey.
+ *
+ * @param clockMs the node's monotonic clock, for turning two reports' totals into rates
+ * @param changes the newest view changes that it has seen since it started
+ */
+record Report(
+    String clusterId,
+    String node,
+    long clockMs,
+    Vitals vitals,
+    Traffic traffic,
+    List<Replica> replicas,
+    List<Change> changes) {
+
+  record Vitals(
+      boolean ready, boolean stuck, boolean diskLow, long diskFreeBytes, long connections) {}
+
+  /** One replica. It has a view from when it has delivered one. */
+  record Replica(
+      int group, boolean ready, long view, @Nullable String sequencer, String waitingFor) {}
+
+  /** A view, and when this node delivered it by its own wall clock. */
+  record Change(int group, long view, long atMs, String cause, String reason) {}
+}

@@ -1,0 +1,116 @@
+package io.viewq.server.api.survey;
+
+import static java.util.Comparator.comparingLong;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBucket;
+import io.prometheus.metrics.model.snapshots.DataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
+import io.viewq.group.NodeId;
+import io.viewq.group.View;
+import io.viewq.protocol.wire.ClusterMap;
+import io.viewq.server.api.Backend;
+import io.viewq.server.api.Backend.ReplicaState;
+import io.viewq.server.api.Backend.SeenView;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** Makes this node's report, from its replicas and its metrics. */
+final class Reporter {
+  private static final int MAX_CHANGES = 512;
+  private static final double MAX_WAIT_MILLIS = 120_000;
+
+  /** Pings, the dashboard's own searches and malformed requests say nothing of devices' work. */
+  private static final Set<String> IGNORED_VERBS = Set.of("describe_cluster", "search", "unknown");
+
+  private static final Set<String> REFUSALS =
+      Set.of("overloaded", "no_quorum", "disk_full", "outcome_unknown");
+
+  private final Backend backend;
+  private final PrometheusRegistry registry;
+
+  Reporter(Backend backend, PrometheusRegistry registry) {
+    this.backend = backend;
+    this.registry = registry;
+  }
+
+  CompletableFuture<Report> report() {
+    return backend.replicas().thenApplyAsync(this::reportOn);
+  }
+
+  private Report reportOn(List<ReplicaState> replicas) {
+    ClusterMap map = backend.clusterMap();
+    return new Report(
+        map.getClusterId(),
+        new NodeId(map.getNode()).toString(),
+        NANOSECONDS.toMillis(System.nanoTime()),
+        new Report.Vitals(
+            backend.isReady(),
+            gauge("viewq_stuck") != 0,
+            gauge("viewq_disk_low") != 0,
+            gauge("viewq_disk_free_bytes"),
+            gauge("viewq_client_connections")),
+        points("viewq_request_duration_seconds", HistogramDataPointSnapshot.class)
+            .filter(series -> !IGNORED_VERBS.contains(series.getLabels().get("verb")))
+            .map(Reporter::trafficOf)
+            .reduce(Traffic.NONE, Traffic::plus),
+        replicas.stream().map(Reporter::replicaOf).toList(),
+        replicas.stream()
+            .flatMap(replica -> replica.recent().stream().map(seen -> changeOf(replica, seen)))
+            .sorted(comparingLong(Report.Change::atMs).reversed())
+            .limit(MAX_CHANGES)
+            .toList());
+  }
+
+  private long gauge(String name) {
+    return (long)
+        points(name, GaugeDataPointSnapshot.class)
+            .mapToDouble(GaugeDataPointSnapshot::getValue)
+            .sum();
+  }
+
+  private <T extends DataPointSnapshot> Stream<T> points(String name, Class<T> type) {
+    return registry.scrape(name::equals).stream()
+        .flatMap(metric -> metric.getDataPoints().stream())
+        .map(type::cast);
+  }
+
+  private static Traffic trafficOf(HistogramDataPointSnapshot series) {
+    double count = (double) series.getCount();
+    boolean choseToWait = "waiting_claim".equals(series.getLabels().get("verb"));
+    return new Traffic(
+        count,
+        REFUSALS.contains(series.getLabels().get("outcome")) ? count : 0,
+        choseToWait
+            ? List.of()
+            : series.getClassicBuckets().stream().map(Reporter::bucketOf).toList());
+  }
+
+  private static Traffic.Bucket bucketOf(ClassicHistogramBucket bucket) {
+    // The last bound is infinite, which JSON cannot say.
+    return new Traffic.Bucket(
+        Math.min(bucket.getUpperBound() * 1e3, MAX_WAIT_MILLIS), (double) bucket.getCount());
+  }
+
+  private static Report.Replica replicaOf(ReplicaState replica) {
+    Optional<View> view = replica.delivered().view();
+    return new Report.Replica(
+        replica.group(),
+        replica.status().ready(),
+        view.map(View::id).orElse(0L),
+        view.map(last -> last.sequencer().toString()).orElse(null),
+        replica.status().waitingFor());
+  }
+
+  private static Report.Change changeOf(ReplicaState replica, SeenView seen) {
+    View view = seen.view();
+    String cause = view.cause().name().toLowerCase(Locale.ROOT);
+    return new Report.Change(replica.group(), view.id(), seen.wallMillis(), cause, view.reason());
+  }
+}

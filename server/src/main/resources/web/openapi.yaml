@@ -1,0 +1,1055 @@
+openapi: 3.1.0
+info:
+  title: viewq
+  version: 0.1.0
+  summary: A replicated task-dispatch service.
+  description: |
+    Any node answers any request. Open a session, and give each write the header
+    `Idempotency-Key: SESSION:SEQ`, counting SEQ up from 1. After a lost connection or a 429, 503,
+    504 or 507, send the same request again, to any node: it is applied once, and for the retry
+    window every copy gets the first answer. Never send an undecided write under a new ID.
+
+    Requests refuse unknown fields, and take `null` for an absent one unless it is a payload or a
+    result. Answers may gain fields. Payloads keep their digits, so parse them with care.
+  license: { name: Apache 2.0, identifier: Apache-2.0 }
+servers:
+  - url: /
+security:
+  - token: []
+  - {}
+tags:
+  - { name: Sessions }
+  - { name: Writes, description: Each is applied exactly once. }
+  - { name: Reads, description: Linearizable on every node. }
+  - { name: Inspection, description: "Answered by the node itself, also without a quorum." }
+
+paths:
+  /v1/zones/{zone}/sessions:
+    post:
+      tags: [Sessions]
+      operationId: openSession
+      summary: Open a session, superseding the worker's earlier one in this zone
+      parameters:
+        - $ref: "#/components/parameters/Zone"
+        - name: Idempotency-Key
+          in: header
+          description: Any text. The same worker and key get the same session again.
+          schema: { type: string }
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                worker: { $ref: "#/components/schemas/Name", description: Made up if absent. }
+            example: { worker: robot-12 }
+      responses:
+        "200":
+          description: The session, and what its worker holds.
+          content:
+            application/json:
+              schema:
+                allOf:
+                  - $ref: "#/components/schemas/Written"
+                  - $ref: "#/components/schemas/Holdings"
+                required: [session]
+                properties:
+                  session: { type: string }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/zones/{zone}/resolve:
+    post:
+      tags: [Sessions]
+      operationId: resolve
+      summary: Tell whether an operation happened, and rule it out if it has not
+      parameters: &write
+        - $ref: "#/components/parameters/Zone"
+        - $ref: "#/components/parameters/OperationId"
+      requestBody: { $ref: "#/components/requestBodies/Empty" }
+      responses:
+        "200":
+          description: If it is `done`, the original answer's status and body.
+          content:
+            application/json:
+              schema:
+                allOf: [$ref: "#/components/schemas/Written"]
+                required: [outcome]
+                properties:
+                  outcome: { enum: [done, aborted] }
+                  status: { type: integer }
+                  result: { type: object }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/zones/{zone}/enqueue:
+    post:
+      tags: [Writes]
+      operationId: enqueue
+      summary: Add tasks to a queue, all in one step
+      parameters: *write
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [queue, tasks]
+              properties:
+                queue: { $ref: "#/components/schemas/Name" }
+                tasks:
+                  type: array
+                  minItems: 1
+                  maxItems: 1000
+                  items: { $ref: "#/components/schemas/NewTask" }
+            example: { queue: pick, tasks: [{ id: order-1, payload: { bin: A-17 } }] }
+      responses:
+        "200":
+          description: One entry for each task. An id that is taken changes nothing.
+          content:
+            application/json:
+              schema:
+                allOf: [$ref: "#/components/schemas/Written"]
+                required: [tasks]
+                properties:
+                  tasks:
+                    type: array
+                    items:
+                      type: object
+                      required: [id, created]
+                      properties:
+                        id: { type: string }
+                        created: { type: boolean }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/zones/{zone}/claim:
+    post:
+      tags: [Writes]
+      operationId: claim
+      summary: Take tasks from queues, or one scanned task
+      parameters: *write
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              oneOf:
+                - title: QueueClaim
+                  type: object
+                  additionalProperties: false
+                  required: [queues]
+                  properties:
+                    queues: { $ref: "#/components/schemas/QueueNames" }
+                    max: { $ref: "#/components/schemas/Max" }
+                    lease_ms: { $ref: "#/components/schemas/Lease" }
+                    wait_ms: { $ref: "#/components/schemas/Wait" }
+                - title: ScannedClaim
+                  type: object
+                  additionalProperties: false
+                  required: [task]
+                  properties:
+                    task: { $ref: "#/components/schemas/TaskId" }
+                    lease_ms: { $ref: "#/components/schemas/Lease" }
+            example: { queues: [pick] }
+      responses:
+        "200":
+          description: The tasks, which may be none.
+          content:
+            application/json:
+              schema:
+                allOf:
+                  - $ref: "#/components/schemas/Written"
+                  - $ref: "#/components/schemas/Claimed"
+                required: [tasks]
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/zones/{zone}/complete:
+    post:
+      tags: [Writes]
+      operationId: complete
+      summary: Finish a held task, and perhaps claim the next in the same step
+      parameters: *write
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [task, token]
+              properties:
+                task: { $ref: "#/components/schemas/TaskId" }
+                token: { $ref: "#/components/schemas/Token" }
+                result: { $ref: "#/components/schemas/Payload" }
+                next:
+                  type: object
+                  additionalProperties: false
+                  required: [queues]
+                  properties:
+                    queues: { $ref: "#/components/schemas/QueueNames" }
+                    max: { $ref: "#/components/schemas/Max" }
+                    lease_ms: { $ref: "#/components/schemas/Lease" }
+            example: { task: order-1, token: 7, result: { picked: 2 }, next: { queues: [pick] } }
+      responses:
+        "200":
+          description: It has `tasks` if the request had `next`.
+          content:
+            application/json:
+              schema:
+                allOf:
+                  - $ref: "#/components/schemas/Changed"
+                  - $ref: "#/components/schemas/Claimed"
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/zones/{zone}/requeue:
+    post:
+      tags: [Writes]
+      operationId: requeue
+      summary: Give a held task back
+      parameters: *write
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [task, token]
+              properties:
+                task: { $ref: "#/components/schemas/TaskId" }
+                token: { $ref: "#/components/schemas/Token" }
+                delay_ms: { $ref: "#/components/schemas/Delay" }
+                priority: { $ref: "#/components/schemas/Priority" }
+                reason: { $ref: "#/components/schemas/Reason" }
+            example: { task: order-1, token: 7, reason: aisle blocked }
+      responses:
+        "200": { $ref: "#/components/responses/Changed" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/zones/{zone}/extend:
+    post:
+      tags: [Writes]
+      operationId: extend
+      summary: Start a held task's lease again from now
+      parameters: *write
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [task, token]
+              properties:
+                task: { $ref: "#/components/schemas/TaskId" }
+                token: { $ref: "#/components/schemas/Token" }
+                lease_ms: { $ref: "#/components/schemas/Lease" }
+            example: { task: order-1, token: 7 }
+      responses:
+        "200": { $ref: "#/components/responses/Marked" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/zones/{zone}/cancel:
+    post:
+      tags: [Writes]
+      operationId: cancel
+      summary: Cancel a task that nobody holds, or ask its holder to stop
+      parameters: *write
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [task]
+              properties:
+                task: { $ref: "#/components/schemas/TaskId" }
+            example: { task: order-1 }
+      responses:
+        "200": { $ref: "#/components/responses/Marked" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/zones/{zone}/release:
+    post:
+      tags: [Writes]
+      operationId: release
+      summary: Take a task from its holder, or revive a dead one
+      parameters: *write
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [task]
+              properties:
+                task: { $ref: "#/components/schemas/TaskId" }
+                reason: { $ref: "#/components/schemas/Reason" }
+            example: { task: order-1, reason: robot towed away }
+      responses:
+        "200": { $ref: "#/components/responses/Changed" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/zones/{zone}/update:
+    post:
+      tags: [Writes]
+      operationId: update
+      summary: Change a ready or delayed task's priority or queue
+      parameters: *write
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [task]
+              properties:
+                task: { $ref: "#/components/schemas/TaskId" }
+                priority: { $ref: "#/components/schemas/Priority" }
+                queue: { $ref: "#/components/schemas/Name" }
+            example: { task: order-1, priority: -1 }
+      responses:
+        "200": { $ref: "#/components/responses/Changed" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/zones/{zone}/configure:
+    post:
+      tags: [Writes]
+      operationId: configure
+      summary: Change the named settings of a queue
+      parameters: *write
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [queue]
+              properties: &settings
+                queue: { $ref: "#/components/schemas/Name" }
+                paused: { type: boolean, description: A paused queue gives out nothing. }
+                lease_ms: { $ref: "#/components/schemas/Lease" }
+                max_attempts:
+                  description: A task that is requeued after so many claims is dead.
+                  type: integer
+                  minimum: 1
+                  maximum: 2147483647
+                on_overdue:
+                  description: Whether a task stays with its holder when the lease runs out.
+                  enum: [hold, requeue]
+            example: { queue: forklift, lease_ms: 600000 }
+      responses:
+        "200":
+          description: All of the queue's settings.
+          content:
+            application/json:
+              schema:
+                allOf:
+                  - $ref: "#/components/schemas/Written"
+                  - $ref: "#/components/schemas/Settings"
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/zones/{zone}/tasks/{id}:
+    get:
+      tags: [Reads]
+      operationId: getTask
+      summary: Read a task
+      parameters:
+        - $ref: "#/components/parameters/Zone"
+        - { name: id, in: path, required: true, schema: { $ref: "#/components/schemas/TaskId" } }
+      responses:
+        "200":
+          description: The task.
+          content:
+            application/json:
+              schema:
+                allOf: [$ref: "#/components/schemas/Ordered", $ref: "#/components/schemas/Task"]
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/zones/{zone}/queues:
+    get:
+      tags: [Reads]
+      operationId: listQueues
+      summary: Read a zone's queues
+      parameters: [$ref: "#/components/parameters/Zone"]
+      responses:
+        "200":
+          description: Their counts and settings.
+          content:
+            application/json:
+              schema:
+                allOf: [$ref: "#/components/schemas/Ordered"]
+                required: [queues]
+                properties:
+                  queues: { type: array, items: { $ref: "#/components/schemas/Queue" } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/zones/{zone}/queues/{queue}:
+    get:
+      tags: [Reads]
+      operationId: getQueue
+      summary: Read a queue
+      parameters: [$ref: "#/components/parameters/Zone", $ref: "#/components/parameters/Queue"]
+      responses:
+        "200":
+          description: Its counts and settings. An unused queue has zeros.
+          content:
+            application/json:
+              schema:
+                allOf: [$ref: "#/components/schemas/Ordered", $ref: "#/components/schemas/Queue"]
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/zones/{zone}/queues/{queue}/tasks:
+    get:
+      tags: [Reads]
+      operationId: listTasks
+      summary: List a queue's tasks in one unfinished state
+      parameters:
+        - $ref: "#/components/parameters/Zone"
+        - $ref: "#/components/parameters/Queue"
+        - name: state
+          in: query
+          required: true
+          schema: { enum: [ready, delayed, claimed, overdue, dead] }
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/After"
+      responses:
+        "200":
+          description: One page. Ready tasks come in claim order.
+          content:
+            application/json:
+              schema:
+                allOf: [$ref: "#/components/schemas/Ordered"]
+                required: [tasks]
+                properties:
+                  tasks: { type: array, items: { $ref: "#/components/schemas/Task" } }
+                  next: { $ref: "#/components/schemas/Next" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/zones/{zone}/workers/{worker}:
+    get:
+      tags: [Reads]
+      operationId: getWorker
+      summary: Read what a worker holds
+      parameters:
+        - $ref: "#/components/parameters/Zone"
+        - { name: worker, in: path, required: true, schema: { $ref: "#/components/schemas/Name" } }
+      responses:
+        "200":
+          description: Its claims.
+          content:
+            application/json:
+              schema:
+                allOf: [$ref: "#/components/schemas/Ordered", $ref: "#/components/schemas/Holdings"]
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/zones/{zone}/locks/{lock}:
+    get:
+      tags: [Reads]
+      operationId: getLock
+      summary: Find a lock's holder
+      parameters:
+        - $ref: "#/components/parameters/Zone"
+        - { name: lock, in: path, required: true, schema: { $ref: "#/components/schemas/Name" } }
+      responses:
+        "200":
+          description: A free lock has no `holder` and no `task`.
+          content:
+            application/json:
+              schema:
+                allOf: [$ref: "#/components/schemas/Ordered"]
+                required: [lock]
+                properties:
+                  lock: { type: string }
+                  holder: { type: string }
+                  task: { $ref: "#/components/schemas/Task" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/queues:
+    get:
+      tags: [Reads]
+      operationId: searchQueues
+      summary: List queues across zones
+      parameters:
+        - $ref: "#/components/parameters/ZonePrefix"
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/After"
+      responses:
+        "200":
+          description: One page, which may be short or empty and still have a `next`.
+          content:
+            application/json:
+              schema:
+                allOf: [$ref: "#/components/schemas/Swept"]
+                required: [queues]
+                properties:
+                  queues:
+                    type: array
+                    items:
+                      allOf: [$ref: "#/components/schemas/InZone", $ref: "#/components/schemas/Queue"]
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/tasks:
+    get:
+      tags: [Reads]
+      operationId: searchTasks
+      summary: List overdue or dead tasks across zones, without their payloads
+      parameters:
+        - { name: state, in: query, required: true, schema: { enum: [overdue, dead] } }
+        - $ref: "#/components/parameters/ZonePrefix"
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/After"
+      responses:
+        "200":
+          description: One page, which may be short or empty and still have a `next`.
+          content:
+            application/json:
+              schema:
+                allOf: [$ref: "#/components/schemas/Swept"]
+                required: [tasks]
+                properties:
+                  tasks:
+                    type: array
+                    items:
+                      allOf: [$ref: "#/components/schemas/InZone", $ref: "#/components/schemas/Task"]
+        default: { $ref: "#/components/responses/Error" }
+
+  /live:
+    get:
+      tags: [Inspection]
+      operationId: live
+      summary: Tell whether the node runs
+      security: []
+      responses:
+        "200":
+          description: It does.
+          content:
+            application/json:
+              schema: { type: object, required: [live], properties: { live: { const: true } } }
+
+  /ready:
+    get:
+      tags: [Inspection]
+      operationId: ready
+      summary: Tell whether each of the node's replicas is a caught-up voter
+      security: []
+      responses:
+        "200":
+          description: Each is.
+          content:
+            application/json:
+              schema: { type: object, required: [ready], properties: { ready: { const: true } } }
+        "503": { $ref: "#/components/responses/Error" }
+
+  /metrics:
+    get:
+      tags: [Inspection]
+      operationId: metrics
+      summary: Read the node's metrics
+      responses:
+        "200":
+          description: Prometheus text.
+          content: { text/plain: { schema: { type: string } } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /openapi.yaml:
+    get:
+      tags: [Inspection]
+      operationId: openapi
+      summary: Read this file
+      security: []
+      responses:
+        "200":
+          description: This file.
+          content: { application/yaml: { schema: { type: string } } }
+
+  /v1/whoami:
+    get:
+      tags: [Inspection]
+      operationId: whoami
+      summary: Tell what the token allows
+      responses:
+        "200":
+          description: In a cluster without tokens, everyone is an admin.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [name, role, zone_prefix, may]
+                properties:
+                  name: { type: string }
+                  role: { enum: [device, producer, supervisor, admin, read-only] }
+                  zone_prefix: { type: string }
+                  may:
+                    description: Permissions, such as `monitor`, `search` and `supervise`.
+                    type: array
+                    items: { type: string }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/zones/{zone}:
+    get:
+      tags: [Inspection]
+      operationId: getZone
+      summary: Find a zone's group and its nodes
+      parameters: [$ref: "#/components/parameters/Zone"]
+      responses:
+        "200":
+          description: Its placement.
+          content:
+            application/json:
+              schema:
+                allOf: [$ref: "#/components/schemas/InZone", $ref: "#/components/schemas/Placement"]
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/cluster:
+    get:
+      tags: [Inspection]
+      operationId: getCluster
+      summary: Read the cluster's map
+      responses:
+        "200":
+          description: The nodes, and the placement of groups.
+          content:
+            application/json:
+              schema:
+                allOf: [$ref: "#/components/schemas/Speaker"]
+                required: [retry_window_ms, nodes, groups]
+                properties:
+                  retry_window_ms: { $ref: "#/components/schemas/Count" }
+                  nodes:
+                    type: array
+                    items:
+                      type: object
+                      required: [node, host, port]
+                      properties:
+                        node: { type: string }
+                        host: { type: string }
+                        port: { type: integer }
+                  groups: { type: array, items: { $ref: "#/components/schemas/Placement" } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/overview:
+    get:
+      tags: [Inspection]
+      operationId: getOverview
+      summary: Survey the cluster, as the dashboard does
+      description: The node asks up to 100 nodes for their reports, at most once in 1.5 seconds.
+      responses:
+        "200":
+          description: What the node has found so far.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Overview" } } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/node:
+    get:
+      tags: [Inspection]
+      operationId: getNode
+      summary: Read the state of the node's replicas
+      responses:
+        "200":
+          description: One entry for each.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [node, groups]
+                properties:
+                  node: { type: string }
+                  groups: { type: array, items: { $ref: "#/components/schemas/Replica" } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/node/groups/{group}:
+    get:
+      tags: [Inspection]
+      operationId: getReplica
+      summary: Read one replica's state and its last 100 views
+      parameters: [{ name: group, in: path, required: true, schema: { type: integer } }]
+      responses:
+        "200":
+          description: The views come oldest first.
+          content:
+            application/json:
+              schema:
+                allOf: [$ref: "#/components/schemas/Replica"]
+                required: [views]
+                properties:
+                  views:
+                    type: array
+                    items:
+                      allOf: [$ref: "#/components/schemas/View", $ref: "#/components/schemas/Ordered"]
+                      required: [reason, digest]
+                      properties:
+                        reason: { type: string }
+                        digest: { type: string }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/node/report:
+    get:
+      tags: [Inspection]
+      operationId: getReport
+      summary: Answer another node's survey
+      responses:
+        "200":
+          description: For nodes only. Other programs should read `/v1/overview` or `/metrics`.
+          content: { application/json: { schema: { type: object } } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/node/recover:
+    post:
+      tags: [Inspection]
+      operationId: recover
+      summary: Vouch for the disks of the groups that are waiting here, which can lose data
+      requestBody: { $ref: "#/components/requestBodies/Empty" }
+      responses:
+        "200":
+          description: The groups that were waiting.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [node, groups]
+                properties:
+                  node: { type: string }
+                  groups: { $ref: "#/components/schemas/Groups" }
+        default: { $ref: "#/components/responses/Error" }
+
+components:
+  securitySchemes:
+    token:
+      description: From `viewq token`. A cluster on loopback, or one made with `--insecure`, needs none.
+      type: http
+      scheme: bearer
+      bearerFormat: JWT
+
+  parameters:
+    Zone: { name: zone, in: path, required: true, schema: { $ref: "#/components/schemas/Name" } }
+    Queue: { name: queue, in: path, required: true, schema: { $ref: "#/components/schemas/Name" } }
+    OperationId:
+      name: Idempotency-Key
+      in: header
+      required: true
+      description: The operation's ID, `SESSION:SEQ`.
+      schema: { type: string, pattern: '^"?.+:[0-9]+"?$' }
+    ZonePrefix:
+      name: zone_prefix
+      in: query
+      description: Only zones whose names begin with this. A token sees only its own.
+      schema: { type: string }
+    Limit:
+      name: limit
+      in: query
+      schema: { type: integer, minimum: 1, maximum: 1000, default: 100 }
+    After:
+      name: after
+      in: query
+      description: The `next` of the previous page.
+      schema: { type: string }
+
+  requestBodies:
+    Empty:
+      content:
+        application/json:
+          schema: { type: object, additionalProperties: false, properties: {} }
+          example: {}
+
+  responses:
+    Changed:
+      description: The task's new state.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Changed" } } }
+    Marked:
+      description: The task's state, and whether its holder has been asked to stop.
+      content:
+        application/json:
+          schema:
+            allOf: [$ref: "#/components/schemas/Changed"]
+            required: [cancel_requested]
+            properties:
+              cancel_requested: { type: boolean }
+    Error:
+      description: |
+        | status | code | what the client knows |
+        |---|---|---|
+        | 404 | `task_not_found` | The final result. Nothing changed. |
+        | 409 | `stale_token`, `task_unavailable` | The final result. Nothing changed. |
+        | 409 | `operation_aborted` | It was resolved as aborted. |
+        | 400 | `invalid_request` | Not applied, and the ID is not used up. |
+        | 401 | `unauthenticated` | The same. |
+        | 403 | `forbidden` | The same. |
+        | 404 | `not_found` | The same: a wrong path. |
+        | 405 | `method_not_allowed` | The same. |
+        | 408 | `request_timeout` | The same: the request arrived too slowly. |
+        | 413 | `too_large` | The same. |
+        | 422 | `operation_mismatch` | The ID belongs to a different operation. Not applied. |
+        | 410 | `session_superseded` | Not applied, and it never will be. |
+        | 410 | `operation_expired`, `session_expired` | Too late to tell. Look the task up. |
+        | 429 | `overloaded` | This copy will never be applied. Send the same ID again. |
+        | 503 | `no_quorum`, `not_ready` | The same. |
+        | 507 | `disk_full` | The same. |
+        | 504 | `outcome_unknown` | It may yet be applied. Send the same ID again. |
+      headers:
+        Retry-After:
+          description: Seconds to wait, with every 429, 503 and 507.
+          schema: { type: integer }
+      content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
+
+  schemas:
+    Name:
+      description: Case-sensitive, up to 200 bytes of UTF-8, without control characters.
+      type: string
+      minLength: 1
+      maxLength: 200
+    TaskId:
+      description: A name, or the id of a `reply_to` task, which has a control character.
+      type: string
+      minLength: 1
+    QueueNames:
+      description: The first that has tasks is used first.
+      type: array
+      minItems: 1
+      maxItems: 32
+      items: { $ref: "#/components/schemas/Name" }
+    Payload: { description: "Any JSON, up to 256 KiB and 64 levels deep." }
+    Reason: { type: string, maxLength: 4096, description: Up to 4 KiB. }
+    Token: { type: integer, format: int64, description: Comes with the claim. }
+    Max: { type: integer, minimum: 1, maximum: 1000, default: 1 }
+    Wait:
+      description: How long to wait for the first task.
+      type: integer
+      minimum: 0
+      maximum: 60000
+      default: 0
+    Priority:
+      description: The lowest goes first.
+      type: integer
+      format: int64
+      minimum: -9007199254740991
+      maximum: 9007199254740991
+    Delay: { type: integer, format: int64, minimum: 0, maximum: 9007199254740991 }
+    Lease: { type: integer, format: int64, minimum: 1, maximum: 9007199254740991 }
+    Count: { type: integer, format: int64, minimum: 0 }
+    Next: { type: string, description: Pass it as `after`. The last page has none. }
+    Nodes: { type: array, items: { type: string, examples: [n1] } }
+    Groups: { type: array, items: { type: integer } }
+    State: { enum: [ready, delayed, claimed, overdue, dead, completed, cancelled] }
+    Cause:
+      enum:
+        [failover, handover, cold_start, full_roster, recovered, founded, resumed, joined, removed]
+
+    NewTask:
+      type: object
+      additionalProperties: false
+      required: [payload]
+      properties:
+        id: { $ref: "#/components/schemas/Name", description: Made up if absent. }
+        payload: { $ref: "#/components/schemas/Payload" }
+        priority: { $ref: "#/components/schemas/Priority" }
+        delay_ms: { $ref: "#/components/schemas/Delay" }
+        lock:
+          $ref: "#/components/schemas/Name"
+          description: Of a zone's tasks with one lock, at most one is held at a time.
+        reply_to:
+          $ref: "#/components/schemas/Name"
+          description: The queue that gets `{task, state, worker?, result?}` for its outcome.
+
+    Ordered:
+      type: object
+      required: [position]
+      properties:
+        position: { $ref: "#/components/schemas/Count", description: A place in the group's order. }
+    Written:
+      allOf: [$ref: "#/components/schemas/Ordered"]
+      properties:
+        replayed: { const: true, description: This is the answer to an earlier copy. }
+    Changed:
+      allOf: [$ref: "#/components/schemas/Written"]
+      required: [state]
+      properties:
+        state: { $ref: "#/components/schemas/State" }
+    Claimed:
+      type: object
+      properties:
+        tasks: { type: array, items: { $ref: "#/components/schemas/Claim" } }
+        revoked:
+          description: In a replay, the tasks that the worker no longer holds. Skip them.
+          type: array
+          items: { type: string }
+    Claim:
+      type: object
+      required: [id, queue, payload, priority, attempt, token, lease_ms]
+      properties:
+        id: { type: string }
+        queue: { type: string }
+        payload: { $ref: "#/components/schemas/Payload" }
+        priority: { $ref: "#/components/schemas/Priority" }
+        attempt: { type: integer, minimum: 1 }
+        token: { $ref: "#/components/schemas/Token" }
+        lease_ms: { $ref: "#/components/schemas/Count", description: "In `held`, what remains." }
+        lock: { type: string }
+    Holdings:
+      type: object
+      required: [worker, held]
+      properties:
+        worker: { type: string }
+        held: { type: array, items: { $ref: "#/components/schemas/Claim" } }
+        held_truncated: { const: true, description: "`held` ends at 100,000 tasks or 16 MiB." }
+    Task:
+      type: object
+      required: [id, queue, state, priority, attempt, cancel_requested]
+      properties:
+        id: { type: string }
+        queue: { type: string }
+        state: { $ref: "#/components/schemas/State" }
+        priority: { $ref: "#/components/schemas/Priority" }
+        attempt: { type: integer, minimum: 0 }
+        cancel_requested: { type: boolean }
+        payload: { $ref: "#/components/schemas/Payload", description: Absent once it has finished. }
+        lock: { type: string }
+        holder: { type: string }
+        result: { $ref: "#/components/schemas/Payload" }
+        reason: { type: string, description: That of the last `requeue` or `release`. }
+    Settings:
+      type: object
+      required: [queue, paused, lease_ms, max_attempts, on_overdue]
+      properties: *settings
+    Queue:
+      allOf: [$ref: "#/components/schemas/Settings"]
+      required: [ready, delayed, claimed, overdue, dead, completed, cancelled]
+      properties:
+        ready: { $ref: "#/components/schemas/Count" }
+        delayed: { $ref: "#/components/schemas/Count" }
+        claimed: { $ref: "#/components/schemas/Count" }
+        overdue: { $ref: "#/components/schemas/Count" }
+        dead: { $ref: "#/components/schemas/Count" }
+        completed: { $ref: "#/components/schemas/Count", description: Since its creation. }
+        cancelled: { $ref: "#/components/schemas/Count", description: Since its creation. }
+    InZone:
+      type: object
+      required: [zone]
+      properties:
+        zone: { type: string }
+    Swept:
+      type: object
+      required: [unavailable_groups]
+      properties:
+        unavailable_groups:
+          $ref: "#/components/schemas/Groups"
+          description: Those that this page passed over for lack of a quorum.
+        next: { $ref: "#/components/schemas/Next" }
+
+    Error:
+      type: object
+      required: [error]
+      properties:
+        error:
+          type: object
+          required: [code, message]
+          properties:
+            code: { type: string }
+            message: { type: string, description: The cause and what to do. }
+            state: { $ref: "#/components/schemas/State" }
+            holder: { type: string }
+        position: { $ref: "#/components/schemas/Count" }
+        replayed: { const: true }
+
+    Speaker:
+      type: object
+      required: [cluster_id, node]
+      properties:
+        cluster_id: { type: string }
+        node: { type: string, description: The node that answers. }
+    Placement:
+      type: object
+      required: [group, replicas]
+      properties:
+        group: { type: integer }
+        replicas: { $ref: "#/components/schemas/Nodes" }
+        sequencer: { type: string, description: As far as this node knows. }
+    View:
+      type: object
+      required: [id, members, sequencer, cause]
+      properties:
+        id: { $ref: "#/components/schemas/Count" }
+        members: { $ref: "#/components/schemas/Nodes" }
+        sequencer: { type: string }
+        cause: { $ref: "#/components/schemas/Cause" }
+    Replica:
+      type: object
+      required: [group, role, view, delivered, digest, ready]
+      properties:
+        group: { type: integer }
+        role: { enum: [sequencer, follower, joining] }
+        view:
+          description: The last one delivered.
+          oneOf: [$ref: "#/components/schemas/View", type: "null"]
+        delivered: { $ref: "#/components/schemas/Count" }
+        digest: { type: string, description: A running hash of all that was delivered. }
+        ready: { type: boolean }
+        waiting_for: { type: string }
+
+    Overview:
+      allOf: [$ref: "#/components/schemas/Speaker"]
+      required: [rates, nodes, groups, events]
+      properties:
+        rates: { $ref: "#/components/schemas/Rates" }
+        nodes: { type: array, items: { $ref: "#/components/schemas/NodeHealth" } }
+        groups: { type: array, items: { $ref: "#/components/schemas/GroupHealth" } }
+        events:
+          description: View changes with one reason within 5 seconds; the last 100, newest first.
+          type: array
+          items:
+            type: object
+            required: [at_ms, cause, reason, groups]
+            properties:
+              at_ms: { $ref: "#/components/schemas/Count", description: Since 1970. }
+              cause: { $ref: "#/components/schemas/Cause" }
+              reason: { type: string }
+              groups: { $ref: "#/components/schemas/Groups" }
+    Rates:
+      description: Since the survey's previous round. Waits are 0 if there were no requests.
+      type: object
+      required: [requests, refused, median_wait_ms, p99_wait_ms]
+      properties:
+        requests: { type: number, description: A second. }
+        refused: { type: number, description: "Those that got 429, 503, 504 or 507." }
+        median_wait_ms: { type: number }
+        p99_wait_ms: { type: number }
+    NodeHealth:
+      description: Until it has been asked, a node has neither `vitals` nor a `problem`.
+      type: object
+      required: [node, address]
+      properties:
+        node: { type: string }
+        address: { type: string }
+        problem: { type: string, description: Why it gave no report. }
+        rates: { $ref: "#/components/schemas/Rates" }
+        vitals:
+          type: object
+          required: [ready, stuck, disk_low, disk_free_bytes, connections]
+          properties:
+            ready: { type: boolean }
+            stuck: { type: boolean }
+            disk_low: { type: boolean }
+            disk_free_bytes: { $ref: "#/components/schemas/Count" }
+            connections: { $ref: "#/components/schemas/Count" }
+    GroupHealth:
+      type: object
+      required: [group, state, can_lose, view, ready, not_ready]
+      properties:
+        group: { type: integer }
+        state: { enum: [serving, waiting, unknown] }
+        can_lose: { type: integer, description: How many more of its ready replicas may fail. }
+        view: { $ref: "#/components/schemas/Count", description: 0 unless it serves. }
+        sequencer: { type: string }
+        ready: { $ref: "#/components/schemas/Nodes" }
+        not_ready:
+          type: array
+          items:
+            type: object
+            required: [node, reason]
+            properties:
+              node: { type: string }
+              reason: { type: string }

@@ -1,0 +1,150 @@
+package io.viewq.server.api.survey;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.protocol.wire.ClusterMap;
+import io.viewq.protocol.wire.GroupPlacement;
+import io.viewq.protocol.wire.NodeAddress;
+import io.viewq.server.api.survey.GroupHealth.State;
+import io.viewq.server.api.survey.GroupHealth.Unready;
+import io.viewq.server.api.survey.Report.Change;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class SurveyTest {
+  private final Survey survey = new Survey(this::ask, () -> this.nowMillis);
+  private final List<Integer> asked = new ArrayList<>();
+  private final Set<Integer> down = new HashSet<>();
+  private ClusterMap map = ring(5, 1);
+  private String answeringCluster = "c1";
+  private boolean replicasAreReady = true;
+  private long nowMillis;
+  private long requests;
+
+  @Test
+  void eachFailureLeavesAGroupOneFewerToTake() {
+    assertThat(nextRound().groups().getFirst().canLose()).isEqualTo(2);
+
+    down.add(2);
+    GroupHealth group = nextRound().groups().getFirst();
+    assertThat(group.canLose()).isEqualTo(1);
+    assertThat(group.notReady()).containsExactly(new Unready("n2", "does not answer"));
+
+    down.addAll(Set.of(3, 4));
+    replicasAreReady = false;
+    group = nextRound().groups().getFirst();
+    assertThat(group.state()).isEqualTo(State.WAITING);
+    assertThat(group.sequencer()).isNull();
+    assertThat(group.notReady()).contains(new Unready("n1", "waiting for a majority"));
+  }
+
+  @Test
+  void viewersShareARound() {
+    nextRound();
+    nowMillis += Survey.ROUND_MILLIS - 1;
+
+    survey.overview(map, "").join();
+
+    assertThat(asked).containsExactly(1, 2, 3, 4, 5);
+  }
+
+  @Test
+  void aLargeClusterIsAskedInTurnsAndForgottenAfterAPause() {
+    map = ring(1_000, 640);
+    assertThat(nextRound().groups()).extracting(GroupHealth::state).contains(State.UNKNOWN);
+    assertThat(asked).hasSize(Survey.NODES_PER_ROUND);
+
+    Overview tenth = Stream.generate(this::nextRound).limit(9).toList().getLast();
+    assertThat(asked).hasSize(1_000).doesNotHaveDuplicates();
+    assertThat(tenth.groups()).extracting(GroupHealth::state).containsOnly(State.SERVING);
+
+    nowMillis += Survey.FORGET_MILLIS;
+    assertThat(nextRound().nodes())
+        .filteredOn(node -> node.vitals() != null)
+        .hasSize(Survey.NODES_PER_ROUND);
+  }
+
+  @Test
+  void ratesComeFromTwoReportsOfOneProcess() {
+    requests = 1_000;
+    assertThat(nextRound().rates().requests()).isZero();
+
+    requests += 300;
+    assertThat(nextRound().rates()).isEqualTo(new Overview.Rates(1_000, 0, 15, 19.9));
+
+    requests = 10;
+    assertThat(nextRound().rates().requests()).isZero();
+  }
+
+  @Test
+  void anotherClustersNodeIsNotTakenForOurs() {
+    answeringCluster = "c2";
+
+    assertThat(nextRound().nodes())
+        .extracting(Overview.Node::problem)
+        .containsOnly("another node answers at its address");
+  }
+
+  @Test
+  void viewsWithOneReasonBecomeOneEventAtTheFirstSighting() {
+    List<Timeline.Event> events =
+        Timeline.of(
+            Stream.of(
+                new Change(0, 7, 90_000, "failover", "n2 is silent"),
+                new Change(0, 7, 1_000, "failover", "n2 is silent"),
+                new Change(3, 5, 1_200, "failover", "n2 is silent"),
+                new Change(3, 6, 1_300, "removed", "n2 is removed"),
+                new Change(3, 9, 60_000, "failover", "n2 is silent")));
+
+    assertThat(events)
+        .map(event -> event.atMs() + " " + event.cause() + " " + event.groups())
+        .containsExactly("60000 failover [3]", "1300 removed [3]", "1000 failover [0, 3]");
+  }
+
+  private Overview nextRound() {
+    nowMillis += Survey.ROUND_MILLIS;
+    return Json.MAPPER.readValue(survey.overview(map, "").join(), Overview.class);
+  }
+
+  private CompletableFuture<Report> ask(NodeAddress node, String token) {
+    int number = node.getNumber();
+    asked.add(number);
+    if (down.contains(number)) {
+      return CompletableFuture.failedFuture(new IOException("does not answer"));
+    }
+    double total = (double) requests;
+    return CompletableFuture.completedFuture(
+        new Report(
+            answeringCluster,
+            "n" + number,
+            nowMillis,
+            new Report.Vitals(replicasAreReady, false, false, 0, 0),
+            new Traffic(
+                total, 0, List.of(new Traffic.Bucket(10, 0), new Traffic.Bucket(20, total))),
+            IntStream.range(0, map.getGroupsCount())
+                .filter(group -> map.getGroups(group).getReplicasList().contains(number))
+                .mapToObj(
+                    group -> new Report.Replica(group, replicasAreReady, 1, "n1", "a majority"))
+                .toList(),
+            List.of()));
+  }
+
+  private static ClusterMap ring(int nodes, int groups) {
+    ClusterMap.Builder map = ClusterMap.newBuilder().setClusterId("c1").setNode(1);
+    IntStream.rangeClosed(1, nodes)
+        .forEach(n -> map.addNodes(NodeAddress.newBuilder().setNumber(n)));
+    for (int group = 0; group < groups; group++) {
+      int first = group * nodes / groups;
+      List<Integer> roster = IntStream.range(0, 5).mapToObj(i -> (first + i) % nodes + 1).toList();
+      map.addGroups(GroupPlacement.newBuilder().addAllReplicas(roster));
+    }
+    return map.build();
+  }
+}
