@@ -107,6 +107,11 @@ public final class Dispatcher implements Application {
     service.setDiskLow(diskLow);
   }
 
+  /** Sets whether enqueues are refused to leave room in the log for a replica to catch up. */
+  public void setLogCrowded(boolean logCrowded) {
+    service.setLogCrowded(logCrowded);
+  }
+
   /** Replaces {@link DispatchConfig#cacheBytes}. Unwritten rows beyond it go to the store. */
   public void setCacheBytes(long cacheBytes) {
     state.setCacheBytes(cacheBytes);
@@ -133,11 +138,19 @@ public final class Dispatcher implements Application {
   }
 
   @Override
+  public boolean canTake(ByteBuffer message) {
+    return LogMessage.isInKnownFormat(message);
+  }
+
+  @Override
   public void deliver(Delivery delivery) {
     advanceTo(delivery.after());
     List<ByteBuffer> messages = delivery.messages();
     for (int i = 0; i < messages.size(); i++) {
       LogMessage message = LogMessage.decode(messages.get(i));
+      if (message == null) {
+        continue; // Every replica skips it, and its position.
+      }
       Outcome outcome = state.apply(message, delivery.positionOf(i));
       if (delivery.local()) {
         service.delivered(message.tag(), outcome);

@@ -1,10 +1,13 @@
 package io.viewq.dispatch;
 
 import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Write;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What dispatchers multicast. Its format is a version byte, a kind byte, the tag, the fingerprint
@@ -32,13 +35,13 @@ record LogMessage(Kind kind, long tag, long fingerprint, Request request) {
       this.code = (byte) code;
     }
 
-    private static Kind of(byte code) {
+    private static @Nullable Kind of(byte code) {
       for (Kind kind : ALL) {
         if (kind.code == code) {
           return kind;
         }
       }
-      throw new IllegalArgumentException("a log message is of the unknown kind " + code);
+      return null;
     }
   }
 
@@ -58,11 +61,15 @@ record LogMessage(Kind kind, long tag, long fingerprint, Request request) {
     return bytes;
   }
 
+  static boolean isInKnownFormat(ByteBuffer message) {
+    return message.hasRemaining() && message.get(message.position()) == VERSION;
+  }
+
   /**
-   * Reads a message, and leaves the buffer as it is. One that cannot be read must stop the replica,
-   * since skipping it would set this replica apart from those that can.
+   * Reads a message, and leaves the buffer as it is. A malformed one gives null, on every replica
+   * alike. One in another format must stop the replica, since others may be able to read it.
    */
-  static LogMessage decode(ByteBuffer message) {
+  static @Nullable LogMessage decode(ByteBuffer message) {
     ByteBuffer in = message.slice();
     byte version = in.get();
     if (version != VERSION) {
@@ -70,10 +77,21 @@ record LogMessage(Kind kind, long tag, long fingerprint, Request request) {
           "a log message has format version %d, and this program reads only version %d"
               .formatted(version, VERSION));
     }
-    try {
-      return new LogMessage(Kind.of(in.get()), in.getLong(), in.getLong(), Request.parseFrom(in));
-    } catch (IOException e) {
-      throw new IllegalArgumentException("a log message holds no request", e);
+    Kind kind = message.remaining() < HEADER_BYTES ? null : Kind.of(in.get());
+    if (kind == null) {
+      return null;
     }
+    try {
+      LogMessage decoded = new LogMessage(kind, in.getLong(), in.getLong(), Request.parseFrom(in));
+      return kind == Kind.TIMER || isOrdered(decoded.request) ? decoded : null;
+    } catch (InvalidProtocolBufferException _) {
+      return null;
+    }
+  }
+
+  private static boolean isOrdered(Request request) {
+    return request.getWrite().getCommandCase() != Write.CommandCase.COMMAND_NOT_SET
+        || request.hasResolve()
+        || request.hasOpenSession();
   }
 }

@@ -28,6 +28,12 @@ final class Refusals {
           100,
           ErrorCode.OVERLOADED,
           "This node has too many requests under way in the zone's group. Retry the same ID soon.");
+  static final Reply LOG_CROWDED =
+      Replies.retryAfter(
+          200,
+          ErrorCode.OVERLOADED,
+          "Enqueues are slowed while a replica catches up. Retry the same ID soon.");
+
   static final Reply NO_QUORUM =
       Replies.retryAfter(
           200,

@@ -32,6 +32,7 @@ final class Service {
   private final Queue<Call> pending = new ArrayDeque<>();
 
   private boolean diskLow;
+  private boolean logCrowded;
   private long nextPurgeMillis = Long.MIN_VALUE;
 
   Service(
@@ -54,6 +55,10 @@ final class Service {
     this.diskLow = diskLow;
   }
 
+  void setLogCrowded(boolean logCrowded) {
+    this.logCrowded = logCrowded;
+  }
+
   void submit(ValidRequest request, Caller caller) {
 
     if (standing.isOut()) {
@@ -63,6 +68,8 @@ final class Service {
       caller.reply(Refusals.OVERLOADED);
     } else if (diskLow && addsTasks(request.request())) {
       caller.reply(Refusals.DISK_FULL);
+    } else if (logCrowded && addsTasks(request.request())) {
+      caller.reply(Refusals.LOG_CROWDED);
     } else {
       pending.add(new Call(request, caller, admission, clock.monotonicMillis()));
     }

@@ -1,5 +1,6 @@
 package io.viewq.group;
 
+import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -12,6 +13,15 @@ import java.util.concurrent.CompletableFuture;
 public interface Application {
   /** Delivers messages that a majority holds on disk. Follow up with {@link Group#applied}. */
   void deliver(Delivery delivery);
+
+  /**
+   * Says whether {@link #deliver} could take a message that another member sent. The sequencer
+   * orders none that it could not. It is asked on the replica's thread, and must not look at the
+   * state or move the buffer.
+   */
+  default boolean canTake(ByteBuffer message) {
+    return true;
+  }
 
   /** Delivers a view. Follow up with {@link Group#applied}. */
   void viewChanged(View view, Checkpoint after);

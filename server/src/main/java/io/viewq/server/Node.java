@@ -99,7 +99,9 @@ public final class Node implements AutoCloseable {
     closers.push(ordering::close);
 
     Owner owner = new Owner(config.cluster().name(), config.self());
-    NodeStorage storage = NodeStorage.open(new StorageConfig(data, owner), clock, ordering, failed);
+    NodeStorage storage =
+        NodeStorage.open(
+            new StorageConfig(data, owner, Sizing.logBytes()), clock, ordering, failed);
     closers.push(storage::close);
     LOG.info(
         "{} has its data in {} ({}: {})",

@@ -94,6 +94,10 @@ final class NodeMetrics {
         () -> log.oldestWaitMillis() / 1e3);
     counter("viewq_log_syncs_total", "Batches synced to the log.", log::syncs);
     gauge("viewq_disk_free_bytes", "Free space on the data disk.", storage::freeBytes);
+    gauge(
+        "viewq_log_crowded",
+        "1 while enqueues are slowed so that a replica can catch up.",
+        () -> flag(storage.directory().log().isCrowded()));
     gauge("viewq_disk_low", "1 while space is short.", () -> flag(storage.isDiskLow()));
   }
 

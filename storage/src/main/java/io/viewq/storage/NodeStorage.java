@@ -8,7 +8,6 @@ import io.viewq.storage.identity.MappedWitness;
 import io.viewq.storage.identity.ProcessLock;
 import io.viewq.storage.identity.Witness;
 import io.viewq.storage.log.LogHost;
-import io.viewq.storage.log.LogLimits;
 import io.viewq.storage.store.RocksStores;
 import java.io.Closeable;
 import java.io.IOException;
@@ -78,7 +77,7 @@ public final class NodeStorage implements AutoCloseable {
                 witness,
                 state,
                 new SecureRandom(),
-                LogLimits.forDisk(disk.totalBytes()),
+                config.logLimits(disk.totalBytes()),
                 host));
     space = own(new SpaceWatch(disk, directory.log()));
     threads.start("space-watch", 1).execute(space::run);

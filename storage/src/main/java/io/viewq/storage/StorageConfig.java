@@ -1,20 +1,37 @@
 package io.viewq.storage;
 
 import io.viewq.storage.identity.Owner;
+import io.viewq.storage.log.LogLimits;
 import java.nio.file.Path;
+import java.util.OptionalLong;
 
 /**
  * What an operator decides about a node's storage.
  *
  * @param memoryBytes the store's budget outside the heap, whatever it holds
  * @param transferBytesPerSecond shared by all the snapshots that the node is sending
+ * @param logBytes the log's soft budget, if it is not to follow from the disk's size
  */
 public record StorageConfig(
-    Path directory, Owner owner, long memoryBytes, long transferBytesPerSecond) {
+    Path directory,
+    Owner owner,
+    long memoryBytes,
+    long transferBytesPerSecond,
+    OptionalLong logBytes) {
   public static final long DEFAULT_MEMORY_BYTES = 512L << 20;
   public static final long DEFAULT_TRANSFER_BYTES_PER_SECOND = 128L << 20;
 
   public StorageConfig(Path directory, Owner owner) {
-    this(directory, owner, DEFAULT_MEMORY_BYTES, DEFAULT_TRANSFER_BYTES_PER_SECOND);
+    this(directory, owner, OptionalLong.empty());
+  }
+
+  public StorageConfig(Path directory, Owner owner, OptionalLong logBytes) {
+    this(directory, owner, DEFAULT_MEMORY_BYTES, DEFAULT_TRANSFER_BYTES_PER_SECOND, logBytes);
+  }
+
+  LogLimits logLimits(long diskBytes) {
+    return logBytes.isPresent()
+        ? LogLimits.forDisk(diskBytes, logBytes.getAsLong())
+        : LogLimits.forDisk(diskBytes);
   }
 }

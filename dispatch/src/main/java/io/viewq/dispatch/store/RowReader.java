@@ -1,13 +1,16 @@
 package io.viewq.dispatch.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.viewq.group.Invariant;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Reads what {@link RowWriter} wrote, with the methods of the same names, in the same order. */
+/**
+ * Reads what {@link RowWriter} wrote, with the methods of the same names, in the same order. Rows
+ * are behind checksums, so a malformed one is a bug, and gives an {@link Invariant.Violation}.
+ */
 public final class RowReader {
   private final byte[] bytes;
   private int offset;
@@ -18,17 +21,39 @@ public final class RowReader {
 
   public long unsigned() {
     long value = 0;
-    for (int shift = 0; ; shift += 7) {
+    for (int shift = 0; shift < Long.SIZE && hasMore(); shift += 7) {
       byte b = bytes[offset++];
       value |= (b & 0x7FL) << shift;
       if (b >= 0) {
         return value;
       }
     }
+    throw malformed("a number does not end");
   }
 
   public int unsignedInt() {
-    return Math.toIntExact(unsigned());
+    return upTo(Integer.MAX_VALUE);
+  }
+
+  /** Reads a number from 0 to {@code max}. Whatever sizes an allocation must have a bound. */
+  public int upTo(int max) {
+    long value = unsigned();
+    if (value < 0 || value > max) {
+      throw malformed("a number is out of range");
+    }
+    return (int) value;
+  }
+
+  public int remaining() {
+    return bytes.length - offset;
+  }
+
+  /** Returns a field that must be there. */
+  public static <T> T present(@Nullable T field) {
+    if (field == null) {
+      throw malformed("a field is missing");
+    }
+    return field;
   }
 
   public long signed() {
@@ -41,7 +66,7 @@ public final class RowReader {
   }
 
   public String text() {
-    return requireNonNull(optionalText());
+    return present(optionalText());
   }
 
   public @Nullable String optionalText() {
@@ -50,7 +75,7 @@ public final class RowReader {
   }
 
   public ByteString bytes() {
-    return requireNonNull(optionalBytes());
+    return present(optionalBytes());
   }
 
   public @Nullable ByteString optionalBytes() {
@@ -72,8 +97,15 @@ public final class RowReader {
   }
 
   private int advance(int length) {
+    if (length > remaining()) {
+      throw malformed("a field runs past the end");
+    }
     int start = offset;
     offset += length;
     return start;
+  }
+
+  private static Invariant.Violation malformed(String problem) {
+    return new Invariant.Violation("a stored row is malformed: " + problem);
   }
 }

@@ -1,7 +1,5 @@
 package io.viewq.dispatch.tasks;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.protobuf.ByteString;
 import io.viewq.dispatch.store.Changes;
 import io.viewq.dispatch.store.EncodedRows;
@@ -111,7 +109,7 @@ final class FinishedTasks {
 
   private static TaskInfo decode(String zone, String id, RowReader in) {
     Task task = new Task(zone, id, in.text());
-    task.state = requireNonNull(TaskState.forNumber(in.unsignedInt()));
+    task.state = RowReader.present(TaskState.forNumber(in.unsignedInt()));
     task.priority = in.signed();
     task.attempt = in.unsignedInt();
     task.cancelRequested = in.flag();

@@ -145,7 +145,7 @@ final class IndexPage {
 
     @Override
     public IndexPage read(Key pageKey, RowReader in) {
-      IndexPage page = new IndexPage(in.flag(), in.unsignedInt());
+      IndexPage page = new IndexPage(in.flag(), Math.max(1, in.upTo(in.remaining())));
       IndexEntry previous = ORIGIN;
       while (in.hasMore()) {
         Rank base = previous.rank();
@@ -154,8 +154,9 @@ final class IndexPage {
                 base.queue() + in.signed(),
                 base.value() + in.signed(),
                 base.ticket() + in.signed());
-        byte[] key = Arrays.copyOf(previous.target().bytes(), in.unsignedInt());
-        int shared = in.unsignedInt();
+        byte[] before = previous.target().bytes();
+        byte[] key = Arrays.copyOf(before, in.upTo(before.length + in.remaining()));
+        int shared = in.upTo(key.length);
         in.raw(key, shared, key.length - shared);
         previous = new IndexEntry(rank, Key.wrap(key));
         page.insert(page.size(), previous);

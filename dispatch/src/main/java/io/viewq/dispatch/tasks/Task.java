@@ -1,7 +1,5 @@
 package io.viewq.dispatch.tasks;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.protobuf.ByteString;
 import io.viewq.dispatch.store.Key;
 import io.viewq.dispatch.store.RowCodec;
@@ -113,7 +111,7 @@ final class Task {
     public Task read(Key key, RowReader in) {
       Key.Reader names = key.fields();
       Task task = new Task(names.text(), names.text(), in.text());
-      task.state = requireNonNull(TaskState.forNumber(in.unsignedInt()));
+      task.state = RowReader.present(TaskState.forNumber(in.unsignedInt()));
       task.priority = in.signed();
       task.attempt = in.unsignedInt();
       task.cancelRequested = in.flag();

@@ -1,6 +1,7 @@
 package io.viewq.fleet.cluster;
 
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -30,7 +31,14 @@ public record Launcher(List<String> command, Map<String, String> environment) {
    * ZGC zeroes all of the initial heap before any code runs.
    */
   public Launcher shortLived() {
-    return new Launcher(command, Map.of("JDK_JAVA_OPTIONS", "-XX:TieredStopAtLevel=1 -Xms128m"));
+    return withJavaOptions("-XX:TieredStopAtLevel=1 -Xms128m");
+  }
+
+  /** Returns a launcher that also gives the JVM these options. */
+  public Launcher withJavaOptions(String options) {
+    Map<String, String> changed = new HashMap<>(environment);
+    changed.merge("JDK_JAVA_OPTIONS", options, (earlier, added) -> earlier + " " + added);
+    return new Launcher(command, changed);
   }
 
   public ProcessBuilder viewq(String... arguments) {

@@ -1,5 +1,7 @@
 package io.viewq.fleet.faults;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.viewq.fleet.FleetException;
 import io.viewq.fleet.cluster.Directories;
 import io.viewq.fleet.cluster.Launcher;
@@ -28,6 +30,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One run, which leaves its record, and a local cluster's files, in a directory. */
@@ -36,6 +39,10 @@ public final class FaultRun {
   public static final String RECORD = "record.bin";
 
   private static final int NODES = 5;
+
+  /** The log holds only the last few seconds, so that most absences end in a state transfer. */
+  private static final String SHORT_LOG = "-Dviewq.logKiB=512";
+
   private static final Duration RECOVERY_LIMIT = Duration.ofMinutes(2);
   private static final Duration AGREEMENT_LIMIT = Duration.ofSeconds(20);
 
@@ -85,7 +92,8 @@ public final class FaultRun {
         new ClusterConfig(id, nodes, groups, NODES, retryWindow, Duration.ofDays(1), protection));
     Setup setup = new Setup(groups, NODES, retryWindow.toMillis());
     Path images = Files.createDirectory(directory.resolve("images"));
-    try (LocalCluster cluster = LocalCluster.open(Launcher.current().shortLived(), home);
+    Launcher launcher = Launcher.current().shortLived().withJavaOptions(SHORT_LOG);
+    try (LocalCluster cluster = LocalCluster.open(launcher, home);
         Recorder recorder = new Recorder(directory.resolve(RECORD), setup)) {
       Saboteur saboteur = new Saboteur(cluster.nodes(), network, images, recorder);
       try {
@@ -102,6 +110,7 @@ public final class FaultRun {
                     () -> watcher.awaitReady(RECOVERY_LIMIT, saboteur::requireNoneFailed));
               }
             });
+        say(recorder, "the nodes installed " + countSnapshots(cluster) + " snapshots");
       } finally {
         for (LocalNode node : cluster.nodes()) {
           if (node.isRunning()) {
@@ -112,6 +121,17 @@ public final class FaultRun {
         Directories.delete(images);
       }
     }
+  }
+
+  private static long countSnapshots(LocalCluster cluster) throws IOException {
+    long count = 0;
+    for (LocalNode node : cluster.nodes()) {
+      // A kill can cut a character in two, and this encoding minds nothing.
+      try (Stream<String> lines = Files.lines(node.log(), ISO_8859_1)) {
+        count += lines.filter(line -> line.contains(" installed a snapshot ")).count();
+      }
+    }
+    return count;
   }
 
   private void record(

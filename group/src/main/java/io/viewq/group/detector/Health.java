@@ -5,7 +5,8 @@ package io.viewq.group.detector;
  *
  * @param stuck its disk, or a thread that orders or applies, has work and makes no progress
  * @param diskLow it is short of disk space
+ * @param logCrowded its log is running out of room for what a replica needs to catch up
  */
-public record Health(boolean stuck, boolean diskLow) {
-  public static final Health GOOD = new Health(false, false);
+public record Health(boolean stuck, boolean diskLow, boolean logCrowded) {
+  public static final Health GOOD = new Health(false, false, false);
 }

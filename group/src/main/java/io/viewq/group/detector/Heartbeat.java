@@ -17,7 +17,11 @@ public record Heartbeat(
   public static final int BYTES = 3 * Long.BYTES + 1;
 
   public byte[] encode() {
-    int flags = (hearsYou ? 1 : 0) | (health.stuck() ? 2 : 0) | (health.diskLow() ? 4 : 0);
+    int flags =
+        (hearsYou ? 1 : 0)
+            | (health.stuck() ? 2 : 0)
+            | (health.diskLow() ? 4 : 0)
+            | (health.logCrowded() ? 8 : 0);
     return ByteBuffer.allocate(BYTES)
         .putLong(process)
         .putLong(sentMillis)
@@ -32,7 +36,7 @@ public record Heartbeat(
     long sentMillis = bytes.getLong();
     long echoMillis = bytes.getLong();
     int flags = bytes.get();
-    Health health = new Health((flags & 2) != 0, (flags & 4) != 0);
+    Health health = new Health((flags & 2) != 0, (flags & 4) != 0, (flags & 8) != 0);
     return new Heartbeat(process, sentMillis, echoMillis, (flags & 1) != 0, health);
   }
 }

@@ -5,6 +5,7 @@ import io.viewq.group.Encoder;
 import io.viewq.group.NodeId;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Consecutive messages from one sender. The protocol orders, resends and delivers whole bundles, so
@@ -22,6 +23,10 @@ public record Bundle(NodeId node, long sender, long number, ByteBuffer packed) {
   public List<ByteBuffer> messages() {
     Decoder in = new Decoder(packed);
     return in.end(in.list(Decoder::slice));
+  }
+
+  public boolean allMatch(Predicate<ByteBuffer> test) {
+    return messages().stream().allMatch(test);
   }
 
   public int size() {

@@ -51,6 +51,7 @@ public final class Replica implements Group {
   public static final int TICK_MILLIS = 10;
 
   private final Local local;
+  private final Application application;
   private final Outbox outbox;
   private final Barriers barriers;
   private final Deliverer deliverer;
@@ -71,6 +72,7 @@ public final class Replica implements Group {
   public Replica(
       GroupConfig config, Environment environment, Application application, Checkpoint saved) {
     local = Local.recover(config, environment, saved);
+    this.application = application;
     crossCheck = new CrossCheck(local);
     outbox = new Outbox(local);
     barriers = new Barriers(local, application);
@@ -126,6 +128,7 @@ public final class Replica implements Group {
       case Message.NeedsSnapshot needs -> allegiance.onNeedsSnapshot(needs);
       case Message.BarrierReply reply -> barriers.onReply(reply);
       case Message.Attestation attestation -> crossCheck.onAttestation(from, attestation);
+      case Message.Submit submit when !submit.bundle().allMatch(application::canTake) -> {}
       case Message.Chunk chunk -> receiver.onChunk(chunk);
       case Message.ChunkRequest request when !receiver.isCommitting() ->
           donor.onRequest(from, request);

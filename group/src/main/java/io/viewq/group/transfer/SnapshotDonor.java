@@ -1,13 +1,16 @@
 package io.viewq.group.transfer;
 
+import static java.util.Comparator.comparingLong;
+
 import io.viewq.group.Application;
 import io.viewq.group.NodeId;
 import io.viewq.group.Snapshot;
 import io.viewq.group.local.Local;
 import io.viewq.group.message.Message.Chunk;
 import io.viewq.group.message.Message.ChunkRequest;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,9 +20,15 @@ import org.jspecify.annotations.Nullable;
 public final class SnapshotDonor {
   private static final long IDLE_MILLIS = 10_000;
 
+  /**
+   * A receiver wants only one. But a first request may be a late copy from a transfer that it has
+   * given up, which must not end the present one. Beyond these, the idlest is closed.
+   */
+  private static final int MAX_DONATIONS_PER_RECEIVER = 3;
+
   private final Local local;
   private final Application application;
-  private final NavigableMap<NodeId, Donation> donations = new TreeMap<>();
+  private final List<Donation> donations = new ArrayList<>();
 
   public SnapshotDonor(Local local, Application application) {
     this.local = local;
@@ -27,24 +36,29 @@ public final class SnapshotDonor {
   }
 
   public void onRequest(NodeId from, ChunkRequest request) {
-    Donation donation = donations.get(from);
-    if (donation != null && donation.transfer == request.transfer()) {
-      donation.onRequest(request.chunk());
-    } else if (request.chunk() == 0) {
-      if (donation != null) {
-        donation.close();
+    List<Donation> toReceiver = donations.stream().filter(it -> it.receiver.equals(from)).toList();
+    for (Donation donation : toReceiver) {
+      if (donation.transfer == request.transfer()) {
+        donation.onRequest(request.chunk());
+        return;
       }
-      donations.put(from, new Donation(from, request.transfer()));
+    }
+    if (request.chunk() == 0) {
+      if (toReceiver.size() == MAX_DONATIONS_PER_RECEIVER) {
+        Collections.min(toReceiver, comparingLong(it -> it.askedAt)).close();
+        donations.removeIf(donation -> donation.closed);
+      }
+      donations.add(new Donation(from, request.transfer()));
     }
   }
 
   public void tick() {
-    for (Donation donation : donations.values()) {
+    for (Donation donation : donations) {
       if (local.awake().since(donation.askedAt) > IDLE_MILLIS || local.whereabouts().hasLeft()) {
         donation.close();
       }
     }
-    donations.values().removeIf(donation -> donation.closed);
+    donations.removeIf(donation -> donation.closed);
   }
 
   private final class Donation {

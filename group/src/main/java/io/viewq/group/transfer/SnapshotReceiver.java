@@ -41,6 +41,9 @@ public final class SnapshotReceiver {
     Checkpoint checkpoint = Checkpoint.ORIGIN;
     @Nullable Restore restore;
 
+    /** The next chunk travels while this one is written, and may have to wait here. */
+    @Nullable Chunk early;
+
     Transfer(NodeId donor) {
       this.donor = donor;
     }
@@ -89,28 +92,38 @@ public final class SnapshotReceiver {
       // A donor that has just failed to help is asked again only if there is no other.
       lastDonor = trusted.get(trusted.size() > 1 && trusted.getFirst().equals(lastDonor) ? 1 : 0);
       transfer = new Transfer(lastDonor);
-      ask(transfer);
+      ask(transfer, 0);
     }
   }
 
   public void onChunk(Chunk chunk) {
     Transfer current = transfer;
-    if (current == null
-        || current.step != Step.AWAITING_CHUNK
-        || chunk.transfer() != current.id
-        || chunk.chunk() != current.chunk) {
+    if (current == null || chunk.transfer() != current.id) {
       return;
     }
+    if (current.step == Step.AWAITING_CHUNK && chunk.chunk() == current.chunk) {
+      take(current, chunk);
+    } else if (current.step == Step.WRITING && chunk.chunk() == current.chunk + 1) {
+      current.early = chunk;
+    }
+  }
+
+  private void take(Transfer current, Chunk chunk) {
     if (current.chunk > 0 && chunk.snapshot() != current.snapshot) {
       abandon();
       return;
     }
     current.snapshot = chunk.snapshot();
     byte[] bytes = chunk.bytes();
-    current.step = bytes == null ? Step.AWAITING_APPLICATION : Step.WRITING;
-    if (bytes != null && current.restore != null) {
+    if (bytes == null) {
+      current.step = Step.AWAITING_APPLICATION;
+      return;
+    }
+    current.step = Step.WRITING;
+    ask(current, current.chunk + 1);
+    if (current.restore != null) {
       local.await(current.restore.write(bytes), _ -> written(current), _ -> failed(current));
-    } else if (bytes != null) {
+    } else {
       current.checkpoint = Checkpoint.decode(bytes);
       local.await(
           application.restore(current.checkpoint),
@@ -133,7 +146,11 @@ public final class SnapshotReceiver {
       current.step = Step.AWAITING_CHUNK;
       current.chunk++;
       current.progressAt = local.awake().now();
-      ask(current);
+      Chunk early = current.early;
+      current.early = null;
+      if (early != null) {
+        take(current, early);
+      }
     }
   }
 
@@ -143,9 +160,9 @@ public final class SnapshotReceiver {
     }
   }
 
-  private void ask(Transfer current) {
+  private void ask(Transfer current, long chunk) {
     current.askedAt = local.awake().now();
-    local.send(current.donor, new ChunkRequest(current.id, current.chunk));
+    local.send(current.donor, new ChunkRequest(current.id, chunk));
   }
 
   public void step() {
@@ -161,7 +178,7 @@ public final class SnapshotReceiver {
       if (local.awake().since(current.progressAt) > GIVE_UP_MILLIS) {
         abandon();
       } else if (local.awake().since(current.askedAt) > RESEND_MILLIS) {
-        ask(current);
+        ask(current, current.chunk);
       }
     }
   }

@@ -56,7 +56,7 @@ final class FailureDetectorTest implements Clock {
 
   @Test
   void stuckNodeIsSuspectedDespiteItsHeartbeats() {
-    b.health = new Health(true, false);
+    b.health = new Health(true, false, false);
     run(50);
     assertThat(a.verdicts).containsExactly("n2 has a stuck disk or thread");
     assertThat(b.verdicts).containsExactly("n2 has a stuck disk or thread");

@@ -19,6 +19,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 final class MessageCodecTest {
@@ -127,16 +128,37 @@ final class MessageCodecTest {
 
   @Test
   void mangledMessageIsRefusedOrReadButNeverFailsOtherwise() {
+    fuzz(SAMPLES.stream().map(Message::encode).toList(), bytes -> decode(decode(bytes).encode()));
+  }
+
+  @Test
+  void mangledEntryOrCheckpointIsRefusedOrReadButNeverFailsOtherwise() {
+    Entry.Stamp stamp = new Entry.Stamp(VIEW.epoch(), 5, 4);
+    Bundle bundle = Bundle.of(VIEW.sequencer(), 7, 1, List.of(new byte[3], new byte[1]), 4);
+    Checkpoint saved =
+        new Checkpoint(4, 9, 5, -7, List.of(new Checkpoint.DeliveredView(VIEW, 9, 8)));
+
+    fuzz(List.of(saved.encode()), Checkpoint::decode);
+    fuzz(
+        List.of(stamp.on(VIEW).bytes(), stamp.on(bundle).bytes()),
+        bytes -> {
+          if (Entry.decode(bytes) instanceof Entry.Messages entry) {
+            assertThat(entry.bundle().messages()).hasSizeLessThan(bytes.length);
+          }
+        });
+  }
+
+  private static void fuzz(List<byte[]> samples, Consumer<byte[]> decoder) {
     SplittableRandom random = new SplittableRandom(1);
-    int attempts = 100_000;
+    int attempts = 50_000;
     int refused = 0;
     for (int i = 0; i < attempts; i++) {
-      byte[] bytes = SAMPLES.get(random.nextInt(SAMPLES.size())).encode();
+      byte[] bytes = samples.get(random.nextInt(samples.size())).clone();
       for (int changes = random.nextInt(1, 4); changes > 0; changes--) {
         bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
       }
       try {
-        decode(decode(bytes).encode());
+        decoder.accept(bytes);
       } catch (IllegalArgumentException expected) {
         refused++;
       }

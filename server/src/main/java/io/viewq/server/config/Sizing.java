@@ -1,5 +1,7 @@
 package io.viewq.server.config;
 
+import java.util.OptionalLong;
+
 /**
  * How much of its machine a node uses.
  *
@@ -12,10 +14,21 @@ public record Sizing(int applyThreads, int clientThreads, int handshakeThreads, 
   /** Enough to shake hands with a dead node's devices in a fraction of a second. */
   private static final int MOST_HANDSHAKE_THREADS = 8;
 
+  private static final int LEAST_LOG_KIBIBYTES = 256;
+
   public Sizing {
     if (applyThreads < 1 || clientThreads < 1 || handshakeThreads < 1) {
       throw new ConfigException("a node needs at least one thread of each kind");
     }
+  }
+
+  /** Returns the log's soft budget, if the property {@code viewq.logKiB} sets one. */
+  public static OptionalLong logBytes() {
+    Integer kibibytes = Integer.getInteger("viewq.logKiB");
+    if (kibibytes != null && kibibytes < LEAST_LOG_KIBIBYTES) {
+      throw new ConfigException("viewq.logKiB must be at least " + LEAST_LOG_KIBIBYTES);
+    }
+    return kibibytes == null ? OptionalLong.empty() : OptionalLong.of((long) kibibytes << 10);
   }
 
   /** Returns the heap for requests under way, over all groups: as much as for cached rows. */

@@ -71,7 +71,7 @@ final class DetectorThread implements AutoCloseable {
       anyStuck |= watch.tick();
     }
     isStuck = anyStuck;
-    detector.tick(new Health(anyStuck, node.storage().isDiskLow()));
+    detector.tick(new Health(anyStuck, node.storage().isDiskLow(), node.log().isCrowded()));
   }
 
   private final class Input implements Mesh.Listener {
@@ -110,7 +110,7 @@ final class DetectorThread implements AutoCloseable {
 
     @Override
     public void healthChanged(NodeId peer, Health health) {
-      ordering.loop().execute(() -> ordering.suspicions().setDiskLow(peer, health.diskLow()));
+      ordering.loop().execute(() -> ordering.suspicions().setHealth(peer, health));
     }
   }
 }

@@ -51,6 +51,8 @@ public final class Host implements AutoCloseable {
     CacheShares shares = new CacheShares(sizing.cacheBytes(), CacheShares.positionsOf(groups));
     loop.every(CacheShares.PERIOD_MILLIS, () -> shares.rebalance(groups));
     loop.every(DiskGuard.PERIOD_MILLIS, new DiskGuard(node, suspicions(), groups)::check);
+    loop.every(
+        LogGuard.PERIOD_MILLIS, new LogGuard(node.log()::isCrowded, suspicions(), groups)::check);
     loop.every(WaitLog.PERIOD_MILLIS, new WaitLog(groups)::check);
     loop.every(Dispatcher.TICK_MILLIS, () -> groups.forEach(HostedGroup::tick));
     loop.every(SAMPLE_MILLIS, () -> groups.forEach(HostedGroup::sample));

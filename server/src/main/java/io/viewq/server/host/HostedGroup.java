@@ -219,6 +219,15 @@ public final class HostedGroup {
     }
 
     @Override
+    public boolean canTake(ByteBuffer message) {
+      boolean known = dispatcher.canTake(message);
+      if (!known) {
+        views.refusedMessage();
+      }
+      return known;
+    }
+
+    @Override
     public void viewChanged(View view, Checkpoint after) {
       views.delivered(view);
       post(to -> to.viewChanged(view, after));

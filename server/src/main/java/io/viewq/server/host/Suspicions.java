@@ -1,6 +1,7 @@
 package io.viewq.server.host;
 
 import io.viewq.group.NodeId;
+import io.viewq.group.detector.Health;
 import io.viewq.group.replica.Replica;
 import io.viewq.server.loop.IoLoop;
 import java.util.Collections;
@@ -34,7 +35,7 @@ public final class Suspicions {
     // Tells a timer whether the link that it waits for has come and gone meanwhile.
     long linkChanges;
     volatile boolean isSuspected;
-    volatile boolean isDiskLow;
+    volatile Health health = Health.GOOD;
   }
 
   private final NodeId self;
@@ -79,11 +80,15 @@ public final class Suspicions {
   }
 
   boolean isDiskLow(NodeId node) {
-    return subject(node).isDiskLow;
+    return subject(node).health.diskLow();
   }
 
-  void setDiskLow(NodeId node, boolean isDiskLow) {
-    subject(node).isDiskLow = isDiskLow;
+  boolean isLogCrowded(NodeId node) {
+    return !isSuspected(node) && subject(node).health.logCrowded();
+  }
+
+  void setHealth(NodeId node, Health health) {
+    subject(node).health = health;
   }
 
   void accuse(NodeId node, String why) {

@@ -22,6 +22,7 @@ final class ViewLog {
   private final long recoveredIndex;
   private final Deque<SeenView> recent = new ArrayDeque<>();
   private boolean isLive;
+  private boolean hasRefused;
 
   ViewLog(int group, Surroundings node) {
     this.group = group;
@@ -34,7 +35,16 @@ final class ViewLog {
     isLive |= status.serving();
   }
 
+  /** Says so once in each view. */
+  void refusedMessage() {
+    if (!hasRefused) {
+      LOG.warn("group {} orders nothing from a member that sends an unknown format", group);
+    }
+    hasRefused = true;
+  }
+
   void delivered(View view) {
+    hasRefused = false;
     isLive |= view.index() > recoveredIndex && includesThisNode(view);
     if (isLive) {
       if (recent.size() == RECENT_VIEWS) {

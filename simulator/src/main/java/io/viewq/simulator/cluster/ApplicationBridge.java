@@ -60,6 +60,11 @@ final class ApplicationBridge implements Application {
   }
 
   @Override
+  public boolean canTake(ByteBuffer labelled) {
+    return target.canTake(Labels.strip(labelled));
+  }
+
+  @Override
   public void viewChanged(View view, Checkpoint after) {
     delivered = after;
     world.report(new ViewDelivered(id, view, after));

@@ -82,6 +82,7 @@ final class GroupHost {
 
   void tickDispatcher() {
     dispatcher.setDiskLow(process.node.isDiskFull());
+    dispatcher.setLogCrowded(process.directory.log().isCrowded());
     dispatcher.tick();
   }
 

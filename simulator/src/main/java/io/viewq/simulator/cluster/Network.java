@@ -101,7 +101,7 @@ public final class Network {
   }
 
   /** Hands a packet to whichever process runs at its destination now. */
-  void deliver(Packet packet) {
+  public void deliver(Packet packet) {
     printer.print(packet, " (released)");
     arrive(packet, packet.message().encode());
   }

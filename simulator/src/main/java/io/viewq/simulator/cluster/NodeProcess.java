@@ -153,7 +153,7 @@ final class NodeProcess {
   }
 
   private Health health() {
-    return new Health(diskWatch.tick(), node.isDiskFull());
+    return new Health(diskWatch.tick(), node.isDiskFull(), directory.log().isCrowded());
   }
 
   private void tickReplicas() {

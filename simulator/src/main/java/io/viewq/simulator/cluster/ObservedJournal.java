@@ -1,6 +1,7 @@
 package io.viewq.simulator.cluster;
 
 import io.viewq.group.Decoder;
+import io.viewq.group.ForwardingJournal;
 import io.viewq.group.Journal;
 import io.viewq.group.log.Entry;
 import io.viewq.simulator.core.World;
@@ -19,19 +20,20 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reports what a replica writes to the real log, and when the log calls it durable. */
-final class ObservedJournal implements Journal {
+final class ObservedJournal extends ForwardingJournal {
   private static final int STATE_VERSION = 1;
 
   private final World world;
   private final ReplicaId id;
-  private final Journal journal;
+
   private final List<Logged> unsynced = new ArrayList<>();
   private @Nullable StateSynced unsyncedState;
 
   ObservedJournal(World world, ReplicaId id, Journal journal) {
+    super(journal);
     this.world = world;
     this.id = id;
-    this.journal = journal;
+
     journal.recoveredState().map(this::describe).ifPresent(world::report);
     if (journal.firstIndex() <= journal.lastIndex()) {
       long index = journal.firstIndex();
@@ -54,28 +56,8 @@ final class ObservedJournal implements Journal {
   }
 
   @Override
-  public long firstIndex() {
-    return journal.firstIndex();
-  }
-
-  @Override
-  public long lastIndex() {
-    return journal.lastIndex();
-  }
-
-  @Override
-  public Optional<byte[]> recoveredState() {
-    return journal.recoveredState();
-  }
-
-  @Override
-  public Iterator<byte[]> replay(long fromIndex) {
-    return journal.replay(fromIndex);
-  }
-
-  @Override
   public void append(long index, byte[] entry) {
-    if (index <= journal.lastIndex()) {
+    if (index <= lastIndex()) {
       world.trace().reach("log tail discarded");
       world.trace().print(id, () -> "discards its log from " + index);
     }
@@ -83,18 +65,13 @@ final class ObservedJournal implements Journal {
     if (Entry.decode(entry) instanceof Entry.ViewChange change) {
       world.report(new ViewLogged(id, change.view()));
     }
-    journal.append(index, entry);
-  }
-
-  @Override
-  public void restartAt(long nextIndex) {
-    journal.restartAt(nextIndex);
+    super.append(index, entry);
   }
 
   @Override
   public void saveState(byte[] state) {
     unsyncedState = describe(state);
-    journal.saveState(state);
+    super.saveState(state);
   }
 
   @Override
@@ -103,7 +80,7 @@ final class ObservedJournal implements Journal {
     Optional<StateSynced> state = Optional.ofNullable(unsyncedState);
     unsynced.clear();
     unsyncedState = null;
-    journal.sync(
+    super.sync(
         () -> {
           covered.forEach(entry -> world.report(new Synced(entry)));
           state.ifPresent(world::report);
@@ -114,11 +91,6 @@ final class ObservedJournal implements Journal {
   @Override
   public void read(long fromIndex, long toIndex, int maxBytes, Consumer<List<byte[]>> entries) {
     world.trace().reach("log read from disk");
-    journal.read(fromIndex, toIndex, maxBytes, entries);
-  }
-
-  @Override
-  public void release(long savedIndex, long wantedIndex) {
-    journal.release(savedIndex, wantedIndex);
+    super.read(fromIndex, toIndex, maxBytes, entries);
   }
 }

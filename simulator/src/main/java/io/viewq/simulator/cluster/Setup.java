@@ -43,7 +43,12 @@ public record Setup(
         dice.chance(0.15) ? 2 : 1,
         new Tuning(batchBytes, batchBytes * dice.spread(2, 32), dice.spread(64, 64 << 10)),
         new LogLimits(
-            segmentBytes / 2, segmentBytes, softBytes, softBytes * dice.spread(1, 6), segmentBytes),
+            segmentBytes / 2,
+            segmentBytes,
+            softBytes,
+            softBytes * dice.spread(1, 6),
+            segmentBytes,
+            5_000),
         dice.spread(1_000, 60_000),
         dice.spread(512, 256 << 10),
         dice.spread(200, 10_000),

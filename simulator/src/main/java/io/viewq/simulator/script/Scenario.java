@@ -135,6 +135,11 @@ public final class Scenario {
     return new Interception(cluster.network(), matches);
   }
 
+  /** Delivers a packet that no replica sent. */
+  public void inject(Packet packet) {
+    cluster.network().deliver(packet);
+  }
+
   /** Lets only this node hear who lacks a sequencer, so that no other becomes the candidate. */
   public Interception favour(NodeId candidate) {
     return intercept(packet -> packet.message() instanceof Probe && !packet.to().equals(candidate));

@@ -2,20 +2,85 @@ package io.viewq.simulator.script;
 
 import static io.viewq.simulator.script.Packets.packets;
 import static io.viewq.simulator.script.Scenario.A;
+import static io.viewq.simulator.script.Scenario.B;
 import static io.viewq.simulator.script.Scenario.C;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.group.Epoch;
 import io.viewq.group.NodeId;
 import io.viewq.group.message.Message.Chunk;
 import io.viewq.group.message.Message.ChunkRequest;
+import io.viewq.group.message.Message.Probe;
+import io.viewq.group.message.Message.Wedge;
 import io.viewq.simulator.cluster.Interception;
 import io.viewq.simulator.cluster.Packet;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /** A message arrives after its sender or receiver has forgotten what it was about. */
 final class LateMessageScenariosTest extends DeviceStory {
+  @Test
+  void aLateProbeFromTheSequencersEarlierLifeIsOutlived() {
+    AtomicBoolean holding = new AtomicBoolean();
+    Predicate<Packet> probes = packets().from(B).to(C).of(Probe.class, Probe::asks);
+    Interception late = story.intercept(probes.and(_ -> holding.get()));
+    Interception deaf = story.favour(B);
+    Interception unheard = story.intercept(packets().from(B));
+    story.crash(A);
+    for (int flushes = 0; flushes < 4; flushes++) {
+      story.awaitSent(
+          "B gives up a flush", packets().from(B).of(Probe.class, Probe::lacksSequencer));
+      story.awaitSent("B tries another", packets().from(B).of(Wedge.class));
+    }
+    holding.set(true);
+    Packet probe = story.awaitSent("B probes", probes);
+    story.wipe(B);
+    late.lift();
+    deaf.lift();
+    unheard.lift();
+
+    story.start(A, B);
+    story.awaitView(ALL);
+    story.runUntil("A leads again", () -> story.sequencer().equals(Optional.of(A)));
+    story.crash(A);
+    story.runUntil("B leads", () -> story.sequencer().equals(Optional.of(B)) && story.isReady(C));
+    Epoch forgotten = ((Probe) probe.message()).report().promised();
+    assertThat(forgotten.isAfter(story.views().getLast().epoch())).isTrue();
+
+    late.release();
+    story.runUntil("C takes B to have resigned", () -> !story.isReady(C));
+    story.runFor(ofMillis(500));
+    assertThat(story.isReady(C)).isTrue();
+    story.finish();
+  }
+
+  @Test
+  void aLateFirstRequestOfAnOldTransferDoesNotEndThePresentOne() {
+    outgrowTheLog();
+    List<Packet> requests = watch(packets().of(ChunkRequest.class));
+    Interception old = story.intercept(packets().of(ChunkRequest.class));
+    story.wipe(C);
+    story.start(C);
+    story.runUntil(
+        "C has tried every follower in vain",
+        () -> requests.stream().map(Packet::to).distinct().count() == 3);
+    old.lift();
+    story.crash(C);
+    story.start(C);
+    Packet second =
+        story.awaitSent("a copy runs", packets().of(Chunk.class, it -> it.chunk() == 2));
+
+    old.release();
+    story.runFor(ofMillis(900));
+    assertThat(snapshotsInstalledOn(C)).hasSize(1);
+    assertThat(requests.getLast().to()).isEqualTo(second.from());
+    story.finish();
+  }
+
   @Test
   void aLateFirstRequestDoesNotMixTwoSnapshots() {
     outgrowTheLog();

@@ -44,7 +44,9 @@ record BatchHeader(long salt, long number, int bodyBytes, int bodyCrc) {
 
   /** Returns whether the body is whole, given that this header is at that offset. */
   boolean hasIntactBody(ByteBuffer segment, int offset) {
-    return batchBytes(bodyBytes) <= segment.limit() - offset
+    return bodyBytes >= 0
+        && bodyBytes <= segment.limit()
+        && batchBytes(bodyBytes) <= segment.limit() - offset
         && bodyCrc == Checksums.crc(segment.slice(offset + BYTES, bodyBytes));
   }
 }

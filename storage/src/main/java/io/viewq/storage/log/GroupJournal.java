@@ -132,6 +132,16 @@ final class GroupJournal implements Journal {
     }
   }
 
+  /**
+   * Whether another replica is known to need an entry of that segment, and can still go on from it.
+   * A group without a sequencer wants all its entries, on the mere chance, which does not count.
+   */
+  boolean isWantedIn(Segment segment) {
+    return wantedIndex > 0
+        && wantedIndex + 1 >= firstIndex
+        && synced.needs(segment, wantedIndex + 1);
+  }
+
   /** Returns the oldest index that trimming must spare. */
   long keptIndex(boolean sparingWanted) {
     return 1 + (sparingWanted ? Math.min(savedIndex, wantedIndex) : savedIndex);

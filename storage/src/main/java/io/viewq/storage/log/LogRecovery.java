@@ -70,7 +70,7 @@ public final class LogRecovery {
     checkNothingFollows(segment, bytes);
   }
 
-  private void apply(Segment segment, BatchHeader header, ByteBuffer bytes) {
+  private void apply(Segment segment, BatchHeader header, ByteBuffer bytes) throws DamageException {
     int bodyEnd = segment.end() + BatchHeader.BYTES + header.bodyBytes();
     bytes.position(segment.end() + BatchHeader.BYTES);
     while (bytes.position() < bodyEnd) {

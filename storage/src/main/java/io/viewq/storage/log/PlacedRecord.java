@@ -1,6 +1,7 @@
 package io.viewq.storage.log;
 
 import io.viewq.storage.disk.Checksums;
+import io.viewq.storage.disk.DamageException;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -29,11 +30,19 @@ record PlacedRecord(LogRecord record, Extent extent, Extent previous) {
     return ByteBuffer.wrap(bytes).getInt() == Checksums.crc(bytes, Integer.BYTES, bytes.length);
   }
 
-  /** Reads a record that is known to be intact, and that lies at that offset in its segment. */
-  static PlacedRecord decode(ByteBuffer from, int offset) {
-    from.position(from.position() + Integer.BYTES);
-    Extent extent = new Extent(offset, from.getInt());
-    LogRecord.Kind kind = KINDS.get(from.get());
+  /** Reads a record whose checksum is good, and that lies at that offset in its segment. */
+  static PlacedRecord decode(ByteBuffer from, int offset) throws DamageException {
+    int roomBytes = from.remaining();
+    int sizeBytes = roomBytes < HEADER_BYTES ? 0 : from.getInt(from.position() + Integer.BYTES);
+    if (sizeBytes < HEADER_BYTES || sizeBytes > roomBytes) {
+      throw new DamageException("a log record has an impossible size");
+    }
+    int code = from.position(from.position() + 2 * Integer.BYTES).get();
+    if (code < 0 || code >= KINDS.size()) {
+      throw new DamageException("a log record is of the unknown kind " + code);
+    }
+    Extent extent = new Extent(offset, sizeBytes);
+    LogRecord.Kind kind = KINDS.get(code);
     int group = from.getInt();
     long index = from.getLong();
     Extent previous = new Extent(from.getInt(), from.getInt());

@@ -33,6 +33,7 @@ public final class SharedLog {
   private final SegmentChain chain;
   private final LogIndex index;
   private final Trimmer trimmer;
+  private final Reprieve reprieve;
   private final WriteQueue queue = new WriteQueue();
   private final BatchWriter writer = new BatchWriter();
   private final NavigableMap<Integer, GroupJournal> journals = new TreeMap<>();
@@ -54,6 +55,7 @@ public final class SharedLog {
   private volatile long syncs;
   private volatile boolean outOfSpace;
   private volatile boolean diskLow;
+  private volatile boolean crowded;
 
   SharedLog(LogSetup setup, SegmentChain chain, LogIndex index, long syncs) {
     this.host = setup.host();
@@ -63,6 +65,7 @@ public final class SharedLog {
     this.index = index;
     this.syncs = syncs;
     this.trimmer = new Trimmer(chain, journals.values(), limits);
+    this.reprieve = new Reprieve(chain, limits);
     this.sizeBytes = chain.sizeBytes();
     // Otherwise a node that restarts often would never reach a checkpoint.
     this.bytesSinceCheckpoint = chain.sizeBytes() - chain.newest().sizeBytes();
@@ -125,6 +128,7 @@ public final class SharedLog {
     if (choresDue) {
       choresMillis = nowMillis + CHORES_MILLIS;
       trimmer.trim(isSpaceShort());
+      crowded = reprieve.isOverdrawn(nowMillis) && trimmer.isOldestWanted();
       chain.maintain();
       sizeBytes = chain.sizeBytes();
     }
@@ -229,6 +233,14 @@ public final class SharedLog {
   /** Returns how many batches have ever been synced. For any thread. */
   public long syncs() {
     return syncs;
+  }
+
+  /**
+   * Returns whether bulk work should wait, because the log would otherwise soon have to drop
+   * entries that a replica needs to catch up. For any thread.
+   */
+  public boolean isCrowded() {
+    return crowded;
   }
 
   /** Returns whether writes are waiting for disk space. For any thread. */

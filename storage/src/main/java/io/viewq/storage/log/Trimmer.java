@@ -36,6 +36,14 @@ final class Trimmer {
     }
   }
 
+  /** Whether a replica that is catching up needs the oldest segment. */
+  boolean isOldestWanted() {
+    return chain
+        .oldestSealed()
+        .filter(oldest -> journals.stream().anyMatch(journal -> journal.isWantedIn(oldest)))
+        .isPresent();
+  }
+
   private boolean tryToTrim(Segment oldest, boolean sparingWanted) {
     List<GroupJournal> pinning =
         journals.stream()

@@ -6,11 +6,12 @@ import static java.util.Objects.requireNonNull;
 import io.viewq.dispatch.store.Table;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
@@ -19,9 +20,13 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.DBOptions;
+import org.rocksdb.EnvOptions;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileWriter;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
@@ -43,6 +48,10 @@ final class Database implements AutoCloseable {
   private final Map<Table, ColumnFamilyHandle> families = new EnumMap<>(Table.class);
   private final WriteOptions writeOptions;
   private final FlushOptions flushOptions;
+  private final Path incoming;
+  private final Map<Table, Options> fileOptions = new EnumMap<>(Table.class);
+  private final EnvOptions fileWrites;
+  private final IngestExternalFileOptions ingestOptions;
   private final Consumer<Throwable> failed;
   private volatile boolean closing;
 
@@ -50,21 +59,27 @@ final class Database implements AutoCloseable {
       throws IOException {
     NativeLibrary.load();
     this.failed = failed;
+    incoming = directory.resolve("incoming");
     tuning = new RocksTuning(memoryBytes);
     writeOptions = tuning.writes();
     flushOptions = tuning.own(new FlushOptions()).setWaitForFlush(true);
     DBOptions options =
         tuning.database().setCreateIfMissing(create).setCreateMissingColumnFamilies(create);
     options.setLogger(tuning.own(new RocksLogger()));
+    fileWrites = tuning.own(new EnvOptions(options));
+    ingestOptions = tuning.own(new IngestExternalFileOptions()).setMoveFiles(true);
+    List<ColumnFamilyDescriptor> descriptors = descriptors(tuning);
     try {
-      rocks = RocksDB.open(options, directory.toString(), descriptors(tuning), handles);
+      rocks = RocksDB.open(options, directory.toString(), descriptors, handles);
     } catch (RocksDBException e) {
       tuning.close();
       throw RocksErrors.translate(e);
     }
-    Iterator<ColumnFamilyHandle> opened = handles.listIterator(1);
+    int place = 1;
     for (Table table : Table.values()) {
-      families.put(table, opened.next());
+      families.put(table, handles.get(place));
+      fileOptions.put(
+          table, tuning.own(new Options(options, descriptors.get(place++).getOptions())));
     }
   }
 
@@ -100,6 +115,31 @@ final class Database implements AutoCloseable {
       writer.accept(new AtomicWrite(this, batch));
       outwaitFullDisk(() -> rocks.write(writeOptions, batch));
     }
+  }
+
+  /** Returns the directory for files that are still to be ingested. */
+  Path incoming() {
+    return incoming;
+  }
+
+  /** Makes that directory, and deletes what an earlier run left in it. */
+  void clearIncoming() throws IOException {
+    try (DirectoryStream<Path> files =
+        Files.newDirectoryStream(Files.createDirectories(incoming))) {
+      for (Path file : files) {
+        Files.delete(file);
+      }
+    }
+  }
+
+  SstFileWriter newFileWriter(Table table) {
+    return new SstFileWriter(fileWrites, requireNonNull(fileOptions.get(table)));
+  }
+
+  /** Moves sorted files into a table, durably, waiting for as long as the disk is full. */
+  void ingest(Table table, List<Path> files) {
+    List<String> names = files.stream().map(Path::toString).toList();
+    outwaitFullDisk(() -> rocks.ingestExternalFile(family(table), names, ingestOptions));
   }
 
   /** Makes all writes so far durable, waiting for as long as the disk is full. */

@@ -1,20 +1,29 @@
 package io.viewq.storage.store;
 
 import io.viewq.group.Restore;
+import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.rocksdb.RocksDBException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Receives a snapshot into a generation of its own, which one batch then makes the group's. All the
- * work is on the receiving thread, so abandoning never races a write.
+ * Receives a snapshot into files of its own. Committing adds them to the database as a new
+ * generation, which one batch then makes the group's.
  */
 final class RocksRestore implements Restore {
+  private static final Logger LOG = LoggerFactory.getLogger(RocksRestore.class);
+
   private final Database database;
   private final RocksStore store;
   private final Catalog.Head head;
   private final Executor receiver;
   private final Flusher flusher;
+  private final IncomingFiles files;
+
   private long chunks;
+  private long receivedBytes;
   private boolean complete;
   private boolean over;
 
@@ -24,14 +33,15 @@ final class RocksRestore implements Restore {
     this.head = head;
     this.receiver = threads.receiver();
     this.flusher = threads.flusher();
+    this.files = new IncomingFiles(database, head.space());
   }
 
   @Override
   public CompletableFuture<Void> write(byte[] chunk) {
-    return CompletableFuture.runAsync(() -> add(Chunk.decode(chunk)), receiver);
+    return CompletableFuture.runAsync(() -> add(Chunk.decode(chunk), chunk.length), receiver);
   }
 
-  private void add(Chunk chunk) {
+  private synchronized void add(Chunk chunk, int sizeBytes) {
     if (over
         || complete
         || chunk.number() != chunks
@@ -40,29 +50,48 @@ final class RocksRestore implements Restore {
       throw new IllegalArgumentException(
           "chunk " + chunk.number() + " is not this snapshot's next");
     }
-    database.write(
-        batch -> {
-          Catalog.putRestoring(batch, head.space());
-          for (Chunk.Row row : chunk.rows()) {
-            batch.put(row.table(), head.space().qualify(row.key()), row.value());
-          }
-        });
+    try {
+      for (Chunk.Row row : chunk.rows()) {
+        files.add(row);
+      }
+      if (chunk.last()) {
+        files.finish();
+      }
+    } catch (RocksDBException e) {
+      // The database is untouched, so even a full disk costs only this transfer.
+      LOG.warn("group {} could not store a snapshot: {}", head.space().group(), e.getMessage());
+      throw new UncheckedIOException(RocksErrors.translate(e));
+    }
     chunks++;
+    receivedBytes += sizeBytes;
     complete = chunk.last();
   }
 
+  /**
+   * The generation's mark is durable before its files are. Otherwise a crash could leave rows that
+   * nothing deletes, and the next snapshot would be mixed with them.
+   */
   @Override
   public CompletableFuture<Void> commit() {
-    return CompletableFuture.runAsync(this::install, receiver).thenCompose(_ -> flusher.flush());
+    return CompletableFuture.runAsync(this::mark, receiver)
+        .thenCompose(_ -> flusher.flush())
+        .thenRunAsync(this::install, receiver)
+        .thenCompose(_ -> flusher.flush());
   }
 
-  private void install() {
+  private synchronized void mark() {
     if (over || !complete) {
       drop();
       throw new IllegalStateException("the snapshot is not whole");
     }
     over = true;
+    database.write(batch -> Catalog.putRestoring(batch, head.space()));
+  }
+
+  private synchronized void install() {
+    files.ingest();
     store.replace(head);
+    LOG.info("group {} installed a snapshot of {} KiB", head.space().group(), receivedBytes >> 10);
   }
 
   @Override
@@ -70,9 +99,9 @@ final class RocksRestore implements Restore {
     receiver.execute(this::drop);
   }
 
-  private void drop() {
-    if (!over && chunks > 0) {
-      discard(database, head.space());
+  private synchronized void drop() {
+    if (!over) {
+      files.delete();
     }
     over = true;
   }

@@ -14,11 +14,13 @@ import java.util.concurrent.Executor;
 import org.rocksdb.ReadOptions;
 
 /**
- * Streams one group's rows. All the work is on the sending thread, so closing never races a read.
- * Each chunk opens its own iterator: one that lasted would pin memtables for the whole transfer.
+ * Streams one group's rows. Each chunk opens its own iterator: one that lasted would pin memtables
+ * for the whole transfer.
  */
 final class RocksSnapshot implements Snapshot {
-  private static final int CHUNK_BYTES = 1 << 20;
+  /** Log entries for the same node wait behind a chunk, so it is small. */
+  private static final int CHUNK_BYTES = 256 << 10;
+
   private static final byte[] FIRST_KEY = new byte[0];
 
   private final Database database;
@@ -49,7 +51,7 @@ final class RocksSnapshot implements Snapshot {
     return CompletableFuture.supplyAsync(this::readChunk, sender);
   }
 
-  private Optional<byte[]> readChunk() {
+  private synchronized Optional<byte[]> readChunk() {
     if (closed) {
       throw new IllegalStateException("the snapshot is closed");
     }
@@ -93,12 +95,13 @@ final class RocksSnapshot implements Snapshot {
 
   @Override
   public void close() {
-    sender.execute(
-        () -> {
-          if (!closed) {
-            closed = true;
-            database.rocks().releaseSnapshot(frozen);
-          }
-        });
+    sender.execute(this::release);
+  }
+
+  private synchronized void release() {
+    if (!closed) {
+      closed = true;
+      database.rocks().releaseSnapshot(frozen);
+    }
   }
 }

@@ -29,17 +29,11 @@ public final class RocksStores implements AutoCloseable {
   private final StoreThreads threads;
   private final Map<Integer, RocksStore> stores = new ConcurrentHashMap<>();
 
-  private RocksStores(Database database, Catalog catalog, Setup setup) {
+  RocksStores(Database database, Catalog catalog, IoThreads pools, StoreThreads threads) {
     this.database = database;
     this.catalog = catalog;
-    this.pools = new IoThreads(setup.failed());
-    this.threads =
-        new StoreThreads(
-            pools.start("snapshot-sender", 1),
-            new Throttle(setup.transferBytesPerSecond()),
-            pools.start("snapshot-receiver", 1),
-            new Writers(pools.start("store-writer", Writers.THREADS)),
-            new Flusher(database, pools.start("store-flusher", 1)));
+    this.pools = pools;
+    this.threads = threads;
   }
 
   /** Makes an empty store, durably, in a directory that does not exist yet. */
@@ -71,7 +65,13 @@ public final class RocksStores implements AutoCloseable {
       }
       Catalog catalog = Catalog.read(database);
       catalog.unfinished().forEach(space -> RocksRestore.discard(database, space));
-      return new RocksStores(database, catalog, setup);
+      database.clearIncoming();
+      IoThreads pools = new IoThreads(setup.failed());
+      return new RocksStores(
+          database,
+          catalog,
+          pools,
+          StoreThreads.start(pools, database, setup.transferBytesPerSecond()));
     } catch (IOException | RuntimeException e) {
       database.close();
       throw e;

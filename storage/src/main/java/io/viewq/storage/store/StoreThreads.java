@@ -1,9 +1,21 @@
 package io.viewq.storage.store;
 
+import io.viewq.storage.disk.IoThreads;
 import java.util.concurrent.Executor;
 
-/**
- * The store's background work. Each bare executor is one thread, which the work on it relies on.
- */
+/** The store's background work. */
 record StoreThreads(
-    Executor sender, Throttle throttle, Executor receiver, Writers writers, Flusher flusher) {}
+    Executor sender, Throttle throttle, Executor receiver, Writers writers, Flusher flusher) {
+  private static final int MOST_RECEIVERS = 4;
+
+  /** A rebuilt node receives from several others at once, so it has more threads than they. */
+  static StoreThreads start(IoThreads pools, Database database, long transferBytesPerSecond) {
+    int receivers = Math.min(Runtime.getRuntime().availableProcessors(), MOST_RECEIVERS);
+    return new StoreThreads(
+        pools.start("snapshot-sender", Math.ceilDiv(receivers, 2)),
+        new Throttle(transferBytesPerSecond),
+        pools.start("snapshot-receiver", receivers),
+        new Writers(pools.start("store-writer", Writers.THREADS)),
+        new Flusher(database, pools.start("store-flusher", 1)));
+  }
+}

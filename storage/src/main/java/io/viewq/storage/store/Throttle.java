@@ -2,9 +2,7 @@ package io.viewq.storage.store;
 
 import java.util.concurrent.locks.LockSupport;
 
-/**
- * Paces the snapshots that a node sends, all together, by pausing the one thread that reads them.
- */
+/** Paces the snapshots that a node sends, all together, by pausing the threads that read them. */
 final class Throttle {
   private static final double NANOS_PER_SECOND = 1e9;
 
@@ -15,11 +13,14 @@ final class Throttle {
     this.bytesPerSecond = bytesPerSecond;
   }
 
-  /** Waits until the bytes of the last call have had their time, and books these. */
+  /** Waits until the bytes of earlier calls have had their time. */
   void pass(int bytes) {
-    LockSupport.parkNanos(freeAtNanos - System.nanoTime());
-    freeAtNanos =
-        Math.max(freeAtNanos, System.nanoTime())
-            + (long) (bytes * NANOS_PER_SECOND / bytesPerSecond);
+    LockSupport.parkNanos(book(bytes) - System.nanoTime());
+  }
+
+  private synchronized long book(int bytes) {
+    long turnNanos = Math.max(freeAtNanos, System.nanoTime());
+    freeAtNanos = turnNanos + (long) (bytes * NANOS_PER_SECOND / bytesPerSecond);
+    return turnNanos;
   }
 }

@@ -2,13 +2,19 @@ package io.viewq.storage.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.dispatch.store.Store;
 import io.viewq.dispatch.store.Table;
 import io.viewq.group.Checkpoint;
+import io.viewq.group.Restore;
+import io.viewq.storage.disk.IoThreads;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -59,17 +65,94 @@ class BackgroundWriteTest {
     }
   }
 
+  @Test
+  void aFlushWaitsForTheWritesThatCameBeforeIt() throws IOException {
+    try (RocksStores stores = open(true)) {
+      stores.store(0).write(at(1), changes -> changes.put(Table.ROWS, key(0), OLD));
+      CompletableFuture<Void> flushed = stores.flush();
+      assertThat(flushed).isNotDone();
+
+      heldBack.removeFirst().run();
+      assertThat(flushed).isCompleted();
+    }
+  }
+
+  @Test
+  void aLateWriteDoesNotUndoASnapshot() throws Exception {
+    try (RocksStores stores = open(true)) {
+      Store store = stores.store(0);
+      store.write(at(1), changes -> changes.put(Table.ROWS, key(0), OLD));
+      Restore restore = receive(store, 7, key(1));
+      Thread committing = Thread.ofPlatform().start(() -> restore.commit().join());
+      while (committing.isAlive() && committing.getState() != Thread.State.WAITING) {
+        Thread.sleep(1);
+      }
+      heldBack.removeFirst().run();
+      committing.join();
+      stores.flush().join();
+    }
+    try (RocksStores stores = open(false)) {
+      assertThat(stores.store(0).checkpoint()).isEqualTo(at(7));
+      assertThat(stores.store(0).get(Table.ROWS, key(0))).isNull();
+    }
+  }
+
+  @Test
+  void aCrashBeforeTheSwitchLeavesNoRowForTheNextSnapshot(@TempDir Path image) throws Exception {
+    try (RocksStores stores = open(true)) {
+      stores.store(0).write(at(1), _ -> {});
+      Restore restore = receive(stores.store(0), 7, key(1));
+      Thread committing = Thread.ofPlatform().start(() -> restore.commit().join());
+      while (committing.isAlive() && committing.getState() != Thread.State.WAITING) {
+        Thread.sleep(1);
+      }
+      try (Stream<Path> files = Files.list(root)) {
+        for (Path file : files.toList()) {
+          Files.copy(file, image.resolve(file.getFileName()));
+        }
+      }
+      heldBack.removeFirst().run();
+      committing.join();
+    }
+    try (RocksStores stores =
+        RocksStores.open(new RocksStores.Setup(image, 64 << 20, 1 << 30, _ -> {}))) {
+      Store store = stores.store(0);
+      assertThat(store.checkpoint()).isEqualTo(Checkpoint.ORIGIN);
+      receive(store, 8, key(2)).commit().join();
+      assertThat(store.get(Table.ROWS, key(1))).isNull();
+      assertThat(store.get(Table.ROWS, key(2))).isEqualTo(OLD);
+    }
+  }
+
+  private static Restore receive(Store store, long index, byte[] key) {
+    Restore restore = store.restore(at(index));
+    Chunk.Row row = new Chunk.Row(Table.ROWS, key, OLD);
+    restore.write(new Chunk(index, 0, 0, true, List.of(row)).encode()).join();
+    return restore;
+  }
+
+  private RocksStores open(boolean create) throws IOException {
+    Database database = new Database(root, create, 64 << 20, _ -> {});
+    database.clearIncoming();
+    database.write(Catalog::putFormat);
+    database.flush();
+    return new RocksStores(
+        database, Catalog.read(database), new IoThreads(_ -> {}), threadsOf(database));
+  }
+
   private RocksStore storeOn(Database database) {
-    Executor direct = Runnable::run;
     return new RocksStore(
-        database,
-        new StoreThreads(
-            direct,
-            new Throttle(1),
-            direct,
-            new Writers(heldBack::add),
-            new Flusher(database, direct)),
-        new Catalog.Head(SPACE, Checkpoint.ORIGIN));
+        database, threadsOf(database), new Catalog.Head(SPACE, Checkpoint.ORIGIN));
+  }
+
+  private StoreThreads threadsOf(Database database) {
+    Executor direct = Runnable::run;
+    return new StoreThreads(
+        direct, new Throttle(1), direct, new Writers(heldBack::add), new Flusher(database, direct));
+  }
+
+  private static Checkpoint at(long index) {
+    return new Checkpoint(index, index, 0, 0, List.of());
   }
 
   private static byte[] key(int number) {

@@ -206,7 +206,7 @@ class RocksStoreTest {
 
     Restore restore = stores.store(1).restore(snapshot.checkpoint());
     for (byte[] chunk : chunks(snapshot)) {
-      assertThat(chunk.length).isLessThan((1 << 20) + 100);
+      assertThat(chunk.length).isLessThan((256 << 10) + 100);
       restore.write(chunk).join();
     }
     assertThat(rows(stores.store(1))).isEqualTo(before);
@@ -249,17 +249,19 @@ class RocksStoreTest {
     Restore restore = stores.store(1).restore(at(7));
     restore.write(donorChunks().getFirst()).join();
     restore.abandon();
+    stores.close();
 
-    assertThat(reopenAndCountRows()).isZero();
+    assertThat(root.resolve("stores/incoming")).isEmptyDirectory();
+    stores = RocksStores.open(setup("stores"));
   }
 
   @Test
   void anInterruptedRestoreIsCleanedUpAtTheNextStart() throws IOException {
     stores.store(1).restore(at(7)).write(donorChunks().getFirst()).join();
-    stores.flush().join();
+    assertThat(root.resolve("stores/incoming")).isNotEmptyDirectory();
 
-    assertThat(reopenAndCountRows()).isPositive();
     assertThat(reopenAndCountRows()).isZero();
+    assertThat(root.resolve("stores/incoming")).isEmptyDirectory();
   }
 
   @Test

@@ -1,0 +1,64 @@
+package io.viewq.dispatch.tasks;
+
+import static io.viewq.dispatch.store.RowFuzzer.fuzz;
+import static io.viewq.dispatch.tasks.TestBoard.task;
+
+import com.google.protobuf.ByteString;
+import io.viewq.dispatch.store.Key;
+import io.viewq.dispatch.store.RowCodec;
+import io.viewq.dispatch.store.RowReader;
+import io.viewq.dispatch.store.Table;
+import io.viewq.group.Checkpoint;
+import io.viewq.protocol.wire.Reply;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class TaskRowsFuzzTest {
+  private final TestBoard board = new TestBoard(60_000, 1 << 20);
+
+  @BeforeEach
+  void storeEachKindOfRow() {
+    board.enqueue("q", task("a").setLock("pallet"), task("b"), task("c"), task("d"));
+    board.take("q");
+    board.cancel("d");
+    board.writeBack();
+  }
+
+  @Test
+  void tasksQueuesAndIndexPages() {
+    fuzzStored(Table.ROWS, Keys.task(board.zone, "a"), Task.CODEC);
+    fuzzStored(Table.ROWS, Keys.queue(board.zone, "q"), TaskQueue.CODEC);
+    fuzzStored(Table.INDEXES, Keys.offered(1), IndexPage.CODEC);
+  }
+
+  @Test
+  void finishedTasks() {
+    byte[] key = Keys.finished(0, board.zone, "d").bytes();
+    fuzz(
+        board.store.get(Table.FINISHED, key),
+        row -> {
+          board.store.write(Checkpoint.ORIGIN, changes -> changes.put(Table.FINISHED, key, row));
+          board.restart();
+          board.lookUp("d");
+        });
+  }
+
+  @Test
+  void rememberedResults() {
+    Grant grant = new Grant("a", "q", TestBoard.json("{}"), -1, 1, 7, 1_000, "pallet");
+    List<Result> results =
+        List.of(
+            new Result.Added(List.of(new Result.Added.Entry("a", true))),
+            new Result.Finished(new Result.Claimed(List.of(grant, grant))),
+            new Result.Other(Reply.newBuilder().setPosition(300).setReplayed(true).build()));
+    for (Result result : results) {
+      byte[] stored = StoredResult.encode(result, 9).toByteArray();
+      fuzz(stored, row -> StoredResult.decode(ByteString.copyFrom(row)));
+    }
+  }
+
+  private void fuzzStored(Table table, Key key, RowCodec<?> codec) {
+    fuzz(board.store.get(table, key.bytes()), row -> codec.read(key, new RowReader(row)));
+  }
+}

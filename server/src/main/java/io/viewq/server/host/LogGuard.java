@@ -1,0 +1,37 @@
+package io.viewq.server.host;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Has enqueues held back in each group that would add to a crowded log: this node's, or that of
+ * another of its replicas. A log is shared, so the group that is catching up may be any other.
+ */
+final class LogGuard {
+  static final int PERIOD_MILLIS = 50;
+
+  private final BooleanSupplier isOwnCrowded;
+  private final Suspicions suspicions;
+  private final List<HostedGroup> groups;
+  private final BitSet holding = new BitSet();
+
+  LogGuard(BooleanSupplier isOwnCrowded, Suspicions suspicions, List<HostedGroup> groups) {
+    this.isOwnCrowded = isOwnCrowded;
+    this.suspicions = suspicions;
+    this.groups = groups;
+  }
+
+  /** For the ordering thread. */
+  void check() {
+    for (HostedGroup group : groups) {
+      boolean hold =
+          isOwnCrowded.getAsBoolean()
+              || group.replica().roster().stream().anyMatch(suspicions::isLogCrowded);
+      if (hold != holding.get(group.number())) {
+        holding.flip(group.number());
+        group.execute(dispatcher -> dispatcher.setLogCrowded(hold));
+      }
+    }
+  }
+}
