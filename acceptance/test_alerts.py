@@ -1,0 +1,45 @@
+"""promtool tests the rules' logic. This ties them to what a node exports, and to the manual."""
+
+import re
+import unittest
+
+import yaml
+
+from cluster import ROOT, Cluster
+from contract import Contract
+from viewq import Client
+
+RULES = yaml.safe_load((ROOT / "monitoring/alerts.yml").read_text())["groups"][0]["rules"]
+ADDED_BY_PROMETHEUS = {"job", "instance"}
+
+
+class AlertsTest(unittest.TestCase):
+    def test_rules_use_only_metrics_and_labels_that_a_node_exports(self) -> None:
+        with Cluster(1) as cluster, Client(cluster.nodes) as client:
+            client.zone("z").open_session().claim("q")
+            samples = re.findall(r"^(\w+)(\{.*\})? ", cluster.text("/metrics"), re.MULTILINE)
+        exported = {name: set(re.findall(r'(\w+)="', labels)) for name, labels in samples}
+        exported["up"] = set()
+
+        for rule in RULES:
+            with self.subTest(rule["alert"]):
+                metrics = set(re.findall(r'(?<!")\b(up\b|(?:viewq|jvm|process)_\w+)', rule["expr"]))
+                self.assertTrue(metrics)
+                self.assertLessEqual(metrics, exported.keys())
+                grouped = " ".join(re.findall(r"by \((.*?)\)", rule["expr"]))
+                used = re.findall(r"\w+", grouped) + re.findall(r'(\w+)[=!][~=]?"', rule["expr"])
+                offered = ADDED_BY_PROMETHEUS.union(*(exported[name] for name in metrics))
+                self.assertLessEqual(set(used), offered)
+
+    def test_rules_name_only_outcomes_and_verbs_that_exist(self) -> None:
+        source = ROOT / "server/src/main/java/io/viewq/server/api/connection/Verb.java"
+        verbs = set(re.findall(r"^  (\w+)[,;]$", source.read_text().lower(), re.MULTILINE))
+        expressions = "".join(rule["expr"] for rule in RULES)
+        for label, values in (("verb", verbs), ("outcome", set(Contract().statuses))):
+            named = "|".join(re.findall(label + r'[=!][~=]?"(.*?)"', expressions))
+            self.assertLessEqual(set(named.split("|")), values)
+
+    def test_each_alert_has_a_unit_test_and_a_remedy(self) -> None:
+        alerts = {rule["alert"] for rule in RULES}
+        for file in ("monitoring/alerts.test.yml", "docs/operations.md"):
+            self.assertEqual(set(re.findall(r"Viewq[A-Z]\w+", (ROOT / file).read_text())), alerts)

@@ -1,0 +1,244 @@
+"""Holds the OpenAPI file and a real server to each other, in both directions."""
+
+import copy
+import itertools
+import json
+import re
+import unittest
+from collections.abc import Iterator
+from contextlib import closing
+from typing import Any
+from urllib.parse import quote, urlencode
+
+import yaml
+from openapi_spec_validator import validate
+
+from cluster import ROOT, Cluster, eventually
+from contract import FILE, Contract, Json
+
+HTTP_SOURCES = ROOT / "server/src/main/java/io/viewq/server/api/http"
+SEQS = itertools.count(1)
+
+
+class OpenApiTest(unittest.TestCase):
+    cluster: Cluster
+    maxDiff = None
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        cls.cluster = cls.enterClassContext(Cluster(3))
+
+    def setUp(self) -> None:
+        self.contract = Contract()
+        self.zone = self._testMethodName
+        self.session = self.call("openSession", {"worker": "robot"}, key="boot")["session"]
+
+    def call(self, name: str, body: Json | None = None, key: str = "", **given: object) -> Any:
+        """Makes a request by its operationId, and has the contract judge the exchange."""
+        operation = self.contract.operations[name]
+        given = {"zone": self.zone, **given} if "{zone}" in operation.path else given
+        path = re.sub(r"{(\w+)}", lambda at: quote(str(given.pop(at[1], 0))), operation.path)
+        needs_id = any(p["in"] == "header" and p.get("required") for p in operation.parameters)
+        key = key or (f"{self.session}:{next(SEQS)}" if needs_id else "")
+        with closing(self.cluster.connect()) as connection:
+            connection.request(
+                operation.method,
+                f"{path}?{urlencode(given)}",
+                None if body is None else json.dumps(body),
+                {"Idempotency-Key": key} if key else {},
+            )
+            response = connection.getresponse()
+            media = response.headers.get_content_type()
+            return self.contract.judge(name, body, response.status, media, response.read())
+
+    def test_the_file_is_valid_and_is_what_nodes_serve(self) -> None:
+        validate(yaml.safe_load(FILE.read_text()))
+        self.assertEqual(self.call("openapi"), FILE.read_text())
+
+    def test_every_answer_is_described_and_everything_described_occurs(self) -> None:
+        self.tour_writes()
+        self.tour_retries()
+        self.tour_reads()
+        self.tour_inspection()
+        self.tour_outage()
+        self.assertEqual(self.contract.uncovered(), [])
+
+    def tour_writes(self) -> None:
+        settings = {"paused": False, "lease_ms": 9_000, "max_attempts": 9, "on_overdue": "hold"}
+        self.call("configure", {"queue": "q", **settings})
+        full = {"payload": 1, "priority": -1, "delay_ms": 0, "lock": "pallet", "reply_to": "r"}
+        tasks = [{"id": "a", **full}, *({"id": name, "payload": None} for name in "bcde")]
+        self.call("enqueue", {"queue": "q", "tasks": tasks})
+        claim = {"queues": ["q"], "max": 1, "lease_ms": 60_000}
+        self.call("claim", {**claim, "wait_ms": 10})
+        (b,) = self.call("claim", {"task": "b", "lease_ms": 60_000})["tasks"]
+        held = {"task": "b", "token": b["token"]}
+        (c,) = self.call("complete", {**held, "result": 2, "next": claim})["tasks"]
+        held = {"task": "c", "token": c["token"]}
+        self.call("requeue", {**held, "delay_ms": 0, "priority": 1, "reason": "blocked"})
+        self.call("update", {"task": "c", "priority": 2, "queue": "q"})
+        self.call("claim", {"task": "d"})
+        self.call("release", {"task": "d", "reason": "towed"})
+        self.call("cancel", {"task": "e"})
+        a = self.call("getWorker", worker="robot")["held"][0]
+        self.call("extend", {"task": "a", "token": a["token"], "lease_ms": 1})
+
+    def tour_retries(self) -> None:
+        for body in ({"queues": ["empty"]}, {"task": "a"}):
+            key = f"{self.session}:{next(SEQS)}"
+            self.call("claim", body, key)
+            self.call("claim", body, key)
+            self.call("cancel", {"task": "a"}, key)
+            self.call("resolve", {}, key)
+        self.call("resolve", {})
+        self.call("openSession", {"worker": "robot"}, key="boot")
+
+    def tour_reads(self) -> None:
+        for task in "abcz":
+            self.call("getTask", id=task)
+        self.call("listQueues")
+        self.call("getQueue", queue="q")
+        page = self.call("listTasks", queue="q", state="ready", limit=1)
+        self.call("listTasks", queue="q", state="ready", after=page["next"])
+        self.call("getLock", lock="pallet")
+        self.call("searchQueues", limit=1, zone_prefix=self.zone)
+        eventually(lambda: self.call("searchTasks", state="overdue")["tasks"])
+        for _ in range(5):
+            self.call("enqueue", {"queue": "big", "tasks": [{"payload": "x" * 260_000}] * 14})
+            self.call("claim", {"queues": ["big"], "max": 14})
+        self.call("getWorker", worker="robot")
+
+    def tour_inspection(self) -> None:
+        for name, operation in self.contract.operations.items():
+            if operation.method == "GET" and not operation.parameters:
+                self.call(name)
+        self.call("getZone")
+        self.call("getReplica", group=0)
+        self.call("recover", {})
+
+    def tour_outage(self) -> None:
+        self.addCleanup(self.cluster.mend)
+        self.cluster.kill("n2")
+        self.cluster.kill("n3")
+        eventually(lambda: "error" in self.call("ready"))
+        eventually(lambda: self.call("getOverview")["groups"][0]["not_ready"])
+        eventually(lambda: not self.call("getNode")["groups"][0]["ready"])
+        self.call("cancel", {"task": "a"})
+
+    def test_the_server_has_no_other_paths_or_methods(self) -> None:
+        """Tries each word of the routing code below each known path, with a harmless method."""
+        sources = "".join(file.read_text() for file in HTTP_SOURCES.glob("*.java"))
+        words = set(re.findall(r'"([a-z][a-z0-9/_-]*)"', sources))
+        known = {(_blank(op.path), op.method) for op in self.contract.operations.values()}
+        stems = {path[: slash.start()] for path, _ in known for slash in re.finditer("/|$", path)}
+        guesses = {f"{stem}/{word}{end}" for stem in stems for word in words for end in ("", "/0")}
+        found = set()
+        with closing(self.cluster.connect()) as connection:
+            for path in guesses | {path for path, _ in known}:
+                connection.request("OPTIONS", path)
+                response = connection.getresponse()
+                response.read()
+                allowed = response.getheader("Allow", "").split(", ")
+                found |= {(path, method) for method in allowed if method not in ("", "HEAD")}
+        self.assertEqual(known - found, set())
+        for path, method in known:
+            template = re.compile(re.sub("/0(?=/|$)", "/[^/]+", path))
+            found = {
+                seen for seen in found if not (template.fullmatch(seen[0]) and seen[1] == method)
+            }
+        self.assertEqual(found, set())
+
+    def test_the_server_has_no_other_error_codes(self) -> None:
+        proto = (ROOT / "protocol/src/main/protobuf/viewq.proto").read_text()
+        listed = re.findall(
+            r"(\w+) = \d+;", proto.partition("enum ErrorCode {")[2].partition("}")[0]
+        )
+        own = re.findall(r'"([a-z]+_[a-z_]+)"', (HTTP_SOURCES / "Errors.java").read_text())
+        never_over_http = {"error_code_unspecified", "out_of_order"}
+        codes = {code.lower() for code in listed + own} - never_over_http
+        self.assertEqual(codes, self.contract.statuses.keys())
+
+    def test_the_server_takes_no_other_fields_or_parameters(self) -> None:
+        """A server that refuses a stranger names all that it would take."""
+        for name, schema, path in self.objects_in_requests():
+            with self.subTest(name=name, path=path):
+                listed = {
+                    f for part in self.contract.parts(schema) for f in part.get("properties", {})
+                }
+                self.assertEqual(
+                    _offered(self.call(name, self.example(name, path, "?", 0))), listed
+                )
+        for name, operation in self.contract.operations.items():
+            if listed := {p["name"] for p in operation.parameters if p["in"] == "query"}:
+                self.assertEqual(_offered(self.call(name, stranger=0)), listed, name)
+
+    def test_required_fields_and_bounds_are_the_servers(self) -> None:
+        self.call("enqueue", {"queue": "pick", "tasks": [{"payload": 0}]})
+        for name, schema, path in self.objects_in_requests():
+            shape = next(part for part in self.contract.parts(schema) if "properties" in part)
+            for field, rule in shape["properties"].items():
+                trials = [
+                    (..., field not in shape.get("required", [])),
+                    *_edges(self.contract, rule),
+                ]
+                for value, is_valid in trials:
+                    with self.subTest(name=name, field=field, value=str(value)[:30]):
+                        answer = self.call(name, self.example(name, path, field, value))
+                        code = answer.get("error", {}).get("code")
+                        self.assertEqual(
+                            code not in ("invalid_request", "too_large"), is_valid, code
+                        )
+                        # So that no claim has to wait.
+                        self.call("enqueue", {"queue": "pick", "tasks": [{"payload": 0}]})
+
+    def objects_in_requests(self) -> Iterator[tuple[str, Json, list[Any]]]:
+        """Yields each operation's name, and the schema and place of each object in its body."""
+        for name, operation in self.contract.operations.items():
+            if operation.body:
+                yield name, operation.body["schema"], []
+                for field, rule in operation.body["schema"].get("properties", {}).items():
+                    if "properties" in rule:
+                        yield name, rule, [field]
+                    elif "properties" in self.contract.resolve(rule.get("items", {})):
+                        yield name, rule["items"], [field, 0]
+
+    def example(self, name: str, path: list[Any], field: str, value: object) -> Json:
+        """Returns the file's example with one field set, or taken out if the value is `...`."""
+        body: Json = copy.deepcopy((self.contract.operations[name].body or {})["example"])
+        target = body
+        for step in path:
+            target = target[step]
+        target[field] = value
+        if value is ...:
+            del target[field]
+        return body
+
+    def test_the_contract_can_fail(self) -> None:
+        for wrong in (b'{"live": true, "extra": 1}', b'{"live": 1.5}', b"{}"):
+            with self.subTest(wrong), self.assertRaisesRegex(Exception, "extra|True|required"):
+                self.contract.judge("live", None, 200, "application/json", wrong)
+        self.assertIn("live", self.contract.uncovered())
+
+
+def _blank(path: str) -> str:
+    return re.sub(r"{\w+}", "0", path)
+
+
+def _offered(answer: Json) -> set[str]:
+    return set(re.findall(r"\w+", answer["error"]["message"].partition("Use only:")[2]))
+
+
+def _edges(contract: Contract, rule: Json) -> Iterator[tuple[object, bool]]:
+    """Yields values on and just beyond each bound, and whether the file allows them."""
+    rule = contract.resolve(rule)
+    item = {"payload": 0} if "properties" in contract.resolve(rule.get("items", {})) else "q"
+    for bound, step in (("min", -1), ("max", 1)):
+        for beyond in (0, step):
+            if bound + "imum" in rule:
+                yield rule[bound + "imum"] + beyond, not beyond
+            if bound + "Length" in rule:
+                yield "x" * (rule[bound + "Length"] + beyond), not beyond
+            if bound + "Items" in rule:
+                yield [item] * (rule[bound + "Items"] + beyond), not beyond
+    if "enum" in rule:
+        yield from [*((word, True) for word in rule["enum"]), ("stranger", False)]

@@ -1,0 +1,176 @@
+"""The Python client and the two robots against a real, secure cluster."""
+
+import collections
+import os
+import signal
+import ssl
+import subprocess
+import threading
+import unittest
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from decimal import Decimal
+from pathlib import Path
+
+import viewq
+from cluster import PATIENCE_S, ROOT, Cluster, eventually, java
+from viewq import NewTask
+
+
+class PythonClientTest(unittest.TestCase):
+    cluster: Cluster
+    token: str
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        cls.cluster = cls.enterClassContext(Cluster(3, "--secure"))
+        cls.token = cls.cluster.token("admin", "tests")
+
+    def setUp(self) -> None:
+        self.addCleanup(self.cluster.mend)
+        self.zone = self.zone_through(self.cluster.nodes)
+        self.office = self.zone.open_session()
+
+    def zone_through(self, nodes: str, token: str = "") -> viewq.Zone:
+        client = viewq.Client(
+            nodes, ca=self.cluster.ca, token=token or self.token, timeout_s=PATIENCE_S
+        )
+        return self.enterContext(client).zone(self._testMethodName)
+
+    def test_every_verb_and_read(self) -> None:
+        zone, robot, odd = self.zone, self.zone.open_session("r/1"), "a/b +%?#倉"
+        self.assertEqual(self.office.configure("q", max_attempts=1).max_attempts, 1)
+        payload = [Decimal("1.10"), 12345678901234567890]
+        self.office.enqueue("q", NewTask(payload, id=odd, lock=odd), NewTask(None, id="b"))
+        self.assertFalse(self.office.enqueue("q", NewTask(0, id="b"))[0].created)
+
+        (first,) = robot.claim("q", lease_ms=60_000)
+        self.assertEqual(str(first.payload), "[1.10, 12345678901234567890]")
+        self.assertEqual([held.id for held in zone.held_by("r/1")], [odd])
+        self.assertEqual(zone.lock(odd), zone.task(odd))
+        with self.assertRaises(viewq.TaskError) as caught:
+            self.office.claim_task(odd)
+        self.assertEqual((caught.exception.state, caught.exception.holder), ("claimed", "r/1"))
+        self.office.cancel(odd)
+        self.assertTrue(robot.extend(first).cancel_requested)
+        (second,) = robot.complete(first, first.payload, next_from="q")
+        self.assertEqual(str(zone.task(odd).result), str(first.payload))
+        self.assertIsNone(zone.lock(odd))
+
+        self.assertEqual(robot.requeue(second, reason="jammed").state, "dead")
+        self.assertEqual(self.office.release("b").state, "ready")
+        self.office.update("b", queue="other", priority=-1)
+        self.office.enqueue("other", *[NewTask(index) for index in range(250)])
+        self.assertEqual([task.payload for task in zone.tasks("other")], [None, *range(250)])
+        self.assertEqual(zone.queues(), [zone.queue("other"), zone.queue("q")])
+
+    def test_resolve_and_supersession(self) -> None:
+        saved: list[str] = []
+        old = self.zone.open_session("robot", before_send=saved.append)
+        old.enqueue("q", NewTask(0))
+        old.claim("q")
+
+        self.assertEqual(len(self.zone.open_session("robot").held), 1)
+        self.assertEqual(getattr(self.zone.resolve(saved[-1]), "status", None), 200)
+        self.assertIsNone(self.zone.resolve(f"{self.office.id}:99"))
+        with self.assertRaises(viewq.SessionEndedError):
+            old.claim("q")
+
+    def test_tokens_and_certificates_are_checked(self) -> None:
+        device = self.zone_through(self.cluster.nodes, self.cluster.token("device", "robot"))
+        with self.assertRaisesRegex(viewq.AccessError, "forbidden"):
+            device.open_session("robot").enqueue("q", NewTask(0))
+        with self.assertRaisesRegex(viewq.AccessError, "unauthenticated"):
+            self.zone_through(self.cluster.nodes, "forged").queues()
+        trusts_nobody = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        with self.assertRaisesRegex(viewq.AccessError, "CERTIFICATE_VERIFY_FAILED"):
+            viewq.Client(self.cluster.nodes, ca=trusts_nobody).zone("z").queues()
+        with self.assertRaisesRegex(viewq.ViewqError, "only TLS"):
+            viewq.Client(self.cluster.nodes).zone("z").queues()
+
+    def test_exactly_once_through_a_killed_sequencer(self) -> None:
+        self.work_through(self.cluster.kill)
+
+    def test_exactly_once_through_a_silent_sequencer(self) -> None:
+        self.work_through(self.cluster.silence)
+
+    def work_through(self, fault: Callable[[str], None]) -> None:
+        """Each device is told of one node only. Tasks have no ids, so a repeat would show."""
+        victim = self.cluster.sequencer_of(self.zone.name)
+        addresses = [*self.cluster.addresses.values(), *[self.cluster.addresses[victim]] * 3]
+        sent: list[str] = []
+        completed: list[str] = []
+        rounds = collections.Counter(dict.fromkeys(range(len(addresses)), 0))
+        stop = threading.Event()
+
+        def work(device: int) -> None:
+            session = self.zone_through(addresses[device]).open_session(f"robot-{device}")
+            while not stop.is_set():
+                sent.append(payload := f"{device}-{rounds[device]}")
+                session.enqueue("q", NewTask(payload))
+                (task,) = session.claim("q")
+                session.complete(task)
+                completed.append(task.payload)
+                rounds[device] += 1
+
+        def all_advance() -> None:
+            before = rounds.copy()
+            eventually(
+                lambda: (
+                    any(run.done() for run in runs)
+                    or all(rounds[device] > before[device] + 30 for device in rounds)
+                )
+            )
+
+        with ThreadPoolExecutor(len(addresses)) as pool:
+            runs = [pool.submit(work, device) for device in rounds]
+            try:
+                all_advance()
+                fault(victim)
+                all_advance()
+                self.cluster.mend()
+                all_advance()
+            finally:
+                stop.set()
+        for run in runs:
+            run.result()
+        self.assertCountEqual(completed, sent)
+        queue = self.zone.queue("q")
+        self.assertEqual((queue.ready, queue.claimed, queue.completed), (0, 0, len(sent)))
+
+    def test_a_waiting_claim_moves_from_a_silent_node(self) -> None:
+        robot = self.zone_through(self.cluster.addresses["n3"]).open_session("robot")
+        self.assertEqual(robot.claim("q", wait_ms=1_500), [])
+        with ThreadPoolExecutor(1) as pool:
+            waiting = pool.submit(robot.claim, "q", wait_ms=60_000)
+            self.cluster.silence("n3")
+            self.office.enqueue("q", NewTask(0, id="a"))
+            self.assertEqual([task.id for task in waiting.result(timeout=50)], ["a"])
+
+    def test_the_python_robot(self) -> None:
+        self.watch_robot([ROOT / "examples/robot.py"])
+
+    def test_the_java_robot(self) -> None:
+        self.watch_robot(java("--source", "11", ROOT / "examples/Robot.java"))
+
+    def watch_robot(self, command: list[str | Path]) -> None:
+        self.office.enqueue("pick", *[NewTask(n, id=f"t{n}") for n in range(6)])
+        self.zone.open_session("robot").claim("pick", max=2)  # Before its reboot.
+        self.office.cancel("t0")
+        environment = os.environ | {
+            "VIEWQ_NODES": self.cluster.nodes,
+            "VIEWQ_CA": str(self.cluster.ca),
+            "VIEWQ_TOKEN": self.cluster.token("device", "robot"),
+        }
+        command = [*command, self.zone.name, "robot"]
+        with subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, text=True) as robot:
+            try:
+                eventually(lambda: self.zone.queue("pick").completed or robot.poll() is not None)
+                self.cluster.kill(self.cluster.sequencer_of(self.zone.name))
+                self.assertIsNone(robot.poll())
+                eventually(lambda: self.zone.queue("pick").completed == 5)
+            finally:
+                robot.send_signal(signal.SIGTERM)
+            said = robot.communicate()[0]
+        self.assertIn("stopped 't0'", said)
+        self.assertEqual([said.count(f"picking 't{n}'") for n in range(6)], [1] * 6)

@@ -1,0 +1,86 @@
+import io.viewq.client.Session;
+import io.viewq.client.TaskException;
+import io.viewq.client.Trust;
+import io.viewq.client.ViewqClient;
+import io.viewq.client.ViewqException;
+import io.viewq.protocol.wire.ClaimedTask;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A robot that carries out the tasks in the queue {@code pick}, whichever servers fail.
+ *
+ * <pre>java -cp 'cli/target/lib/*' examples/Robot.java wh07 robot-12</pre>
+ *
+ * <p>It finds the cluster as the command line does: by VIEWQ_NODES, VIEWQ_CA and VIEWQ_TOKEN.
+ */
+public final class Robot {
+  private static final String LOCAL_NODES = "127.0.0.1:7400,127.0.0.1:7410,127.0.0.1:7420";
+  private static final String QUEUE = "pick";
+  private static final int LEGS = 3;
+
+  public static void main(String[] arguments) throws IOException, InterruptedException {
+    if (arguments.length != 2) {
+      System.err.println("usage: Robot ZONE WORKER");
+      System.exit(2);
+    }
+    try (ViewqClient client = connect(System.getenv())) {
+      work(client.zone(arguments[0]).openSession(arguments[1]).run());
+    } catch (ViewqException e) {
+      // If another robot has taken this name, a new session would only fight it.
+      System.err.println(e.getMessage());
+      System.exit(1);
+    }
+  }
+
+  private static void work(Session session) throws InterruptedException {
+    Deque<ClaimedTask> tasks = new ArrayDeque<>(session.held()); // From before its reboot.
+    while (true) {
+      ClaimedTask task = tasks.poll();
+      if (task == null) {
+        tasks.addAll(session.claim(Duration.ofSeconds(30), QUEUE).run());
+        continue;
+      }
+      try {
+        tasks.addAll(carryOut(session, task));
+      } catch (TaskException e) { // A supervisor has released it.
+        System.out.printf("lost '%s': %s%n", task.getId(), e.getMessage());
+      }
+    }
+  }
+
+  /** Returns the next task, if the step that completed this one found any. */
+  private static List<ClaimedTask> carryOut(Session session, ClaimedTask task)
+      throws InterruptedException {
+    System.out.printf("picking '%s': %s%n", task.getId(), task.getPayload().toStringUtf8());
+    for (int leg = 0; leg < LEGS; leg++) {
+      if (session.extend(task).run().getCancelRequested()) {
+        session.requeue(task, Duration.ZERO).run();
+        System.out.printf("stopped '%s'%n", task.getId());
+        return List.of();
+      }
+      Thread.sleep(100); // Here a real robot would drive.
+    }
+    List<ClaimedTask> following = session.complete(task, QUEUE).run();
+    System.out.printf("completed '%s'%n", task.getId());
+    return following;
+  }
+
+  private static ViewqClient connect(Map<String, String> environment) throws IOException {
+    String nodes = environment.getOrDefault("VIEWQ_NODES", LOCAL_NODES);
+    ViewqClient.Builder builder = ViewqClient.builder(List.of(nodes.split(",")));
+    if (environment.containsKey("VIEWQ_CA")) {
+      try (InputStream pem = Files.newInputStream(Path.of(environment.get("VIEWQ_CA")))) {
+        builder.tls(Trust.only(pem)).token(environment.getOrDefault("VIEWQ_TOKEN", ""));
+      }
+    }
+    return builder.build();
+  }
+}

@@ -1,0 +1,222 @@
+# promtool test rules monitoring/alerts.test.yml
+# Each test has a series that must raise its alert, and shows a time or a series that must not.
+rule_files: [alerts.yml]
+evaluation_interval: 30s
+tests:
+  - name: one group waits, one vanishes and one serves
+    interval: 1m
+    input_series:
+      - series: 'viewq_group_ready{job="viewq", instance="n1", group="0"}'
+        values: 1x4 0x20
+      - series: 'viewq_group_ready{job="viewq", instance="n2", group="1"}'
+        values: 1x4 stale
+      - series: 'viewq_group_ready{job="viewq", instance="n1", group="2"}'
+        values: 1x25
+      - series: 'viewq_group_ready{job="viewq", instance="n3", group="2"}'
+        values: 0x25
+    alert_rule_test:
+      - { alertname: ViewqGroupsNotServing, eval_time: 5m }
+      - alertname: ViewqGroupsNotServing
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { job: viewq, severity: critical }
+            exp_annotations:
+              summary: "2 group(s) do not serve, so their zones are at a standstill."
+
+  - name: a group of five falls to four, then to three; a group of one is as safe as it can be
+    interval: 1m
+    input_series:
+      - series: 'viewq_group_ready{job="viewq", instance="n1", group="0"}'
+        values: 1x20
+      - series: 'viewq_group_ready{job="viewq", instance="n2", group="0"}'
+        values: 1x20
+      - series: 'viewq_group_ready{job="viewq", instance="n3", group="0"}'
+        values: 1x20
+      - series: 'viewq_group_ready{job="viewq", instance="n4", group="0"}'
+        values: 1x9 0x10
+      - series: 'viewq_group_replicas{job="viewq", instance="n1", group="0"}'
+        values: 5x20
+      - series: 'viewq_group_ready{job="viewq", instance="n1", group="1"}'
+        values: 1x20
+      - series: 'viewq_group_replicas{job="viewq", instance="n1", group="1"}'
+        values: 1x20
+    alert_rule_test:
+      - { alertname: ViewqGroupsAtRisk, eval_time: 9m }
+      - alertname: ViewqGroupsAtRisk
+        eval_time: 13m
+        exp_alerts:
+          - exp_labels: { job: viewq, severity: critical }
+            exp_annotations:
+              summary: "1 group(s) would stop at one more failure."
+
+  - name: a node is down, and so is another service
+    interval: 1m
+    input_series:
+      - series: 'up{job="viewq", instance="n1"}'
+        values: 1 0 1 0x9
+      - series: 'up{job="other", instance="x"}'
+        values: 0x12
+    alert_rule_test:
+      - { alertname: ViewqNodeDown, eval_time: 4m }
+      - alertname: ViewqNodeDown
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: { job: viewq, instance: n1, severity: warning }
+            exp_annotations:
+              summary: "n1 cannot be scraped."
+
+  - name: a node does not catch up
+    interval: 1m
+    input_series:
+      - series: 'viewq_ready{job="viewq", instance="n1"}'
+        values: 0x20
+      - series: 'viewq_ready{job="viewq", instance="n2"}'
+        values: 1x20
+    alert_rule_test:
+      - { alertname: ViewqNodeNotReady, eval_time: 14m }
+      - alertname: ViewqNodeNotReady
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: { job: viewq, instance: n1, severity: warning }
+            exp_annotations:
+              summary: "n1 runs, but has not caught up in 15 minutes."
+
+  - name: a node stalls once, and later again and again
+    interval: 1m
+    input_series:
+      - series: 'viewq_stuck{job="viewq", instance="n1"}'
+        values: 0x4 1 0x9 1 0 1 1 0
+    alert_rule_test:
+      - { alertname: ViewqNodeStuck, eval_time: 7m }
+      - alertname: ViewqNodeStuck
+        eval_time: 18m
+        exp_alerts:
+          - exp_labels: { job: viewq, instance: n1, severity: warning }
+            exp_annotations:
+              summary: "The disk or a thread of n1 keeps stalling."
+
+  - name: a node restarts three times
+    interval: 1m
+    input_series:
+      - series: 'process_start_time_seconds{job="viewq", instance="n1"}'
+        values: 1 1 2 2 3 3 4 4
+    alert_rule_test:
+      - { alertname: ViewqNodeRestarting, eval_time: 5m }
+      - alertname: ViewqNodeRestarting
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: { job: viewq, instance: n1, severity: warning }
+            exp_annotations:
+              summary: "n1 has started 3 times in 30 minutes."
+
+  - name: views keep changing in one group, while a blank replica catches up in another
+    interval: 1m
+    input_series:
+      - series: 'viewq_group_view{job="viewq", instance="n1", group="0"}'
+        values: 5x14 5+4x30
+      - series: 'viewq_group_view{job="viewq", instance="n1", group="1"}'
+        values: 900x45
+      - series: 'viewq_group_view{job="viewq", instance="n2", group="1"}'
+        values: 0+20x45
+    alert_rule_test:
+      - { alertname: ViewqViewsChurning, eval_time: 20m }
+      - alertname: ViewqViewsChurning
+        eval_time: 35m
+        exp_alerts:
+          - exp_labels: { job: viewq, severity: warning }
+            exp_annotations:
+              summary: "1 group(s) keep changing their view."
+
+  - name: a disk runs low
+    interval: 1m
+    input_series:
+      - series: 'viewq_disk_low{job="viewq", instance="n1"}'
+        values: 0 0 1x5
+    alert_rule_test:
+      - { alertname: ViewqDiskLow, eval_time: 2m }
+      - alertname: ViewqDiskLow
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: { job: viewq, instance: n1, severity: critical }
+            exp_annotations:
+              summary: "n1 is short of disk space, and refuses enqueues."
+
+  - name: one disk fills fast and one slowly
+    interval: 1m
+    input_series:
+      - series: 'viewq_disk_free_bytes{job="viewq", instance="n1"}'
+        values: 4000-10x120
+      - series: 'viewq_disk_free_bytes{job="viewq", instance="n2"}'
+        values: 4000-1x120
+    alert_rule_test:
+      - { alertname: ViewqDiskFilling, eval_time: 20m }
+      - alertname: ViewqDiskFilling
+        eval_time: 1h
+        exp_alerts:
+          - exp_labels: { job: viewq, instance: n1, severity: warning }
+            exp_annotations:
+              summary: "At this rate the disk of n1 is full within 8 hours."
+
+  - name: one heap stays full, and one is collected
+    interval: 1m
+    input_series:
+      - series: 'jvm_heap_used_bytes{job="viewq", instance="n1"}'
+        values: 90x15
+      - series: 'jvm_heap_max_bytes{job="viewq", instance="n1"}'
+        values: 100x15
+      - series: 'jvm_heap_used_bytes{job="viewq", instance="n2"}'
+        values: 95x4 20 95x9
+      - series: 'jvm_heap_max_bytes{job="viewq", instance="n2"}'
+        values: 100x15
+    alert_rule_test:
+      - { alertname: ViewqHeapFull, eval_time: 4m }
+      - alertname: ViewqHeapFull
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { job: viewq, instance: n1, severity: warning }
+            exp_annotations:
+              summary: "The heap of n1 stays over 85% full."
+
+  - name: overload begins; stale tokens are no refusals, and pings no work
+    interval: 1m
+    input_series:
+      - series: 'viewq_request_duration_seconds_count{job="viewq", verb="claim", outcome="ok"}'
+        values: 0+600x30
+      - series: 'viewq_request_duration_seconds_count{job="viewq", verb="complete", outcome="stale_token"}'
+        values: 0+300x30
+      - series: 'viewq_request_duration_seconds_count{job="viewq", verb="describe_cluster", outcome="ok"}'
+        values: 0+99000x30
+      - series: 'viewq_request_duration_seconds_count{job="viewq", verb="enqueue", outcome="overloaded"}'
+        values: 0x9 0+100x20
+    alert_rule_test:
+      - { alertname: ViewqRequestsRefused, eval_time: 9m }
+      - alertname: ViewqRequestsRefused
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: { job: viewq, severity: warning }
+            exp_annotations:
+              summary: "10% of requests have to be sent again."
+
+  - name: completions turn slow; waiting claims are meant to be
+    interval: 1m
+    input_series:
+      - series: 'viewq_request_duration_seconds_bucket{job="viewq", verb="complete", le="0.25"}'
+        values: 0+100x14 1450+50x20
+      - series: 'viewq_request_duration_seconds_bucket{job="viewq", verb="complete", le="0.5"}'
+        values: 0+100x35
+      - series: 'viewq_request_duration_seconds_bucket{job="viewq", verb="complete", le="+Inf"}'
+        values: 0+100x35
+      - series: 'viewq_request_duration_seconds_bucket{job="viewq", verb="waiting_claim", le="0.25"}'
+        values: 0x35
+      - series: 'viewq_request_duration_seconds_bucket{job="viewq", verb="waiting_claim", le="0.5"}'
+        values: 0+100x35
+      - series: 'viewq_request_duration_seconds_bucket{job="viewq", verb="waiting_claim", le="+Inf"}'
+        values: 0+100x35
+    alert_rule_test:
+      - { alertname: ViewqRequestsSlow, eval_time: 14m }
+      - alertname: ViewqRequestsSlow
+        eval_time: 32m
+        exp_alerts:
+          - exp_labels: { job: viewq, severity: warning }
+            exp_annotations:
+              summary: "One in a hundred of the devices' requests takes over 250 ms."

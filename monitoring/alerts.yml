@@ -1,0 +1,108 @@
+# Prometheus rules for viewq. Scrape each cluster as one job whose name begins with "viewq".
+# docs/operations.md says what to do about each alert.
+groups:
+  - name: viewq
+    rules:
+      - alert: ViewqGroupsNotServing
+        # The look back keeps a group in sight when all its nodes are down and export nothing.
+        expr: |
+          count by (job) (
+            count by (job, group) (last_over_time(viewq_group_ready[6h]))
+            unless max by (job, group) (viewq_group_ready) == 1
+          )
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} group(s) do not serve, so their zones are at a standstill."
+
+      - alert: ViewqGroupsAtRisk
+        expr: |
+          count by (job) (
+            (sum by (job, group) (viewq_group_ready) < max by (job, group) (viewq_group_replicas))
+            == floor(max by (job, group) (viewq_group_replicas) / 2) + 1
+          )
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} group(s) would stop at one more failure."
+
+      - alert: ViewqNodeDown
+        expr: up{job=~"viewq.*"} == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot be scraped."
+
+      - alert: ViewqNodeNotReady
+        expr: viewq_ready == 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} runs, but has not caught up in 15 minutes."
+
+      - alert: ViewqNodeStuck
+        expr: avg_over_time(viewq_stuck[5m]) > 0.2
+        labels: { severity: warning }
+        annotations:
+          summary: "The disk or a thread of {{ $labels.instance }} keeps stalling."
+
+      - alert: ViewqNodeRestarting
+        expr: changes(process_start_time_seconds{job=~"viewq.*"}[30m]) >= 3
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has started {{ $value }} times in 30 minutes."
+
+      - alert: ViewqViewsChurning
+        # Restarting each of five replicas in turn, for an upgrade, stays below this.
+        expr: |
+          count by (job) (
+            max by (job, group) (viewq_group_view)
+            - max by (job, group) (viewq_group_view offset 10m) > 25
+          )
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} group(s) keep changing their view."
+
+      - alert: ViewqDiskLow
+        expr: viewq_disk_low == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} is short of disk space, and refuses enqueues."
+
+      - alert: ViewqDiskFilling
+        expr: predict_linear(viewq_disk_free_bytes[2h], 8 * 3600) < 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "At this rate the disk of {{ $labels.instance }} is full within 8 hours."
+
+      - alert: ViewqHeapFull
+        # The lowest reading, since garbage fills a healthy heap too.
+        expr: min_over_time(jvm_heap_used_bytes{job=~"viewq.*"}[10m]) / jvm_heap_max_bytes > 0.85
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The heap of {{ $labels.instance }} stays over 85% full."
+
+      - alert: ViewqRequestsRefused
+        expr: |
+          sum by (job) (rate(viewq_request_duration_seconds_count{
+            outcome=~"overloaded|no_quorum|disk_full|outcome_unknown"}[5m]))
+          / sum by (job) (rate(viewq_request_duration_seconds_count{verb!="describe_cluster"}[5m]))
+          > 0.01
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of requests have to be sent again."
+
+      - alert: ViewqRequestsSlow
+        expr: |
+          histogram_quantile(0.99, sum by (job, le) (rate(viewq_request_duration_seconds_bucket{
+            verb=~"claim|claim_task|complete|requeue|extend"}[5m])))
+          > 0.25
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "One in a hundred of the devices' requests takes over 250 ms."

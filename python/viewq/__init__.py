@@ -1,0 +1,36 @@
+"""A client for viewq. Each operation is applied exactly once, whichever servers fail."""
+
+from viewq.client import Client
+from viewq.errors import (
+    AccessError,
+    NoAnswerError,
+    OutcomeUnknownError,
+    SessionEndedError,
+    TaskError,
+    ViewqError,
+)
+from viewq.exact import Number
+from viewq.records import Change, Claim, Enqueued, NewTask, Outcome, Queue, Settings, Task
+from viewq.session import Session
+from viewq.zone import Zone
+
+__all__ = [
+    "AccessError",
+    "Change",
+    "Claim",
+    "Client",
+    "Enqueued",
+    "NewTask",
+    "NoAnswerError",
+    "Number",
+    "Outcome",
+    "OutcomeUnknownError",
+    "Queue",
+    "Session",
+    "SessionEndedError",
+    "Settings",
+    "Task",
+    "TaskError",
+    "ViewqError",
+    "Zone",
+]

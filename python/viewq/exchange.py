@@ -1,0 +1,196 @@
+"""Sends copies of one request until an answer decides it: the recipe in docs/api.md."""
+
+import itertools
+import math
+import queue
+import random
+import time
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from typing import Any
+
+from viewq import exact
+from viewq.attempt import Answer, Attempt, Message
+from viewq.errors import AccessError, NoAnswerError, ViewqError, error_of, outcome_unknown
+from viewq.nodes import MAX_HEDGE_S, Nodes
+
+_MAX_OPEN_COPIES = 3  # One more closes the oldest.
+_PING_INTERVAL_S = 0.5
+_FIRST_BACKOFF_S = 0.01
+_MAX_BACKOFF_S = 1.0
+
+_TRY_ELSEWHERE = (408, 500, 502, 503, 504)  # 500 and 502 are a load balancer's.
+_SLOW_DOWN = (429, 507)
+_NEVER_APPLIED = ("overloaded", "no_quorum", "disk_full")
+
+_PING = Message("GET", "/live", {})
+
+
+@dataclass(frozen=True)
+class Request:
+    """A POST if it has a body. `key` is its Idempotency-Key, and a write's operation ID."""
+
+    path: str
+    body: Mapping[str, object] | None = None
+    key: str | None = None
+    is_write: bool = False
+    wait_ms: int = 0
+
+
+class Exchange:
+    """Every copy has the same ID, so the cluster applies one and answers the rest alike."""
+
+    def __init__(self, nodes: Nodes, request: Request, token: Callable[[], str]) -> None:
+        self._nodes = nodes
+        self._request = request
+        self._token = token
+        self._addresses = nodes.in_order()
+        self._turns = itertools.cycle(self._addresses)
+        self._ended: queue.SimpleQueue[Attempt] = queue.SimpleQueue()
+        self._copies: list[Attempt] = []
+        self._ping: Attempt | None = None
+        self._is_ping_due = False
+        self._due = time.monotonic()
+        self._wait_ends = self._due + request.wait_ms / 1000
+        self._resting_until = self._due
+        self._hedge_s = nodes.hedge_delay_s()
+        self._backoff_s = _FIRST_BACKOFF_S
+        self._failures = 0
+        self._distrusted = 0
+        self._may_be_applied = False
+        self._trouble = "No node answered."
+
+    def run(self, deadline: float = math.inf) -> dict[str, Any]:
+        """Returns the body of the answer, or raises the error that it holds."""
+        try:
+            while (now := time.monotonic()) < deadline:
+                if now >= self._due:
+                    self._act(now)
+                try:
+                    attempt = self._ended.get(timeout=max(0, min(self._due, deadline) - now))
+                except queue.Empty:
+                    continue
+                if (body := self._consider(attempt)) is not None:
+                    return body
+            raise self._unless_in_doubt(
+                NoAnswerError("no_answer", f"The timeout passed. {self._trouble}")
+            )
+        finally:
+            self._abandon_all()
+
+    def _act(self, now: float) -> None:
+        """A waiting claim is not late, so a ping stands in for it to show a silent node."""
+        self._abandon_ping()
+        if self._is_ping_due and self._copies and now < self._wait_ends:
+            self._ping = self._start(self._copies[-1].address, _PING)
+            self._is_ping_due = False
+            self._due = now + self._hedge_s
+            return
+        if self._copies:
+            self._hedge_s = min(2 * self._hedge_s, MAX_HEDGE_S)
+        if len(self._copies) == _MAX_OPEN_COPIES:
+            self._drop(self._copies[0])
+        self._copies.append(self._start(next(self._turns), self._message(now)))
+        self._await_answer(now)
+
+    def _await_answer(self, now: float) -> None:
+        self._is_ping_due = now + _PING_INTERVAL_S < self._wait_ends
+        late = max(now, self._wait_ends) + self._hedge_s
+        self._due = max(now + _PING_INTERVAL_S if self._is_ping_due else late, self._resting_until)
+
+    def _start(self, address: str, message: Message) -> Attempt:
+        attempt = Attempt(self._nodes, address, message)
+        attempt.start(self._ended.put)
+        return attempt
+
+    def _message(self, now: float) -> Message:
+        request = self._request
+        headers = {"Idempotency-Key": request.key} if request.key else {}
+        if token := self._token().strip():
+            if not (token.isascii() and token.isprintable()):
+                raise ValueError("The token is not one line of ASCII. Pass it as it was issued.")
+            headers["Authorization"] = f"Bearer {token}"
+        if request.body is None:
+            return Message("GET", request.path, headers)
+        left_s = max(0, self._wait_ends - now)
+        wait = {"wait_ms": math.ceil(left_s * 1000)} if request.wait_ms else {}
+        return Message(
+            "POST", request.path, headers, exact.encode({**request.body, **wait}), left_s
+        )
+
+    def _consider(self, attempt: Attempt) -> dict[str, Any] | None:
+        if attempt is self._ping and attempt.answer is not None:
+            self._await_answer(time.monotonic())
+        if attempt not in self._copies:
+            return None
+        self._copies.remove(attempt)
+        answer = attempt.answer
+        if answer is None or answer.status in _TRY_ELSEWHERE + _SLOW_DOWN:
+            self._failed(attempt)
+            return None
+        self._nodes.prefer(attempt.address)
+        if not self._request.wait_ms:
+            self._nodes.observe(time.monotonic() - attempt.begun)
+        return self._body_of(attempt.address, answer)
+
+    def _body_of(self, address: str, answer: Answer) -> dict[str, Any]:
+        if answer.status == 200 and answer.body is not None:
+            return answer.body
+        if (error := _error_in(answer)) is None:
+            stranger = f"{address} answered {answer.status}, and not as a viewq node does."
+            raise self._unless_in_doubt(ViewqError("bad_answer", stranger))
+        raise self._unless_in_doubt(error) if isinstance(error, AccessError) else error
+
+    def _failed(self, attempt: Attempt) -> None:
+        answer = attempt.answer
+        error = _error_in(answer) if answer else None
+        self._may_be_applied |= attempt.is_sent and not (error and error.code in _NEVER_APPLIED)
+        self._trouble = f"{attempt.address}: {error or attempt.failure or 'no answer'}"
+        self._failures += 1
+        self._distrusted += attempt.is_distrusted
+        pause_s = self._end_round() if self._failures == len(self._addresses) else 0
+        if answer and answer.status in _SLOW_DOWN:
+            pause_s = max(pause_s, answer.retry_after_s or _MAX_BACKOFF_S)
+        rested = time.monotonic() + pause_s * (1 + random.random())
+        self._due = self._resting_until = max(self._resting_until, rested)
+        self._is_ping_due = False
+
+    def _end_round(self) -> float:
+        """Returns the pause after as many failures as there are nodes."""
+        if 2 * self._distrusted > self._failures and not self._copies:
+            distrust = f"TLS failed. Check the authority and the host names. {self._trouble}"
+            raise self._unless_in_doubt(AccessError("unauthenticated", distrust))
+        self._failures = self._distrusted = 0
+        self._backoff_s = min(2 * self._backoff_s, _MAX_BACKOFF_S)
+        return self._backoff_s
+
+    def _unless_in_doubt(self, error: ViewqError) -> ViewqError:
+        """A refusal speaks for one copy, so it must not say "not applied" if another was lost."""
+        self._abandon_all()
+        request = self._request
+        if request.is_write and request.key and self._may_be_applied:
+            return outcome_unknown(request.key, error.message)
+        return error
+
+    def _drop(self, copy: Attempt) -> None:
+        self._copies.remove(copy)
+        copy.abandon()
+        self._may_be_applied |= copy.is_sent
+
+    def _abandon_ping(self) -> None:
+        if self._ping is not None:
+            self._ping.abandon()
+            self._ping = None
+
+    def _abandon_all(self) -> None:
+        self._abandon_ping()
+        while self._copies:
+            self._drop(self._copies[0])
+
+
+def _error_in(answer: Answer) -> ViewqError | None:
+    match answer.body:
+        case {"error": {"code": str(), "message": str()} as error}:
+            return error_of(error)
+        case _:
+            return None

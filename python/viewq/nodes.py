@@ -1,0 +1,86 @@
+"""The nodes that a client knows, its idle connections to them, and how fast they answer."""
+
+import http.client
+import random
+import ssl
+import threading
+from collections.abc import Iterable, Sequence
+
+MIN_HEDGE_S = 0.05
+MAX_HEDGE_S = 2.0
+
+_MAX_LEARNED_NODES = 8
+_MAX_IDLE_CONNECTIONS = 16  # One more closes the longest unused.
+
+
+class Nodes:
+    """Any thread may use it."""
+
+    def __init__(self, addresses: Sequence[str], tls: ssl.SSLContext | None) -> None:
+        for address in addresses:
+            host, _, port = address.rpartition(":")
+            if not host or "/" in host or not port.isdecimal() or not 0 < int(port) < 1 << 16:
+                raise ValueError(f"Write a node as HOST:PORT, with its HTTP port, not {address!r}.")
+        if not addresses:
+            raise ValueError("Name at least one node, as HOST:PORT.")
+        self._given = list(dict.fromkeys(addresses))
+        self._tls = tls
+        self._lock = threading.Lock()
+        # Shuffled, so that a fleet with one configuration spreads over the nodes.
+        self._order = random.sample(self._given, len(self._given))
+        self._idle: list[tuple[str, http.client.HTTPConnection]] = []
+        self._mean_s = 0.0
+        self._deviation_s = 0.0
+
+    def in_order(self) -> list[str]:
+        """Returns the addresses, beginning with the last that answered."""
+        with self._lock:
+            return list(self._order)
+
+    def learn(self, members: Iterable[str]) -> None:
+        """Keeps a few of the cluster's other nodes, for when the given ones are gone."""
+        others = [address for address in members if address not in self._given]
+        random.shuffle(others)
+        with self._lock:
+            others.sort(key=lambda address: address not in self._order)
+            wanted = self._given + others[:_MAX_LEARNED_NODES]
+            kept = [address for address in self._order if address in wanted]
+            self._order = list(dict.fromkeys(kept + wanted))
+
+    def prefer(self, address: str) -> None:
+        """Turns the ring, so that the nodes which failed before this one answered come last."""
+        with self._lock:
+            if address in self._order:
+                first = self._order.index(address)
+                self._order = self._order[first:] + self._order[:first]
+
+    def observe(self, answer_s: float) -> None:
+        """Smooths answer times as TCP does round trips (RFC 6298)."""
+        with self._lock:
+            self._deviation_s += (abs(answer_s - self._mean_s) - self._deviation_s) / 4
+            self._mean_s += (answer_s - self._mean_s) / 8
+
+    def hedge_delay_s(self) -> float:
+        with self._lock:
+            return min(max(self._mean_s + 4 * self._deviation_s, MIN_HEDGE_S), MAX_HEDGE_S)
+
+    def borrow(self, address: str) -> http.client.HTTPConnection:
+        """Returns an idle connection, or a new one that has yet to connect."""
+        with self._lock:
+            for index, (idle_address, _) in enumerate(self._idle):
+                if idle_address == address:
+                    return self._idle.pop(index)[1]
+        if self._tls is None:
+            return http.client.HTTPConnection(address)
+        return http.client.HTTPSConnection(address, context=self._tls)
+
+    def give_back(self, address: str, connection: http.client.HTTPConnection) -> None:
+        with self._lock:
+            self._idle.insert(0, (address, connection))
+            if len(self._idle) > _MAX_IDLE_CONNECTIONS:
+                self._idle.pop()[1].close()
+
+    def close(self) -> None:
+        with self._lock:
+            while self._idle:
+                self._idle.pop()[1].close()

@@ -1,0 +1,109 @@
+"""The verbs."""
+
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+from viewq.records import Change, Claim, Enqueued, NewTask, OnOverdue, Settings
+from viewq.writer import Writer
+
+_MAX_WAIT_MS = 60_000
+
+
+class Session:
+    """One worker's operations in one zone. Each is applied exactly once, and in order.
+
+    `held` is what the worker held when the session opened, so that it can pick that up.
+    """
+
+    def __init__(self, opened: Mapping[str, Any], writer: Writer) -> None:
+        self.id: str = opened["session"]
+        self.worker: str = opened["worker"]
+        self.held = [Claim.of(claim) for claim in opened["held"]]
+        self.is_held_truncated: bool = opened.get("held_truncated", False)
+        self._write = writer.write
+
+    def enqueue(self, queue: str, *tasks: NewTask) -> list[Enqueued]:
+        """Adds up to 1,000 tasks in one step."""
+        listed = [_given(**vars(task)) | {"payload": task.payload} for task in tasks]
+        answer = self._write("enqueue", {"queue": queue, "tasks": listed})
+        return [Enqueued.of(task) for task in answer["tasks"]]
+
+    def claim(
+        self, *queues: str, max: int = 1, lease_ms: int | None = None, wait_ms: int = 0
+    ) -> list[Claim]:
+        """Claims from the first queue that has tasks, then the next, waiting for the first task."""
+        if not 0 <= wait_ms <= _MAX_WAIT_MS:
+            raise ValueError(f"wait_ms is from 0 to {_MAX_WAIT_MS}, not {wait_ms}.")
+        body = _given(queues=queues, max=max, lease_ms=lease_ms)
+        return _still_held(self._write("claim", body, wait_ms))
+
+    def claim_task(self, task_id: str, *, lease_ms: int | None = None) -> list[Claim]:
+        """Claims one scanned task."""
+        return _still_held(self._write("claim", _given(task=task_id, lease_ms=lease_ms)))
+
+    def complete(
+        self, task: Claim, result: Any = None, *, next_from: str | Sequence[str] = ()
+    ) -> list[Claim]:
+        """Completes a task and, if queues are named, claims the next from them in the same step."""
+        queues = [next_from] if isinstance(next_from, str) else list(next_from)
+        claim = {"queues": queues} if queues else None
+        body = _given(task=task.id, token=task.token, result=result, next=claim)
+        return _still_held(self._write("complete", body))
+
+    def requeue(
+        self,
+        task: Claim,
+        *,
+        delay_ms: int | None = None,
+        priority: int | None = None,
+        reason: str | None = None,
+    ) -> Change:
+        """Gives a task back."""
+        options = _given(delay_ms=delay_ms, priority=priority, reason=reason)
+        return self._change("requeue", task=task.id, token=task.token, **options)
+
+    def extend(self, task: Claim, *, lease_ms: int | None = None) -> Change:
+        """Starts the lease again. The result says whether a cancel was requested."""
+        return self._change("extend", task=task.id, token=task.token, lease_ms=lease_ms)
+
+    def cancel(self, task_id: str) -> Change:
+        """Cancels a task that nobody holds, or asks its holder to stop."""
+        return self._change("cancel", task=task_id)
+
+    def release(self, task_id: str, *, reason: str | None = None) -> Change:
+        """Takes a task from its holder, or revives a dead one."""
+        return self._change("release", task=task_id, reason=reason)
+
+    def update(
+        self, task_id: str, *, priority: int | None = None, queue: str | None = None
+    ) -> Change:
+        """Changes the priority or the queue of a ready or delayed task."""
+        return self._change("update", task=task_id, priority=priority, queue=queue)
+
+    def configure(
+        self,
+        queue: str,
+        *,
+        paused: bool | None = None,
+        lease_ms: int | None = None,
+        max_attempts: int | None = None,
+        on_overdue: OnOverdue | None = None,
+    ) -> Settings:
+        """Changes the settings that are given, and returns all of them."""
+        settings = _given(
+            paused=paused, lease_ms=lease_ms, max_attempts=max_attempts, on_overdue=on_overdue
+        )
+        return Settings.of(self._write("configure", {"queue": queue, **settings}))
+
+    def _change(self, verb: str, **fields: object) -> Change:
+        return Change.of(self._write(verb, _given(**fields)))
+
+
+def _given(**fields: object) -> dict[str, object]:
+    return {name: value for name, value in fields.items() if value is not None}
+
+
+def _still_held(answer: Mapping[str, Any]) -> list[Claim]:
+    """A device that acted on a revoked task would go for a pallet that is now somebody else's."""
+    revoked = set(answer.get("revoked", []))
+    return [Claim.of(task) for task in answer.get("tasks", []) if task["id"] not in revoked]

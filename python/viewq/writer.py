@@ -1,0 +1,73 @@
+"""Numbers a session's operations, and keeps them in order."""
+
+import contextlib
+import math
+import threading
+import time
+from collections.abc import Callable, Iterator, Mapping
+from typing import Any
+
+from viewq.errors import NoAnswerError, OutcomeUnknownError, ViewqError
+from viewq.exchange import Request
+from viewq.transport import Transport
+
+
+class Writer:
+    """HTTP gives concurrent operations no order, so only waiting claims may overlap others."""
+
+    def __init__(
+        self,
+        transport: Transport,
+        zone_path: str,
+        session: str,
+        before_send: Callable[[str], object],
+    ) -> None:
+        self._transport = transport
+        self._zone_path = zone_path
+        self._session = session
+        self._before_send = before_send
+        self._turn = threading.Lock()
+        self._last_seq = 0
+        self._undecided: list[str] = []
+
+    def write(self, verb: str, body: Mapping[str, object], wait_ms: int = 0) -> dict[str, Any]:
+        deadline = self._transport.deadline(wait_ms)
+        with self._in_turn(deadline):
+            self._settle(deadline)
+            self._last_seq += 1
+            operation_id = f"{self._session}:{self._last_seq}"
+            self._before_send(operation_id)
+            path = f"{self._zone_path}/{verb}"
+            request = Request(path, body, operation_id, is_write=True, wait_ms=wait_ms)
+            if not wait_ms:
+                return self._send(operation_id, request, deadline)
+        return self._send(operation_id, request, deadline)
+
+    @contextlib.contextmanager
+    def _in_turn(self, deadline: float) -> Iterator[None]:
+        left_s = -1 if deadline == math.inf else max(0, deadline - time.monotonic())
+        if not self._turn.acquire(timeout=left_s):
+            raise NoAnswerError("no_answer", "The timeout passed behind an earlier operation.")
+        try:
+            yield
+        finally:
+            self._turn.release()
+
+    def _send(self, operation_id: str, request: Request, deadline: float) -> dict[str, Any]:
+        try:
+            return self._transport.call(request, deadline)
+        except BaseException as error:  # KeyboardInterrupt too leaves a copy on its way.
+            if isinstance(error, OutcomeUnknownError) or not isinstance(error, ViewqError):
+                self._undecided.append(operation_id)
+            raise
+
+    def _settle(self, deadline: float) -> None:
+        """Resolves operations that were given up, or a late copy could overtake the next one."""
+        while self._undecided:
+            request = Request(f"{self._zone_path}/resolve", {}, key=self._undecided[0])
+            try:
+                self._transport.call(request, deadline)
+            except ViewqError as error:
+                if error.code not in ("operation_expired", "session_expired", "session_superseded"):
+                    raise
+            self._undecided.pop(0)

@@ -1,0 +1,73 @@
+"""A zone's reads, and the opening of sessions."""
+
+import re
+import uuid
+from collections.abc import Callable, Iterator
+from typing import Any
+from urllib.parse import quote, urlencode
+
+from viewq.exchange import Request
+from viewq.records import Claim, Outcome, Queue, Task, Unfinished
+from viewq.session import Session
+from viewq.transport import Transport
+from viewq.writer import Writer
+
+
+class Zone:
+    """Reads are linearizable: they reflect every operation that has been answered."""
+
+    def __init__(self, transport: Transport, name: str) -> None:
+        self.name = name
+        self._transport = transport
+        self._path = "/v1/zones/" + quote(name, safe="")
+
+    def open_session(
+        self, worker: str | None = None, *, before_send: Callable[[str], object] = lambda _: None
+    ) -> Session:
+        """Opens a session, which supersedes the worker's earlier one in this zone.
+
+        `before_send` gets each operation's ID first, so that it can be saved for `resolve`.
+        """
+        # Without the key, a late copy of this request would supersede the session that it opened.
+        request = Request(f"{self._path}/sessions", {"worker": worker}, key=str(uuid.uuid4()))
+        opened = self._transport.call(request)
+        if opened.get("replayed"):
+            opened |= self._get("workers", opened["worker"])  # Its `held` may be out of date.
+        return Session(opened, Writer(self._transport, self._path, opened["session"], before_send))
+
+    def resolve(self, operation_id: str) -> Outcome | None:
+        """Returns an operation's original answer, or None if it did not happen and never will."""
+        if not re.fullmatch(r"[!-~]+:[0-9]+", operation_id):
+            raise ValueError(f"An operation ID is SESSION:SEQ, not {operation_id!r}.")
+        answer = self._transport.call(Request(f"{self._path}/resolve", {}, key=operation_id))
+        return Outcome.of(answer) if answer["outcome"] == "done" else None
+
+    def task(self, task_id: str) -> Task:
+        return Task.of(self._get("tasks", task_id))
+
+    def tasks(self, queue: str, state: Unfinished = "ready") -> Iterator[Task]:
+        """Yields a queue's tasks in one state, fetching them page by page."""
+        page = self._get("queues", queue, "tasks", state=state)
+        yield from map(Task.of, page["tasks"])
+        while "next" in page:
+            page = self._get("queues", queue, "tasks", state=state, after=page["next"])
+            yield from map(Task.of, page["tasks"])
+
+    def queue(self, name: str) -> Queue:
+        return Queue.of(self._get("queues", name))
+
+    def queues(self) -> list[Queue]:
+        return [Queue.of(queue) for queue in self._get("queues")["queues"]]
+
+    def held_by(self, worker: str) -> list[Claim]:
+        """Returns what a worker holds, oldest claim first, up to 100,000 tasks or 16 MiB."""
+        return [Claim.of(claim) for claim in self._get("workers", worker)["held"]]
+
+    def lock(self, name: str) -> Task | None:
+        """Returns the task with which a lock is held, and so its `holder`; None if it is free."""
+        answer = self._get("locks", name)
+        return Task.of(answer["task"]) if "task" in answer else None
+
+    def _get(self, *segments: str, **query: str) -> dict[str, Any]:
+        path = "/".join([self._path, *(quote(segment, safe="") for segment in segments)])
+        return self._transport.call(Request(f"{path}?{urlencode(query)}" if query else path))
