@@ -67,7 +67,8 @@ final class NodeMetrics {
     perGroup(
         "viewq_group_replicas",
         "Replicas in the roster of the last view delivered.",
-        group -> group.delivered().view().map(view -> view.roster().seats().size()).orElse(0));
+        group ->
+            group.delivered().view().map(v -> v.roster().lineup().replicas().size()).orElse(0));
   }
 
   private void addPeers(Suspicions suspicions) {
