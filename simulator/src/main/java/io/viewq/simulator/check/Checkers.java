@@ -16,11 +16,12 @@ public final class Checkers implements Observer {
     checkers =
         List.of(
             new TotalOrderChecker(history),
-            new DurabilityChecker(history, setup.majority()),
+            new DurabilityChecker(history),
             new WordChecker(history),
-            new StabilityChecker(history, setup.majority()),
-            new FlushChecker(history, setup.size()),
-            new PrimaryViewChecker(history, setup.majority()),
+            new StabilityChecker(history),
+            new FlushChecker(history),
+            new PrimaryViewChecker(history),
+            new RosterChecker(history),
             new CatchUpChecker(history),
             new SenderOrderChecker(history),
             new BarrierChecker(history),

@@ -1,6 +1,7 @@
 package io.viewq.simulator.check;
 
 import io.viewq.group.Checkpoint;
+import io.viewq.group.Lineup;
 import io.viewq.group.NodeId;
 import io.viewq.simulator.observe.Observation;
 import io.viewq.simulator.observe.Observation.Delivered;
@@ -29,15 +30,13 @@ final class DurabilityChecker extends Checker {
     }
   }
 
-  private final int majority;
   private final Map<Slot, Entry> logged = new HashMap<>();
   private final Map<Entry, Set<NodeId>> syncedBy = new HashMap<>();
   private final Map<NodeId, Long> disks = new HashMap<>();
   private final Set<Long> harmedDisks = new HashSet<>();
 
-  DurabilityChecker(History history, int majority) {
+  DurabilityChecker(History history) {
     super(history);
-    this.majority = majority;
   }
 
   @Override
@@ -69,8 +68,10 @@ final class DurabilityChecker extends Checker {
     if (history.isNews(replica, after)) {
       Entry entry = logged.get(new Slot(replica, after.index()));
       Set<NodeId> holders = entry == null ? Set.of() : syncedBy.getOrDefault(entry, Set.of());
+      Lineup lineup = after.view().orElseThrow().lineup();
+      // With a seat too many, half will do: the view that releases one carries these entries along.
       require(
-          holders.size() >= majority,
+          2 * holders.stream().filter(lineup::seats).count() >= lineup.replicas().size(),
           "an entry was delivered before a majority had synced it",
           replica,
           after,

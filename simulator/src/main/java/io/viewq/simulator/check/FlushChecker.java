@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.viewq.group.Epoch;
 import io.viewq.group.Incarnation;
+import io.viewq.group.Lineup;
 import io.viewq.group.NodeId;
 import io.viewq.group.View;
 import io.viewq.simulator.observe.Observation;
@@ -12,7 +13,9 @@ import io.viewq.simulator.observe.Observation.ProofLost;
 import io.viewq.simulator.observe.Observation.ViewDelivered;
 import io.viewq.simulator.observe.Observation.ViewLogged;
 import io.viewq.simulator.observe.ReplicaId;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -30,18 +33,16 @@ final class FlushChecker extends Checker {
     /** Those who answered and cannot have forgotten it since. */
     final Set<NodeId> bound = new TreeSet<>();
 
-    int mostBoundAtOnce;
+    /** Who was bound, after each answer. */
+    final List<Set<NodeId>> moments = new ArrayList<>();
+
     boolean closed;
   }
 
-  private final int size;
-  private final int majority;
   private final Map<Epoch, Poll> polls = new HashMap<>();
 
-  FlushChecker(History history, int size) {
+  FlushChecker(History history) {
     super(history);
-    this.size = size;
-    majority = size / 2 + 1;
   }
 
   @Override
@@ -68,7 +69,7 @@ final class FlushChecker extends Checker {
     if (!poll.closed) {
       poll.answered.putIfAbsent(replica.node(), history.incarnationOf(replica));
       poll.bound.add(replica.node());
-      poll.mostBoundAtOnce = Math.max(poll.mostBoundAtOnce, poll.bound.size());
+      poll.moments.add(Set.copyOf(poll.bound));
     }
   }
 
@@ -78,24 +79,32 @@ final class FlushChecker extends Checker {
     }
     poll.closed = true;
     poll.answered.put(candidate.node(), history.incarnationOf(candidate));
+    Lineup lineup = view.lineup();
+    int size = lineup.replicas().size();
     int neededAtOnce =
         switch (view.cause()) {
-          case COLD_START -> Math.min(majority + 1, size);
+          case COLD_START -> Math.min(size / 2 + 2, size);
           case FULL_ROSTER -> size;
           default -> 0;
         };
     Set<NodeId> answered = poll.answered.keySet();
     require(
-        answered.size() >= neededAtOnce,
+        seatedAmong(answered, lineup) >= neededAtOnce,
         "too few disks answered to outvote an old one",
         view,
         answered);
+    long mostBoundAtOnce =
+        poll.moments.stream().mapToLong(bound -> seatedAmong(bound, lineup)).max().orElse(0);
     // The candidate was bound throughout.
     require(
-        poll.mostBoundAtOnce + 1 >= neededAtOnce,
+        mostBoundAtOnce + 1 >= neededAtOnce,
         "a wider flush counted a promise that may have been forgotten",
         view,
         answered);
+  }
+
+  private static long seatedAmong(Set<NodeId> nodes, Lineup lineup) {
+    return lineup.replicas().stream().filter(nodes::contains).count();
   }
 
   private void check(Poll poll, View previous, View view) {
@@ -121,7 +130,12 @@ final class FlushChecker extends Checker {
                           .incarnationOf(node)
                           .hasStartOf(requireNonNull(poll.answered.get(node))))
               .count();
-      require(voters >= majority, "a flush lacked a majority of voters", previous, view, answered);
+      require(
+          2 * voters > previous.lineup().replicas().size(),
+          "a flush lacked a majority of voters",
+          previous,
+          view,
+          answered);
     }
   }
 }

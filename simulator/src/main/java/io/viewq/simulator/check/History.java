@@ -17,6 +17,7 @@ import io.viewq.simulator.observe.Observation.Installing;
 import io.viewq.simulator.observe.Observation.Multicast;
 import io.viewq.simulator.observe.Observation.Requested;
 import io.viewq.simulator.observe.Observation.Started;
+import io.viewq.simulator.observe.Observation.Stopped;
 import io.viewq.simulator.observe.Observation.ViewDelivered;
 import io.viewq.simulator.observe.Observer;
 import io.viewq.simulator.observe.Operation;
@@ -72,6 +73,7 @@ final class History implements Observer {
   private final Map<Integer, NavigableMap<Long, Step>> steps = new HashMap<>();
   private final Map<ReplicaId, Checkpoint> reached = new LinkedHashMap<>();
   private final Map<ReplicaId, Incarnation> incarnations = new HashMap<>();
+  private final Set<ReplicaId> running = new HashSet<>();
   private final Map<MessageId, Long> multicastMillis = new HashMap<>();
   private final Map<Integer, Departure> departures = new HashMap<>();
   private final Map<Integer, Fate> fates = new LinkedHashMap<>();
@@ -86,7 +88,9 @@ final class History implements Observer {
       case Started started -> {
         reached.put(started.replica(), started.saved());
         incarnations.put(started.replica(), started.incarnation());
+        running.add(started.replica());
       }
+      case Stopped(var replica) -> running.remove(replica);
       case Installing(var replica, var checkpoint) -> reached.put(replica, checkpoint);
       case Delivered delivered -> advance(delivered.replica(), delivered.after());
       case ViewDelivered delivered -> advance(delivered.replica(), delivered.after());
@@ -152,7 +156,7 @@ final class History implements Observer {
   }
 
   boolean areReplicasLevel() {
-    return reached.keySet().stream()
+    return running.stream()
         .allMatch(replica -> reachedBy(replica).position() == head(replica.group()).position());
   }
 

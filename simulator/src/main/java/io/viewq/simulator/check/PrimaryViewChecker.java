@@ -7,6 +7,7 @@ import io.viewq.simulator.observe.Observation.Delivered;
 import io.viewq.simulator.observe.Observation.Started;
 import io.viewq.simulator.observe.Observation.Stopped;
 import io.viewq.simulator.observe.Observation.ViewDelivered;
+import io.viewq.simulator.observe.ReplicaId;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -17,19 +18,18 @@ import java.util.function.Predicate;
  * writes only from the members of its view and only while a majority of them run.
  */
 final class PrimaryViewChecker extends Checker {
-  private final int majority;
-  private final Map<NodeId, Long> downSinceMillis = new HashMap<>();
 
-  PrimaryViewChecker(History history, int majority) {
+  private final Map<ReplicaId, Long> downSinceMillis = new HashMap<>();
+
+  PrimaryViewChecker(History history) {
     super(history);
-    this.majority = majority;
   }
 
   @Override
   public void observe(Observation observation) {
     switch (observation) {
-      case Started started -> downSinceMillis.remove(started.replica().node());
-      case Stopped(var replica) -> downSinceMillis.put(replica.node(), history.nowMillis());
+      case Started started -> downSinceMillis.remove(started.replica());
+      case Stopped(var replica) -> downSinceMillis.put(replica, history.nowMillis());
       case ViewDelivered(var replica, var view, var after) when history.isNews(replica, after) ->
           checkSuccession(history.head(replica.group()).view(), view);
       case Delivered delivered when history.isNews(delivered.replica(), delivered.after()) ->
@@ -40,11 +40,16 @@ final class PrimaryViewChecker extends Checker {
 
   private void checkSuccession(Optional<View> previous, View view) {
     require(view.id() == previous.map(View::id).orElse(0L) + 1, "a view is misnumbered", view);
-    require(view.members().size() >= majority, "a view is smaller than a majority", view);
+    require(
+        2 * view.members().size() > view.lineup().replicas().size(),
+        "a view is smaller than a majority",
+        view);
     require(view.members().contains(view.sequencer()), "a sequencer is no member", view);
     if (previous.isPresent() && view.cause() != View.Cause.RECOVERED) {
+      // A member that gives up its seat is not lost to the group: it hands its place on.
       require(
-          holdsForMost(previous.get(), view.members()::contains),
+          holdsForMost(
+              previous.get(), node -> view.members().contains(node) || !view.lineup().seats(node)),
           "a view lacks a majority of the one before",
           previous.get(),
           view);
@@ -65,8 +70,13 @@ final class PrimaryViewChecker extends Checker {
         delivered.after(),
         view);
     long sentMillis = history.multicastMillis(delivered.messages().getLast());
+    Predicate<NodeId> wasUp =
+        node ->
+            downSinceMillis.getOrDefault(
+                    new ReplicaId(node, delivered.replica().group()), sentMillis)
+                >= sentMillis;
     require(
-        holdsForMost(view, node -> downSinceMillis.getOrDefault(node, sentMillis) >= sentMillis),
+        holdsForMost(view, wasUp),
         "a write went through while most of the view was down",
         delivered.after(),
         view);

@@ -39,9 +39,10 @@ final class StabilityChecker extends Checker {
     }
 
     /** Each view's members answer for the entries from that view to the next. */
-    long safeIndex(int majority) {
+    long safeIndex() {
       long endIndex = Long.MAX_VALUE;
       for (View view : views.reversed()) {
+        int majority = view.lineup().replicas().size() / 2 + 1;
         long[] ascending = view.members().stream().mapToLong(this::countedFor).sorted().toArray();
         long index = ascending.length < majority ? 0 : ascending[ascending.length - majority];
         if (index >= view.index()) {
@@ -60,13 +61,11 @@ final class StabilityChecker extends Checker {
     }
   }
 
-  private final int majority;
   private final Map<Epoch, Tally> tallies = new HashMap<>();
   private final Map<Integer, Long> safeIndexes = new HashMap<>();
 
-  StabilityChecker(History history, int majority) {
+  StabilityChecker(History history) {
     super(history);
-    this.majority = majority;
   }
 
   @Override
@@ -99,7 +98,7 @@ final class StabilityChecker extends Checker {
     if (ack.asVoter()) {
       tally.voters.add(ack.replica().node());
     }
-    safeIndexes.merge(ack.replica().group(), tally.safeIndex(majority), Math::max);
+    safeIndexes.merge(ack.replica().group(), tally.safeIndex(), Math::max);
   }
 
   /** A candidate that has been overtaken may still append its view, which nobody will follow. */

@@ -4,6 +4,7 @@ import io.viewq.group.Epoch;
 import io.viewq.group.Incarnation;
 import io.viewq.simulator.observe.Observation;
 import io.viewq.simulator.observe.Observation.Acknowledged;
+import io.viewq.simulator.observe.Observation.Departed;
 import io.viewq.simulator.observe.Observation.Installing;
 import io.viewq.simulator.observe.Observation.Logged;
 import io.viewq.simulator.observe.Observation.Promised;
@@ -40,6 +41,10 @@ final class WordChecker extends Checker {
       case Started started -> {
         unsynced.remove(started.replica());
         onDisk.remove(started.replica());
+      }
+      case Departed(var replica) -> {
+        promises.remove(speaker(replica));
+        lastAcks.remove(speaker(replica));
       }
       case Installing(var replica, _) -> unsynced.remove(replica);
       case Logged entry -> unsyncedAt(entry.replica()).put(entry.index(), entry);

@@ -21,7 +21,7 @@ public final class Audit {
     for (String zone : setup.zones()) {
       for (Request.Builder read : reads()) {
         Request request = read.setZone(zone).build();
-        setup.nodes().forEach(node -> clients.call(request, node));
+        clients.replicasOf(zone).forEach(node -> clients.call(request, node));
       }
     }
   }

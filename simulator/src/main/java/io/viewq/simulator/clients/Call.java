@@ -90,7 +90,7 @@ public final class Call {
       connections.getLast().close();
     }
     resolving |= clients.dice.chance(habits.resolveRate());
-    node = clients.anyNode();
+    node = anyNode();
     send();
   }
 
@@ -109,10 +109,13 @@ public final class Call {
     }
   }
 
+  private NodeId anyNode() {
+    return clients.anyNode(operation.request().getZone());
+  }
+
   private void resendLate() {
     int latestMillis = Math.toIntExact(clients.cluster.setup().retryWindowMillis()) + 5_000;
-    Runnable resend =
-        () -> clients.send(operation, clients.anyNode(), clients.dice.chance(0.2), _ -> {});
+    Runnable resend = () -> clients.send(operation, anyNode(), clients.dice.chance(0.2), _ -> {});
     clients.world.scheduler().afterMillis(clients.dice.between(0, latestMillis), resend);
   }
 }

@@ -12,11 +12,13 @@ import io.viewq.simulator.observe.Attempt;
 import io.viewq.simulator.observe.Observation.Answered;
 import io.viewq.simulator.observe.Observation.Requested;
 import io.viewq.simulator.observe.Operation;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** The clients' way into the cluster: it numbers operations and carries their copies. */
 public final class Clients {
   private static final int STRAY_MILLIS = 8_000;
+  private static final double OLD_MAP_RATE = 0.1;
 
   final World world;
   final Cluster cluster;
@@ -58,12 +60,20 @@ public final class Clients {
 
   /** Makes a request an operation, of which nothing has been sent yet. */
   public Operation number(Request request) {
-    int group = Zones.groupOf(request.getZone(), cluster.setup().groups());
-    return new Operation(operations++, group, request);
+    return new Operation(operations++, groupOf(request.getZone()), request);
   }
 
-  NodeId anyNode() {
-    return dice.pick(cluster.setup().nodes());
+  private int groupOf(String zone) {
+    return Zones.groupOf(zone, cluster.setup().groups());
+  }
+
+  List<NodeId> replicasOf(String zone) {
+    return cluster.replicas(groupOf(zone));
+  }
+
+  /** Picks one of the zone's replicas or, like a client with an old map, now and then any node. */
+  NodeId anyNode(String zone) {
+    return dice.pick(dice.chance(OLD_MAP_RATE) ? cluster.setup().nodes() : replicasOf(zone));
   }
 
   /** Sends one copy of an operation over a connection of its own. */

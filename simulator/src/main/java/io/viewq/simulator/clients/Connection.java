@@ -36,7 +36,9 @@ public final class Connection implements Caller {
     scheduler.afterMillis(
         request.request().getWrite().getWaitMs() + ANSWER_MILLIS,
         () -> {
-          if (!answered && !closed && node.hasRunSince(arrivalMillis)) {
+          if (!answered
+              && !closed
+              && node.hasRunSince(attempt.operation().group(), arrivalMillis)) {
             throw new CheckFailure("a request got no reply", attempt.toString());
           }
         });

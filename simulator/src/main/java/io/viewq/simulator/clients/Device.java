@@ -36,7 +36,7 @@ final class Device {
     this.zone = zone;
     this.worker = worker;
     this.commands = commands;
-    this.node = clients.anyNode();
+    this.node = clients.anyNode(zone);
   }
 
   void act() {
@@ -91,7 +91,7 @@ final class Device {
   }
 
   private void hear(Answered answer) {
-    node = dice.chance(0.1) ? clients.anyNode() : answer.attempt().node();
+    node = dice.chance(0.1) ? clients.anyNode(zone) : answer.attempt().node();
     if (answer.code() == ErrorCode.SESSION_SUPERSEDED) {
       session = null;
     }

@@ -22,7 +22,7 @@ final class Feeder {
         Request.newBuilder()
             .setOpenSession(OpenSession.newBuilder().setWorker("feeder").setKey("k"));
     clients
-        .call(open.setZone(zone).build(), clients.anyNode())
+        .call(open.setZone(zone).build(), clients.anyNode(zone))
         .whenDecided(answer -> session = answer.reply().getSessionOpened().getSession());
   }
 

@@ -9,12 +9,14 @@ import io.viewq.simulator.observe.ReplicaId;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** The nodes of one run and the network between them. */
 public final class Cluster {
   final World world;
   private final Setup setup;
   private final Network network;
+  private final Registry registry;
   private final List<Node> nodes;
   private int lives;
 
@@ -22,6 +24,7 @@ public final class Cluster {
     this.world = world;
     this.setup = setup;
     network = new Network(this);
+    registry = new Registry(setup, world.trace());
     nodes = setup.nodes().stream().map(id -> new Node(this, id)).toList();
   }
 
@@ -31,6 +34,15 @@ public final class Cluster {
 
   public Network network() {
     return network;
+  }
+
+  public Registry registry() {
+    return registry;
+  }
+
+  /** Returns the nodes that have a seat in the group, by the registry, in ascending order. */
+  public List<NodeId> replicas(int group) {
+    return registry.of(group).lineup().replicas().stream().sorted().toList();
   }
 
   public List<Node> nodes() {
@@ -48,7 +60,7 @@ public final class Cluster {
         .max(Comparator.comparingLong(node -> node.view(group).map(View::id).orElse(0L)));
   }
 
-  /** Whether every replica is ready, in one view of its group that holds them all. */
+  /** Whether each group is where it is wanted and nowhere else, all ready in one full view. */
   public boolean isWhole() {
     for (int group = 0; group < setup.groups(); group++) {
       if (!isWhole(group)) {
@@ -59,15 +71,20 @@ public final class Cluster {
   }
 
   private boolean isWhole(int group) {
-    Optional<View> view = nodes.getFirst().view(group);
-    return view.filter(it -> it.members().size() == setup.size()).isPresent()
-        && nodes.stream().allMatch(it -> it.status(group).ready() && it.view(group).equals(view));
+    List<NodeId> replicas = replicas(group);
+    Optional<View> view = node(replicas.getFirst()).view(group);
+    Predicate<Node> isIn = node -> node.status(group).ready() && node.view(group).equals(view);
+    return registry.of(group).isSettled()
+        && view.filter(it -> it.members().equals(replicas)).isPresent()
+        && nodes.stream()
+            .allMatch(it -> replicas.contains(it.id()) ? isIn.test(it) : !it.holds(group));
   }
 
   /** Returns a line for each replica, saying where it stands. */
   public String describe() {
     StringBuilder text = new StringBuilder();
     for (int group = 0; group < setup.groups(); group++) {
+      text.append("\n  ").append(registry.of(group));
       for (Node node : nodes) {
         text.append(
             "\n  %s: %s; view %s"

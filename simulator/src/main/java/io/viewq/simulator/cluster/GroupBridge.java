@@ -14,18 +14,20 @@ final class GroupBridge implements Group {
   private final NodeProcess process;
   private final ReplicaId id;
   private final int life;
+  private final Consumer<Consumer<Replica>> carrier;
   private int multicasts;
 
-  GroupBridge(NodeProcess process, ReplicaId id, int life) {
+  GroupBridge(NodeProcess process, ReplicaId id, int life, Consumer<Consumer<Replica>> carrier) {
     this.process = process;
     this.id = id;
     this.life = life;
+    this.carrier = carrier;
   }
 
   @Override
   public void multicast(byte[] message) {
     MessageId label = new MessageId(life, ++multicasts);
-    carry(
+    carrier.accept(
         replica -> {
           process.node.world.report(new Multicast(id, label));
           replica.multicast(Labels.attach(label, message));
@@ -34,7 +36,7 @@ final class GroupBridge implements Group {
 
   @Override
   public void barrier(long barrier) {
-    carry(
+    carrier.accept(
         replica -> {
           process.node.world.report(new BarrierAsked(id, barrier));
           replica.barrier(barrier);
@@ -43,20 +45,16 @@ final class GroupBridge implements Group {
 
   @Override
   public void applied(Checkpoint checkpoint) {
-    carry(replica -> replica.applied(checkpoint));
+    carrier.accept(replica -> replica.applied(checkpoint));
   }
 
   @Override
   public void saved(Checkpoint checkpoint) {
-    carry(replica -> replica.saved(checkpoint));
+    carrier.accept(replica -> replica.saved(checkpoint));
   }
 
   @Override
   public void attest(Checkpoint checkpoint, long resultDigest) {
-    carry(replica -> replica.attest(checkpoint, resultDigest));
-  }
-
-  private void carry(Consumer<Replica> call) {
-    process.ordering.execute(() -> call.accept(process.host(id.group()).replica()));
+    carrier.accept(replica -> replica.attest(checkpoint, resultDigest));
   }
 }

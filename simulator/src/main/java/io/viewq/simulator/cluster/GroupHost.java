@@ -8,13 +8,16 @@ import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.GroupConfig;
 import io.viewq.group.Incarnation;
+import io.viewq.group.RosterStatus;
 import io.viewq.group.Status;
 import io.viewq.group.local.Environment;
 import io.viewq.group.replica.Replica;
+import io.viewq.simulator.observe.Observation.Departed;
 import io.viewq.simulator.observe.Observation.Started;
 import io.viewq.simulator.observe.Observation.Stopped;
 import io.viewq.simulator.observe.ReplicaId;
 import java.time.Duration;
+import java.util.function.Consumer;
 
 /** One group in one process: a replica and a dispatcher, each on its lane, calling each other. */
 final class GroupHost {
@@ -26,12 +29,15 @@ final class GroupHost {
   private final Dispatcher dispatcher;
   private final ApplicationBridge application;
   private final Replica replica;
+  private final long startedMillis;
+  private boolean departed;
 
   GroupHost(NodeProcess process, int group) {
     this.process = process;
     Node node = process.node;
     Setup setup = node.cluster.setup();
     id = new ReplicaId(node.id(), group);
+    startedMillis = node.world.scheduler().nowMillis();
     int life = node.cluster.nextLife();
     MemoryStore store = node.stores.of(group);
     Incarnation incarnation = process.directory.incarnation();
@@ -45,13 +51,13 @@ final class GroupHost {
                 KEEP_FINISHED_MILLIS,
                 setup.cacheBytes()),
             store,
-            new GroupBridge(process, id, life),
+            new GroupBridge(process, id, life, this::carry),
             node.clock,
             process.applying);
     application = new ApplicationBridge(process, id, dispatcher, store.checkpoint());
     replica =
         new Replica(
-            new GroupConfig(node.id(), setup.replicas(group), setup.tuning()),
+            new GroupConfig(node.id(), node.assignment(group), setup.tuning()),
             new Environment(
                 incarnation,
                 node.clock,
@@ -66,6 +72,23 @@ final class GroupHost {
 
   Replica replica() {
     return replica;
+  }
+
+  long startedMillis() {
+    return startedMillis;
+  }
+
+  RosterStatus rosterStatus() {
+    return replica.rosterStatus();
+  }
+
+  private void carry(Consumer<Replica> call) {
+    process.ordering.execute(
+        () -> {
+          if (!departed) {
+            call.accept(replica);
+          }
+        });
   }
 
   Status status() {
@@ -103,6 +126,12 @@ final class GroupHost {
   private void saved(Checkpoint checkpoint, Runnable done) {
     replica.saved(checkpoint);
     done.run();
+  }
+
+  void depart() {
+    departed = true;
+    process.node.world.report(new Departed(id));
+    process.node.world.report(new Stopped(id));
   }
 
   void stop() {

@@ -51,7 +51,7 @@ public final class Network {
     trace = cluster.world.trace();
     dice = cluster.world.newDice();
     printer = new PacketPrinter(trace);
-    links = new Link[cluster.setup().size()][cluster.setup().size()];
+    links = new Link[cluster.setup().nodes().size()][cluster.setup().nodes().size()];
     for (Link[] row : links) {
       Arrays.setAll(row, _ -> new Link());
     }
@@ -135,7 +135,7 @@ public final class Network {
   }
 
   void send(NodeId from, NodeId to, Heartbeat heartbeat) {
-    if (link(from, to).cuts == 0 && !dice.chance(weather.lossRate())) {
+    if (isOpen(from, to) && !dice.chance(weather.lossRate())) {
       byte[] bytes = heartbeat.encode();
       Consumer<NodeProcess> receive =
           it -> it.receive(from, Heartbeat.decode(ByteBuffer.wrap(bytes)));
@@ -147,7 +147,9 @@ public final class Network {
     byte[] bytes = packet.message().encode();
     trace.mix(Arrays.hashCode(bytes));
     Link link = link(packet.from(), packet.to());
-    if (isIntercepted(packet) || link.cuts > 0 || dice.chance(weather.lossRate())) {
+    if (isIntercepted(packet)
+        || !isOpen(packet.from(), packet.to())
+        || dice.chance(weather.lossRate())) {
       printer.print(packet, " (lost)");
       return;
     }
@@ -161,6 +163,12 @@ public final class Network {
     if (dice.chance(weather.duplicateRate())) {
       carryLate(packet, bytes, strayMicros());
     }
+  }
+
+  private boolean isOpen(NodeId from, NodeId to) {
+    return link(from, to).cuts == 0
+        && cluster.node(from).linksTo(to)
+        && cluster.node(to).linksTo(from);
   }
 
   private boolean isIntercepted(Packet packet) {

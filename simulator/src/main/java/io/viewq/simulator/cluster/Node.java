@@ -3,8 +3,10 @@ package io.viewq.simulator.cluster;
 import io.viewq.dispatch.Caller;
 import io.viewq.dispatch.store.MemoryStore;
 import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.group.Assignment;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.NodeId;
+import io.viewq.group.RosterStatus;
 import io.viewq.group.Status;
 import io.viewq.group.View;
 import io.viewq.simulator.core.Dice;
@@ -19,12 +21,14 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One machine, with all that outlives a process, and the faults that can befall it. */
 public final class Node {
   /** All that a node had stored at one moment. */
-  public record Image(SimulatedDisk.Image files, List<MemoryStore> stores) {}
+  public record Image(
+      SimulatedDisk.Image files, List<MemoryStore> stores, List<Assignment> assignments) {}
 
   final Cluster cluster;
   final World world;
@@ -34,6 +38,10 @@ public final class Node {
   final SimulatedWitness witness = new SimulatedWitness();
   final Stores stores;
   private final NodeId id;
+
+  /** What the node has heard from the registry. It is on the disk, and shares that disk's fate. */
+  private List<Assignment> assignments;
+
   private @Nullable NodeProcess process;
   private Runnable onExit = () -> {};
   private Runnable onDiskCrash = this::crash;
@@ -43,6 +51,7 @@ public final class Node {
   private boolean full;
   private boolean unreliable;
   private boolean wiped;
+  private boolean cutFromRegistry;
 
   Node(Cluster cluster, NodeId id) {
     this.cluster = cluster;
@@ -52,6 +61,7 @@ public final class Node {
     clock = new NodeClock(world.scheduler(), dice);
     disk = new SimulatedDisk(dice.fork().generator());
     stores = new Stores(cluster.setup().groups());
+    assignments = cluster.setup().foundingAssignments();
   }
 
   public NodeId id() {
@@ -64,12 +74,27 @@ public final class Node {
 
   /** Returns what the replica last told its application. */
   public Status status(int group) {
-    return process == null ? Status.STARTING : process.host(group).status();
+    return host(group).map(GroupHost::status).orElse(Status.STARTING);
   }
 
   /** Returns the running replica's last delivered view. */
   public Optional<View> view(int group) {
-    return process == null ? Optional.empty() : process.host(group).delivered().view();
+    return delivered(group).view();
+  }
+
+  /** Returns what the running replica says of its group's roster. */
+  public Optional<RosterStatus> rosterStatus(int group) {
+    return host(group).map(GroupHost::rosterStatus);
+  }
+
+  /** Whether the running process has a replica of the group, or stores anything of one. */
+  public boolean holds(int group) {
+    return process != null && process.tenancy.holds(group);
+  }
+
+  /** Returns what the node last heard from the registry. */
+  public Assignment assignment(int group) {
+    return assignments.get(group);
   }
 
   public SimulatedDisk disk() {
@@ -78,12 +103,12 @@ public final class Node {
 
   /** Returns how far the running replica has delivered. */
   public Checkpoint delivered(int group) {
-    return process == null ? Checkpoint.ORIGIN : process.host(group).delivered();
+    return host(group).map(GroupHost::delivered).orElse(Checkpoint.ORIGIN);
   }
 
   /** Gives the operator's word, as {@code viewq recover} does, and returns whether it was taken. */
   public boolean recover(int group) {
-    return process != null && process.host(group).replica().recover();
+    return host(group).map(host -> host.replica().recover()).orElse(false);
   }
 
   /** Sets what happens whenever the process ends or fails to start. */
@@ -91,14 +116,16 @@ public final class Node {
     onExit = listener;
   }
 
-  /** Takes a client's request, which is lost if the node is down. */
+  /** Takes a client's request, which is lost unless a replica of the group runs here. */
   public void submit(int group, ValidRequest request, Caller caller) {
-    withProcess(running -> running.host(group).submit(request, caller));
+    host(group).ifPresent(host -> host.submit(request, caller));
   }
 
-  /** Whether one process has run, and never been paused, since that simulated time. */
-  public boolean hasRunSince(long millis) {
-    return process != null && !paused && runningSinceMillis < millis;
+  /** Whether one replica has run, and never been paused, since that simulated time. */
+  public boolean hasRunSince(int group, long millis) {
+    return !paused
+        && runningSinceMillis < millis
+        && host(group).filter(host -> host.startedMillis() < millis).isPresent();
   }
 
   /** Starts the process, unless it is running. */
@@ -174,6 +201,11 @@ public final class Node {
     announce(failing, "failing syncs");
   }
 
+  public void setCutFromRegistry(boolean cut) {
+    cutFromRegistry = cut;
+    announce(cut, "cut from the registry");
+  }
+
   public void jumpWallClock(long millis) {
     world.trace().fault(id, "wall-clock jump");
     clock.jumpWall(millis);
@@ -181,7 +213,7 @@ public final class Node {
 
   public Image image() {
     world.trace().print(id, () -> "has its disk copied");
-    return new Image(disk.image(), stores.image());
+    return new Image(disk.image(), stores.image(), assignments);
   }
 
   /** Kills the process and empties the disk. */
@@ -189,6 +221,7 @@ public final class Node {
     tamper("wiped disk");
     disk.wipe();
     stores.putBack(List.of());
+    assignments = cluster.setup().foundingAssignments();
     wiped = true;
   }
 
@@ -197,6 +230,7 @@ public final class Node {
     tamper("old disk");
     disk.restore(image.files);
     stores.putBack(image.stores);
+    assignments = image.assignments;
     wiped = false;
   }
 
@@ -219,6 +253,7 @@ public final class Node {
     setDiskFull(false);
     setDiskStalled(false);
     setPaused(false);
+    setCutFromRegistry(false);
     if (process != null && process.isRetiring()) {
       crash();
     }
@@ -231,6 +266,24 @@ public final class Node {
       wiped = false;
       world.report(new ProofLost(id));
     }
+  }
+
+  boolean reachesRegistry() {
+    return !cutFromRegistry;
+  }
+
+  void learn(List<Assignment> news) {
+    assignments =
+        IntStream.range(0, news.size()).mapToObj(it -> assignment(it).merge(news.get(it))).toList();
+  }
+
+  /** A node that is down refuses nobody: what is sent to it may reach its next process. */
+  boolean linksTo(NodeId other) {
+    return process == null || process.tenancy.isNeighbour(other);
+  }
+
+  private Optional<GroupHost> host(int group) {
+    return process == null ? Optional.empty() : process.tenancy.host(group);
   }
 
   void withProcess(Consumer<NodeProcess> action) {

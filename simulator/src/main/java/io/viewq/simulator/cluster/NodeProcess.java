@@ -15,6 +15,8 @@ import io.viewq.storage.log.SharedLog;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 
@@ -28,21 +30,28 @@ final class NodeProcess {
   final Lane storing;
   final Semaphore transferSlots = new Semaphore(1);
   final DataDirectory directory;
+  final Tenancy tenancy;
   private final Lane watching;
   private final FailureDetector detector;
   private final StallWatch diskWatch;
   private final List<Lane> lanes = new ArrayList<>();
-  private final List<GroupHost> hosts = new ArrayList<>();
+
+  /** The detector's last word on each node, for the replicas that start later. */
+  private final Map<NodeId, Consumer<Replica>> verdicts = new TreeMap<>();
+
   private boolean alive;
   private boolean retiring;
   private int savesUnderWay;
 
   NodeProcess(Node node) throws IOException {
     this.node = node;
+    tenancy = new Tenancy(this);
     Setup setup = node.cluster.setup();
     int applyMicros = node.dice.chance(0.1) ? node.dice.spread(100, 10_000) : USUAL_CPU_MICROS;
     ordering = newLane(Lane.Kind.CPU, USUAL_CPU_MICROS, this::drainReplicas);
-    applying = newLane(Lane.Kind.CPU, applyMicros, () -> hosts.forEach(GroupHost::drainDispatcher));
+    applying =
+        newLane(
+            Lane.Kind.CPU, applyMicros, () -> tenancy.hosts().forEach(GroupHost::drainDispatcher));
     watching = newLane(Lane.Kind.CPU, USUAL_CPU_MICROS, () -> {});
     storing = newDiskLane();
     LogHost logHost =
@@ -78,14 +87,14 @@ final class NodeProcess {
   }
 
   private void begin() {
-    for (int group = 0; group < node.cluster.setup().groups(); group++) {
-      hosts.add(new GroupHost(this, group));
-    }
+    tenancy.follow();
     alive = true;
     ordering.every(Replica.TICK_MILLIS, this::tickReplicas);
-    applying.every(Dispatcher.TICK_MILLIS, () -> hosts.forEach(GroupHost::tickDispatcher));
+    applying.every(
+        Dispatcher.TICK_MILLIS, () -> tenancy.hosts().forEach(GroupHost::tickDispatcher));
     watching.every(FailureDetector.TICK_MILLIS, () -> detector.tick(health()));
     ordering.every(node.cluster.setup().saveMillis(), this::save);
+    ordering.every(Tenancy.REVIEW_MILLIS, tenancy::review);
     wake();
   }
 
@@ -99,8 +108,10 @@ final class NodeProcess {
     return lane;
   }
 
-  GroupHost host(int group) {
-    return hosts.get(group);
+  GroupHost startGroup(int group) {
+    GroupHost host = new GroupHost(this, group);
+    verdicts.values().forEach(verdict -> verdict.accept(host.replica()));
+    return host;
   }
 
   boolean mayRun(Lane.Kind kind) {
@@ -119,7 +130,7 @@ final class NodeProcess {
 
   void stop() {
     alive = false;
-    hosts.forEach(GroupHost::stop);
+    tenancy.hosts().forEach(GroupHost::stop);
     node.stores.close();
   }
 
@@ -133,7 +144,8 @@ final class NodeProcess {
   }
 
   void receive(NodeId from, int group, Message message) {
-    ordering.execute(() -> host(group).replica().receive(from, message));
+    ordering.execute(
+        () -> tenancy.host(group).ifPresent(host -> host.replica().receive(from, message)));
   }
 
   void receive(NodeId from, Heartbeat heartbeat) {
@@ -149,7 +161,7 @@ final class NodeProcess {
   }
 
   private void tellReplicas(Consumer<Replica> news) {
-    ordering.execute(() -> hosts.forEach(host -> news.accept(host.replica())));
+    ordering.execute(() -> tenancy.hosts().forEach(host -> news.accept(host.replica())));
   }
 
   private Health health() {
@@ -157,22 +169,22 @@ final class NodeProcess {
   }
 
   private void tickReplicas() {
-    hosts.forEach(host -> host.replica().tick());
+    tenancy.hosts().forEach(host -> host.replica().tick());
     if (directory.log().isCheckpointDue()) {
       save();
     }
   }
 
   private void drainReplicas() {
-    hosts.forEach(host -> host.replica().drain());
+    tenancy.hosts().forEach(host -> host.replica().drain());
     directory.log().commit();
   }
 
   private void save() {
     if (savesUnderWay == 0) {
       directory.log().checkpointBegun();
-      savesUnderWay = hosts.size();
-      hosts.forEach(host -> host.save(() -> savesUnderWay--));
+      savesUnderWay = tenancy.hosts().size();
+      tenancy.hosts().forEach(host -> host.save(() -> savesUnderWay--));
     }
   }
 
@@ -185,13 +197,18 @@ final class NodeProcess {
     @Override
     public void suspect(NodeId suspect, String why) {
       node.world.trace().print(node.id(), () -> "suspects " + suspect + ": " + why);
-      tellReplicas(replica -> replica.suspect(suspect, why));
+      pass(suspect, replica -> replica.suspect(suspect, why));
     }
 
     @Override
     public void trust(NodeId trusted) {
       node.world.trace().print(node.id(), () -> "trusts " + trusted);
-      tellReplicas(replica -> replica.trust(trusted));
+      pass(trusted, replica -> replica.trust(trusted));
+    }
+
+    private void pass(NodeId subject, Consumer<Replica> verdict) {
+      ordering.execute(() -> verdicts.put(subject, verdict));
+      tellReplicas(verdict);
     }
 
     @Override

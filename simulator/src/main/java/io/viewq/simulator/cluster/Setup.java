@@ -1,5 +1,6 @@
 package io.viewq.simulator.cluster;
 
+import io.viewq.group.Assignment;
 import io.viewq.group.NodeId;
 import io.viewq.group.Tuning;
 import io.viewq.protocol.Zones;
@@ -10,8 +11,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * A run's cluster. Every node has a replica of every group.
+ * A run's cluster.
  *
+ * @param size of each group, which is founded on the first that many nodes
+ * @param spares further nodes, to which groups may move
  * @param cacheBytes for each dispatcher
  * @param saveMillis how often a node makes its stores durable
  * @param linkMicros the usual latency of the network, one way
@@ -19,6 +22,7 @@ import java.util.stream.Stream;
  */
 public record Setup(
     int size,
+    int spares,
     int groups,
     Tuning tuning,
     LogLimits logLimits,
@@ -27,6 +31,30 @@ public record Setup(
     int saveMillis,
     int linkMicros,
     int syncMicros) {
+
+  /** A cluster without spare nodes. */
+  public Setup(
+      int size,
+      int groups,
+      Tuning tuning,
+      LogLimits logLimits,
+      long retryWindowMillis,
+      long cacheBytes,
+      int saveMillis,
+      int linkMicros,
+      int syncMicros) {
+    this(
+        size,
+        0,
+        groups,
+        tuning,
+        logLimits,
+        retryWindowMillis,
+        cacheBytes,
+        saveMillis,
+        linkMicros,
+        syncMicros);
+  }
 
   /** Returns one group on quick, even hardware, with a log that a few hundred writes outgrow. */
   public static Setup plain(int size) {
@@ -40,6 +68,7 @@ public record Setup(
     long softBytes = (long) segmentBytes * dice.between(1, 3);
     return new Setup(
         dice.pick(List.of(1, 3, 3, 3, 3, 3, 5, 5, 5, 5, 5, 5, 5, 5, 5, 5)),
+        dice.chance(0.5) ? dice.between(1, 4) : 0,
         dice.chance(0.15) ? 2 : 1,
         new Tuning(batchBytes, batchBytes * dice.spread(2, 32), dice.spread(64, 64 << 10)),
         new LogLimits(
@@ -57,10 +86,19 @@ public record Setup(
   }
 
   public Setup with(Tuning changed) {
+    return with(spares, changed);
+  }
+
+  public Setup withSpares(int count) {
+    return with(count, tuning);
+  }
+
+  private Setup with(int newSpares, Tuning newTuning) {
     return new Setup(
         size,
+        newSpares,
         groups,
-        changed,
+        newTuning,
         logLimits,
         retryWindowMillis,
         cacheBytes,
@@ -74,11 +112,15 @@ public record Setup(
   }
 
   public List<NodeId> nodes() {
-    return IntStream.rangeClosed(1, size).mapToObj(NodeId::new).toList();
+    return IntStream.rangeClosed(1, size + spares).mapToObj(NodeId::new).toList();
   }
 
-  /** Returns a group's replicas, in the order in which they prefer to be the sequencer. */
-  public List<NodeId> replicas(int group) {
+  List<Assignment> foundingAssignments() {
+    return IntStream.range(0, groups).mapToObj(this::founders).map(Assignment::founding).toList();
+  }
+
+  /** Returns a new group's replicas, in the order in which they prefer to be the sequencer. */
+  private List<NodeId> founders(int group) {
     return IntStream.range(0, size).mapToObj(i -> new NodeId((group + i) % size + 1)).toList();
   }
 

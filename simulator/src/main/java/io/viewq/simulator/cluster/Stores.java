@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 /** A node's stores, each with the last durable state to which a crash takes it back. */
 final class Stores implements SavedState {
   private final int groups;
-  private List<MemoryStore> live = List.of();
+  private List<MemoryStore> live = new ArrayList<>();
 
   /** Empty while no store has been created. Its elements are never changed, only replaced. */
   private List<MemoryStore> durable = new ArrayList<>();
@@ -25,7 +25,7 @@ final class Stores implements SavedState {
     if (durable.isEmpty()) {
       throw new DamageException("the store is missing");
     }
-    live = durable.stream().map(MemoryStore::copy).toList();
+    live = new ArrayList<>(durable.stream().map(MemoryStore::copy).toList());
   }
 
   @Override
@@ -41,7 +41,7 @@ final class Stores implements SavedState {
 
   @Override
   public void close() {
-    live = List.of();
+    live.clear();
   }
 
   MemoryStore of(int group) {
@@ -57,6 +57,11 @@ final class Stores implements SavedState {
         durable.set(group, frozen);
       }
     };
+  }
+
+  void erase(int group) {
+    live.set(group, new MemoryStore());
+    durable.set(group, new MemoryStore());
   }
 
   List<MemoryStore> image() {

@@ -39,7 +39,7 @@ final class Attrition {
   /** Begins a round, unless one is under way. */
   void begin() {
     if (cuts.isEmpty() && minority() > 0) {
-      List<NodeId> outcasts = dice.pick(dice.between(1, minority()), cluster.setup().nodes());
+      List<NodeId> outcasts = dice.pick(dice.between(1, minority()), cluster.replicas(0));
       world.trace().fault("net", "attrition");
       cutInstead(partitions.around(outcasts));
       awaitRemoval(outcasts, world.scheduler().nowMillis() + ROUND_MILLIS);

@@ -1,5 +1,6 @@
 package io.viewq.simulator.faults;
 
+import io.viewq.group.Assignment;
 import io.viewq.group.NodeId;
 import io.viewq.simulator.cluster.Cluster;
 import io.viewq.simulator.cluster.Node;
@@ -7,6 +8,7 @@ import io.viewq.simulator.observe.Observation;
 import io.viewq.simulator.observe.Observation.StatusChanged;
 import io.viewq.simulator.observe.Observer;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -15,10 +17,10 @@ import org.jspecify.annotations.Nullable;
  * Keeps the loss of synced data within what a group survives.
  *
  * <p>Every stable entry is on a majority, so only a minority may be <em>forgetful</em>: robbed of
- * data, and not yet ready again in every group. Of those, one may be <em>deceptive</em>, with a
- * disk that is old but can look intact after a reboot, because a cold start hears from only one
- * more than a majority. A flipped bit counts as deceptive, since in the last batch it looks like a
- * write that a power cut tore.
+ * data, and not yet ready again in every group that it should hold. Of those, one may be
+ * <em>deceptive</em>, with a disk that is old but can look intact after a reboot, because a cold
+ * start hears from only one more than a majority. A flipped bit counts as deceptive, since in the
+ * last batch it looks like a write that a power cut tore.
  */
 final class DiskBudget implements Observer {
   private final Cluster cluster;
@@ -31,6 +33,7 @@ final class DiskBudget implements Observer {
 
   /** Returns whether the node may lose its disk now, and if so counts on that. */
   boolean spendOnLoss(NodeId node) {
+    List.copyOf(forgetful).forEach(this::review);
     int minority = cluster.setup().size() - cluster.setup().majority();
     if (forgetful.size() < minority) {
       forgetful.add(node);
@@ -50,13 +53,25 @@ final class DiskBudget implements Observer {
   @Override
   public void observe(Observation observation) {
     if (observation instanceof StatusChanged changed) {
-      Node node = cluster.node(changed.replica().node());
-      if (IntStream.range(0, cluster.setup().groups()).allMatch(it -> node.status(it).ready())) {
-        forgetful.remove(node.id());
-        if (node.id().equals(deceptive)) {
-          deceptive = null;
-        }
+      review(changed.replica().node());
+    }
+  }
+
+  private void review(NodeId id) {
+    Node node = cluster.node(id);
+    if (IntStream.range(0, cluster.setup().groups()).allMatch(it -> hasRecovered(node, it))) {
+      forgetful.remove(id);
+      if (id.equals(deceptive)) {
+        deceptive = null;
       }
     }
+  }
+
+  /** A node that has lost its disk may also think that a group lives where it once did. */
+  private boolean hasRecovered(Node node, int group) {
+    Assignment assignment = cluster.registry().of(group);
+    return assignment.names(node.id())
+        ? node.status(group).ready()
+        : node.isRunning() && node.assignment(group).equals(assignment) && !node.holds(group);
   }
 }

@@ -30,6 +30,7 @@ public final class Nemesis {
   private final Partitions partitions;
   private final Churn churn;
   private final Attrition attrition;
+  private final Relocations relocations;
   private final Consumer<NodeId> feed;
   private final List<Fault> mix;
   private final Weather climate;
@@ -53,6 +54,7 @@ public final class Nemesis {
     partitions = new Partitions(dice, cluster.setup().nodes());
     churn = new Churn(world, cluster.network(), partitions, feed);
     attrition = new Attrition(world, cluster, partitions, feed);
+    relocations = new Relocations(world, cluster, this::strike);
     mix = dice.pick(dice.spread(2, Fault.values().length + 1), List.of(Fault.values()));
     climate = dice.chance(0.4) ? Weather.FAIR : Weather.draw(dice, 0.1);
     // Members are removed only after seconds, which takes faults that are long and so must be few.
@@ -71,6 +73,7 @@ public final class Nemesis {
     cluster.network().intercept(churn);
     cluster.network().setWeather(climate);
     cluster.nodes().forEach(node -> node.onExit(() -> afterAWhile(node::start)));
+    relocations.start();
     takeImage();
     injectNext();
   }
@@ -86,6 +89,7 @@ public final class Nemesis {
     active = false;
     churn.stop();
     attrition.stop();
+    relocations.stop();
   }
 
   private void injectNext() {

@@ -9,6 +9,7 @@ import io.viewq.protocol.wire.Reply;
 import io.viewq.simulator.core.Trace;
 import io.viewq.simulator.observe.Observation.Answered;
 import io.viewq.simulator.observe.Observation.Delivered;
+import io.viewq.simulator.observe.Observation.Departed;
 import io.viewq.simulator.observe.Observation.Installing;
 import io.viewq.simulator.observe.Observation.Requested;
 import io.viewq.simulator.observe.Observation.Started;
@@ -47,6 +48,10 @@ public final class Narrator implements Observer {
         trace.reach("snapshot installed");
         trace.print(replica, () -> "INSTALLS a snapshot at " + describe(checkpoint));
       }
+      case Departed(var replica) -> {
+        trace.reach("replica departed");
+        trace.print(replica, () -> "DEPARTS");
+      }
       case StatusChanged(var replica, var status) ->
           trace.print(replica, () -> "STATUS " + describe(status));
       case Requested(var attempt) -> trace.print("client", () -> "asks " + attempt);
@@ -60,7 +65,9 @@ public final class Narrator implements Observer {
       newestView.put(replica.group(), view.id());
       trace.reach("view: " + view.cause());
     }
-    trace.print(replica, () -> "VIEW " + describe(view) + " at " + describe(after));
+    trace.print(
+        replica,
+        () -> "VIEW %s at %s; %s".formatted(describe(view), describe(after), view.lineup()));
   }
 
   private void narrate(Answered answered) {

@@ -18,8 +18,14 @@ public sealed interface Observation {
   record Started(ReplicaId replica, int life, Incarnation incarnation, Checkpoint saved)
       implements Observation {}
 
-  /** A replica's process ended. */
+  /** A replica's process ended, or it departed. */
   record Stopped(ReplicaId replica) implements Observation {}
+
+  /** A replica told its host that it has left the group. */
+  record Departed(ReplicaId replica) implements Observation {}
+
+  /** A departed replica's journal is gone from its disk. */
+  record Erased(ReplicaId replica) implements Observation {}
 
   /** A node rebooted or had its disk replaced, so nothing vouches for what it has stored. */
   record ProofLost(NodeId node) implements Observation {}

@@ -42,6 +42,12 @@ public final class Scenario {
   public static final NodeId D = new NodeId(4);
   public static final NodeId E = new NodeId(5);
 
+  /** Spare nodes, in a setup that has them. */
+  public static final NodeId F = new NodeId(6);
+
+  public static final NodeId G = new NodeId(7);
+  public static final NodeId H = new NodeId(8);
+
   private static final int PATIENCE_MILLIS = 60_000;
 
   private final World world;
@@ -143,6 +149,16 @@ public final class Scenario {
   /** Lets only this node hear who lacks a sequencer, so that no other becomes the candidate. */
   public Interception favour(NodeId candidate) {
     return intercept(packet -> packet.message() instanceof Probe && !packet.to().equals(candidate));
+  }
+
+  /** Wishes the group onto these nodes, in order of preference. */
+  public void wish(NodeId... replicas) {
+    cluster.registry().wish(0, List.of(replicas));
+  }
+
+  /** Runs until the registry shows that the group has arrived where it is wanted. */
+  public void awaitMove() {
+    runUntil("the move ends", () -> cluster.registry().of(0).isSettled());
   }
 
   /** Sends a request for the group's zone, and retries it, anywhere, until it is decided. */

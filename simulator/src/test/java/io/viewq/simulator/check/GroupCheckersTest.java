@@ -51,7 +51,7 @@ final class GroupCheckersTest {
 
   @Test
   void deliveryBeforeAMajorityHasSynced() {
-    Forgery run = new Forgery(history -> new DurabilityChecker(history, 2));
+    Forgery run = new Forgery(DurabilityChecker::new);
     run.sync(A, 2);
     run.see(new Logged(B, 2, 0));
     run.see(new Synced(new Logged(C, 2, 77)));
@@ -60,14 +60,14 @@ final class GroupCheckersTest {
 
   @Test
   void aViewWithoutAMajorityOfTheOneBefore() {
-    Forgery run = new Forgery(history -> new PrimaryViewChecker(history, 2));
+    Forgery run = new Forgery(PrimaryViewChecker::new);
     run.deliverView(B, 2, A, B);
     run.assertBreaks("lacks a majority of the one before", () -> run.deliverView(B, 3, B, C));
   }
 
   @Test
   void aMessageFromARemovedMember() {
-    Forgery run = new Forgery(history -> new PrimaryViewChecker(history, 2));
+    Forgery run = new Forgery(PrimaryViewChecker::new);
     MessageId ghost = run.multicast(C);
     run.deliverView(A, 2, A, B);
     run.assertBreaks("from outside the view", () -> run.deliver(A, ghost));
@@ -75,7 +75,7 @@ final class GroupCheckersTest {
 
   @Test
   void aWriteWhileMostMembersAreDown() {
-    Forgery run = new Forgery(history -> new PrimaryViewChecker(history, 2));
+    Forgery run = new Forgery(PrimaryViewChecker::new);
     MessageId inTime = run.multicast(A);
     run.see(new Stopped(B));
     run.see(new Stopped(C));

@@ -71,7 +71,7 @@ final class ProtocolCheckersTest {
 
   @Test
   void aSoundDiskGivenUp() {
-    Forgery run = new Forgery(history -> new DurabilityChecker(history, 2));
+    Forgery run = new Forgery(DurabilityChecker::new);
     run.see(new DiskHarmed(B.node()));
     run.see(new Started(B, 4, BLANK, Checkpoint.ORIGIN));
     Started again = new Started(B, 5, new Incarnation(3, 3), Checkpoint.ORIGIN);
@@ -80,7 +80,7 @@ final class ProtocolCheckersTest {
 
   @Test
   void anInheritedEntryCountedByItsCopies() {
-    Forgery run = new Forgery(history -> new StabilityChecker(history, 2));
+    Forgery run = new Forgery(StabilityChecker::new);
     run.see(new ViewLogged(A, Forgery.view(2, 3, NEW, Cause.FAILOVER, A, B, C)));
     run.see(new Acknowledged(B, NEW, 2, true));
     run.assertBreaks("could still cut it", () -> run.deliver(A, run.multicast(A)));
@@ -88,14 +88,14 @@ final class ProtocolCheckersTest {
 
   @Test
   void anEntryMadeStableByANonVoter() {
-    Forgery run = new Forgery(history -> new StabilityChecker(history, 2));
+    Forgery run = new Forgery(StabilityChecker::new);
     run.see(new Acknowledged(C, OLD, 2, false));
     run.assertBreaks("could still cut it", () -> run.deliver(A, run.multicast(A)));
   }
 
   @Test
   void anEntryMadeStableByAnOutsider() {
-    Forgery run = new Forgery(history -> new StabilityChecker(history, 2));
+    Forgery run = new Forgery(StabilityChecker::new);
     View withoutC = Forgery.view(2, 2, OLD, Cause.REMOVED, A, B);
     run.see(new ViewLogged(A, withoutC));
     run.see(new Acknowledged(B, OLD, 2, true));
@@ -106,7 +106,7 @@ final class ProtocolCheckersTest {
 
   @Test
   void aCutBeforeADeliveredEntry() {
-    Forgery run = new Forgery(history -> new StabilityChecker(history, 2));
+    Forgery run = new Forgery(StabilityChecker::new);
     run.see(new Acknowledged(B, OLD, 2, true));
     run.deliver(A, run.multicast(A));
     View view = Forgery.view(2, 2, NEW, Cause.FAILOVER, C, A, B);
@@ -115,7 +115,7 @@ final class ProtocolCheckersTest {
 
   @Test
   void aFlushThatListsMembersWhoNeverAnswered() {
-    Forgery run = new Forgery(history -> new FlushChecker(history, 3));
+    Forgery run = new Forgery(FlushChecker::new);
     run.deliverView(A, 2, A, B);
     run.see(new Promised(C, NEW));
     View view = Forgery.view(3, 3, NEW, Cause.FAILOVER, A, B, C);
@@ -126,7 +126,7 @@ final class ProtocolCheckersTest {
 
   @Test
   void aFlushThatCountsABlankReplica() {
-    Forgery run = new Forgery(history -> new FlushChecker(history, 3));
+    Forgery run = new Forgery(FlushChecker::new);
     run.see(new Started(C, 4, BLANK, Checkpoint.ORIGIN));
     run.see(new Promised(C, NEW));
     View view = Forgery.view(2, 2, NEW, Cause.FAILOVER, A, B, C);
@@ -137,11 +137,11 @@ final class ProtocolCheckersTest {
   @Test
   void aColdStartWithTooFewDisksOrAForgottenPromise() {
     ViewLogged coldStart = new ViewLogged(A, Forgery.view(2, 2, NEW, Cause.COLD_START, A, B, C));
-    Forgery few = new Forgery(history -> new FlushChecker(history, 3));
+    Forgery few = new Forgery(FlushChecker::new);
     few.see(new Promised(B, NEW));
     few.assertBreaks("too few disks", () -> few.see(coldStart));
 
-    Forgery forgotten = new Forgery(history -> new FlushChecker(history, 3));
+    Forgery forgotten = new Forgery(FlushChecker::new);
     forgotten.see(new Promised(B, NEW));
     forgotten.see(new ProofLost(B.node()));
     forgotten.see(new Promised(C, NEW));

@@ -69,6 +69,6 @@ final class DivergenceScenariosTest extends DeviceStory {
         }
       }
     }
-    node.rollBack(new Node.Image(image.files(), List.of(changed)));
+    node.rollBack(new Node.Image(image.files(), List.of(changed), image.assignments()));
   }
 }
