@@ -59,6 +59,25 @@ class NodeStorageTest {
   }
 
   @Test
+  void aDroppedGroupStaysGoneAndTheOthersStay() throws Exception {
+    try (RealNode node = start()) {
+      node.journal(0).append(1, KEY);
+      node.journal(5).append(1, KEY);
+      node.sync();
+      node.storage.store(6).write(RealNode.checkpointAt(1), it -> it.put(Table.ROWS, KEY, KEY));
+      save(node, KEY);
+      node.runUntil(node.storage.drop(0)::isDone);
+      assertThat(node.storage.store(0).checkpoint()).isEqualTo(Checkpoint.ORIGIN);
+    }
+    try (RealNode node = start()) {
+      assertThat(node.standing()).isEqualTo(Standing.PROVEN);
+      assertThat(node.storage.recoveredGroups()).containsExactly(5, 6);
+      assertThat(node.storage.store(0).get(Table.ROWS, KEY)).isNull();
+      assertThat(node.storage.store(6).get(Table.ROWS, KEY)).isEqualTo(KEY);
+    }
+  }
+
+  @Test
   void entriesOfAnySizeAndRowsSurviveARestart() throws Exception {
     List<byte[]> entries =
         Stream.of(0, 200, 6 << 20, 9 << 20, 1).map(NodeStorageTest::randomBytes).toList();

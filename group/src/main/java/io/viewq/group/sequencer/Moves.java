@@ -44,6 +44,9 @@ final class Moves {
     if (wish.version() > lineup.wish().version()) {
       return Stream.of(heed(wish, current));
     }
+    if (lineup.isSettled()) {
+      return Stream.empty();
+    }
     if (hasSeatTooMany(lineup)) {
       return unwanted(current).map(replica -> release(replica.node(), current));
     }

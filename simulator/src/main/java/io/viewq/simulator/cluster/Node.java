@@ -272,7 +272,8 @@ public final class Node {
     return !cutFromRegistry;
   }
 
-  void learn(List<Assignment> news) {
+  /** Takes the registry's word on each group, however old it is by now. */
+  public void learn(List<Assignment> news) {
     assignments =
         IntStream.range(0, news.size()).mapToObj(it -> assignment(it).merge(news.get(it))).toList();
   }

@@ -50,6 +50,35 @@ class SharedLogTest {
   }
 
   @Test
+  void aDroppedGroupPinsNothingAndIsGoneAfterARestart() throws IOException {
+    journal(7).saveState(new byte[1]);
+    machine.append(7, 10);
+    List<String> calls = new ArrayList<>();
+    journal(7).read(1, 1, 100, _ -> calls.add("read"));
+    machine.log().drop(7, () -> calls.add("dropped"));
+    churn(Long.MAX_VALUE);
+    machine.start();
+
+    assertThat(calls).containsExactly("dropped");
+    assertThat(machine.log().groups()).containsExactly(BUSY);
+    assertThat(machine.log().sizeBytes()).isLessThan(LogLimits.TINY.hardBytes());
+  }
+
+  @Test
+  void aGroupThatIsDroppedAndHeldAgainHasOnlyItsNewEntries() throws IOException {
+    journal(7).saveState(new byte[1]);
+    machine.append(7, 10);
+    machine.append(7, 10);
+    machine.log().drop(7, () -> {});
+    machine.settle();
+    machine.append(7, 20);
+    machine.start();
+
+    assertThat(journal(7).recoveredState()).isEmpty();
+    assertThat(machine.read(7, 1, 2, 100)).map(entry -> entry.length).containsExactly(20);
+  }
+
+  @Test
   void anIdleLogCallsBackWithoutWriting() {
     long before = machine.log().syncs();
     AtomicBoolean synced = new AtomicBoolean();

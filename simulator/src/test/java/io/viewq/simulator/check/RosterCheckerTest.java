@@ -1,0 +1,93 @@
+package io.viewq.simulator.check;
+
+import static io.viewq.simulator.check.Forgery.A;
+import static io.viewq.simulator.check.Forgery.B;
+import static io.viewq.simulator.check.Forgery.C;
+import static io.viewq.simulator.check.Forgery.SEATED;
+
+import io.viewq.group.Epoch;
+import io.viewq.group.Lineup;
+import io.viewq.group.NodeId;
+import io.viewq.group.Roster;
+import io.viewq.group.View;
+import io.viewq.group.Wish;
+import io.viewq.simulator.observe.Observation.Acknowledged;
+import io.viewq.simulator.observe.Observation.Departed;
+import io.viewq.simulator.observe.Observation.Erased;
+import io.viewq.simulator.observe.Observation.StateSynced;
+import io.viewq.simulator.observe.ReplicaId;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class RosterCheckerTest {
+  private static final ReplicaId D = new ReplicaId(new NodeId(4), 0);
+  private static final Lineup FIRST = Lineup.founding(List.of(A.node(), B.node(), C.node()));
+  private static final Lineup ENLISTED =
+      FIRST.heeding(new Wish(1, List.of(A.node(), B.node(), D.node()))).enlisting(D.node());
+
+  private final Forgery run = new Forgery(RosterChecker::new);
+  private long views = 1;
+
+  private void deliver(Lineup lineup) {
+    Roster roster = new Roster(lineup, List.of());
+    long id = ++views;
+    run.deliver(
+        A,
+        new View(
+            id,
+            id,
+            Epoch.NONE,
+            A.node(),
+            lineup.replicas(),
+            roster,
+            View.Cause.SEATED,
+            "",
+            true,
+            0,
+            0));
+  }
+
+  @Test
+  void seatsChangeOneAtATime() {
+    deliver(ENLISTED);
+    run.assertBreaks(
+        "more than one seat", () -> deliver(ENLISTED.seatingRecruit().releasing(C.node())));
+  }
+
+  @Test
+  void aWishIsNeverUndoneByAnOlderOne() {
+    deliver(ENLISTED);
+    run.assertBreaks("stale wish", () -> deliver(FIRST));
+  }
+
+  @Test
+  void theNewcomerComesBeforeTheLeaverGoes() {
+    deliver(ENLISTED);
+    run.assertBreaks("a replica short", () -> deliver(ENLISTED.releasing(C.node())));
+  }
+
+  @Test
+  void aNewcomerHoldsItsEnlistmentAsAVoter() {
+    deliver(ENLISTED);
+    run.see(new Acknowledged(D, Epoch.NONE, 2, false));
+    run.assertBreaks("before it had caught up", () -> deliver(ENLISTED.seatingRecruit()));
+  }
+
+  @Test
+  void onlyAReplicaWithoutASeatDeparts() {
+    deliver(ENLISTED);
+    run.see(new Acknowledged(D, Epoch.NONE, 2, true));
+    deliver(ENLISTED.seatingRecruit());
+    deliver(ENLISTED.seatingRecruit().releasing(C.node()));
+    run.see(new Departed(C));
+    run.assertBreaks("departed while it had a seat", () -> run.see(new Departed(D)));
+  }
+
+  @Test
+  void anErasedReplicasVoteGoesWithIt() {
+    StateSynced admitted = new StateSynced(C, Epoch.NONE, SEATED);
+    run.see(admitted);
+    run.see(new Erased(C));
+    run.assertBreaks("one that was erased", () -> run.see(admitted));
+  }
+}
