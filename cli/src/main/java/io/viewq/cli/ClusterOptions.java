@@ -2,16 +2,15 @@ package io.viewq.cli;
 
 import static io.viewq.cli.CommandException.usage;
 
-import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
-import com.fasterxml.jackson.annotation.JsonProperty;
 import io.viewq.client.AccessException;
 import io.viewq.client.NoAnswerException;
 import io.viewq.client.ViewqClient;
 import io.viewq.fleet.link.Credentials;
 import io.viewq.protocol.wire.ClusterMap;
+import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterDirectory;
+import io.viewq.server.config.TomlFile;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -21,8 +20,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
-import tools.jackson.core.JacksonException;
-import tools.jackson.dataformat.toml.TomlMapper;
 
 /** The options with which a command finds its cluster. */
 public final class ClusterOptions {
@@ -33,11 +30,8 @@ public final class ClusterOptions {
       IntStream.range(0, 5).mapToObj(i -> "127.0.0.1:" + (7400 + 10 * i)).toList();
   private static final Duration FIRST_ANSWER = Duration.ofSeconds(3);
 
-  @JsonIgnoreProperties(ignoreUnknown = true)
   private record ClientFile(
-      @Nullable List<String> nodes,
-      @Nullable String ca,
-      @JsonProperty("token_file") @Nullable String tokenFile) {}
+      @Nullable List<String> nodes, @Nullable String ca, @Nullable String tokenFile) {}
 
   @Option(
       names = "--nodes",
@@ -167,7 +161,7 @@ public final class ClusterOptions {
 
   private static String readToken(Path file) {
     try {
-      return Files.readString(file);
+      return TomlFile.textOf(file);
     } catch (IOException e) {
       throw usage("cannot read the token in " + file + ": " + e);
     }
@@ -176,9 +170,17 @@ public final class ClusterOptions {
   private static ClientFile read(Path directory) {
     Path file = directory.resolve(ClusterDirectory.CLIENT_FILE);
     try {
-      return new TomlMapper().readValue(file, ClientFile.class);
-    } catch (JacksonException e) {
-      throw usage("cannot read " + file + ": " + e.getOriginalMessage());
+      return TomlFile.read(file, ClusterOptions::parse);
+    } catch (IOException e) {
+      throw usage("cannot read " + FileErrors.describe(e));
     }
+  }
+
+  private static ClientFile parse(String text) {
+    ClientFile settings = TomlFile.given(text, ClientFile.class);
+    if (settings.nodes() != null) {
+      settings.nodes().forEach(Address::parse);
+    }
+    return settings;
   }
 }

@@ -106,6 +106,12 @@ class OneNodeTest {
   }
 
   @Test
+  void aTotalIsNotATask() throws IOException {
+    assertThat(load("sum.csv", "bin,kg\nA,1\nTotal,1\n", "--zone sum --queue q").err())
+        .contains("line 3 looks like a total");
+  }
+
+  @Test
   void aSpreadsheetsTableBecomesTasksWithItsDigits() throws IOException {
     String table =
         "\uFEFFZone;ID;Reply To;Weight;Bin;\r\nsheet ;007;done;1.10;\"A;\"\"é\"\"\";\r\n;;;;;\r\n";
@@ -154,6 +160,7 @@ class OneNodeTest {
 
   @Test
   void viewsAreListedWithTheirCauses() {
+    assertThat(viewq("views").out()).containsPattern("founded .* 0-3");
     assertThat(viewq("views --zone any").out()).contains("founded");
     assertThat(viewq("views --group 4").exitCode()).isEqualTo(2);
   }

@@ -1,30 +1,43 @@
 package io.viewq.cli.bulk;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.viewq.protocol.wire.NewTask;
-import java.io.UncheckedIOException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 
-/** The rows of one enqueue, in the file's order. */
-record Batch(Destination destination, List<Row> rows) {
+/** The rows of one enqueue, in the file's order, as {@link Row#encode} wrote them. */
+record Batch(Destination destination, byte[] encodedRows) {
   /**
    * A valid task.
    *
    * @param number counts the file's tasks from 1, so blank lines do not change it
-   * @param task an encoded {@link NewTask}
    */
-  record Row(long line, long number, ByteString task) {
-    NewTask decode() {
-      try {
-        return NewTask.parseFrom(task);
-      } catch (InvalidProtocolBufferException e) {
-        throw new UncheckedIOException(e);
-      }
+  record Row(long line, long number, NewTask task) {
+    /** What precedes the task. */
+    static final int HEAD_BYTES = 2 * Long.BYTES + Integer.BYTES;
+
+    byte[] encode() {
+      byte[] encoded = task.toByteArray();
+      return ByteBuffer.allocate(HEAD_BYTES + encoded.length)
+          .putLong(line)
+          .putLong(number)
+          .putInt(encoded.length)
+          .put(encoded)
+          .array();
     }
   }
 
-  int bytes() {
-    return rows.stream().mapToInt(row -> row.task().size()).sum();
+  List<Row> rows() throws IOException {
+    List<Row> rows = new ArrayList<>();
+    for (ByteBuffer in = ByteBuffer.wrap(encodedRows); in.hasRemaining(); ) {
+      long line = in.getLong();
+      long number = in.getLong();
+      int length = in.getInt();
+      rows.add(
+          new Row(line, number, NewTask.parser().parseFrom(encodedRows, in.position(), length)));
+      in.position(in.position() + length);
+    }
+    return rows;
   }
 }

@@ -7,6 +7,7 @@ import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -17,10 +18,13 @@ import tools.jackson.dataformat.csv.CsvSchema;
 
 /** A table whose first row names its {@link Columns}. */
 final class Csv implements Source {
+  private static final Pattern TOTAL = Pattern.compile("(?i)(grand )?totals?:?");
+
   private final JsonParser parser;
   private final Destination defaults;
   private final List<String> header;
   private final Columns columns;
+  private Unparsed last;
 
   Csv(Reader text, char delimiter, Destination defaults) {
     this.parser =
@@ -33,6 +37,7 @@ final class Csv implements Source {
       throw usage("the file is empty; its first row must name the columns");
     }
     this.header = first.cells();
+    this.last = first;
     try {
       this.columns = new Columns(header, defaults);
     } catch (InvalidRequestException e) {
@@ -50,6 +55,11 @@ final class Csv implements Source {
     Unparsed row = nextFilled(parser);
     while (row != null && row.cells().equals(header)) {
       row = nextFilled(parser);
+    }
+    if (row != null) {
+      last = row;
+    } else if (TOTAL.matcher(last.cells().getFirst()).matches() && !last.cells().equals(header)) {
+      throw usage("line %d looks like a total, not a task; remove it".formatted(last.line()));
     }
     return row;
   }

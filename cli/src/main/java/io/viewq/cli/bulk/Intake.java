@@ -1,11 +1,10 @@
 package io.viewq.cli.bulk;
 
-import com.google.protobuf.ByteString;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.dispatch.validation.ValidRequest;
-import io.viewq.protocol.wire.NewTask;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayDeque;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 
 /**
  * Checks every row and spools the good ones. Runs of rows are parsed on all cores, and taken back
@@ -36,7 +36,7 @@ final class Intake {
 
   private sealed interface Checked {}
 
-  private record Good(long line, Destination destination, ByteString task, OptionalLong idHash)
+  private record Good(Destination destination, byte[] row, byte[] digest, OptionalLong idHash)
       implements Checked {}
 
   private record Bad(long line, String problem) implements Checked {}
@@ -55,14 +55,16 @@ final class Intake {
 
   /** Reads to the end. The label is part of the digest. */
   Contents readAll(String label, LongConsumer onRows) throws IOException, InterruptedException {
-    addToDigest(ByteString.copyFromUtf8(label));
+    digest.update(sha256().digest(label.getBytes(UTF_8)));
     Deque<CompletableFuture<List<Checked>>> parsing = new ArrayDeque<>();
     boolean hasMore = true;
     while (hasMore || !parsing.isEmpty()) {
       if (hasMore && parsing.size() < RUNS_AT_ONCE) {
         List<Source.Unparsed> run = new ArrayList<>();
         hasMore = fill(run);
-        parsing.add(CompletableFuture.supplyAsync(() -> run.stream().map(this::check).toList()));
+        long first = rows + 1;
+        rows += run.size();
+        parsing.add(CompletableFuture.supplyAsync(() -> checkAll(run, first)));
       } else {
         take(parsing.removeFirst().join());
         onRows.accept(rows);
@@ -89,43 +91,47 @@ final class Intake {
     return true;
   }
 
-  private Checked check(Source.Unparsed row) {
+  private List<Checked> checkAll(List<Source.Unparsed> run, long firstNumber) {
+    MessageDigest hasher = sha256();
+    return IntStream.range(0, run.size())
+        .mapToObj(i -> check(run.get(i), firstNumber + i, hasher))
+        .toList();
+  }
+
+  private Checked check(Source.Unparsed row, long number, MessageDigest hasher) {
     try {
       Text.checkDecoded(row.cells());
       Source.Parsed parsed = source.parse(row.cells());
-      NewTask task = parsed.task();
       parsed.destination().check();
-      ValidRequest.check(task);
-      OptionalLong idHash =
-          task.hasId()
-              ? OptionalLong.of(RepeatedIds.hashOf(RepeatedIds.nameOf(parsed.destination(), task)))
-              : OptionalLong.empty();
-      return new Good(row.line(), parsed.destination(), task.toByteString(), idHash);
+      ValidRequest.check(parsed.task());
+      return good(parsed.destination(), new Batch.Row(row.line(), number, parsed.task()), hasher);
     } catch (InvalidRequestException e) {
       return new Bad(row.line(), String.valueOf(e.getMessage()));
     }
+  }
+
+  private static Good good(Destination to, Batch.Row row, MessageDigest hasher) {
+    byte[] encoded = row.encode();
+    hasher.update((to.zone() + '\n' + to.queue() + '\n').getBytes(UTF_8));
+    hasher.update(encoded, Batch.Row.HEAD_BYTES, encoded.length - Batch.Row.HEAD_BYTES);
+    OptionalLong idHash =
+        row.task().hasId()
+            ? OptionalLong.of(RepeatedIds.hashOf(RepeatedIds.nameOf(to, row.task())))
+            : OptionalLong.empty();
+    return new Good(to, encoded, hasher.digest(), idHash);
   }
 
   private void take(List<Checked> run) throws IOException {
     for (Checked row : run) {
       switch (row) {
         case Bad(long line, String problem) -> bad.add(line, problem);
-        case Good(long line, Destination to, ByteString task, OptionalLong idHash) -> {
-          addToDigest(ByteString.copyFromUtf8(to.zone() + '\n' + to.queue()));
-          addToDigest(task);
-          idHash.ifPresent(ids::add);
-          spool.add(to, new Batch.Row(line, ++rows, task));
+        case Good good -> {
+          digest.update(good.digest());
+          good.idHash().ifPresent(ids::add);
+          spool.add(good.destination(), good.row());
         }
       }
     }
-  }
-
-  private void addToDigest(ByteString part) {
-    digest.update(
-        ByteBuffer.allocate(Integer.BYTES + part.size())
-            .putInt(part.size())
-            .put(part.asReadOnlyByteBuffer())
-            .array());
   }
 
   private static MessageDigest sha256() {

@@ -49,7 +49,7 @@ final class RepeatedIds {
     spool.forEach(
         batch -> {
           for (Batch.Row row : batch.rows()) {
-            NewTask task = row.decode();
+            NewTask task = row.task();
             String name = nameOf(batch.destination(), task);
             Long other =
                 task.hasId() && suspects.contains(hashOf(name))

@@ -4,6 +4,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import io.viewq.protocol.Limits;
 import java.io.BufferedInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.Channels;
@@ -11,9 +12,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 
 /**
@@ -25,19 +24,21 @@ final class Spool implements Closeable {
   private static final int BATCH_BYTES = 1 << 20;
 
   /** Of heap, for all unfinished batches. Beyond it they are written as they are. */
-  private static final long GATHERED_BYTES = 128 << 20;
+  private static final long GATHERED_BYTES = 64 << 20;
 
-  private static final int ROW_OVERHEAD_BYTES = 128;
+  /** What an unfinished batch takes beside its rows. */
+  private static final int BATCH_HEAP_BYTES = 512;
+
   private static final int BUFFER_BYTES = 1 << 18;
 
   /** Takes the batches, in an order that keeps each queue's. */
   interface Visitor {
-    void visit(Batch batch) throws InterruptedException;
+    void visit(Batch batch) throws IOException, InterruptedException;
   }
 
   private static final class Gathering {
-    final List<Batch.Row> rows = new ArrayList<>();
-    int bytes;
+    final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    int rows;
   }
 
   private final FileChannel file;
@@ -55,16 +56,15 @@ final class Spool implements Closeable {
     out = CodedOutputStream.newInstance(Channels.newOutputStream(file), BUFFER_BYTES);
   }
 
-  void add(Destination destination, Batch.Row row) throws IOException {
+  void add(Destination destination, byte[] encodedRow) throws IOException {
     Gathering batch = gathering.computeIfAbsent(destination, _ -> new Gathering());
-    int bytes = row.task().size() + ROW_OVERHEAD_BYTES;
-    batch.rows.add(row);
-    batch.bytes += bytes;
-    gatheredBytes += bytes;
-    if (batch.rows.size() == Limits.TASKS_PER_REQUEST || batch.bytes >= BATCH_BYTES) {
+    batch.bytes.writeBytes(encodedRow);
+    batch.rows++;
+    gatheredBytes += encodedRow.length;
+    if (batch.rows == Limits.TASKS_PER_REQUEST || batch.bytes.size() >= BATCH_BYTES) {
       gathering.remove(destination);
       write(destination, batch);
-    } else if (gatheredBytes >= GATHERED_BYTES) {
+    } else if (gatheredBytes + (long) gathering.size() * BATCH_HEAP_BYTES >= GATHERED_BYTES) {
       finish();
     }
   }
@@ -84,11 +84,7 @@ final class Spool implements Closeable {
             new BufferedInputStream(Channels.newInputStream(file.position(0)), BUFFER_BYTES));
     while (!in.isAtEnd()) {
       Destination destination = new Destination(in.readString(), in.readString());
-      List<Batch.Row> rows = new ArrayList<>();
-      for (int left = in.readUInt32(); left > 0; left--) {
-        rows.add(new Batch.Row(in.readUInt64(), in.readUInt64(), in.readBytes()));
-      }
-      visitor.visit(new Batch(destination, rows));
+      visitor.visit(new Batch(destination, in.readByteArray()));
       in.resetSizeCounter(); // Or reading would end at 2 GiB.
     }
   }
@@ -101,12 +97,7 @@ final class Spool implements Closeable {
   private void write(Destination destination, Gathering batch) throws IOException {
     out.writeStringNoTag(destination.zone());
     out.writeStringNoTag(destination.queue());
-    out.writeUInt32NoTag(batch.rows.size());
-    for (Batch.Row row : batch.rows) {
-      out.writeUInt64NoTag(row.line());
-      out.writeUInt64NoTag(row.number());
-      out.writeBytesNoTag(row.task());
-    }
-    gatheredBytes -= batch.bytes;
+    out.writeByteArrayNoTag(batch.bytes.toByteArray());
+    gatheredBytes -= batch.bytes.size();
   }
 }

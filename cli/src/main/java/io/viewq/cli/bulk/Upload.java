@@ -8,6 +8,7 @@ import io.viewq.client.ViewqException;
 import io.viewq.protocol.wire.EnqueuedTask;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.server.config.Durations;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -68,9 +69,10 @@ final class Upload {
   }
 
   /** Waits for room, then starts the batch. */
-  void send(Batch batch) throws InterruptedException {
-    List<NewTask> tasks = batch.rows().stream().map(this::named).toList();
-    int bytes = Math.max(MIN_BATCH_BYTES, batch.bytes());
+  void send(Batch batch) throws IOException, InterruptedException {
+    List<Batch.Row> rows = batch.rows();
+    List<NewTask> tasks = rows.stream().map(this::named).toList();
+    int bytes = Math.max(MIN_BATCH_BYTES, batch.encodedRows().length);
     reserve(bytes);
     Destination to = batch.destination();
     CompletableFuture<Session> turn =
@@ -86,7 +88,7 @@ final class Upload {
                   session
                       .enqueue(to.queue(), tasks)
                       .start()
-                      .thenAccept(answers -> count(batch, answers))
+                      .thenAccept(answers -> count(rows, answers))
                       .thenRun(() -> window.release(bytes))
                       .exceptionally(this::fail);
             });
@@ -100,7 +102,7 @@ final class Upload {
 
   /** A rerun makes up the same ids, and no other file or row does. */
   private NewTask named(Batch.Row row) {
-    NewTask task = row.decode();
+    NewTask task = row.task();
     return task.hasId() ? task : task.toBuilder().setId(digest + '-' + row.number()).build();
   }
 
@@ -121,13 +123,13 @@ final class Upload {
     } while (!window.tryAcquire(bytes, POLL_MILLIS, TimeUnit.MILLISECONDS));
   }
 
-  private synchronized void count(Batch batch, List<EnqueuedTask> answers) {
+  private synchronized void count(List<Batch.Row> rows, List<EnqueuedTask> answers) {
     long existing = 0;
     Long firstLine = tally.firstExistingLine();
     for (int i = 0; i < answers.size(); i++) {
       if (!answers.get(i).getCreated()) {
         existing++;
-        long line = batch.rows().get(i).line();
+        long line = rows.get(i).line();
         firstLine = firstLine == null ? line : Math.min(firstLine, line);
       }
     }

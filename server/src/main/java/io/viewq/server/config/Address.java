@@ -23,8 +23,8 @@ public record Address(String host, int port) {
   public Address {
     if (port < 1 || port > LAST_PORT) {
       throw new ConfigException(
-          "port %d is not between 1 and %d; a node also uses the next two"
-              .formatted(port, LAST_PORT));
+          "%s:%d needs a port between 1 and %d; a node also uses the next two"
+              .formatted(host, port, LAST_PORT));
     }
   }
 

@@ -35,10 +35,11 @@ public record ClusterConfig(
     }
     if (replicas > nodes.size()) {
       throw new ConfigException(
-          "%d replicas need as many nodes, but there are %d".formatted(replicas, nodes.size()));
+          "replicas is %d, which needs as many nodes, but there are %d"
+              .formatted(replicas, nodes.size()));
     }
     if (!retryWindow.isPositive()) {
-      throw new ConfigException("the retry window must be longer than 0");
+      throw new ConfigException("retry_window must be longer than 0");
     }
   }
 

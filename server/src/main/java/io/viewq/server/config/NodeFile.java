@@ -1,5 +1,6 @@
 package io.viewq.server.config;
 
+import static io.viewq.server.config.TomlFile.TOML;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
@@ -10,25 +11,13 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
-import tools.jackson.core.JacksonException;
-import tools.jackson.databind.DeserializationFeature;
-import tools.jackson.databind.PropertyNamingStrategies;
-import tools.jackson.databind.exc.UnrecognizedPropertyException;
 import tools.jackson.databind.node.ObjectNode;
-import tools.jackson.dataformat.toml.TomlMapper;
 
 /** Reads and writes the {@code node.toml} in a node's directory. */
 public final class NodeFile {
   public static final String NAME = "node.toml";
 
   private static final int VERSION = 1;
-  private static final TomlMapper TOML =
-      TomlMapper.builder()
-          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-          .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-          .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
-          .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
-          .build();
 
   /** Read first, since a file of another version may have any other fields. */
   @JsonIgnoreProperties(ignoreUnknown = true)
@@ -64,7 +53,7 @@ public final class NodeFile {
   public static NodeConfig read(Path directory) {
     Path file = directory.resolve(NAME);
     try {
-      return parse(Files.readString(file));
+      return TomlFile.read(file, NodeFile::parse);
     } catch (NoSuchFileException e) {
       throw new ConfigException(
           "%s has no %s; give one of the directories that 'viewq init' wrote, such as DIR/n1"
@@ -72,10 +61,6 @@ public final class NodeFile {
           e);
     } catch (IOException e) {
       throw new ConfigException("cannot read %s: %s".formatted(file, e), e);
-    } catch (JacksonException e) {
-      throw new ConfigException(file + describe(e), e);
-    } catch (ConfigException e) {
-      throw new ConfigException(file + ": " + e.getMessage(), e);
     }
   }
 
@@ -126,8 +111,9 @@ public final class NodeFile {
     int version = TOML.readValue(text, Header.class).version();
     if (version != VERSION) {
       throw new ConfigException(
-          "its version is %d, but this viewq reads version %d".formatted(version, VERSION));
+          "version is %d, but this viewq reads version %d".formatted(version, VERSION));
     }
+    TomlFile.given(text, Fields.class); // Or a misspelt setting would be called missing.
     ObjectNode defaults = TOML.createObjectNode().put("secure", false);
     Fields fields =
         TOML.treeToValue(defaults.setAll(TOML.readValue(text, ObjectNode.class)), Fields.class);
@@ -144,18 +130,5 @@ public final class NodeFile {
             Durations.parse(fields.retryWindow()),
             Durations.parse(fields.keepFinished()),
             fields.protection()));
-  }
-
-  /** The library knows the line of a syntax error, and the key of any other. */
-  private static String describe(JacksonException e) {
-    if (e instanceof UnrecognizedPropertyException unknown) {
-      return ": '%s' is not a setting".formatted(unknown.getPropertyName());
-    } else if (!e.getPath().isEmpty()) {
-      return ": '%s' is missing or has the wrong type"
-          .formatted(e.getPath().getFirst().getPropertyName());
-    } else if (e.getLocation() != null && e.getLocation().getLineNr() > 0) {
-      return ", line %d: %s".formatted(e.getLocation().getLineNr(), e.getOriginalMessage());
-    }
-    return ": " + e.getOriginalMessage();
   }
 }
