@@ -8,7 +8,7 @@ final class Admission {
   /** Of waiting claims, and of all other requests together. */
   static final int MAX_REQUESTS = 1 << 16;
 
-  private static final long MAX_BYTES = 16 << 20;
+  private static final long MAX_BYTES = 64 << 20;
 
   /**
    * A group may always take this much heap. Without a quorum, what a group has multicast stays
@@ -32,7 +32,13 @@ final class Admission {
 
   boolean hasRoomFor(Request request) {
     return own.of(request).hasRoom()
-        && (shared.of(request).hasRoom() || heapBytes + heapBytesOf(request) <= ASSURED_HEAP_BYTES);
+        && (shared.of(request).hasRoom() || fitsIn(ASSURED_HEAP_BYTES, request));
+  }
+
+  /** Whether there is room outside the reserves, which are also kept of the assured heap. */
+  boolean hasRoomToSpareFor(Request request) {
+    return own.of(request).hasRoomToSpare()
+        && (shared.of(request).hasRoomToSpare() || fitsIn(ASSURED_HEAP_BYTES / 2, request));
   }
 
   boolean hasRoomToWait() {
@@ -51,6 +57,10 @@ final class Admission {
     own.of(request).giveBack(request.getSerializedSize());
     shared.of(request).giveBack(heap);
     heapBytes -= heap;
+  }
+
+  private boolean fitsIn(long limitBytes, Request request) {
+    return heapBytes + heapBytesOf(request) <= limitBytes;
   }
 
   private static int heapBytesOf(Request request) {

@@ -4,6 +4,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A bound on the number and size of requests under way. Past it, new ones are refused. */
 final class Budget {
+  /** The last part of a budget, which is not to spare. */
+  private static final double RESERVE = 0.125;
+
   private final int maxCount;
   private final long maxBytes;
   private final @Nullable Budget whole;
@@ -29,7 +32,11 @@ final class Budget {
 
   /** The last request may overshoot, or else small ones could keep a large one out for ever. */
   boolean hasRoom() {
-    return count < maxCount && bytes < maxBytes && (whole == null || whole.hasRoom());
+    return isBelow(1);
+  }
+
+  boolean hasRoomToSpare() {
+    return isBelow(1 - RESERVE);
   }
 
   void take(int requestBytes) {
@@ -38,6 +45,12 @@ final class Budget {
 
   void giveBack(int requestBytes) {
     add(-1, -requestBytes);
+  }
+
+  private boolean isBelow(double fraction) {
+    return count < fraction * maxCount
+        && bytes < fraction * maxBytes
+        && (whole == null || whole.isBelow(fraction));
   }
 
   private synchronized void add(int requests, int requestBytes) {

@@ -17,11 +17,15 @@ final class Call {
   /** How long after its wait a call is given up: four seconds, less time for a tick to notice. */
   private static final long PATIENCE_MILLIS = 4_000 - 2 * Dispatcher.TICK_MILLIS;
 
+  /** Ordering and storing this many bytes takes about as long as a small operation. */
+  private static final int BYTES_PER_WORK = 2 << 10;
+
   private final ValidRequest valid;
   private final Caller caller;
   private final Admission admission;
   private final long waitEndMillis;
 
+  private final int work;
   private boolean multicast;
   private boolean answered;
   private boolean over;
@@ -31,6 +35,7 @@ final class Call {
     this.caller = caller;
     this.admission = admission;
     this.waitEndMillis = nowMillis + (isWaitingClaim(request()) ? write().getWaitMs() : 0);
+    this.work = workOf(request());
     admission.take(request());
   }
 
@@ -71,6 +76,11 @@ final class Call {
     return valid.fingerprint();
   }
 
+  /** Estimates what the call costs its group, in small operations. */
+  int work() {
+    return work;
+  }
+
   long waitEndMillis() {
     return waitEndMillis;
   }
@@ -105,11 +115,25 @@ final class Call {
     answerUndecided();
   }
 
+  /** Ends a call for which a serving replica found no room in time. */
+  void shed() {
+    finish(multicast ? Refusals.OUTCOME_UNKNOWN : Refusals.OVERLOADED);
+  }
+
   /** Ends the call without an answer. */
   void end() {
     Invariant.check(!over, "a call ended twice");
     over = true;
     admission.giveBack(request());
+  }
+
+  private static int workOf(Request request) {
+    Write write = request.getWrite();
+    int tasks =
+        write.getEnqueue().getTasksCount()
+            + write.getClaim().getMax()
+            + write.getComplete().getNext().getMax();
+    return Math.max(1, tasks) + request.getSerializedSize() / BYTES_PER_WORK;
   }
 
   private void answer(Reply reply) {

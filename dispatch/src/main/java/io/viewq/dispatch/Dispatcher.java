@@ -65,7 +65,7 @@ public final class Dispatcher implements Application {
     this.thread = thread;
     this.standing = new Standing(clock);
     this.state = new StateMachine(config, store, waiters);
-    this.service = new Service(state, waiters, standing, new Admission(memory), group, clock);
+    this.service = new Service(state, waiters, standing, memory, group, clock);
     this.attester = new Attester(state, group, clock);
     this.reportedPosition = state.checkpoint().position();
   }
@@ -165,6 +165,7 @@ public final class Dispatcher implements Application {
   public void viewChanged(View view, Checkpoint after) {
     advanceTo(after);
     state.apply(view);
+    service.viewChanged();
   }
 
   @Override

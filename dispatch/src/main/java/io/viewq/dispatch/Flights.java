@@ -2,7 +2,6 @@ package io.viewq.dispatch;
 
 import io.viewq.group.Clock;
 import io.viewq.group.Group;
-import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,8 +19,11 @@ final class Flights {
    */
   private static final long BOARDING_MILLIS = 500;
 
-  /** So few are slow because the network or a disk is, and refusing more would not help. */
-  private static final int FEW_FLIGHTS = 64;
+  /**
+   * A full window lets one message out after this long. Those that crossed a snapshot's
+   * installation may be lost, and only the delivery of a later one shows it.
+   */
+  private static final long PERSIST_MILLIS = 1_000;
 
   /** Writes that agree in all of this would be answered alike, so they can share one message. */
   private record Copy(
@@ -33,7 +35,8 @@ final class Flights {
       long after,
       long fingerprint) {}
 
-  private record Flight(long tag, long sentMillis, @Nullable Copy copy, List<Call> calls) {}
+  private record Flight(
+      long tag, long sentMillis, int work, @Nullable Copy copy, List<Call> calls) {}
 
   private final Group group;
   private final Clock clock;
@@ -41,10 +44,11 @@ final class Flights {
   private final ArrayDeque<Flight> inOrder = new ArrayDeque<>();
   private final Map<Copy, Flight> byCopy = new HashMap<>();
 
-  private final Congestion congestion = new Congestion();
+  private final Window window = new Window();
   private long sentTag;
   private long endedTag;
   private long timerTag;
+  private long resumedTag;
 
   /** Takes what to do with a call whose message this replica will never see delivered. */
   Flights(Group group, Clock clock, Consumer<Call> onLost) {
@@ -56,7 +60,8 @@ final class Flights {
   void send(LogMessage.Kind kind, Call call) {
     call.markMulticast();
     Copy copy = call.request().hasWrite() ? copyOf(kind, call) : null;
-    Flight flight = new Flight(sentTag + 1, clock.monotonicMillis(), copy, new ArrayList<>(1));
+    Flight flight =
+        new Flight(sentTag + 1, clock.monotonicMillis(), call.work(), copy, new ArrayList<>(1));
     Flight earlier = copy == null ? null : byCopy.putIfAbsent(copy, flight);
     if (earlier != null) {
       if (flight.sentMillis() - earlier.sentMillis() <= BOARDING_MILLIS) {
@@ -67,6 +72,7 @@ final class Flights {
     }
     flight.calls().add(call);
     inOrder.add(flight);
+    window.take(flight.work());
     group.multicast(new LogMessage(kind, ++sentTag, call.fingerprint(), call.request()).encode());
   }
 
@@ -88,16 +94,28 @@ final class Flights {
     if (!hasFlightUpTo(tag)) {
       return List.of();
     }
-    congestion.delivered(inOrder.getFirst().sentMillis(), clock.monotonicMillis());
+    if (tag > resumedTag) {
+      Flight flight = inOrder.getFirst();
+      long nowMillis = clock.monotonicMillis();
+      window.observe(flight.work(), nowMillis - flight.sentMillis(), nowMillis);
+    }
     return removeFirst();
   }
 
-  /** Whether so much more is being multicast than the group gets through that this must wait. */
-  boolean isTooBackedUpFor(Request request) {
-    return inOrder.size() > FEW_FLIGHTS
-        && congestion.refuses(
-            request.getWrite().hasEnqueue(),
-            clock.monotonicMillis() - inOrder.getFirst().sentMillis());
+  boolean isEmpty() {
+    return inOrder.isEmpty();
+  }
+
+  /** See {@link Window#hasRoom}. */
+  boolean hasRoom(int assuredWork) {
+    return window.hasRoom(assuredWork)
+        || clock.monotonicMillis() - inOrder.getLast().sentMillis() >= PERSIST_MILLIS;
+  }
+
+  /** Notes the end of a break in service, whose delay to those in flight is not congestion. */
+  void resume() {
+    resumedTag = sentTag;
+    window.reopen();
   }
 
   /** Gives up every flight, as the group does when it installs a snapshot. */
@@ -122,6 +140,7 @@ final class Flights {
 
   private List<Call> removeFirst() {
     Flight flight = inOrder.removeFirst();
+    window.giveBack(flight.work());
     if (flight.copy() != null) {
       byCopy.remove(flight.copy(), flight);
     }

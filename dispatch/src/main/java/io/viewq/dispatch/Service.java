@@ -13,36 +13,44 @@ import java.util.function.Predicate;
 
 /**
  * Takes this replica's own requests from admission to their answers. A call is in one place at a
- * time: pending, in flight, parked, or behind a barrier. What this class sees of the state only
- * steers calls; an operation is decided nowhere but at its delivery.
+ * time: pending, queued, in flight, parked, or behind a barrier. What this class sees of the state
+ * only steers calls; an operation is decided nowhere but at its delivery.
  */
 final class Service {
   /** While there is no room to wait, how often to look for claims whose callers have left. */
   private static final long PURGE_INTERVAL_MILLIS = 1_000;
+
+  /** A queued call with less time left is refused: sent, it might end with an unknown outcome. */
+  private static final long FLIGHT_ALLOWANCE_MILLIS = 1_000;
 
   private final Clock clock;
   private final Standing standing;
   private final StateMachine state;
   private final Waiters waiters;
   private final Admission admission;
+  private final Allotment allotment;
   private final Flights flights;
   private final Reads reads;
 
   /** Calls on their way in, in order of arrival. They stay here while the replica cannot serve. */
   private final Queue<Call> pending = new ArrayDeque<>();
 
+  private final FairQueue queue = new FairQueue();
+
   private boolean diskLow;
   private boolean logCrowded;
+  private long resumedMillis = Long.MIN_VALUE;
   private long nextPurgeMillis = Long.MIN_VALUE;
 
   Service(
       StateMachine state,
       Waiters waiters,
       Standing standing,
-      Admission admission,
+      RequestMemory memory,
       Group group,
       Clock clock) {
-    this.admission = admission;
+    this.admission = new Admission(memory);
+    this.allotment = new Allotment(memory.busyReplicas);
     this.clock = clock;
     this.standing = standing;
     this.waiters = waiters;
@@ -63,8 +71,7 @@ final class Service {
 
     if (standing.isOut()) {
       caller.reply(Refusals.NO_QUORUM);
-    } else if (!admission.hasRoomFor(request.request())
-        || flights.isTooBackedUpFor(request.request())) {
+    } else if (!hasRoomFor(request.request())) {
       caller.reply(Refusals.OVERLOADED);
     } else if (diskLow && addsTasks(request.request())) {
       caller.reply(Refusals.DISK_FULL);
@@ -103,6 +110,12 @@ final class Service {
     reads.barrierPassed(barrier);
   }
 
+  /** A view change delays requests, and must not get them refused or held back afterwards. */
+  void viewChanged() {
+    resumedMillis = clock.monotonicMillis();
+    flights.resume();
+  }
+
   /** The new state may hold anything, so each parked claim has to look at it afresh. */
   void snapshotInstalled() {
     flights.loseAll();
@@ -118,6 +131,9 @@ final class Service {
     }
     waiters.moveUnparkedTo(pending);
     giveUp(call -> out || call.isOverdue(nowMillis));
+    queue.removeIf(
+        call -> out || call.isOverdue(nowMillis + FLIGHT_ALLOWANCE_MILLIS),
+        standing.isServing() ? this::shed : this::lose);
     if (!admission.hasRoomToWait() && nowMillis >= nextPurgeMillis) {
       nextPurgeMillis = nowMillis + PURGE_INTERVAL_MILLIS;
       waiters.endWaitsIf(Call::isAbandoned);
@@ -130,17 +146,22 @@ final class Service {
       reads.answerPassed();
     }
     if (standing.isServing()) {
+      long nowMillis = clock.monotonicMillis();
       // Parked claims go first, as they have waited longer than any that is pending.
-      waiters.wake(state::claimable, call -> flights.send(Kind.PROBE, call));
+      waiters.wake(state::claimable, call -> queue.add(call, nowMillis));
       waiters.moveUnparkedTo(pending);
       while (!pending.isEmpty()) {
-        route(pending.remove());
+        route(pending.remove(), nowMillis);
+      }
+      while (!queue.isEmpty() && maySend()) {
+        send(queue.remove(nowMillis, resumedMillis));
       }
       reads.requestBarrier();
       // One timer message does bounded work, so a backlog takes many, which must not wait for
       // ticks.
       sendTimerIfDueBy(state.checkpoint().timeMillis());
     }
+    allotment.setClaimed(!flights.isEmpty());
   }
 
   /** Whether {@link #drain} has left reads for its next call. */
@@ -148,11 +169,35 @@ final class Service {
     return !standing.isRestoring() && reads.hasPassed();
   }
 
-  private void route(Call call) {
+  /** A session that has calls queued leaves the last of the memory to those that have none. */
+  private boolean hasRoomFor(Request request) {
+    Lane lane = queue.laneOf(request);
+    return lane == null
+        ? admission.hasRoomFor(request)
+        : !lane.isFull() && admission.hasRoomToSpareFor(request);
+  }
+
+  private void route(Call call, long nowMillis) {
     Request request = call.request();
     if (Call.isRead(request)) {
       reads.add(call, () -> state.read(request, groupMillis()));
-    } else if (Call.isWaitingClaim(request)) {
+    } else if (queue.isEmpty() && maySend()) {
+      send(call);
+    } else {
+      queue.add(call, nowMillis);
+    }
+  }
+
+  /**
+   * Each queued session widens the window by one. So devices, which limit themselves, wait about
+   * one more round trip at most, even if a delay that they did not cause has closed it.
+   */
+  private boolean maySend() {
+    return flights.hasRoom(queue.sessions() + allotment.work());
+  }
+
+  private void send(Call call) {
+    if (Call.isWaitingClaim(call.request())) {
       routeWaitingClaim(call);
     } else {
       flights.send(Kind.REQUEST, call);
@@ -165,6 +210,7 @@ final class Service {
    */
   private void routeWaitingClaim(Call call) {
     if (call.isAbandoned()) {
+      waiters.leave(call);
       call.end();
     } else if (clock.monotonicMillis() >= call.waitEndMillis()) {
       flights.send(Kind.REQUEST, call);
@@ -200,6 +246,11 @@ final class Service {
   private void lose(Call call) {
     waiters.leave(call);
     call.giveUp();
+  }
+
+  private void shed(Call call) {
+    waiters.leave(call);
+    call.shed();
   }
 
   private void giveUp(Predicate<Call> hopeless) {

@@ -60,14 +60,13 @@ class AvailabilityTest extends GroupScenario {
   }
 
   @Test
-  void requestsCountUntilTheyAreDeliveredAndARefusalIsNotRemembered() {
+  void aRefusalIsNotRemembered() {
     b.sending = false;
     Device stranger = new Device("unknown");
     for (int i = 0; i < Admission.MAX_REQUESTS; i++) {
       b.submit(stranger.claim());
     }
     group.settle();
-    group.leap(4_000);
     Request enqueue = manager.enqueue("x");
 
     assertThat(b.send(enqueue).error()).isEqualTo(ErrorCode.OVERLOADED);
@@ -80,7 +79,7 @@ class AvailabilityTest extends GroupScenario {
   void bulkEnqueuesLeaveRoomForClaims() {
     ByteString payload = ByteString.copyFromUtf8("\"" + "p".repeat(200_000) + "\"");
     List<Client> enqueues = new ArrayList<>();
-    for (int i = 0; i < 100; i++) {
+    for (int i = 0; i < 200; i++) {
       enqueues.add(b.submit(manager.enqueue("pick", Device.task("t" + i).setPayload(payload))));
     }
 

@@ -167,6 +167,12 @@ final class FakeGroup implements Clock {
       return client;
     }
 
+    void sendOutbox() {
+      while (!outbox.isEmpty()) {
+        order(this, ByteBuffer.wrap(outbox.remove()));
+      }
+    }
+
     void setServing(boolean serving) {
       Status.Role role = id.number() == 1 ? Status.Role.SEQUENCER : Status.Role.FOLLOWER;
       dispatcher.statusChanged(
@@ -239,8 +245,8 @@ final class FakeGroup implements Clock {
         tasks.remove().run();
       }
       dispatcher.drain();
-      while (sending && !outbox.isEmpty()) {
-        order(this, ByteBuffer.wrap(outbox.remove()));
+      if (sending) {
+        sendOutbox();
       }
     }
 

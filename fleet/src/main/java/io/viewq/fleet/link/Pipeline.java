@@ -13,6 +13,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.viewq.fleet.FleetException;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,9 +78,9 @@ public final class Pipeline {
     return channel.isWritable();
   }
 
-  /** Runs a task on the connection's thread each millisecond, until it is cancelled. */
-  public Future<?> everyMillisecond(Runnable task) {
-    return channel.eventLoop().scheduleWithFixedDelay(task, 0, 1, MILLISECONDS);
+  /** Runs a task on the connection's thread at intervals, until it is cancelled. */
+  public Future<?> repeat(Duration interval, Runnable task) {
+    return channel.eventLoop().scheduleWithFixedDelay(task, 0, interval.toMillis(), MILLISECONDS);
   }
 
   private CompletableFuture<Reply> encode(Request.Builder request, ByteBuf out) {

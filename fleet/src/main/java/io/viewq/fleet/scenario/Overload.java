@@ -3,6 +3,7 @@ package io.viewq.fleet.scenario;
 import io.viewq.fleet.link.Pipelines;
 import io.viewq.fleet.measure.Figures.Waits;
 import io.viewq.fleet.stage.Flood;
+import io.viewq.fleet.stage.Gauge;
 import io.viewq.fleet.stage.Script;
 import io.viewq.fleet.stage.Setup;
 import io.viewq.fleet.stage.Stage;
@@ -25,20 +26,24 @@ final class Overload implements Script {
           try (Pipelines pipelines = new Pipelines(stage.credentials(), setup.access().threads())) {
             Flood flood = new Flood(stage, pipelines);
             // The first round warms up the code that only a saturated node runs.
-            flood.saturate(sample);
+            flood.saturate(setup.warmup());
             double capacity = servedPerSecond(stage, flood, () -> flood.saturate(sample));
             stage.gauge("capacity, operations a second").record(capacity);
             Thread.sleep(RECOVERY);
             Waits normal = stage.waitsDuring(() -> Thread.sleep(sample));
 
             double extra = FACTOR * capacity - setup.rate();
-            double served =
-                servedPerSecond(stage, flood, () -> flood.offer(extra, setup.duration()));
+            Gauge served = stage.gauge("served, % of capacity").atLeast(80);
+            Stage.Action overload = () -> flood.offer(extra, setup.duration());
+            Waits during =
+                stage.waitsDuring(
+                    () -> served.record(100 * servedPerSecond(stage, flood, overload) / capacity));
             Thread.sleep(RECOVERY);
             Waits after = stage.waitsDuring(() -> Thread.sleep(sample));
 
-            stage.gauge("served, % of capacity").atLeast(80).record(100 * served / capacity);
-            scoreRefusals(stage, flood);
+            scoreFlood(stage, flood);
+            stage.gauge("devices' p50 meanwhile, ms").record(during.p50Millis());
+            stage.gauge("devices' p99 meanwhile, ms").record(during.p99Millis());
             stage.gauge("normal p99, ms").record(normal.p99Millis());
             stage
                 .gauge("p99 from 2 s later, times normal")
@@ -58,9 +63,11 @@ final class Overload implements Script {
     return (flood.served() + stage.answered() - before) * 1e9 / (System.nanoTime() - startNanos);
   }
 
-  private static void scoreRefusals(Stage stage, Flood flood) {
+  private static void scoreFlood(Stage stage, Flood flood) {
     stage.gauge("refused").atLeast(1).count(flood.refusals().count());
+    stage.gauge("p50 of a refusal, ms").record(flood.refusals().p50Millis());
     stage.gauge("p99 of a refusal, ms").atMost(100).record(flood.refusals().p99Millis());
+    stage.gauge("p50 of what was served, ms").record(flood.services().p50Millis());
     stage.gauge("answered outcome_unknown").atMost(0).count(flood.undecided());
     stage.gauge("not sent, as the node was not reading").count(flood.unsent());
   }

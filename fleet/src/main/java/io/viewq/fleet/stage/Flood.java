@@ -27,10 +27,13 @@ public final class Flood {
   private static final int SATURATING_WINDOW = 64;
   // So that a producer which is far behind leaves its thread to the others now and then.
   private static final int MAX_BURST = 256;
+  // Each tick costs a system call for each producer, and half of one is part of each wait.
+  private static final Duration TICK = Duration.ofMillis(4);
   private static final int SIGNIFICANT_DIGITS = 3;
 
   private final List<Lane> lanes = new ArrayList<>();
   private final Histogram refusalMicros = new ConcurrentHistogram(SIGNIFICANT_DIGITS);
+  private final Histogram serviceMicros = new ConcurrentHistogram(SIGNIFICANT_DIGITS);
   private final LongAdder unsent = new LongAdder();
 
   /** One producer's part. It runs on its connection's thread. */
@@ -73,6 +76,7 @@ public final class Flood {
     private void answered(Reply reply, long waitNanos) {
       if (!reply.hasFailure()) {
         served.incrementAndGet();
+        serviceMicros.recordValue(waitNanos / 1_000);
       } else if (reply.getFailure().getCode() == ErrorCode.OUTCOME_UNKNOWN) {
         undecided.incrementAndGet();
       } else {
@@ -101,6 +105,7 @@ public final class Flood {
   /** Sends at a fixed rate, and drops what a connection has no room for. */
   public void offer(double operationsPerSecond, Duration length) throws InterruptedException {
     long gapNanos = (long) (1e9 * lanes.size() / operationsPerSecond);
+    serviceMicros.reset();
     lanes.forEach(lane -> lane.dueNanos = System.nanoTime());
     run(length, lane -> lane.sendWhatIsDue(gapNanos));
   }
@@ -121,6 +126,11 @@ public final class Flood {
     return Waits.of(refusalMicros);
   }
 
+  /** Returns the waits of what was served since {@link #offer} began. */
+  public Waits services() {
+    return Waits.of(serviceMicros);
+  }
+
   /** Checks that all that was served was applied once, and nothing that was refused. */
   public void audit(Stage stage) throws IOException, InterruptedException {
     for (Lane lane : lanes) {
@@ -135,7 +145,7 @@ public final class Flood {
   private void run(Duration length, Consumer<Lane> step) throws InterruptedException {
     List<Future<?>> running = new ArrayList<>();
     for (Lane lane : lanes) {
-      running.add(lane.producer.pipeline().everyMillisecond(() -> step.accept(lane)));
+      running.add(lane.producer.pipeline().repeat(TICK, () -> step.accept(lane)));
     }
     Thread.sleep(length);
     running.forEach(task -> task.cancel(false));

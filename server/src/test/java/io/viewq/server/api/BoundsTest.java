@@ -11,9 +11,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.viewq.protocol.Replies;
 import io.viewq.protocol.wire.Changed;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.server.api.FakeBackend.Call;
 import io.viewq.server.api.HttpSocket.Answer;
@@ -51,6 +53,22 @@ class BoundsTest {
     first.reply(Reply.newBuilder());
 
     assertThat(node.backend.nextCall().request().getId()).isEqualTo(3);
+  }
+
+  @Test
+  void aSessionThatSendsOnAfterARefusalIsRefusedAtThePort() throws Exception {
+    node = new TestPorts(new PortLimits(MANY, PLENTY, LONG, MANY, LONG, MANY, MANY));
+    Request.Builder claim = waitingClaim(1);
+    claim.setWrite(claim.getWrite().toBuilder().clearWaitMs());
+    NativeSocket client = node.greeted().send(claim);
+    node.backend.nextCall().reply(Replies.failure(ErrorCode.OVERLOADED, "").toBuilder());
+    client.receive();
+    for (int id = 2; id < 10; id++) {
+      client.send(claim.setId(id));
+    }
+
+    assertThat(client.receive().getFailure().getCode()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(node.backend.calls).hasSize(4);
   }
 
   @Test

@@ -34,6 +34,13 @@ public final class NativeConnection extends Connection {
   /** The {@code id} of a failure that concerns the connection, or a frame without a legible id. */
   private static final long NO_REQUEST = 0;
 
+  private static final int THROTTLED_RETRY_AFTER_MILLIS = 100;
+  private static final Reply THROTTLED =
+      Replies.retryAfter(
+          THROTTLED_RETRY_AFTER_MILLIS,
+          ErrorCode.OVERLOADED,
+          "The session sends more than its group gets through. Pause, and retry the same ID.");
+
   private final Gate gate;
   private final Backend backend;
 
@@ -42,6 +49,8 @@ public final class NativeConnection extends Connection {
    * the very enqueue or {@code abandon} that would end their wait.
    */
   private final LongObjectMap<Exchange> waiting = new LongObjectHashMap<>();
+
+  private final Throttles throttles = new Throttles();
 
   private int requestsInFlight;
   private long bytesInFlight;
@@ -115,6 +124,7 @@ public final class NativeConnection extends Connection {
     if (!exchange.waits()) {
       requestsInFlight--;
       bytesInFlight -= request.getSerializedSize();
+      report(exchange, reply);
     } else if (exchange.equals(waiting.get(request.getId()))) {
       waiting.remove(request.getId());
     }
@@ -156,6 +166,10 @@ public final class NativeConnection extends Connection {
 
   private void serve(Request request) {
     Exchange exchange = new Exchange(this, request);
+    if (isThrottled(exchange)) {
+      refuse(request.getId(), THROTTLED);
+      return;
+    }
     try {
       Grant grant =
           request.hasAuthenticate()
@@ -174,8 +188,30 @@ public final class NativeConnection extends Connection {
         backend.submit(grant.permit(valid), track(exchange));
       }
     } catch (InvalidRequestException e) {
+      report(exchange, e.reply());
       refuse(request.getId(), e.reply());
     }
+  }
+
+  private boolean isThrottled(Exchange exchange) {
+    return isThrottleable(exchange)
+        && !throttles.admit(exchange.request().getWrite().getSession(), exchange.startNanos());
+  }
+
+  private void report(Exchange exchange, Reply reply) {
+    if (isThrottleable(exchange)) {
+      String session = exchange.request().getWrite().getSession();
+      throttles.answered(session, reply, exchange.startNanos(), System.nanoTime());
+    }
+  }
+
+  /**
+   * Refusing a write that names its predecessor would waste all those behind it. Its sender has to
+   * hold them back after any refusal, and so cannot flood.
+   */
+  private static boolean isThrottleable(Exchange exchange) {
+    Request request = exchange.request();
+    return request.hasWrite() && request.getWrite().getAfter() == 0 && !exchange.waits();
   }
 
   private Exchange track(Exchange exchange) {

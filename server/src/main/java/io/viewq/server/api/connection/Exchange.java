@@ -59,7 +59,7 @@ public final class Exchange implements Caller {
     return verb;
   }
 
-  long startNanos() {
+  public long startNanos() {
     return startNanos;
   }
 

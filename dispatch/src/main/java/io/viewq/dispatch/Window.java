@@ -1,0 +1,88 @@
+package io.viewq.dispatch;
+
+/**
+ * How much work a replica may have in flight. Everything from the multicast on is first come, first
+ * served, and shared with the node's other groups, so a queue there delays everyone. The window
+ * keeps that queue short, and the rest waits in the {@link FairQueue}.
+ *
+ * <p>No fixed size would do, since what a group gets through varies a hundredfold with the requests
+ * and the machines. So, as in FAST TCP, each round trip scales the window by how its delay compares
+ * with a target, and adds a constant, which evens out the shares of competing replicas.
+ */
+final class Window {
+  /**
+   * The size while there is no congestion and no need for more. A burst this large goes at once.
+   */
+  static final int RESTING_WORK = 1_024;
+
+  /** Added in each round trip, and so also the least size. */
+  static final int LEAST_WORK = 4;
+
+  /** The queueing that is tolerated, for the sake of large batches. */
+  private static final long SLACK_MILLIS = 15;
+
+  /** The quickest round trip is forgotten after one to two of these, as a disk may slow down. */
+  private static final long ERA_MILLIS = 2_000;
+
+  /**
+   * Under a long overload even the quickest has queued, and the target must not creep up for ever.
+   */
+  private static final long LONGEST_QUICKEST_MILLIS = 100;
+
+  private double size = RESTING_WORK;
+  private long inFlight;
+
+  /**
+   * What was in flight when the last message left. Deliveries come in runs, and empty the window.
+   */
+  private long inUse;
+
+  private long eraEndMillis = Long.MIN_VALUE;
+  private long quickestMillis = LONGEST_QUICKEST_MILLIS;
+  private long formerQuickestMillis = LONGEST_QUICKEST_MILLIS;
+
+  /**
+   * The last message may overshoot, or else a large one could never go.
+   *
+   * @param assuredWork may be in flight on top of the window, up to its resting size
+   */
+  boolean hasRoom(int assuredWork) {
+    return inFlight < size + Math.min(assuredWork, RESTING_WORK);
+  }
+
+  void take(int work) {
+    inFlight += work;
+    inUse = inFlight;
+  }
+
+  void giveBack(int work) {
+    inFlight -= work;
+  }
+
+  /** Learns from a message that has been delivered. */
+  void observe(int work, long delayMillis, long nowMillis) {
+    // Twice, because under load a message waits for the sync before its own.
+    double targetMillis = 2 * quickestWith(delayMillis, nowMillis) + SLACK_MILLIS;
+    if (delayMillis > targetMillis) {
+      size = Math.min(size, (double) inUse + LEAST_WORK); // Room that is not in use is no brake.
+    }
+    double scaling = (targetMillis - delayMillis) / Math.max(targetMillis, (double) delayMillis);
+    double change = work * scaling + LEAST_WORK * Math.min(1, work / size);
+    size = Math.clamp(size + change, LEAST_WORK, Math.max(size, RESTING_WORK + 2.0 * inUse));
+  }
+
+  /** Opens up after a break in service, which has left a backlog that is no sign of congestion. */
+  void reopen() {
+    size = Math.max(size, (double) inFlight + RESTING_WORK);
+  }
+
+  private long quickestWith(long delayMillis, long nowMillis) {
+    if (nowMillis >= eraEndMillis) {
+      eraEndMillis = nowMillis + ERA_MILLIS;
+      formerQuickestMillis = quickestMillis;
+      quickestMillis = LONGEST_QUICKEST_MILLIS;
+    }
+    quickestMillis = Math.min(quickestMillis, delayMillis);
+    return Math.min(quickestMillis, formerQuickestMillis);
+  }
+}
