@@ -109,7 +109,7 @@ public final class ViewqClient implements AutoCloseable {
     private @Nullable Supplier<String> token;
     private int maxPending = 65_536;
     private boolean standby = true;
-    private Duration minHedgeDelay = Duration.ofMillis(50);
+    private Duration minHedgeDelay = Duration.ofMillis(30);
     private Duration pingInterval = Duration.ofMillis(500);
 
     private Builder(List<String> nodes) {
@@ -160,7 +160,7 @@ public final class ViewqClient implements AutoCloseable {
       return this;
     }
 
-    /** The least time that a node is given before a request also goes to another. 50 ms. */
+    /** The least time that a node is given before a request also goes to another. 30 ms. */
     public Builder minHedgeDelay(Duration delay) {
       require(delay.toMillis() > 0, "minHedgeDelay must be at least 1 ms");
       this.minHedgeDelay = delay;

@@ -45,6 +45,23 @@ class FailoverTest extends ScriptedTest {
   }
 
   @Test
+  void aThirdNodeIsTriedOnlyOnceTheStandbyHasLongBeenSilentToo() throws Exception {
+    Session session = open(cluster.client().minHedgeDelay(HEDGE));
+    cluster.node(1).silent = true;
+    var first = session.cancel("t").start();
+    Received hedge = cluster.next(copy -> copy.node().number != 1);
+    hedge.answer(cancelled());
+    first.get();
+
+    hedge.node().silent = true;
+    long startedAt = System.nanoTime();
+    var _ = session.cancel("u").start();
+    cluster.next(copy -> !copy.node().silent && copy.write().getSeq() > hedge.write().getSeq());
+    assertThat(Duration.ofNanos(System.nanoTime() - startedAt))
+        .isGreaterThan(HEDGE.multipliedBy(9));
+  }
+
+  @Test
   void aLateAnswerToAnEarlierCopyCounts() throws Exception {
     var cancel = open(cluster.client().minHedgeDelay(HEDGE)).cancel("t").start();
     Received first = cluster.next();

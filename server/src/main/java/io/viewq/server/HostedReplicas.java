@@ -34,7 +34,7 @@ record HostedReplicas(Host host) implements Replicas {
 
   @Override
   public boolean suspects(NodeId node) {
-    return host.suspicions().isSuspected(node);
+    return host.suspicions().hasFailed(node);
   }
 
   @Override

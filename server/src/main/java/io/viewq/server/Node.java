@@ -178,6 +178,7 @@ public final class Node implements AutoCloseable {
     return switch (purpose) {
       case DATA -> host.dataAcceptor();
       case HEARTBEAT -> host.heartbeatAcceptor();
+      case LIFELINE -> host.lifelineAcceptor();
       case RELAY -> router.acceptor();
     };
   }

@@ -61,6 +61,10 @@ final class NodeMetrics {
         "The id of the last view delivered, which rises by one at each view change.",
         group -> group.delivered().view().map(View::id).orElse(0L));
     perGroup(
+        "viewq_group_last_flush_seconds",
+        "From the last loss of the sequencer to the delivery of the next view.",
+        group -> group.lastFlushMillis() / 1e3);
+    perGroup(
         "viewq_group_members",
         "Members of the last view delivered.",
         group -> group.delivered().view().map(view -> view.members().size()).orElse(0));

@@ -17,6 +17,7 @@ import io.viewq.fleet.stage.Setup;
 import io.viewq.fleet.stage.Stage;
 import io.viewq.fleet.stage.Venue;
 import io.viewq.protocol.wire.ClusterMap;
+import io.viewq.server.config.ConfigException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -85,6 +86,19 @@ public final class BenchCommand implements Callable<Integer> {
           "How long to run first, checked but not measured (default: 10s; 30s in a scenario).")
   private Optional<Duration> warmup = Optional.empty();
 
+  @Option(
+      names = "--rest",
+      paramLabel = "DURATION",
+      description = "How long clients get to go back to a node after its return (default: 20s).")
+  private Duration rest = Duration.ofSeconds(20);
+
+  @Option(
+      names = "--node",
+      paramLabel = "DIR",
+      description =
+          "Play the scenario on a cluster whose other nodes run elsewhere. The bench runs and harms this one, such as cluster/n2.")
+  private @Nullable Path victim;
+
   @Option(names = "--json", description = "Print the report, with its timeline, as JSON.")
   private boolean json;
 
@@ -117,8 +131,8 @@ public final class BenchCommand implements Callable<Integer> {
     if (temporary != null && running != null) {
       throw usage("the options of a temporary cluster do not apply to a running one");
     }
-    if (trials.isPresent() && scenario == null) {
-      throw usage("--trials needs --scenario");
+    if ((trials.isPresent() || victim != null) && scenario == null) {
+      throw usage("--trials and --node need --scenario");
     }
     if (plot != null && !Files.isDirectory(plot.toAbsolutePath().resolveSibling("."))) {
       throw usage("the directory of " + plot + " does not exist");
@@ -143,6 +157,10 @@ public final class BenchCommand implements Callable<Integer> {
       throw usage(
           "the scenario 'external' needs a running cluster, and the others start their own");
     }
+    if (victim != null && (temporary != null || !chosen.harmsOnlyTheSequencer())) {
+      throw usage(
+          "--node takes no options of a temporary cluster, and needs a scenario that harms only a sequencer");
+    }
     Setup setup = checked(() -> setup(chosen));
     Job job =
         venue -> {
@@ -150,6 +168,9 @@ public final class BenchCommand implements Callable<Integer> {
           boolean tls = venue.credentials().source().authority() != null;
           return print(ScenarioReport.of(chosen.toString(), tls, setup, outcome));
         };
+    if (victim != null) {
+      return around(victim, job);
+    }
     return isExternal ? onRunning(job) : onTemporary(options -> options.shape(chosen, setup), job);
   }
 
@@ -165,11 +186,14 @@ public final class BenchCommand implements Callable<Integer> {
     return new Setup(
         workload,
         chosen.access(
-            accessOptions.spreadAccess(workload.devices(), chosen != Scenario.EXTERNAL), workload),
+            accessOptions.spreadAccess(
+                workload.devices(), chosen != Scenario.EXTERNAL && victim == null),
+            workload),
         rate.orElse(Setup.FULL_RATE),
         trials.orElse(chosen.trials()),
         warmup.orElse(SCENARIO_WARMUP),
-        duration.orElse(chosen.duration()));
+        duration.orElse(chosen.duration()),
+        rest);
   }
 
   private ExitCode onTemporary(Function<TemporaryOptions, LocalCluster.Shape> shaping, Job job)
@@ -179,11 +203,24 @@ public final class BenchCommand implements Callable<Integer> {
     try (LocalCluster cluster =
         LocalCluster.temporary(Launcher.current(), checked(options::parent), shape)) {
       progress().printf("Starting %d nodes with %d groups%n", shape.nodes(), shape.groups());
-      cluster.start();
-      ExitCode exitCode = job.on(Venue.of(cluster));
-      cluster.requireRunning();
-      return exitCode;
+      return on(cluster, job);
     }
+  }
+
+  private static ExitCode around(Path node, Job job) throws IOException, InterruptedException {
+    try (LocalCluster cluster = LocalCluster.around(Launcher.current(), node)) {
+      return on(cluster, job);
+    } catch (ConfigException e) {
+      throw usage(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static ExitCode on(LocalCluster cluster, Job job)
+      throws IOException, InterruptedException {
+    cluster.start();
+    ExitCode exitCode = job.on(Venue.of(cluster));
+    cluster.requireRunning();
+    return exitCode;
   }
 
   private ExitCode onRunning(Job job) throws IOException, InterruptedException {

@@ -125,7 +125,11 @@ final class Link implements Connection.Listener {
    * would slow the survivors just when they have most to do. So each picks a later moment.
    */
   void wantEventually() {
-    if (connection == null && credentials.trust != null && opensAt == EventLoop.NEVER) {
+    // A moment that was drawn for an earlier need has long passed, for all devices alike.
+    boolean isNewNeed =
+        opensAt == EventLoop.NEVER || loop.polledAt() - wantedAt >= UNWANTED_AFTER_MILLIS;
+    wantedAt = loop.polledAt();
+    if (connection == null && credentials.trust != null && isNewNeed) {
       opensAt = loop.polledAt() + ThreadLocalRandom.current().nextLong(HANDSHAKE_SPREAD_MILLIS);
     }
     if (opensAt == EventLoop.NEVER || loop.polledAt() >= opensAt) {

@@ -58,6 +58,12 @@ final class Route {
     return promising != null ? promising : leastBad();
   }
 
+  /** Whether several nodes are connected and all are late, so that another needs a handshake. */
+  boolean isStalled() {
+    return first(this::isReady) == null
+        && replicas.stream().filter(Link::isEstablished).count() > 1;
+  }
+
   /** Whether there is a node against which nothing is known. */
   boolean hasPromisingNode() {
     return first(this::isPromising) != null;

@@ -13,6 +13,8 @@ import java.util.function.IntSupplier;
 final class Sender {
   // A node that is late but not silent is probably waiting out a view change, as any other would.
   private static final int LIVE_NODE_PATIENCE = 4;
+  // Two late nodes are more often busy than dead, and a fleet's handshakes would make that last.
+  private static final int HANDSHAKE_PATIENCE = 10;
   private static final int MAX_DOUBLINGS = 4;
   private static final long BLOCKED_PAUSE_MILLIS = 25;
   // The slowest upload that is not mistaken for silence.
@@ -138,7 +140,10 @@ final class Sender {
 
   private void hedge(Exchange exchange, Copy late) {
     late.route.avoid(late.link);
-    Link other = router.routeTo(exchange.request().getZone()).choose();
+    Route route = router.routeTo(exchange.request().getZone());
+    boolean isRecent =
+        loop.polledAt() - exchange.startedAt() < HANDSHAKE_PATIENCE * hedgeDelay.millis();
+    Link other = isRecent && route.isStalled() ? null : route.choose();
     // Leaving a silent node adds no load to the cluster, so it needs no budget.
     if (other != null && !other.isSilent() && (late.link.isSilent() || withinBudget())) {
       exchange.hedges++;

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -118,16 +119,26 @@ public final class Inspector {
 
   /** Adds up, over all nodes, the metrics whose series (a name with its labels) pass a test. */
   public long total(Predicate<String> series) throws InterruptedException {
-    double total = 0;
+    return Math.round(values(series).stream().mapToDouble(Double::doubleValue).sum());
+  }
+
+  /** Returns the longest time that any node's replica of a group took for its last flush. */
+  public double lastFlushMillis(int group) throws InterruptedException {
+    String series = "viewq_group_last_flush_seconds{group=\"" + group + "\"}";
+    return 1e3 * values(series::equals).stream().mapToDouble(Double::doubleValue).max().orElse(0);
+  }
+
+  private List<Double> values(Predicate<String> series) throws InterruptedException {
+    List<Double> values = new ArrayList<>();
     for (Address node : nodes) {
       for (String line : get(node, "/metrics").orElse("").lines().toList()) {
         int gap = line.lastIndexOf(' ');
         if (gap > 0 && series.test(line.substring(0, gap))) {
-          total += Double.parseDouble(line.substring(gap));
+          values.add(Double.parseDouble(line.substring(gap)));
         }
       }
     }
-    return Math.round(total);
+    return values;
   }
 
   private List<Replica> replicasOn(Address node) throws InterruptedException {

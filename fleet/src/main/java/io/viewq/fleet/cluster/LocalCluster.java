@@ -7,6 +7,7 @@ import io.viewq.protocol.Zones;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.ClusterDirectory;
+import io.viewq.server.config.NodeFile;
 import io.viewq.server.config.Protection;
 import io.viewq.server.security.Certificates;
 import io.viewq.server.security.SecureDirectory;
@@ -54,6 +55,7 @@ public final class LocalCluster implements AutoCloseable {
   private final Path directory;
   private final boolean temporary;
   private final List<LocalNode> nodes = new ArrayList<>();
+  private final List<LocalNode> own = new ArrayList<>();
   private final Credentials credentials;
   private final Inspector inspector;
   private boolean closed;
@@ -65,6 +67,7 @@ public final class LocalCluster implements AutoCloseable {
     for (int number = 2; number <= config().nodes().size(); number++) {
       nodes.add(new LocalNode(launcher, directory.resolve("n" + number)));
     }
+    own.addAll(nodes);
     credentials = config().isSecure() ? Credentials.ofOperator(directory) : Credentials.NONE;
     inspector = new Inspector(config().nodes(), credentials);
     Runtime.getRuntime().addShutdownHook(new Thread(this::close, "cluster-cleanup"));
@@ -91,6 +94,14 @@ public final class LocalCluster implements AutoCloseable {
   /** Opens the cluster in a directory, which it leaves in place. */
   public static LocalCluster open(Launcher launcher, Path directory) throws IOException {
     return new LocalCluster(launcher, directory, false);
+  }
+
+  /** Opens the cluster that a node's directory is in, to run only that node here. */
+  public static LocalCluster around(Launcher launcher, Path home) throws IOException {
+    String name = NodeFile.read(home).self().toString();
+    LocalCluster cluster = open(launcher, home.resolve(".."));
+    cluster.own.retainAll(List.of(cluster.node(name)));
+    return cluster;
   }
 
   /** Writes a cluster's files, with new certificates and keys if it is secure. */
@@ -121,6 +132,11 @@ public final class LocalCluster implements AutoCloseable {
     return Collections.unmodifiableList(nodes);
   }
 
+  /** Returns the nodes that run on this machine, and so can be harmed. */
+  public List<LocalNode> ownNodes() {
+    return Collections.unmodifiableList(own);
+  }
+
   public LocalNode node(String name) {
     return nodes.stream().filter(node -> node.name().equals(name)).findFirst().orElseThrow();
   }
@@ -142,7 +158,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Starts the nodes that are not running, and waits until all are ready. */
   public void start() throws IOException, InterruptedException {
-    for (LocalNode node : nodes) {
+    for (LocalNode node : own) {
       if (!node.isRunning()) {
         node.start();
       }
@@ -153,7 +169,10 @@ public final class LocalCluster implements AutoCloseable {
         // It may be waiting for another node, so the failure of any ends the wait.
         requireRunning();
         if (Instant.now().isAfter(deadline)) {
-          throw node.failure("was not ready after " + START_LIMIT.toSeconds() + " s");
+          String what = "was not ready after " + START_LIMIT.toSeconds() + " s";
+          throw own.contains(node)
+              ? node.failure(what)
+              : new FleetException(node.name() + " " + what);
         }
         Thread.sleep(POLL);
       }
@@ -162,7 +181,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Fails, quoting its log, if a node's process has ended. */
   public void requireRunning() throws IOException {
-    for (LocalNode node : nodes) {
+    for (LocalNode node : own) {
       if (!node.isRunning()) {
         throw node.failure("has stopped");
       }

@@ -41,14 +41,11 @@ final class Backlog implements AutoCloseable {
     }
   }
 
-  /** Returns once all has been written to the nodes' connections. */
-  void send() throws IOException, InterruptedException {
+  void send() {
     senders.forEach(sender -> sent.add(sender.volley().send()));
-    for (CompletableFuture<Instant> volley : sent) {
-      Stage.await("the nodes to take the backlog", volley);
-    }
   }
 
+  /** Counts what had been written to the nodes' connections by then. Call it after the answers. */
   long sentBefore(Instant time) {
     return perSender * sent.stream().map(CompletableFuture::join).filter(time::isAfter).count();
   }

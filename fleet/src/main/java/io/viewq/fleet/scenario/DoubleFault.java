@@ -34,7 +34,7 @@ enum DoubleFault implements Script {
                   () -> {
                     harm(stage, trial, replicas.get(0), replicas.get(1));
                     Thread.sleep(stage.setup().duration());
-                    trial.restore();
+                    trial.restoreAndRest();
                   });
           longest.record(waits.longestMillis());
         });

@@ -31,7 +31,7 @@ enum Restarts implements Script {
                     for (LocalNode node : nodes) {
                       restart(stage, trial, node);
                     }
-                    trial.restore();
+                    trial.restoreAndRest();
                   });
           longest.record(waits.longestMillis());
           stage.gauge("failovers, where handovers were due").atMost(0).count(failovers(trial));

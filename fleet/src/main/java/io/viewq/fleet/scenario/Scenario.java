@@ -75,6 +75,14 @@ public enum Scenario {
     };
   }
 
+  /** Whether the other nodes may run on other machines. */
+  public boolean harmsOnlyTheSequencer() {
+    return script instanceof SequencerFault
+        || script instanceof Stampede
+        || this == SIGTERM
+        || this == FLUSH_BACKLOG;
+  }
+
   /** Returns how the fleet connects, which is as asked unless the scenario is about HTTP. */
   public Access access(Access asked, Workload workload) {
     if (!(script instanceof Stampede)) {

@@ -33,7 +33,7 @@ enum SequencerFault implements Script {
                   () -> {
                     harm(trial, stage.groups().busiestSequencer());
                     Thread.sleep(stage.setup().duration());
-                    trial.restore();
+                    trial.restoreAndRest();
                   });
           longest.record(waits.longestMillis());
         });

@@ -56,7 +56,7 @@ public final class Groups {
   }
 
   public LocalNode busiestSequencer() {
-    return Collections.max(cluster.nodes(), Comparator.comparingInt(this::devicesOn));
+    return Collections.max(cluster.ownNodes(), Comparator.comparingInt(this::devicesOn));
   }
 
   /** Returns the busiest group of the busiest sequencer. */

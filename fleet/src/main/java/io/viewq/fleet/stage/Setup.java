@@ -9,9 +9,16 @@ import java.time.Duration;
  *
  * @param rate the fleet's operations a second, in an open loop
  * @param duration how long the scenario's fault or load lasts
+ * @param rest how long clients get to go back to a node that has its groups again
  */
 public record Setup(
-    Workload workload, Access access, int rate, int trials, Duration warmup, Duration duration) {
+    Workload workload,
+    Access access,
+    int rate,
+    int trials,
+    Duration warmup,
+    Duration duration,
+    Duration rest) {
   /** The size of the site that the targets are for. */
   public static final int FULL_DEVICES = 40_000;
 
@@ -41,6 +48,7 @@ public record Setup(
         rate + other.rate,
         trials,
         warmup,
-        duration);
+        duration,
+        rest);
   }
 }

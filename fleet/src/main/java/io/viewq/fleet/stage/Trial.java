@@ -69,6 +69,12 @@ public final class Trial {
     stage.awaitSettled();
   }
 
+  /** Also waits for the clients to move back, which they put off to spare it their handshakes. */
+  public void restoreAndRest() throws IOException, InterruptedException {
+    restore();
+    Thread.sleep(stage.setup().rest());
+  }
+
   /** Returns each group's views since the trial began. A silent node makes this slow. */
   public Map<Integer, List<ViewChange>> viewChanges() throws InterruptedException {
     return stage.inspector().changesSince(viewsBefore);

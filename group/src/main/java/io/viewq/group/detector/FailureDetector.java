@@ -75,11 +75,11 @@ public final class FailureDetector {
     }
   }
 
-  /** Says that the connection to a peer closed and a new one was refused. */
+  /** Says that a peer's process has ended, as a closed connection and a refused one show. */
   public void refused(NodeId node) {
     Peer peer = peers.get(node);
     if (peer != null) {
-      peer.suspect("closed its connections");
+      peer.died();
     }
   }
 
@@ -91,6 +91,7 @@ public final class FailureDetector {
     private long lastArrivedMillis;
     private long heardAt = Integer.MIN_VALUE;
     private long confirmedAt;
+    private long mutedUntil;
     private boolean trusted;
 
     Peer(NodeId node) {
@@ -103,10 +104,16 @@ public final class FailureDetector {
       output.send(node, new Heartbeat(process, now, echoMillis, isHeard(), health));
     }
 
+    /** Its last heartbeat may still be on its way, and must not revive it. */
+    void died() {
+      mutedUntil = awake.now() + HEARTBEAT_MILLIS;
+      suspect("closed its connections");
+    }
+
     void receive(Heartbeat heartbeat) {
       if (heartbeat.process() != last.process()) {
         suspect("restarted");
-      } else if (heartbeat.sentMillis() < last.sentMillis()) {
+      } else if (heartbeat.sentMillis() < last.sentMillis() || awake.now() < mutedUntil) {
         return;
       }
       if (!heartbeat.health().equals(last.health())) {

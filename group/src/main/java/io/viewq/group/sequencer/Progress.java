@@ -28,6 +28,7 @@ final class Progress {
   private long heardAt;
   private long advancedAt;
   private long healthyAt;
+  private long absentAt = Integer.MIN_VALUE;
   private boolean inStep;
 
   Progress(Local local, NodeId node) {
@@ -91,6 +92,8 @@ final class Progress {
   void tick() {
     if (isResponsive()) {
       healthyAt = local.awake().now();
+    } else {
+      absentAt = local.awake().now();
     }
     if (!isResponsive() || match == 0) {
       inStep = false;
@@ -121,6 +124,11 @@ final class Progress {
   /** Whether it has caught up, and has kept moving since. */
   boolean isInStep() {
     return inStep;
+  }
+
+  /** Whether it has been unresponsive, in this epoch, within that time. */
+  boolean wasAbsentWithin(long millis) {
+    return local.awake().since(absentAt) < millis;
   }
 
   long unresponsiveMillis() {

@@ -1,5 +1,7 @@
 package io.viewq.group.sequencer;
 
+import static java.util.Comparator.comparing;
+
 import io.viewq.group.Lineup;
 import io.viewq.group.NodeId;
 import io.viewq.group.View;
@@ -44,7 +46,7 @@ final class Succession {
       return;
     }
     if (retiring) {
-      heir(view, replicas.seatedIn(view), view.lineup().majority())
+      heir(view, settledFirst(view), view.lineup().majority())
           .ifPresent(heir -> handOver(heir, view, local.self() + " is shutting down"));
       return;
     }
@@ -72,6 +74,13 @@ final class Succession {
         && Moves.hasSeatTooMany(lineup)
         && lineup.replicas().stream()
             .allMatch(node -> lineup.wish().wants(node) != node.equals(local.self()));
+  }
+
+  /** In a rolling restart, the preferred heir has often just started, and is still slow. */
+  private Stream<Progress> settledFirst(View view) {
+    return replicas
+        .seatedIn(view)
+        .sorted(comparing(replica -> replica.wasAbsentWithin(SETTLE_MILLIS)));
   }
 
   private Optional<NodeId> heir(View view, Stream<Progress> candidates, int reach) {

@@ -69,6 +69,16 @@ final class FailureDetectorTest implements Clock {
   }
 
   @Test
+  void aHeartbeatThatCrossesTheNewsOfADeathRevivesNobody() {
+    a.detector.refused(b.self);
+    run(FailureDetector.TICK_MILLIS * 2L);
+    b.detector.tick(Health.GOOD);
+    assertThat(a.verdicts).containsExactly("n2 closed its connections");
+    run(100);
+    assertThat(a.verdicts).containsExactly("n2 closed its connections", "trust n2");
+  }
+
+  @Test
   void restartIsNoticedHoweverQuick() {
     b.detector = new FailureDetector(b.self, 99, List.of(a.self), this, b);
     run(100);

@@ -7,6 +7,7 @@ import io.viewq.group.detector.Heartbeat;
 import io.viewq.group.detector.StallWatch;
 import io.viewq.server.loop.IoLoop;
 import io.viewq.server.peer.BadFrameException;
+import io.viewq.server.peer.Lifelines;
 import io.viewq.server.peer.Link;
 import io.viewq.server.peer.Mesh;
 import io.viewq.server.peer.PeerPort;
@@ -27,6 +28,7 @@ final class DetectorThread implements AutoCloseable {
   private final List<StallWatch> watches;
   private final IoLoop loop;
   private final Mesh mesh;
+  private final Lifelines lifelines;
   private final FailureDetector detector;
   private volatile boolean isStuck;
 
@@ -40,6 +42,7 @@ final class DetectorThread implements AutoCloseable {
     this.detector =
         new FailureDetector(
             node.self(), node.identity().process(), neighbours, node.clock(), new Output());
+    this.lifelines = new Lifelines(node.identity(), loop, detector::refused);
     loop.every(FailureDetector.TICK_MILLIS, this::tick);
   }
 
@@ -49,6 +52,10 @@ final class DetectorThread implements AutoCloseable {
 
   PeerPort.Acceptor acceptor() {
     return mesh.acceptor();
+  }
+
+  PeerPort.Acceptor lifelineAcceptor() {
+    return lifelines.acceptor();
   }
 
   static StallWatch watch(String subject, LongSupplier progress, BooleanSupplier hasWork) {
@@ -63,6 +70,7 @@ final class DetectorThread implements AutoCloseable {
   @Override
   public void close() {
     loop.close();
+    lifelines.close();
   }
 
   private void tick() {
@@ -81,6 +89,11 @@ final class DetectorThread implements AutoCloseable {
         throw new BadFrameException("it sent a heartbeat of " + frame.remaining() + " bytes");
       }
       detector.receive(from, Heartbeat.decode(frame));
+    }
+
+    @Override
+    public void connected(NodeId peer) {
+      lifelines.offerTo(peer);
     }
 
     @Override

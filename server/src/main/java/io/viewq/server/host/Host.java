@@ -85,6 +85,10 @@ public final class Host implements AutoCloseable {
     return detector.acceptor();
   }
 
+  public PeerPort.Acceptor lifelineAcceptor() {
+    return detector.lifelineAcceptor();
+  }
+
   /** Whether the disk, or a thread that orders or applies, has stopped making progress. */
   public boolean isStuck() {
     return detector.isStuck();

@@ -50,6 +50,7 @@ public final class HostedGroup {
   private final ToReplica toReplica = new ToReplica();
   private final ToDispatcher toDispatcher;
   private final ViewLog views;
+  private final FlushTimer flushes;
   private final Dispatcher dispatcher;
   private final ReplicaHost replica;
 
@@ -64,6 +65,7 @@ public final class HostedGroup {
     this.waiting = applying.waiting();
     this.strand = new Strand(applying.workers(), this::endTurn);
     this.toDispatcher = new ToDispatcher();
+    this.flushes = new FlushTimer(clock);
     this.views = new ViewLog(group, node);
     this.dispatcher =
         new Dispatcher(
@@ -91,6 +93,11 @@ public final class HostedGroup {
   /** Returns how far the replica had delivered a moment ago. */
   public Checkpoint delivered() {
     return delivered;
+  }
+
+  /** Returns how long the last flush took here, from the loss of the sequencer to the new view. */
+  public long lastFlushMillis() {
+    return flushes.lastMillis();
   }
 
   /** Whether the replica is serving, or was until less than that long ago. */
@@ -230,6 +237,7 @@ public final class HostedGroup {
     @Override
     public void viewChanged(View view, Checkpoint after) {
       views.delivered(view);
+      flushes.delivered(view);
       post(to -> to.viewChanged(view, after));
     }
 
@@ -241,6 +249,7 @@ public final class HostedGroup {
     @Override
     public void statusChanged(Status status) {
       views.statusChanged(status);
+      flushes.statusChanged(status);
       post(
           to -> {
             to.statusChanged(status);

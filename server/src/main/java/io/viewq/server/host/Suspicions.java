@@ -29,6 +29,9 @@ public final class Suspicions {
   /** A data link that is replaced within this time is no cause for a view change. */
   private static final int RELINK_MILLIS = 500;
 
+  /** How long a node that has just started gives its neighbours to be heard from. */
+  private static final int INTRODUCTION_MILLIS = 3_000;
+
   private static final class Subject {
     @Nullable String accusation;
     boolean isLinked;
@@ -36,6 +39,7 @@ public final class Suspicions {
     long linkChanges;
     volatile boolean isSuspected;
     volatile Health health = Health.GOOD;
+    volatile boolean isUnknown;
   }
 
   private final NodeId self;
@@ -56,11 +60,17 @@ public final class Suspicions {
       Subject subject = new Subject();
       subject.accusation = "it has not been heard from";
       subject.isSuspected = true;
+      subject.isUnknown = true;
       subjects.put(neighbour, subject);
     }
     Subject own = new Subject();
     own.isLinked = true;
     subjects.put(self, own);
+    loop.execute(
+        () ->
+            loop.after(
+                INTRODUCTION_MILLIS,
+                () -> subjects.values().forEach(subject -> subject.isUnknown = false)));
   }
 
   /** Returns this node and its neighbours. */
@@ -72,6 +82,11 @@ public final class Suspicions {
   public boolean isSuspected(NodeId node) {
     Subject subject = subjects.get(node);
     return subject != null && subject.isSuspected;
+  }
+
+  /** Whether it is suspected for a reason other than that this node has only just started. */
+  public boolean hasFailed(NodeId node) {
+    return isSuspected(node) && !subject(node).isUnknown;
   }
 
   /** Counts the times that a trusted node has come under suspicion. */
@@ -135,6 +150,7 @@ public final class Suspicions {
     Subject subject = subject(node);
     if (subject.isSuspected && subject.accusation == null && subject.isLinked) {
       subject.isSuspected = false;
+      subject.isUnknown = false;
       LOG.info("trusting {}", describe(node));
       groupsOf.accept(node, replica -> replica.trust(node));
     }

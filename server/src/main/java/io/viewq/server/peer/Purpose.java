@@ -7,7 +7,9 @@ public enum Purpose {
   /** Heartbeats, which must never queue behind data. */
   HEARTBEAT(2, 1_000, 1 << 10),
   /** Clients' requests that the dialling node passes on, and their replies. */
-  RELAY(3, 1_000, 32 << 20);
+  RELAY(3, 1_000, 32 << 20),
+  /** Nothing but its end; see {@link Lifelines}. */
+  LIFELINE(4, Integer.MAX_VALUE, 0);
 
   final byte code;
 

@@ -27,6 +27,8 @@ public final class Loop {
   /** The replies that wait for one loop may take this fraction of what all buffers may. */
   private static final int BACKLOG_DIVISOR = 4;
 
+  private static final long DISMISSAL_GAP_NANOS = 250_000;
+
   private final EventExecutor thread;
   private final PortLimits limits;
   private final Allowance seats;
@@ -118,12 +120,25 @@ public final class Loop {
         () -> {
           closing = true;
           sweeps.cancel(false);
-          List.copyOf(connections).forEach(Connection::leave);
+          dismissInTurn(grace.dividedBy(2));
           Runnable cutOff = () -> List.copyOf(connections).forEach(Connection::close);
           var _ = thread.schedule(cutOff, grace.toNanos(), NANOSECONDS);
           completeIfEmptied();
         });
     return emptied;
+  }
+
+  /**
+   * Closing thousands of sockets in one go would leave the last ones' requests unread meanwhile,
+   * and send all their clients to the other nodes at the same moment.
+   */
+  private void dismissInTurn(Duration longest) {
+    long gapNanos = Math.min(DISMISSAL_GAP_NANOS, longest.toNanos() / (connections.size() + 1));
+    long delayNanos = 0;
+    for (Connection connection : connections) {
+      var _ = thread.schedule(connection::leave, delayNanos, NANOSECONDS);
+      delayNanos += gapNanos;
+    }
   }
 
   private void deliverReplies() {

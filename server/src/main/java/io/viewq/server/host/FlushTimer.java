@@ -1,0 +1,40 @@
+package io.viewq.server.host;
+
+import io.viewq.group.Clock;
+import io.viewq.group.Epoch;
+import io.viewq.group.Status;
+import io.viewq.group.View;
+
+/** Times a group's flushes: from when this replica lost its sequencer to the next epoch's view. */
+final class FlushTimer {
+  private final Clock clock;
+  private Epoch epoch = Epoch.NONE;
+  private boolean wasServing;
+  private long lostMillis;
+  private volatile long lastMillis;
+
+  FlushTimer(Clock clock) {
+    this.clock = clock;
+    lostMillis = clock.monotonicMillis();
+  }
+
+  void statusChanged(Status status) {
+    if (wasServing && !status.serving()) {
+      lostMillis = clock.monotonicMillis();
+    }
+    wasServing = status.serving();
+  }
+
+  void delivered(View view) {
+    if (!view.epoch().equals(epoch)) {
+      epoch = view.epoch();
+      // A follower may hear of a flush only when it is over.
+      lastMillis = wasServing ? 0 : clock.monotonicMillis() - lostMillis;
+    }
+  }
+
+  /** For any thread. */
+  long lastMillis() {
+    return lastMillis;
+  }
+}

@@ -1,0 +1,70 @@
+package io.viewq.server.peer;
+
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import io.viewq.group.Invariant;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandle;
+import java.util.concurrent.Semaphore;
+
+/**
+ * Holds a socket open in a table of files that belongs to one idle thread.
+ *
+ * <p>The threads of a process share one table, and when the process is killed, the last of them
+ * frees all its memory before it closes any file. That takes a fifth of a second for a node's heap.
+ * Every other thread ends at once, and so does a table of its own.
+ */
+final class PrivateSocket {
+  /** The same on every architecture. The C library has no wrapper for it before glibc 2.34. */
+  private static final long CLOSE_RANGE = 436;
+
+  private static final long CLOSE_RANGE_UNSHARE = 2;
+  private static final long HIGHEST_FILE = Integer.MAX_VALUE;
+  private static final MethodHandle SYSCALL = linkSyscall();
+
+  private final Semaphore taken = new Semaphore(0);
+  private final Semaphore released = new Semaphore(0);
+
+  /** Takes a copy of the socket. The caller closes its own afterwards. */
+  PrivateSocket(int descriptor) {
+    Thread.ofPlatform().daemon().name("lifeline").start(() -> hold(descriptor));
+    taken.acquireUninterruptibly();
+  }
+
+  /** It needs Linux 5.9, and a container's filter may forbid it. */
+  static boolean isSupported() {
+    return closeRange(HIGHEST_FILE, HIGHEST_FILE, 0);
+  }
+
+  void close() {
+    released.release();
+  }
+
+  /** Nothing here may log or load a class of viewq's, since the thread gives up those files. */
+  private void hold(int descriptor) {
+    // Without a table of its own, the second call would close the files of the whole process.
+    if (closeRange(descriptor + 1L, HIGHEST_FILE, CLOSE_RANGE_UNSHARE) && descriptor > 0) {
+      closeRange(0, descriptor - 1L, 0);
+    }
+    taken.release();
+    released.acquireUninterruptibly();
+  }
+
+  private static boolean closeRange(long first, long last, long flags) {
+    try {
+      return (long) SYSCALL.invokeExact(CLOSE_RANGE, first, last, flags) == 0;
+    } catch (Throwable e) {
+      throw new Invariant.Violation("a system call threw " + e);
+    }
+  }
+
+  @SuppressWarnings("restricted") // The launcher enables native access.
+  private static MethodHandle linkSyscall() {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(
+        linker.defaultLookup().findOrThrow("syscall"),
+        FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
+        Linker.Option.firstVariadicArg(1));
+  }
+}
