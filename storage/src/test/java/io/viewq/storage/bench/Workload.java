@@ -1,0 +1,96 @@
+package io.viewq.storage.bench;
+
+import com.google.protobuf.ByteString;
+import io.viewq.protocol.wire.Claim;
+import io.viewq.protocol.wire.Enqueue;
+import io.viewq.protocol.wire.NewTask;
+import java.util.Base64;
+import java.util.Locale;
+import java.util.SplittableRandom;
+import java.util.UUID;
+
+/** What the devices ask for, as set by system properties. Each zone is a group of its own. */
+final class Workload {
+  enum Ids {
+    /** The server makes them up. */
+    NONE,
+    /** Each device numbers its own. */
+    COUNTED,
+    /** UUIDs. */
+    RANDOM
+  }
+
+  /** What sets the tasks of the backlog apart. */
+  enum Shape {
+    PLAIN,
+    /** Each task, the later ones too, has a random priority. */
+    PRIORITIES,
+    /** Each task, the later ones too, has a lock of its own. */
+    LOCKS,
+    /** They are delayed for a day. */
+    DELAYED,
+    /** They are cancelled. */
+    CANCELLED,
+    /** They wait for one lock, which is held. */
+    ONE_LOCK,
+    /** One worker in each zone holds them. */
+    HELD
+  }
+
+  final int zones = Integer.getInteger("zones", 64);
+  final int devices = Integer.getInteger("devices", 4096);
+  final long operations = Long.getLong("operations", 9_000_000);
+  final long backlog = Long.getLong("backlog", 10_000);
+  final Shape shape = choice(Shape.class, "shape", Shape.PLAIN);
+
+  /** Operations for each second of group time. */
+  final int rate = Integer.getInteger("rate", 500_000);
+
+  private final int queues = Integer.getInteger("queues", 1);
+  private final int payloadBytes = Integer.getInteger("payload", 128);
+  private final Ids ids = choice(Ids.class, "ids", Ids.COUNTED);
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  String anyQueue() {
+    return "pick-" + random.nextInt(queues);
+  }
+
+  NewTask.Builder task(String countedId) {
+    byte[] noise = new byte[payloadBytes];
+    random.nextBytes(noise);
+    String text = Base64.getEncoder().encodeToString(noise).substring(0, payloadBytes - 2);
+    NewTask.Builder task = NewTask.newBuilder().setPayload(ByteString.copyFromUtf8('"' + text + '"'));
+    if (shape == Shape.PRIORITIES) {
+      task.setPriority(random.nextInt());
+    } else if (shape == Shape.LOCKS) {
+      task.setLock("pallet-" + random.nextLong(1L << 40));
+    }
+    return switch (ids) {
+      case NONE -> task;
+      case COUNTED -> task.setId(countedId);
+      case RANDOM -> task.setId(new UUID(random.nextLong(), random.nextLong()).toString());
+    };
+  }
+
+  Enqueue.Builder backlogTasks(long first, int count) {
+    Enqueue.Builder enqueue = Enqueue.newBuilder().setQueue(anyQueue());
+    for (long number = first; number < first + count; number++) {
+      NewTask.Builder task = task("backlog-" + number);
+      enqueue.addTasks(
+          switch (shape) {
+            case DELAYED -> task.setDelayMs(86_400_000);
+            case ONE_LOCK -> task.setLock("pallet");
+            default -> task;
+          });
+    }
+    return enqueue;
+  }
+
+  static Claim.Builder claim(String queue, int max) {
+    return Claim.newBuilder().addQueues(queue).setMax(max).setLeaseMs(3_600_000);
+  }
+
+  private static <E extends Enum<E>> E choice(Class<E> type, String property, E otherwise) {
+    return Enum.valueOf(type, System.getProperty(property, otherwise.name()).toUpperCase(Locale.ROOT));
+  }
+}
