@@ -1,5 +1,6 @@
 package io.viewq.dispatch;
 
+import io.viewq.dispatch.store.RowWriter;
 import io.viewq.dispatch.sessions.Opened;
 import io.viewq.dispatch.sessions.Session;
 import io.viewq.dispatch.sessions.SessionTable;
@@ -47,7 +48,9 @@ final class StateMachine {
   private final Store store;
   private final Listener listener;
 
-  private long cacheBytes;
+  private final RowWriter resultWriter = new RowWriter();
+
+ private long cacheBytes;
   private SessionTable sessions;
   private TaskBoard board;
   private Checkpoint checkpoint;
@@ -162,8 +165,8 @@ final class StateMachine {
 
   void setCacheBytes(long cacheBytes) {
     this.cacheBytes = cacheBytes;
-    sessions.resize(cacheBytes / 2);
-    board.resize(cacheBytes / 2);
+    sessions.resize(sessionsShare());
+ board.resize(cacheBytes - sessionsShare());
   }
 
   boolean needsWriteBack() {
@@ -191,13 +194,16 @@ final class StateMachine {
 
   private void load() {
     String namePrefix = Long.toUnsignedString(config.clusterId(), 36) + "-" + config.group() + "-";
-    sessions = new SessionTable(store, namePrefix, config.retryWindowMillis(), cacheBytes / 2);
-    board = new TaskBoard(store, config.keepFinishedMillis(), cacheBytes / 2, listener);
+    sessions = new SessionTable(store, namePrefix, config.retryWindowMillis(), sessionsShare());
+    board = new TaskBoard(store, config.keepFinishedMillis(), cacheBytes - sessionsShare(), listener);
     checkpoint = store.checkpoint();
     writtenBack = checkpoint;
   }
 
-  private Outcome write(LogMessage message, long position) {
+  private long sessionsShare() {
+ return cacheBytes / 3; }
+
+ private Outcome write(LogMessage message, long position) {
     String zone = message.request().getZone();
     Write write = message.request().getWrite();
     return switch (check(zone, write.getSession(), write.getSeq())) {
@@ -227,7 +233,7 @@ final class StateMachine {
         session,
         write.getSeq(),
         message.fingerprint(),
-        StoredResult.encode(result, position),
+        StoredResult.encode(result, position, resultWriter),
         checkpoint.elapsedMillis());
     listener.decided(write.getSession(), write.getSeq());
     spillResults();
@@ -235,8 +241,8 @@ final class StateMachine {
   }
 
   /**
-   * One delivery of small claims can have gigabytes of results, and no write-back can split it. So
-   * results go to the store early, under the old checkpoint. That is safe, as nothing stored refers
+   * Results are most of what is written, and one delivery of small claims can have gigabytes of them. So
+   * they go to the store as they come, under the old checkpoint. That is safe, as nothing stored refers
    * to them yet, and delivering again after a crash writes the same bytes under the same keys.
    */
   private void spillResults() {

@@ -17,6 +17,16 @@ record Link(long seq, long millis, long address, int rank) {
     out.unsigned(seq).unsigned(millis).unsigned(address).unsigned(rank);
   }
 
+  /** Writes it for a later result with that SEQ and time, which are mostly near its own. */
+  void writeBefore(long laterSeq, long laterMillis, RowWriter out) {
+    out.unsigned(laterSeq - seq).unsigned(laterMillis - millis).unsigned(address);
+  }
+
+  /** Reverses {@link #writeBefore}, but for the rank, which searches do not need. */
+  static Link readBefore(Link later, RowReader in) {
+    return new Link(later.seq - in.unsigned(), later.millis - in.unsigned(), in.unsigned(), 0);
+  }
+
   static Link read(RowReader in) {
     return new Link(in.unsigned(), in.unsigned(), in.unsigned(), in.unsignedInt());
   }

@@ -29,8 +29,8 @@ final class ResultLog {
   /** Long enough for range deletions to be rare, and short beside the usual retry window. */
   private static final long SLICE_MILLIS = 30_000;
 
-  /** Far more than a delivery of ordinary results takes, so that those never spill. */
-  private static final long SPILL_BYTES = 8 << 20;
+  /** Enough to be worth a write, and so little that blocks leave the heap while they are young. */
+ private static final long SPILL_BYTES = 256 << 10;
 
   private static final long DIGEST_MULTIPLIER = 0x9E3779B97F4A7C15L;
   private static final Key TAIL = Key.tagged(Tags.RESULT_TAIL).build();
@@ -114,12 +114,10 @@ final class ResultLog {
     cache.resize(cacheBytes);
   }
 
-  boolean needsWriteBack() {
-    return cache.needsWriteBack();
-  }
+  
 
   boolean needsSpill() {
-    return cache.unwrittenBytes() > SPILL_BYTES;
+    return cache.needsWriteBack() || cache.unwrittenBytes() > SPILL_BYTES;
   }
 
   void spill(Changes changes) {

@@ -42,7 +42,7 @@ final class Results {
     RecentIndex.Entry straggler =
         seq <= session.highestStraggler ? stragglers.get(name(session, seq), nowMillis) : null;
     return straggler != null
-        ? read(straggler.value(), straggler.millis()).verdict()
+        ? read(new Link(seq, straggler.millis(), straggler.value(), 0)).verdict()
         : search(session.chain, seq, nowMillis);
   }
 
@@ -51,9 +51,9 @@ final class Results {
     Chain chain = session.chain;
     if (seq > session.highestSeq()) {
       Decision decision = new Decision(chain.newest(), chain.nextJump(), result);
-      chain.add(seq, nowMillis, append(decision, nowMillis));
+      chain.add(seq, nowMillis, append(decision, seq, nowMillis));
     } else {
-      long address = append(new Decision(Link.NONE, Link.NONE, result), nowMillis);
+      long address = append(new Decision(Link.NONE, Link.NONE, result), seq, nowMillis);
       stragglers.put(name(session, seq), new RecentIndex.Entry(nowMillis, address));
       session.highestStraggler = Math.max(session.highestStraggler, seq);
     }
@@ -70,7 +70,7 @@ final class Results {
       if (!window.covers(link.millis(), nowMillis)) {
         return Verdict.Barred.OPERATION_EXPIRED;
       }
-      Decision decision = read(link.address(), link.millis());
+      Decision decision = read(link);
       if (link.seq() == seq) {
         return decision.verdict();
       }
@@ -83,13 +83,13 @@ final class Results {
    * A large reply is a record of its own. Every replica reads a decision for each retry and each
    * {@code resolve}, and a run of those would stall the group if each read megabytes.
    */
-  private long append(Decision decision, long nowMillis) {
-    decision.previous().write(out);
-    decision.jump().write(out);
+  private long append(Decision decision, long seq, long nowMillis) {
+    decision.previous().writeBefore(seq, nowMillis, out);
+    decision.jump().writeBefore(seq, nowMillis, out);
     Verdict.Done done = decision.result();
     if (done != null) {
       ByteString reply = done.result().get();
-      out.unsigned(done.fingerprint());
+      out.fixed(done.fingerprint());
       if (reply.size() <= ResultLog.BLOCK_BYTES) {
         out.bytes(reply);
       } else {
@@ -99,12 +99,12 @@ final class Results {
     return log.append(out.finish(), nowMillis);
   }
 
-  private Decision read(long address, long millis) {
-    RowReader in = new RowReader(log.read(address, millis));
+  private Decision read(Link at) {
+    RowReader in = new RowReader(log.read(at.address(), at.millis()));
     return new Decision(
-        Link.read(in),
-        Link.read(in),
-        in.hasMore() ? new Verdict.Done(in.unsigned(), readReply(in, millis)) : null);
+        Link.readBefore(at, in),
+        Link.readBefore(at, in),
+        in.hasMore() ? new Verdict.Done(in.fixed(), readReply(in, at.millis())) : null);
   }
 
   private Supplier<ByteString> readReply(RowReader in, long millis) {

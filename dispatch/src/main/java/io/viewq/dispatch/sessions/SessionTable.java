@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * back. All times are the group's elapsed time, and those of changes never go back.
  */
 public final class SessionTable {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
   private static final Key FORMAT = Key.tagged(Tags.FORMAT).build();
 
   private final Store store;
@@ -113,10 +113,10 @@ public final class SessionTable {
 
   /** Whether unwritten changes have outgrown the cache, so that it is time to write back. */
   public boolean needsWriteBack() {
-    return cache.needsWriteBack() || log.needsWriteBack();
+    return cache.needsWriteBack();
   }
 
-  /** Whether results have piled up so far that they cannot wait for the next write-back. */
+  /** Whether enough results have piled up to go to the store ahead of the next write-back. */
   public boolean needsSpill() {
     return log.needsSpill();
   }
@@ -147,7 +147,7 @@ public final class SessionTable {
   }
 
   private static long resultsShare(long cacheBytes) {
-    return cacheBytes / 2;
+    return cacheBytes / 4;
   }
 
   /**

@@ -12,13 +12,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * A store key: a tag byte that says what kind of row it names, then numbers and texts. Keys with
  * the same tag sort as their fields do, and no field's encoding is a prefix of another's.
+ *
+ * <p>A key that has been used with a {@link RowCache} remembers where its row is. Whoever keeps the
+ * key therefore reaches the row without a search, and must not share the key with another cache.
  */
 public final class Key implements Comparable<Key> {
   /** A number's first byte is this plus its length, or less than this if it is negative. */
   private static final int ZERO = 0x80;
 
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
-  private static final VarHandle WORDS =
+  static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private final byte[] bytes;
@@ -26,6 +29,9 @@ public final class Key implements Comparable<Key> {
 
   /** Saves whoever only weighs the key a cache miss on its array. */
   private final int length;
+
+  /** Only {@link RowCache} uses it. */
+  RowCache.@Nullable Slot<?> slot;
 
   private Key(byte[] bytes) {
     this.bytes = bytes;

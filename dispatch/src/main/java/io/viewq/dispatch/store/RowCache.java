@@ -1,5 +1,8 @@
 package io.viewq.dispatch.store;
 
+import java.util.List;
+import java.util.ArrayList;
+import java.util.Objects;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -14,12 +17,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RowCache {
   /** A slot, its map entry and its key, without the key's bytes. */
-  private static final int SLOT_BYTES = 128;
+  private static final int SLOT_BYTES = 160;
 
   /** However large the budget, encoding one write-back must not hold up the thread for long. */
   private static final long MAX_UNWRITTEN_BYTES = 32 << 20;
 
   private final Store store;
+  private final List<ColdRows> coldRows = new ArrayList<>();
   private long capacityBytes;
 
   /** Rows that equal the store's, in the order in which {@link #trim} considers them. */
@@ -37,6 +41,12 @@ public final class RowCache {
     return new Rows<>(table, codec);
   }
 
+  /** Adds a kind of row that is written once and seldom read. */
+  public ColdRows coldRows(Table table) {
+    coldRows.add(new ColdRows(store, table, bytes -> dirty.bytes += bytes));
+    return coldRows.getLast();
+  }
+
   /** Changes the budget, and {@linkplain #trim trims}. */
   public void resize(long capacityBytes) {
     this.capacityBytes = capacityBytes;
@@ -45,7 +55,7 @@ public final class RowCache {
 
   /** Whether unwritten rows, which cannot be dropped, take too much of the budget. */
   public boolean needsWriteBack() {
-    return dirty.bytes > Math.min(capacityBytes / 2, MAX_UNWRITTEN_BYTES);
+    return dirty.bytes > Math.min(capacityBytes / 4 * 3, MAX_UNWRITTEN_BYTES);
   }
 
   public long unwrittenBytes() {
@@ -70,6 +80,7 @@ public final class RowCache {
 
   /** Hands over all unwritten changes. The store must have them before the next call. */
   public void writeBack(Changes changes) {
+    coldRows.forEach(rows -> rows.writeBack(changes));
     RowWriter out = new RowWriter();
     while (dirty.next instanceof Slot<?> slot) {
       slot.write(changes, out);
@@ -95,11 +106,10 @@ public final class RowCache {
 
     /** Returns the row, and caches it or its absence. */
     public @Nullable V get(Key key) {
-      Slot<V> slot = slots.get(key);
+      Slot<V> slot = find(key);
       if (slot == null) {
         V row = load(key);
-        slot = new Slot<>(this, key, row != null);
-        slots.put(key, slot);
+        slot = slot(key, row != null);
         slot.set(row, clean);
       } else {
         slot.wasRead = true;
@@ -109,8 +119,8 @@ public final class RowCache {
 
     /** Returns the row for reading only, and leaves the cache as it is. */
     public @Nullable V peek(Key key) {
-      Slot<V> slot = slots.get(key);
-      return slot == null ? load(key) : slot.row;
+      Slot<V> slot = find(key);
+ return slot == null ? load(key) : slot.row;
     }
 
     /** Sets the row, or records that it was changed in place. */
@@ -144,13 +154,29 @@ public final class RowCache {
       }
     }
 
-    private Slot<V> slot(Key key, boolean storedIfUncached) {
-      Slot<V> slot = slots.get(key);
+    private @Nullable Slot<V> find(Key key) {
+      Slot<V> slot = rememberedBy(key);
       if (slot == null) {
-        slot = new Slot<>(this, key, storedIfUncached);
-        slots.put(key, slot);
+        slot = slots.get(key);
+        key.slot = slot;
       }
       return slot;
+    }
+
+    private Slot<V> slot(Key key, boolean storedIfUncached) {
+      Slot<V> slot = rememberedBy(key);
+      if (slot == null) {
+        Slot<V> added = new Slot<>(this, key, storedIfUncached);
+        slot = Objects.requireNonNullElse(slots.putIfAbsent(key, added), added);
+        key.slot = slot;
+      }
+      return slot;
+    }
+
+    @SuppressWarnings("unchecked") // A slot of these rows has their type.
+    private @Nullable Slot<V> rememberedBy(Key key) {
+      Slot<?> slot = key.slot;
+      return slot != null && slot.rows == this && !slot.isDropped ? (Slot<V>) slot : null;
     }
 
     private @Nullable V load(Key key) {
@@ -170,7 +196,8 @@ public final class RowCache {
     long bytes;
   }
 
-  private static final class Slot<V> extends Link {
+  /** A cached row, or its absence. */
+ static final class Slot<V> extends Link {
     final Rows<V> rows;
     final Key key;
     @Nullable V row;
@@ -181,6 +208,7 @@ public final class RowCache {
     boolean stored;
 
     boolean wasRead;
+ boolean isDropped;
 
     /** Whether to drop it as soon as it has been written. */
     boolean isCold;
@@ -226,9 +254,15 @@ public final class RowCache {
       chain = target;
     }
 
+    /** Other keys may still remember the slot, so it must not keep anything else on the heap. */
     void drop() {
       unlink();
       rows.slots.remove(key);
+      isDropped = true;
+      key.slot = null;
+      row = null;
+      previous = this;
+      next = this;
     }
 
     private void unlink() {

@@ -61,6 +61,10 @@ public final class RowReader {
     return (zigzag >>> 1) ^ -(zigzag & 1);
   }
 
+  public long fixed() {
+    return (long) Key.WORDS.get(bytes, advance(Long.BYTES));
+  }
+
   public boolean flag() {
     return unsigned() != 0;
   }

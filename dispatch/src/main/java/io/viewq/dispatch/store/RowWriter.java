@@ -10,7 +10,12 @@ import org.jspecify.annotations.Nullable;
 public final class RowWriter {
   private static final int MAX_VARINT_BYTES = 10;
 
-  private byte[] bytes = new byte[128];
+  private static final int FIRST_BYTES = 128;
+
+  /** A writer that is kept for reuse lets go of a larger array than this. */
+  private static final int KEPT_BYTES = 32 << 10;
+
+  private byte[] bytes = new byte[FIRST_BYTES];
   private int size;
 
   /** Appends any long; those from 0 to 127 take one byte, and negative ones ten. */
@@ -28,6 +33,14 @@ public final class RowWriter {
   /** Appends any long; those from -64 to 63 take one byte. */
   public RowWriter signed(long value) {
     return unsigned((value << 1) ^ (value >> 63));
+  }
+
+  /** Appends any long in eight bytes, which suits hashes. */
+  public RowWriter fixed(long value) {
+    reserve(Long.BYTES);
+    Key.WORDS.set(bytes, size, value);
+    size += Long.BYTES;
+    return this;
   }
 
   public RowWriter flag(boolean value) {
@@ -76,6 +89,9 @@ public final class RowWriter {
   public byte[] finish() {
     byte[] row = Arrays.copyOf(bytes, size);
     size = 0;
+    if (bytes.length > KEPT_BYTES) {
+      bytes = new byte[FIRST_BYTES];
+    }
     return row;
   }
 

@@ -161,7 +161,7 @@ record Command(Tables tables, Lifecycle lifecycle, String zone, String worker, l
     lifecycle.update(
         task,
         update.hasQueue() ? update.getQueue() : task.queue,
-        update.hasPriority() ? update.getPriority() : task.priority);
+        update.hasPriority() ? update.getPriority() : task.priority, nowMillis);
     return stateOf(task);
   }
 

@@ -1,5 +1,7 @@
 package io.viewq.dispatch.tasks;
 
+import io.viewq.dispatch.store.ColdRows;
+
 import com.google.protobuf.ByteString;
 import io.viewq.dispatch.store.Changes;
 import io.viewq.dispatch.store.EncodedRows;
@@ -21,13 +23,14 @@ final class FinishedTasks {
   /** With n, a miss costs up to n + 1 look-ups, and the disk holds up to 1/n more than it must. */
   private static final int GENERATIONS_PER_WINDOW = 2;
 
-  private final RowCache.Rows<byte[]> rows;
+  private final ColdRows rows;
+ private final RowWriter out = new RowWriter();
   private final Ledger ledger;
   private final long generationMillis;
   private boolean dropUnwritten;
 
   FinishedTasks(RowCache cache, Ledger ledger) {
-    this.rows = cache.rows(Table.FINISHED, new EncodedRows());
+    this.rows = cache.coldRows(Table.FINISHED);
     this.ledger = ledger;
     this.generationMillis = ledger.keepFinishedMillis / GENERATIONS_PER_WINDOW + 1;
   }
@@ -39,14 +42,14 @@ final class FinishedTasks {
       ledger.oldestGeneration = generation;
     }
     ledger.newestGeneration = generation;
-    RowWriter row = new RowWriter().unsigned(Deadlines.after(nowMillis, ledger.keepFinishedMillis));
-    rows.putAway(Keys.finished(generation, task.zone, task.id), encode(task, result, row));
+    out.unsigned(Deadlines.after(nowMillis, ledger.keepFinishedMillis));
+    rows.put(Keys.finished(generation, task.zone, task.id), encode(task, result, out));
   }
 
   @Nullable TaskInfo find(String zone, String id, long nowMillis) {
     long oldest = Math.max(ledger.oldestGeneration, oldestNeeded(nowMillis));
     for (long generation = ledger.newestGeneration; generation >= oldest; generation--) {
-      byte[] row = rows.peek(Keys.finished(generation, zone, id));
+      byte[] row = rows.get(Keys.finished(generation, zone, id));
       if (row != null) {
         RowReader in = new RowReader(row);
         return nowMillis < in.unsigned() ? decode(zone, id, in) : null;

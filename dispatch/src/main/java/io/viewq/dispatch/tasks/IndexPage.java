@@ -23,6 +23,9 @@ final class IndexPage {
   private long[] ranks;
 
   private @Nullable Key[] targets;
+  /** Where slot 0 is in the arrays, so that a queue's first entry leaves without moving the rest. */
+  private int start;
+
   private int size;
   private int keyBytes;
 
@@ -50,36 +53,41 @@ final class IndexPage {
   }
 
   Key target(int slot) {
-    return Objects.requireNonNull(targets[slot]);
+    return Objects.requireNonNull(targets[start + slot]);
   }
 
   void insert(int slot, IndexEntry entry) {
-    if (size == targets.length) {
+    if (start + size == targets.length) {
       // A page is split once it has one entry too many, so it never needs more room than that.
-      int capacity = Math.min(4 * size, Indexes.PAGE_ENTRIES + 1);
-      ranks = Arrays.copyOf(ranks, capacity * RANK_FIELDS);
-      targets = Arrays.copyOf(targets, capacity);
+      reallocate(Math.min(4 * size + 1, Indexes.PAGE_ENTRIES + 1));
     }
-    shift(slot, slot + 1);
-    ranks[slot * RANK_FIELDS] = entry.rank().queue();
-    ranks[slot * RANK_FIELDS + 1] = entry.rank().value();
-    ranks[slot * RANK_FIELDS + 2] = entry.rank().ticket();
-    targets[slot] = entry.target();
+    int at = start + slot;
+    move(at, at + 1, size++ - slot);
+    ranks[at * RANK_FIELDS] = entry.rank().queue();
+    ranks[at * RANK_FIELDS + 1] = entry.rank().value();
+    ranks[at * RANK_FIELDS + 2] = entry.rank().ticket();
+    targets[at] = entry.target();
     keyBytes += entry.target().length();
   }
 
   void remove(int slot) {
     keyBytes -= target(slot).length();
-    shift(slot + 1, slot);
-    targets[size] = null;
+    move(start, start + 1, slot);
+ targets[start++] = null;
+ size--;
   }
 
   /** Returns a leaf's first slot at or above the rank, or the slot of a branch's child for it. */
   int slotFor(Rank rank) {
     int low = leaf ? 0 : 1;
     int high = size();
-    while (low < high) {
-      int middle = (low + high) >>> 1;
+    // Queues are filled at one end and drained at the other, so try those first.
+    if (low == high || rank(high - 1).compareTo(rank) < 0) {
+      low = high;
+    } else if (rank(low).compareTo(rank) >= 0) {
+      high = low + 1;
+    }
+    while (low < high) { int middle = (low + high) >>> 1;
       int order = rank(middle).compareTo(rank);
       if (order == 0) {
         return middle;
@@ -96,31 +104,35 @@ final class IndexPage {
     return slot < size() && rank(slot).compareTo(rank) == 0;
   }
 
-  /** Moves the upper half of the entries to a new page. */
-  IndexPage split() {
-    int kept = size / 2;
+  /** Moves the upper entries to a new page: few, if the last one is new and more may follow it. */
+  IndexPage split(boolean isGrowingAtEnd) {
+    int kept = isGrowingAtEnd ? size - size / 8 : size / 2;
     IndexPage upper = new IndexPage(leaf, targets.length);
     for (int slot = kept; slot < size; slot++) {
       upper.insert(upper.size, get(slot));
     }
-    ranks = Arrays.copyOf(ranks, kept * RANK_FIELDS);
-    targets = Arrays.copyOf(targets, kept);
     size = kept;
+ reallocate(kept);
     keyBytes -= upper.keyBytes;
     return upper;
   }
 
   private Rank rank(int slot) {
-    int at = slot * RANK_FIELDS;
+    int at = (start + slot) * RANK_FIELDS;
     return new Rank(ranks[at], ranks[at + 1], ranks[at + 2]);
   }
 
-  /** Moves the entries from one slot on so that they start at another. */
-  private void shift(int from, int to) {
-    int count = size - from;
-    System.arraycopy(ranks, from * RANK_FIELDS, ranks, to * RANK_FIELDS, count * RANK_FIELDS);
-    System.arraycopy(targets, from, targets, to, count);
-    size = to + count;
+  private void move(int from, int to, int count) {
+    if (count > 0) {
+      System.arraycopy(ranks, from * RANK_FIELDS, ranks, to * RANK_FIELDS, count * RANK_FIELDS);
+      System.arraycopy(targets, from, targets, to, count);
+    }
+  }
+
+  private void reallocate(int capacity) {
+    ranks = Arrays.copyOfRange(ranks, start * RANK_FIELDS, (start + capacity) * RANK_FIELDS);
+    targets = Arrays.copyOfRange(targets, start, start + capacity);
+    start = 0;
   }
 
   /** Stores each entry as its difference from the one before, which is mostly a few bytes. */
@@ -166,7 +178,7 @@ final class IndexPage {
 
     @Override
     public int heapBytes(IndexPage page) {
-      return 80 + 32 * page.targets.length + 48 * page.size + page.keyBytes;
+      return 80 + 32 * page.targets.length + 56 * page.size + page.keyBytes;
     }
   }
 }

@@ -110,9 +110,9 @@ final class Indexes {
       if (newChild == null) {
         return null;
       }
-      page.insert(slot + 1, newChild);
+      page.insert(++slot, newChild);
     }
-    IndexEntry upperHalf = page.size() > PAGE_ENTRIES ? allocate(page.split()) : null;
+    IndexEntry upperHalf = page.size() > PAGE_ENTRIES ? allocate(page.split(slot == PAGE_ENTRIES)) : null;
     pages.put(key, page);
     return upperHalf;
   }

@@ -7,22 +7,22 @@ import io.viewq.protocol.wire.TaskState;
 final class Keys {
   static final Key LEDGER = Key.tagged(0x01).build();
 
+  private Keys() {}
+
   /** The index of delayed tasks, by when they become ready. */
-  static final Key DELAYS = Key.tagged(0x02).build();
+  static Key delays() { return Key.tagged(0x02).build(); }
 
   /** The index of claimed tasks, by when their leases end. */
-  static final Key LEASES = Key.tagged(0x03).build();
+  static Key leases() { return Key.tagged(0x03).build(); }
 
   /** The index of all zones' queues, in {@link ZoneOrder} and then by number. */
-  static final Key QUEUES = Key.tagged(0x04).build();
+  static Key allQueues() { return Key.tagged(0x04).build(); }
 
   /** The index of all zones' overdue tasks, in {@link ZoneOrder} and then by ticket. */
-  static final Key OVERDUE = Key.tagged(0x05).build();
+  static Key allOverdue() { return Key.tagged(0x05).build(); }
 
   /** The same, for dead tasks. */
-  static final Key DEAD = Key.tagged(0x06).build();
-
-  private Keys() {}
+  static Key allDead() { return Key.tagged(0x06).build(); }
 
   static Key task(String zone, String id) {
     return Key.tagged(0x10).text(zone).text(id).build();

@@ -9,9 +9,9 @@ final class Lifecycle {
   private final Tables tables;
   private final Filing filing;
 
-  Lifecycle(Tables tables) {
+  Lifecycle(Tables tables, Filing filing) {
     this.tables = tables;
-    this.filing = new Filing(tables);
+    this.filing = filing;
   }
 
   void create(Task task, ByteString payload, long delayMillis, long nowMillis) {
@@ -24,17 +24,17 @@ final class Lifecycle {
     filing.unfile(task);
     filing.hold(task, worker);
     task.attempt++;
-    enter(task, TaskState.CLAIMED, Deadlines.after(nowMillis, leaseMillis));
+ enter(task, TaskState.CLAIMED, Deadlines.after(nowMillis, leaseMillis), nowMillis);
   }
 
   void extend(Task task, long leaseMillis, long nowMillis) {
     filing.unfile(task);
-    enter(task, TaskState.CLAIMED, Deadlines.after(nowMillis, leaseMillis));
+    enter(task, TaskState.CLAIMED, Deadlines.after(nowMillis, leaseMillis), nowMillis);
   }
 
-  void markOverdue(Task task) {
+  void markOverdue(Task task, long nowMillis) {
     filing.unfile(task);
-    enter(task, TaskState.OVERDUE, 0);
+    enter(task, TaskState.OVERDUE, 0, nowMillis);
   }
 
   void endDelay(Task task, long nowMillis) {
@@ -43,11 +43,11 @@ final class Lifecycle {
   }
 
   /** A ready task stays as old as it was, and a delayed one keeps its time. */
-  void update(Task task, String queue, long priority) {
+  void update(Task task, String queue, long priority, long nowMillis) {
     filing.unfile(task);
     task.join(tables.queues().findOrCreate(task.zone, queue));
     task.priority = priority;
-    filing.file(task);
+    filing.file(task, nowMillis);
   }
 
   void complete(Task task, @Nullable ByteString result, long nowMillis) {
@@ -100,7 +100,7 @@ final class Lifecycle {
     report(task, TaskState.DEAD, null, nowMillis);
     leave(task);
     task.ticket = tables.ledger().nextTicket();
-    enter(task, TaskState.DEAD, 0);
+    enter(task, TaskState.DEAD, 0, nowMillis);
   }
 
   private void finish(Task task, TaskState state, @Nullable ByteString result, long nowMillis) {
@@ -128,15 +128,15 @@ final class Lifecycle {
   private void enterQueue(Task task, long delayMillis, long nowMillis) {
     task.ticket = tables.ledger().nextTicket();
     if (delayMillis > 0) {
-      enter(task, TaskState.DELAYED, Deadlines.after(nowMillis, delayMillis));
+      enter(task, TaskState.DELAYED, Deadlines.after(nowMillis, delayMillis), nowMillis);
     } else {
-      enter(task, TaskState.READY, 0);
+      enter(task, TaskState.READY, 0, nowMillis);
     }
   }
 
-  private void enter(Task task, TaskState state, long dueMillis) {
+  private void enter(Task task, TaskState state, long dueMillis, long nowMillis) {
     task.state = state;
     task.dueMillis = dueMillis;
-    filing.file(task);
+    filing.file(task, nowMillis);
   }
 }

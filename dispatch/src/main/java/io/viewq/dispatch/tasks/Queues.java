@@ -40,7 +40,7 @@ final class Queues {
       queue = new TaskQueue(zone, name, ledger.nextQueueNumber());
       rows.create(queue.key, queue);
       indexes.add(Keys.queuesOf(zone), Rank.ofTicket(queue.number), queue.key);
-      indexes.add(Keys.QUEUES, ZoneOrder.rank(zone, queue.number), queue.key);
+      indexes.add(Keys.allQueues(), ZoneOrder.rank(zone, queue.number), queue.key);
     }
     return queue;
   }

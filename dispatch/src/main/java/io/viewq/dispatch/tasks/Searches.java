@@ -53,9 +53,9 @@ final class Searches {
 
   private static Key indexOf(Sought sought) {
     return switch (sought) {
-      case ALL_QUEUES -> Keys.QUEUES;
-      case OVERDUE_TASKS -> Keys.OVERDUE;
-      case DEAD_TASKS -> Keys.DEAD;
+      case ALL_QUEUES -> Keys.allQueues();
+      case OVERDUE_TASKS -> Keys.allOverdue();
+      case DEAD_TASKS -> Keys.allDead();
       case SOUGHT_UNSPECIFIED, UNRECOGNIZED -> throw new Invariant.Violation("nothing is sought");
     };
   }

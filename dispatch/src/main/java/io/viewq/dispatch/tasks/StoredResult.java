@@ -20,8 +20,9 @@ public final class StoredResult {
 
   private StoredResult() {}
 
-  public static ByteString encode(Result result, long position) {
-    RowWriter out = new RowWriter().unsigned(position);
+  /** Uses an empty writer, and leaves it empty. */
+ public static ByteString encode(Result result, long position, RowWriter out) {
+ out.unsigned(position);
     switch (result) {
       case Result.Added(List<Result.Added.Entry> tasks) -> {
         out.unsigned(ADDED).unsigned(tasks.size());

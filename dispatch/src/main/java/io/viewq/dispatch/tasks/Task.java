@@ -37,7 +37,10 @@ final class Task {
   /** Null if the payload has a row of its own. */
   @Nullable ByteString inlinePayload;
 
-  /** The key of the queue that it is filed under, unless that has not been needed yet. */
+  /** Not stored, and null once the claim is in the indexes. */
+ FreshClaims.@Nullable Entry freshClaim;
+
+/** The key of the queue that it is filed under, unless that has not been needed yet. */
   private @Nullable Key queueKey;
 
   Task(String zone, String id, String queue) {
@@ -127,10 +130,10 @@ final class Task {
 
     @Override
     public int heapBytes(Task task) {
-      int names = heapBytes(task.zone) + heapBytes(task.id) + heapBytes(task.queue);
-      int options = heapBytes(task.lock) + heapBytes(task.replyTo) + heapBytes(task.holder);
+      int options = heapBytes(task.lock) + heapBytes(task.replyTo) + heapBytes(task.reason);
       int payload = task.inlinePayload == null ? 0 : task.inlinePayload.size();
-      return 128 + names + options + heapBytes(task.reason) + payload;
+      // The key's length stands for the id's. The other names are mostly shared.
+      return 224 + task.key.length() + options + payload;
     }
 
     private static int heapBytes(@Nullable String text) {

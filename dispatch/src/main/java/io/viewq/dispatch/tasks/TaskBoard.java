@@ -28,7 +28,8 @@ public final class TaskBoard {
 
   private final RowCache cache;
   private final Tables tables;
-  private final Lifecycle lifecycle;
+  private final FreshClaims freshClaims;
+ private final Lifecycle lifecycle;
   private final Reads reads;
   private final Timers timers;
 
@@ -37,9 +38,11 @@ public final class TaskBoard {
     Ledger ledger = new Ledger(store, Math.min(keepFinishedMillis, Limits.EXACT_INTEGER));
     cache = new RowCache(store, cacheBytes);
     tables = Tables.in(cache, ledger, listener);
-    lifecycle = new Lifecycle(tables);
+    Filing filing = new Filing(tables);
+ freshClaims = filing.freshClaims;
+ lifecycle = new Lifecycle(tables, filing);
     reads = new Reads(tables);
-    timers = new Timers(tables, lifecycle);
+    timers = new Timers(tables, filing, lifecycle);
   }
 
   /**
@@ -58,8 +61,8 @@ public final class TaskBoard {
   /** Answers a valid read, without {@code position}. */
   public Reply.Builder read(Request request, long nowMillis) {
     cache.trim();
-    try {
-      return reads.answer(request, nowMillis);
+ freshClaims.settle();
+ try { return reads.answer(request, nowMillis);
     } catch (Refusal refusal) {
       return refusal.reply();
     }
@@ -68,7 +71,8 @@ public final class TaskBoard {
   /** Returns what the worker holds. */
   public WorkerInfo worker(String zone, String worker, long nowMillis) {
     cache.trim();
-    return reads.worker(zone, worker, nowMillis);
+    freshClaims.settle();
+ return reads.worker(zone, worker, nowMillis);
   }
 
   /** Whether the token is the task's current one. */
@@ -89,7 +93,7 @@ public final class TaskBoard {
     return found == null ? 0 : tables.offers().claimable(found);
   }
 
-  /** Returns when {@link #runTimers} next has work, or {@link Long#MAX_VALUE}. */
+  /** Returns a time before which {@link #runTimers} has no work, or {@link Long#MAX_VALUE}. */
   public long nextTimerMillis() {
     cache.trim();
     return timers.nextMillis();
@@ -123,7 +127,8 @@ public final class TaskBoard {
 
   /** Hands over all unwritten changes. The store has them before the next call. */
   public void writeBack(Changes changes) {
-    cache.writeBack(changes);
+    freshClaims.settle();
+ cache.writeBack(changes);
     tables.finished().writeDrops(changes);
     tables.ledger().writeBack(changes);
   }

@@ -13,23 +13,27 @@ final class Timers {
   static final int TASKS_PER_RUN = 1_000;
 
   private final Tables tables;
-  private final Lifecycle lifecycle;
+  private final Filing filing;
+ private final Lifecycle lifecycle;
 
-  Timers(Tables tables, Lifecycle lifecycle) {
+  Timers(Tables tables, Filing filing, Lifecycle lifecycle) {
+ this.filing = filing;
     this.tables = tables;
     this.lifecycle = lifecycle;
   }
 
   long nextMillis() {
-    long leaseMillis = Math.max(firstDueMillis(Keys.LEASES), tables.ledger().leasesHeldUntilMillis);
+    long firstLeaseMillis = Math.min(firstDueMillis(filing.leases), filing.freshClaims.firstDueMillis());
+ long leaseMillis = Math.max(firstLeaseMillis, tables.ledger().leasesHeldUntilMillis);
     return Math.min(
-        Math.min(firstDueMillis(Keys.DELAYS), leaseMillis), tables.finished().nextDropMillis());
+        Math.min(firstDueMillis(filing.delays), leaseMillis), tables.finished().nextDropMillis());
   }
 
   void run(long nowMillis) {
-    endDue(Keys.DELAYS, nowMillis, task -> lifecycle.endDelay(task, nowMillis));
+    endDue(filing.delays, nowMillis, task -> lifecycle.endDelay(task, nowMillis));
     if (nowMillis >= tables.ledger().leasesHeldUntilMillis) {
-      endDue(Keys.LEASES, nowMillis, task -> endLease(task, nowMillis));
+      filing.freshClaims.settle();
+ endDue(filing.leases, nowMillis, task -> endLease(task, nowMillis));
     }
     tables.finished().dropExpired(nowMillis);
   }
@@ -59,7 +63,7 @@ final class Timers {
     if (tables.queues().of(task).settings.getOnOverdue() == OnOverdue.REQUEUE) {
       lifecycle.requeue(task, new Lifecycle.Comeback(task.priority, 0, null), nowMillis);
     } else {
-      lifecycle.markOverdue(task);
+      lifecycle.markOverdue(task, nowMillis);
     }
   }
 }

@@ -4,8 +4,7 @@
  *
  * <p>{@code Command} and {@code Reads} hold the API's rules. {@code Lifecycle} moves a task between
  * states, and keeps the counts and {@code Indexes} in step. Everything, index pages included, is a
- * row in one write-back cache, and {@code Keys} lists the kinds. No row depends on what was cached,
- * so replicas that applied the same commands store the same bytes.
+ * row in one write-back cache, and {@code Keys} lists the kinds. When a claim enters the indexes is up to each replica, so their pages may be cut differently. What they list, and every other row, depends only on the commands.
  */
 @NullMarked
 package io.viewq.dispatch.tasks;

@@ -14,7 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class IndexesTest {
-  private static final Key INDEX = Keys.DELAYS;
+  
 
   /** Enough for three levels. */
   private static final int ENTRIES = 3 * Indexes.PAGE_ENTRIES * Indexes.PAGE_ENTRIES;
@@ -25,7 +25,8 @@ class IndexesTest {
     RANDOM
   }
 
-  private final Random random = new Random(1);
+  private final Key index = Keys.delays();
+ private final Random random = new Random(1);
   private final CountingStore store = new CountingStore();
   private final RowCache cache = new RowCache(store, 200_000);
   private final Indexes indexes = new Indexes(cache, new Ledger(store, 0));
@@ -38,7 +39,7 @@ class IndexesTest {
     while (expected.size() < ENTRIES) {
       step(arrival, 80);
     }
-    assertThat(indexes.all(INDEX)).isEqualTo(expected.values().stream().toList());
+    assertThat(indexes.all(index)).isEqualTo(expected.values().stream().toList());
     while (!expected.isEmpty()) {
       step(arrival, 20);
     }
@@ -52,12 +53,12 @@ class IndexesTest {
     } else {
       Rank near = expected.ceilingKey(probe(arrival));
       Rank victim = near == null || random.nextBoolean() ? expected.firstKey() : near;
-      indexes.remove(INDEX, victim);
+      indexes.remove(index, victim);
       expected.remove(victim);
     }
     Rank probe = probe(arrival);
-    assertThat(indexes.first(INDEX)).isEqualTo(valueOf(expected.firstEntry()));
-    assertThat(indexes.ceiling(INDEX, probe)).isEqualTo(valueOf(expected.ceilingEntry(probe)));
+    assertThat(indexes.first(index)).isEqualTo(valueOf(expected.firstEntry()));
+    assertThat(indexes.ceiling(index, probe)).isEqualTo(valueOf(expected.ceilingEntry(probe)));
     if (random.nextInt(500) == 0) {
       store.write(Checkpoint.ORIGIN, cache::writeBack);
     }
@@ -66,7 +67,7 @@ class IndexesTest {
   private void add(Arrival arrival) {
     Rank rank = Rank.of(value(arrival, ++ticket), ticket);
     Key target = Keys.task("zone", "task-" + random.nextInt(1_000));
-    indexes.add(INDEX, rank, target);
+    indexes.add(index, rank, target);
     expected.put(rank, new IndexEntry(rank, target));
   }
 

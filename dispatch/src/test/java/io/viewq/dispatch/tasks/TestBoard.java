@@ -1,5 +1,6 @@
 package io.viewq.dispatch.tasks;
 
+import io.viewq.dispatch.store.RowWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -106,7 +107,7 @@ final class TestBoard {
       default -> throw new IllegalArgumentException("not a command: " + command.getClass());
     }
     Result result = board.apply(zone, worker, write.build(), ++position, nowMillis);
-    assertThat(StoredResult.decode(StoredResult.encode(result, position)))
+    assertThat(StoredResult.decode(StoredResult.encode(result, position, new RowWriter())))
         .isEqualTo(StoredResult.asReply(result, position));
     return result.reply().build();
   }

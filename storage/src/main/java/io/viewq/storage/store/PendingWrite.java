@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * that nothing changes it, and any may read it.
  */
 final class PendingWrite implements Changes {
-  /** Without a value, it is a deletion. */
-  private record Row(Key key, byte @Nullable [] value) {}
+  /** Stands for a deletion, and is told from an empty value by its identity. */
+ private static final byte[] DELETED = {};
 
   private record Range(Table table, Key from, Key to) {
     boolean contains(Key key) {
@@ -27,26 +27,35 @@ final class PendingWrite implements Changes {
   }
 
   /** These are all later than any deleted range that contains them. */
-  private final Map<Table, Map<Key, Row>> rows = new EnumMap<>(Table.class);
+  private final Map<Table, Map<Key, byte[]>> rows = new EnumMap<>(Table.class);
 
   private final List<Range> deletedRanges = new ArrayList<>();
   private long sizeBytes;
 
   @Override
   public void put(Table table, byte[] key, byte[] value) {
-    add(table, new Row(Key.wrap(key), value));
+    rowsOf(table).put(Key.wrap(key), value);
+ sizeBytes += key.length + value.length; }
+
+  @Override
+  public void putAll(Table table, Map<Key, byte[]> added, long heapBytes) {
+    Map<Key, byte[]> earlier = rows.put(table, added);
+    if (earlier != null) {
+      earlier.forEach(added::putIfAbsent);
+    }
+    sizeBytes += heapBytes;
   }
 
   @Override
   public void delete(Table table, byte[] key) {
-    add(table, new Row(Key.wrap(key), null));
+    put(table, key, DELETED);
   }
 
   @Override
   public void deleteRange(Table table, byte[] from, byte[] to) {
     if (Arrays.compareUnsigned(from, to) < 0) {
       Range range = new Range(table, Key.wrap(from), Key.wrap(to));
-      rows.computeIfAbsent(table, _ -> new HashMap<>()).keySet().removeIf(range::contains);
+      rowsOf(table).keySet().removeIf(range::contains);
       deletedRanges.add(range);
     }
   }
@@ -55,16 +64,20 @@ final class PendingWrite implements Changes {
     return sizeBytes;
   }
 
-  /** Returns the row as it is after this write, whether or not the database has the write yet. */
-  byte @Nullable [] get(Table table, byte[] keyBytes, Database database, KeySpace space) {
-    Key key = Key.wrap(keyBytes);
-    Row row = rows.getOrDefault(table, Map.of()).get(key);
-    if (row != null) {
-      return row.value();
-    }
-    boolean isDeleted =
-        deletedRanges.stream().anyMatch(range -> range.table() == table && range.contains(key));
-    return isDeleted ? null : database.get(table, space.qualify(keyBytes));
+  boolean changes(Table table) {
+    return rows.containsKey(table);
+  }
+
+  /** Whether the write puts or deletes that row. */
+  boolean decides(Table table, Key key) {
+    Map<Key, byte[]> byKey = rows.get(table);
+    return byKey != null && (byKey.containsKey(key) || isInDeletedRange(table, key));
+  }
+
+  /** Returns a row that the write {@linkplain #decides decides}. */
+  byte @Nullable [] get(Table table, Key key) {
+    byte[] value = rows.getOrDefault(table, Map.of()).get(key);
+    return value == DELETED ? null : value;
   }
 
   /** Adds the rows in key order, in which the memtable takes them fastest. */
@@ -73,22 +86,26 @@ final class PendingWrite implements Changes {
       batch.deleteRange(
           range.table(), space.qualify(range.from().bytes()), space.qualify(range.to().bytes()));
     }
-    rows.forEach((table, byKey) -> addSorted(batch, space, table, new ArrayList<>(byKey.values())));
+    rows.forEach((table, byKey) -> addSorted(batch, space, table, byKey));
   }
 
-  private void add(Table table, Row row) {
-    rows.computeIfAbsent(table, _ -> new HashMap<>()).put(row.key(), row);
-    sizeBytes += row.key().length() + (row.value() == null ? 0 : row.value().length);
+  private Map<Key, byte[]> rowsOf(Table table) {
+    return rows.computeIfAbsent(table, _ -> new HashMap<>());
   }
 
-  private static void addSorted(AtomicWrite batch, KeySpace space, Table table, List<Row> rows) {
-    rows.sort(Comparator.comparing(Row::key));
-    for (Row row : rows) {
-      byte[] key = space.qualify(row.key().bytes());
-      if (row.value() == null) {
+  private boolean isInDeletedRange(Table table, Key key) {
+    return !deletedRanges.isEmpty() && deletedRanges.stream().anyMatch(range -> range.table() == table && range.contains(key));
+  }
+
+  private static void addSorted(AtomicWrite batch, KeySpace space, Table table, Map<Key, byte[]> byKey) {
+    List<Map.Entry<Key, byte[]>> rows = new ArrayList<>(byKey.entrySet());
+    rows.sort(Map.Entry.comparingByKey());
+    for (Map.Entry<Key, byte[]> row : rows) {
+      byte[] key = space.qualify(row.getKey().bytes());
+      if (row.getValue() == DELETED) {
         batch.delete(table, key);
       } else {
-        batch.put(table, key, row.value());
+        batch.put(table, key, row.getValue());
       }
     }
   }

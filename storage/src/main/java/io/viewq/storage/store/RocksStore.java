@@ -1,5 +1,8 @@
 package io.viewq.storage.store;
 
+import java.util.Deque;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import io.viewq.dispatch.store.Key;
 import io.viewq.dispatch.store.Changes;
 import io.viewq.dispatch.store.Cursor;
 import io.viewq.dispatch.store.Store;
@@ -16,8 +19,8 @@ import org.rocksdb.ReadOptions;
  * One group's share of the node's RocksDB.
  *
  * <p>A write takes RocksDB milliseconds, so it runs in the background while look-ups are answered
- * from its {@link PendingWrite}. All else waits for it first, so writes keep their order, and none
- * follows one that failed.
+ * from its {@link PendingWrite}. Each starts when the one before it has ended, so they keep their
+ * order, and none follows one that failed.
  */
 final class RocksStore implements Store {
   private final Database database;
@@ -25,8 +28,8 @@ final class RocksStore implements Store {
   private volatile Catalog.Head head;
   private volatile CompletableFuture<Void> lastWrite = CompletableFuture.completedFuture(null);
 
-  /** Null once the database has it. */
-  private volatile @Nullable PendingWrite pending;
+  /** The writes that the database may lack, newest first. {@link Writers} bounds them. */
+ private final Deque<PendingWrite> pending = new ConcurrentLinkedDeque<>();
 
   private int lastGeneration;
 
@@ -44,16 +47,21 @@ final class RocksStore implements Store {
 
   @Override
   public byte @Nullable [] get(Table table, byte[] key) {
-    PendingWrite write = pending;
-    return write == null
-        ? database.get(table, head.space().qualify(key))
-        : write.get(table, key, database, head.space());
-  }
+    if (!pending.isEmpty()) {
+      Key sought = Key.wrap(key);
+      for (PendingWrite write : pending) {
+        if (write.decides(table, sought)) {
+          return write.get(table, sought);
+        }
+      }
+    }
+    return database.get(table, head.space().qualify(key)); }
 
   @Override
   public Cursor scan(Table table, byte[] from, byte[] to) {
-    lastWrite.join();
-    KeySpace space = head.space();
+    if (pending.stream().anyMatch(write -> write.changes(table))) {
+ lastWrite.join(); }
+ KeySpace space = head.space();
     return new RocksCursor(
         database, table, new ReadOptions(), space.qualify(from), space.qualify(to));
   }
@@ -63,17 +71,16 @@ final class RocksStore implements Store {
     PendingWrite write = new PendingWrite();
     writer.accept(write);
     Catalog.Head next = new Catalog.Head(head.space(), checkpoint);
-    lastWrite.join();
-    head = next;
-    pending = write;
+    lastWrite.getNow(null); // Throws if one has failed.
+ head = next;
+ pending.addFirst(write);
     lastWrite =
         threads
             .writers()
-            .start(
-                write.sizeBytes(),
+            .startAfter(lastWrite, write.sizeBytes(),
                 () -> {
                   commit(next, batch -> write.addTo(batch, next.space()));
-                  pending = null;
+                  pending.removeLast();
                 });
   }
 

@@ -9,7 +9,7 @@ final class Writers {
   static final int THREADS = 2;
 
   /** A write that is larger than this goes alone. */
-  private static final int MAX_PENDING_BYTES = 32 << 20;
+  private static final int MAX_PENDING_BYTES = 64 << 20;
 
   private final Executor threads;
   private final Semaphore room = new Semaphore(MAX_PENDING_BYTES, true);
@@ -18,9 +18,9 @@ final class Writers {
     this.threads = threads;
   }
 
-  CompletableFuture<Void> start(long sizeBytes, Runnable write) {
+  CompletableFuture<Void> startAfter(CompletableFuture<Void> earlier, long sizeBytes, Runnable write) {
     int bytes = (int) Math.min(sizeBytes, MAX_PENDING_BYTES);
     room.acquireUninterruptibly(bytes);
-    return CompletableFuture.runAsync(write, threads).whenComplete((_, _) -> room.release(bytes));
+    return earlier.thenRunAsync(write, threads).whenComplete((_, _) -> room.release(bytes));
   }
 }
