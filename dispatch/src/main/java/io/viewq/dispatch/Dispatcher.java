@@ -147,7 +147,7 @@ public final class Dispatcher implements Application {
     advanceTo(delivery.after());
     List<ByteBuffer> messages = delivery.messages();
     for (int i = 0; i < messages.size(); i++) {
-      LogMessage message = LogMessage.decode(messages.get(i));
+      Ordered message = LogMessage.decode(messages.get(i));
       if (message == null) {
         continue; // Every replica skips it, and its position.
       }

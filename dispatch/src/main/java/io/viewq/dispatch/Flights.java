@@ -1,5 +1,6 @@
 package io.viewq.dispatch;
 
+import io.viewq.dispatch.store.RowWriter;
 import io.viewq.group.Clock;
 import io.viewq.group.Group;
 import io.viewq.protocol.wire.Write;
@@ -38,6 +39,7 @@ final class Flights {
   private record Flight(
       long tag, long sentMillis, int work, @Nullable Copy copy, List<Call> calls) {}
 
+  private final StateMachine state;
   private final Group group;
   private final Clock clock;
   private final Consumer<Call> onLost;
@@ -45,13 +47,15 @@ final class Flights {
   private final Map<Copy, Flight> byCopy = new HashMap<>();
 
   private final Window window = new Window();
+  private final RowWriter encoder = new RowWriter();
   private long sentTag;
   private long endedTag;
   private long timerTag;
   private long resumedTag;
 
   /** Takes what to do with a call whose message this replica will never see delivered. */
-  Flights(Group group, Clock clock, Consumer<Call> onLost) {
+  Flights(StateMachine state, Group group, Clock clock, Consumer<Call> onLost) {
+    this.state = state;
     this.group = group;
     this.clock = clock;
     this.onLost = onLost;
@@ -73,7 +77,8 @@ final class Flights {
     flight.calls().add(call);
     inOrder.add(flight);
     window.take(flight.work());
-    group.multicast(new LogMessage(kind, ++sentTag, call.fingerprint(), call.request()).encode());
+    LogMessage message = new LogMessage(kind, ++sentTag, call.fingerprint(), call.request());
+    group.multicast(message.encode(state.checkIds(call.request()), encoder));
   }
 
   /** Multicasts a timer message, unless one is in flight. */

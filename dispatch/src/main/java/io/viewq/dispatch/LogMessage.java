@@ -1,64 +1,61 @@
 package io.viewq.dispatch;
 
-import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.InvalidProtocolBufferException;
+import io.viewq.dispatch.store.RowReader;
+import io.viewq.dispatch.store.RowWriter;
+import io.viewq.dispatch.tasks.Instructions;
+import io.viewq.group.Invariant;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What dispatchers multicast. Its format is a version byte, a kind byte, the tag, the fingerprint
- * and the encoded request.
+ * What dispatchers multicast. Its format is a version byte, a byte for its form, the tag, and the
+ * fields of that kind of {@link Ordered}.
  *
  * @param tag rises with each message of one process, which alone uses it, to find who is waiting
  */
 record LogMessage(Kind kind, long tag, long fingerprint, Request request) {
-  private static final byte VERSION = 1;
-  private static final int HEADER_BYTES = 2 + 2 * Long.BYTES;
+  private static final int VERSION = 2;
+
+  private static final int OPERATION = 1;
+  private static final int PROBING_OPERATION = 2;
+  private static final int TIMER = 3;
+  private static final int ABOUT_SESSION = 4;
 
   enum Kind {
     /** A write, a {@code resolve} or the opening of a session. */
-    REQUEST(1),
+    REQUEST,
     /** A claim that has time left to wait: if it finds no task, it stays undecided. */
-    PROBE(2),
+    PROBE,
     /** Ends the delays and leases that are due. It has no request. */
-    TIMER(3);
-
-    private static final Kind[] ALL = values();
-
-    private final byte code;
-
-    Kind(int code) {
-      this.code = (byte) code;
-    }
-
-    private static @Nullable Kind of(byte code) {
-      for (Kind kind : ALL) {
-        if (kind.code == code) {
-          return kind;
-        }
-      }
-      return null;
-    }
+    TIMER
   }
 
   static LogMessage timer(long tag) {
     return new LogMessage(Kind.TIMER, tag, 0, Request.getDefaultInstance());
   }
 
+  /** Encodes it without the sender's word on whether its ids are free. */
   byte[] encode() {
-    int requestBytes = request.getSerializedSize();
-    byte[] bytes = new byte[HEADER_BYTES + requestBytes];
-    ByteBuffer.wrap(bytes).put(VERSION).put(kind.code).putLong(tag).putLong(fingerprint);
-    try {
-      request.writeTo(CodedOutputStream.newInstance(bytes, HEADER_BYTES, requestBytes));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    return encode(0, new RowWriter());
+  }
+
+  /** Takes what {@link StateMachine#checkIds} said, and a writer to use and leave empty. */
+  byte[] encode(long freeAtTicket, RowWriter out) {
+    out.unsigned(VERSION);
+    if (kind == Kind.TIMER) {
+      out.unsigned(TIMER).unsigned(tag);
+    } else if (request.hasWrite()) {
+      Write write = request.getWrite();
+      out.unsigned(kind == Kind.PROBE ? PROBING_OPERATION : OPERATION).unsigned(tag);
+      out.fixed(fingerprint).text(request.getZone()).text(request.getActingAs());
+      out.text(write.getSession()).unsigned(write.getSeq()).unsigned(write.getAfter());
+      Instructions.write(write, freeAtTicket, out);
+    } else {
+      out.unsigned(ABOUT_SESSION).unsigned(tag).bytes(request.toByteString());
     }
-    return bytes;
+    return out.finish();
   }
 
   static boolean isInKnownFormat(ByteBuffer message) {
@@ -69,29 +66,44 @@ record LogMessage(Kind kind, long tag, long fingerprint, Request request) {
    * Reads a message, and leaves the buffer as it is. A malformed one gives null, on every replica
    * alike. One in another format must stop the replica, since others may be able to read it.
    */
-  static @Nullable LogMessage decode(ByteBuffer message) {
-    ByteBuffer in = message.slice();
-    byte version = in.get();
-    if (version != VERSION) {
+  static @Nullable Ordered decode(ByteBuffer message) {
+    if (!isInKnownFormat(message)) {
       throw new IllegalArgumentException(
           "a log message has format version %d, and this program reads only version %d"
-              .formatted(version, VERSION));
+              .formatted(message.get(message.position()), VERSION));
     }
-    Kind kind = message.remaining() < HEADER_BYTES ? null : Kind.of(in.get());
-    if (kind == null) {
-      return null;
-    }
+    int base = message.arrayOffset();
     try {
-      LogMessage decoded = new LogMessage(kind, in.getLong(), in.getLong(), Request.parseFrom(in));
-      return kind == Kind.TIMER || isOrdered(decoded.request) ? decoded : null;
-    } catch (InvalidProtocolBufferException _) {
+      return read(
+          new RowReader(message.array(), base + message.position() + 1, base + message.limit()));
+    } catch (Invariant.Violation _) {
       return null;
     }
   }
 
-  private static boolean isOrdered(Request request) {
-    return request.getWrite().getCommandCase() != Write.CommandCase.COMMAND_NOT_SET
-        || request.hasResolve()
-        || request.hasOpenSession();
+  private static @Nullable Ordered read(RowReader in) {
+    int form = in.unsignedInt();
+    long tag = in.unsigned();
+    return switch (form) {
+      case OPERATION, PROBING_OPERATION ->
+          new Ordered.Operation(
+              tag,
+              form == PROBING_OPERATION,
+              in.fixed(),
+              in.text(),
+              in.text(),
+              in.text(),
+              in.unsigned(),
+              in.unsigned(),
+              Instructions.read(in));
+      case TIMER -> new Ordered.Timer(tag);
+      case ABOUT_SESSION -> {
+        Request request = in.message(Request.parser());
+        yield request.hasResolve() || request.hasOpenSession()
+            ? new Ordered.AboutSession(tag, request)
+            : null;
+      }
+      default -> null;
+    };
   }
 }

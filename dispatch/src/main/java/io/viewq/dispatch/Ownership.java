@@ -1,8 +1,8 @@
 package io.viewq.dispatch;
 
 import io.viewq.dispatch.sessions.SessionTable;
+import io.viewq.dispatch.tasks.Instruction;
 import io.viewq.dispatch.tasks.TaskBoard;
-import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
 import org.jspecify.annotations.Nullable;
 
@@ -20,34 +20,31 @@ public final class Ownership {
   }
 
   /** Session names can be guessed, so this is asked before a result is looked up or an ID used. */
-  static boolean usesForeignSession(Request request, SessionTable sessions, long nowMillis) {
-    if (request.getActingAs().isEmpty() || request.hasOpenSession()) {
-      return false;
-    }
-    String session =
-        request.hasWrite() ? request.getWrite().getSession() : request.getResolve().getSession();
-    return isForeign(request, sessions.workerOf(request.getZone(), session, nowMillis));
+  static boolean usesForeignSession(
+      String actingAs, String zone, String session, SessionTable sessions, long nowMillis) {
+    return !actingAs.isEmpty() && isForeign(actingAs, sessions.workerOf(zone, session, nowMillis));
   }
 
   /** So can a claim's token. One that is merely stale is left to get its usual answer. */
-  static boolean usesForeignClaim(Request request, TaskBoard board) {
-    return !request.getActingAs().isEmpty()
-        && isForeign(request, holderNamedBy(request.getWrite(), request.getZone(), board));
+  static boolean usesForeignClaim(Ordered.Operation operation, TaskBoard board) {
+    return !operation.actingAs().isEmpty()
+        && isForeign(
+            operation.actingAs(), holderNamedBy(operation.instruction(), operation.zone(), board));
   }
 
-  private static @Nullable String holderNamedBy(Write write, String zone, TaskBoard board) {
-    return switch (write.getCommandCase()) {
-      case COMPLETE ->
-          board.holderWith(zone, write.getComplete().getTask(), write.getComplete().getToken());
-      case REQUEUE ->
+  private static @Nullable String holderNamedBy(
+      Instruction instruction, String zone, TaskBoard board) {
+    return switch (instruction) {
+      case Instruction.Finish finish -> board.holderWith(zone, finish.task(), finish.token());
+      case Instruction.Other(Write write) when write.hasRequeue() ->
           board.holderWith(zone, write.getRequeue().getTask(), write.getRequeue().getToken());
-      case EXTEND ->
+      case Instruction.Other(Write write) when write.hasExtend() ->
           board.holderWith(zone, write.getExtend().getTask(), write.getExtend().getToken());
       default -> null;
     };
   }
 
-  private static boolean isForeign(Request request, @Nullable String worker) {
-    return worker != null && !owns(request.getActingAs(), worker);
+  private static boolean isForeign(String actingAs, @Nullable String worker) {
+    return worker != null && !owns(actingAs, worker);
   }
 }

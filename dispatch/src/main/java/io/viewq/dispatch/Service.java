@@ -55,7 +55,7 @@ final class Service {
     this.standing = standing;
     this.waiters = waiters;
     this.state = state;
-    this.flights = new Flights(group, clock, this::lose);
+    this.flights = new Flights(state, group, clock, this::lose);
     this.reads = new Reads(group, clock);
   }
 

@@ -1,10 +1,10 @@
 package io.viewq.dispatch;
 
-import io.viewq.dispatch.store.RowWriter;
 import io.viewq.dispatch.sessions.Opened;
 import io.viewq.dispatch.sessions.Session;
 import io.viewq.dispatch.sessions.SessionTable;
 import io.viewq.dispatch.sessions.Verdict;
+import io.viewq.dispatch.store.RowWriter;
 import io.viewq.dispatch.store.Store;
 import io.viewq.dispatch.tasks.Result;
 import io.viewq.dispatch.tasks.StoredResult;
@@ -50,7 +50,7 @@ final class StateMachine {
 
   private final RowWriter resultWriter = new RowWriter();
 
- private long cacheBytes;
+  private long cacheBytes;
   private SessionTable sessions;
   private TaskBoard board;
   private Checkpoint checkpoint;
@@ -84,20 +84,15 @@ final class StateMachine {
     checkpoint = next;
   }
 
-  Outcome apply(LogMessage message, long position) {
-    if (message.kind() == LogMessage.Kind.TIMER) {
-      board.runTimers(position, checkpoint.timeMillis());
-      return Outcome.NONE;
-    }
-    Request request = message.request();
-    if (Ownership.usesForeignSession(request, sessions, checkpoint.elapsedMillis())) {
-      return () -> Refusals.FOREIGN_SESSION;
-    }
-    return switch (request.getKindCase()) {
-      case WRITE -> write(message, position);
-      case RESOLVE -> resolve(request.getZone(), request.getResolve(), position);
-      case OPEN_SESSION -> open(request, position);
-      default -> throw new Invariant.Violation("a " + request.getKindCase() + " was multicast");
+  Outcome apply(Ordered message, long position) {
+    return switch (message) {
+      case Ordered.Operation operation -> write(operation, position);
+      case Ordered.AboutSession(long _, Request request) ->
+          request.hasResolve() ? resolve(request, position) : open(request, position);
+      case Ordered.Timer _ -> {
+        board.runTimers(checkpoint.timeMillis());
+        yield Outcome.NONE;
+      }
     };
   }
 
@@ -138,15 +133,23 @@ final class StateMachine {
     Write claim = request.getWrite();
     long elapsedMillis = checkpoint.elapsedMillis() + (nowMillis - checkpoint.timeMillis());
     return claim.getClaim().getQueuesList().stream().allMatch(queue -> claimable(zone, queue) == 0)
-        && !Ownership.usesForeignSession(request, sessions, checkpoint.elapsedMillis())
+        && !isForeign(request.getActingAs(), zone, claim.getSession())
         && sessions.check(zone, claim.getSession(), claim.getSeq(), elapsedMillis)
             instanceof Verdict.Undecided(Session session)
-        && isInOrder(session, claim);
+        && isInOrder(session, claim.getAfter());
   }
 
   /** Whether a write's ID has a result to replay. */
   boolean isDone(String zone, Write write) {
     return check(zone, write.getSession(), write.getSeq()) instanceof Verdict.Done;
+  }
+
+  /** See {@link TaskBoard#checkIds}. Returns 0 for any request but an enqueue. */
+  long checkIds(Request request) {
+    Write write = request.getWrite();
+    return write.hasEnqueue()
+        ? board.checkIds(request.getZone(), write.getEnqueue(), checkpoint.timeMillis())
+        : 0;
   }
 
   long claimable(String zone, String queue) {
@@ -166,7 +169,7 @@ final class StateMachine {
   void setCacheBytes(long cacheBytes) {
     this.cacheBytes = cacheBytes;
     sessions.resize(sessionsShare());
- board.resize(cacheBytes - sessionsShare());
+    board.resize(cacheBytes - sessionsShare());
   }
 
   boolean needsWriteBack() {
@@ -195,55 +198,60 @@ final class StateMachine {
   private void load() {
     String namePrefix = Long.toUnsignedString(config.clusterId(), 36) + "-" + config.group() + "-";
     sessions = new SessionTable(store, namePrefix, config.retryWindowMillis(), sessionsShare());
-    board = new TaskBoard(store, config.keepFinishedMillis(), cacheBytes - sessionsShare(), listener);
+    board =
+        new TaskBoard(store, config.keepFinishedMillis(), cacheBytes - sessionsShare(), listener);
     checkpoint = store.checkpoint();
     writtenBack = checkpoint;
   }
 
   private long sessionsShare() {
- return cacheBytes / 3; }
+    return cacheBytes / 3;
+  }
 
- private Outcome write(LogMessage message, long position) {
-    String zone = message.request().getZone();
-    Write write = message.request().getWrite();
-    return switch (check(zone, write.getSession(), write.getSeq())) {
+  private Outcome write(Ordered.Operation operation, long position) {
+    String zone = operation.zone();
+    if (isForeign(operation.actingAs(), zone, operation.session())) {
+      return () -> Refusals.FOREIGN_SESSION;
+    }
+    return switch (check(zone, operation.session(), operation.seq())) {
       case Verdict.Undecided(Session session) ->
-          isInOrder(session, write)
-              ? execute(session, message, position)
+          isInOrder(session, operation.after())
+              ? execute(session, operation, position)
               : () -> Refusals.OUT_OF_ORDER;
       case Verdict.Done done ->
-          done.fingerprint() == message.fingerprint()
+          done.fingerprint() == operation.fingerprint()
               ? () -> replay(zone, StoredResult.decode(done.result().get()))
               : () -> Refusals.MISMATCH;
       case Verdict.Barred barred -> () -> Refusals.of(barred);
     };
   }
 
-  private Outcome execute(Session session, LogMessage message, long position) {
-    if (Ownership.usesForeignClaim(message.request(), board)) {
+  private Outcome execute(Session session, Ordered.Operation operation, long position) {
+    if (Ownership.usesForeignClaim(operation, board)) {
       return () -> Refusals.FOREIGN_CLAIM;
     }
-    String zone = message.request().getZone();
-    Write write = message.request().getWrite();
-    Result result = board.apply(zone, session.worker(), write, position, checkpoint.timeMillis());
-    if (message.kind() == LogMessage.Kind.PROBE && result.isEmptyClaim()) {
+    Result result =
+        board.apply(
+            operation.zone(), session.worker(), operation.instruction(), checkpoint.timeMillis());
+    if (operation.isProbe() && result.isEmptyClaim()) {
       return Outcome.NONE;
     }
     sessions.remember(
         session,
-        write.getSeq(),
-        message.fingerprint(),
+        operation.seq(),
+        operation.fingerprint(),
         StoredResult.encode(result, position, resultWriter),
         checkpoint.elapsedMillis());
-    listener.decided(write.getSession(), write.getSeq());
+    listener.decided(operation.session(), operation.seq());
     spillResults();
     return () -> StoredResult.asReply(result, position);
   }
 
   /**
-   * Results are most of what is written, and one delivery of small claims can have gigabytes of them. So
-   * they go to the store as they come, under the old checkpoint. That is safe, as nothing stored refers
-   * to them yet, and delivering again after a crash writes the same bytes under the same keys.
+   * Results are most of what is written, and one delivery of small claims can have gigabytes of
+   * them. So they go to the store as they come, under the old checkpoint. That is safe, as nothing
+   * stored refers to them yet, and delivering again after a crash writes the same bytes under the
+   * same keys.
    */
   private void spillResults() {
     if (sessions.needsSpill()) {
@@ -251,8 +259,12 @@ final class StateMachine {
     }
   }
 
-  private Outcome resolve(String zone, Resolve resolve, long position) {
-    return switch (check(zone, resolve.getSession(), resolve.getSeq())) {
+  private Outcome resolve(Request request, long position) {
+    Resolve resolve = request.getResolve();
+    if (isForeign(request.getActingAs(), request.getZone(), resolve.getSession())) {
+      return () -> Refusals.FOREIGN_SESSION;
+    }
+    return switch (check(request.getZone(), resolve.getSession(), resolve.getSeq())) {
       case Verdict.Undecided(Session session) -> {
         sessions.abort(session, resolve.getSeq(), checkpoint.elapsedMillis());
         listener.decided(resolve.getSession(), resolve.getSeq());
@@ -307,9 +319,13 @@ final class StateMachine {
     return sessions.check(zone, session, seq, checkpoint.elapsedMillis());
   }
 
-  private boolean isInOrder(Session session, Write write) {
-    return write.getAfter() == 0
-        || sessions.isDecided(session, write.getAfter(), checkpoint.elapsedMillis());
+  private boolean isForeign(String actingAs, String zone, String session) {
+    return Ownership.usesForeignSession(
+        actingAs, zone, session, sessions, checkpoint.elapsedMillis());
+  }
+
+  private boolean isInOrder(Session session, long after) {
+    return after == 0 || sessions.isDecided(session, after, checkpoint.elapsedMillis());
   }
 
   private static Reply resolved(Resolved.Builder resolved, long position) {

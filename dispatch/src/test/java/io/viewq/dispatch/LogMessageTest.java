@@ -3,26 +3,47 @@ package io.viewq.dispatch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import io.viewq.dispatch.tasks.Instruction;
+import io.viewq.protocol.wire.Request;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class LogMessageTest {
   @Test
   void keepsItsFormat() {
-    LogMessage message = new LogMessage(LogMessage.Kind.PROBE, 3, -2, Device.open("w"));
-    String hex = "0102" + "0000000000000003" + "fffffffffffffffe" + "1207667265657a657222030a0177";
+    Request claim = new Device("s").claim();
+    String hex =
+        "020203"
+            + "feffffffffffffff"
+            + "08667265657a6572"
+            + "01"
+            + "0273"
+            + "0100"
+            + "0201057069636b0100";
 
-    assertThat(HexFormat.of().formatHex(message.encode())).isEqualTo(hex);
+    assertThat(
+            HexFormat.of().formatHex(new LogMessage(LogMessage.Kind.PROBE, 3, -2, claim).encode()))
+        .isEqualTo(hex);
+    Instruction take = new Instruction.Take(List.of("pick"), 1, Instruction.QUEUES_LEASE);
     assertThat(LogMessage.decode(ByteBuffer.wrap(HexFormat.of().parseHex("ff" + hex)).position(1)))
-        .isEqualTo(message);
+        .isEqualTo(new Ordered.Operation(3, true, -2, "freezer", "", "s", 1, 0, take));
   }
 
-  @Test
-  void aMangledMessageIsReadOrSkippedButNeverStopsAReplica() {
-    byte[] valid = new LogMessage(LogMessage.Kind.REQUEST, 3, -2, Device.open("w")).encode();
+  static List<Request> requests() {
+    return List.of(
+        Device.open("w"), new Device("s").enqueue("x", "y"), new Device("s").release("x"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("requests")
+  void aMangledMessageIsReadOrSkippedButNeverStopsAReplica(Request request) {
+    byte[] valid = new LogMessage(LogMessage.Kind.REQUEST, 3, -2, request).encode();
     Random random = new Random(1);
     int attempts = 20_000;
     int skipped = 0;
@@ -37,10 +58,10 @@ class LogMessageTest {
   @Test
   void refusesAnotherVersion() {
     byte[] bytes = LogMessage.timer(1).encode();
-    bytes[0] = 2;
+    bytes[0] = 3;
 
     assertThatIllegalArgumentException()
         .isThrownBy(() -> LogMessage.decode(ByteBuffer.wrap(bytes)))
-        .withMessageContaining("version 2");
+        .withMessageContaining("version 3");
   }
 }

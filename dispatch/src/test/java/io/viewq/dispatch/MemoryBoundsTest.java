@@ -7,6 +7,7 @@ import io.viewq.dispatch.sessions.SessionTable;
 import io.viewq.dispatch.sessions.Verdict;
 import io.viewq.dispatch.store.Cursor;
 import io.viewq.dispatch.store.MemoryStore;
+import io.viewq.dispatch.store.RowWriter;
 import io.viewq.dispatch.store.Table;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.dispatch.validation.ValidRequest;
@@ -19,6 +20,7 @@ import io.viewq.protocol.wire.OpenSession;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.SessionOpened;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -111,7 +113,11 @@ class MemoryBoundsTest {
     ByteString large = LARGEST;
     for (long seq = 1; seq <= 2; seq++) {
       table.remember(
-          ((Verdict.Undecided) table.check("z", name, seq, 0)).session(), seq, 7, large, 0);
+          ((Verdict.Undecided) table.check("z", name, seq, 0)).session(),
+          seq,
+          7,
+          new RowWriter().raw(large.toByteArray(), 0, large.size()),
+          0);
     }
     store.write(Checkpoint.ORIGIN, changes -> table.writeBack(changes, 0));
     assertThat(((Verdict.Done) table.check("z", name, 1, 0)).result().get()).isEqualTo(large);
@@ -156,8 +162,8 @@ class MemoryBoundsTest {
   private static Reply apply(StateMachine state, Request request, long position)
       throws InvalidRequestException {
     long fingerprint = ValidRequest.of(request).fingerprint();
-    return state
-        .apply(new LogMessage(LogMessage.Kind.REQUEST, position, fingerprint, request), position)
-        .reply();
+    byte[] message =
+        new LogMessage(LogMessage.Kind.REQUEST, position, fingerprint, request).encode();
+    return state.apply(LogMessage.decode(ByteBuffer.wrap(message)), position).reply();
   }
 }

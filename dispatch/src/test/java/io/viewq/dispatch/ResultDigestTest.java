@@ -65,7 +65,7 @@ class ResultDigestTest extends GroupScenario {
                 .tasks())
         .hasSize(3);
 
-    assertThat(a.dispatcher.resultDigest().hash()).isEqualTo(-1592125595756801537L);
+    assertThat(a.dispatcher.resultDigest().hash()).isEqualTo(-6135667594370648307L);
   }
 
   @Test

@@ -2,95 +2,84 @@ package io.viewq.dispatch.sessions;
 
 import io.viewq.dispatch.store.RowReader;
 import io.viewq.dispatch.store.RowWriter;
-import java.util.Arrays;
+import java.util.List;
 
 /**
  * The newest end of the list of a session's results that each raised its highest SEQ. Along that
  * list both SEQ and time rise.
  *
- * <p>Each result points at the one before it, and jumps further back by 1, 3, 7, 15, ... results,
- * as in Myers's random-access stack: where two equally long jumps follow each other, the next
- * result jumps over both. A search then takes logarithmic time. This class holds the path of jumps
- * from the newest result, so that adding one never reads an old one.
+ * <p>Each result points at the one before it. Every few, one is also among the {@link Milestones},
+ * which let a search skip ahead. The rest touch nothing but this small object.
  */
 final class Chain {
-  private static final int FIELDS = 4;
+  /** A search ends with up to this many single steps. */
+  private static final int RESULTS_PER_MILESTONE = 8;
 
-  /**
-   * The fields of each link, oldest first: each link's result jumps to the link before it. An
-   * object for each would cost every operation several cache misses, and the collector a survivor.
-   */
-  private long[] path = new long[0];
+  private final Milestones milestones;
+  private int sinceMilestone;
 
-  private int links;
+  // A link here would be a new object for each operation, and an old one would point at it.
+  private long newestSeq;
+  private long newestMillis;
+  private long newestAddress;
 
-  Link newest() {
-    return fromEnd(0);
+  Chain() {
+    this(new Milestones());
   }
 
-  /** Returns where the next result must jump to. */
-  Link nextJump() {
-    return fromEnd(nextSpansTwo() ? 2 : 0);
+  private Chain(Milestones milestones) {
+    this.milestones = milestones;
   }
 
-  /** Adds a result that points at {@link #newest} and {@link #nextJump}. */
+  long highestSeq() {
+    return newestSeq;
+  }
+
+  /** Returns what the next result must point at, newest first. */
+  List<Link> nextLinks() {
+    return isMilestoneNext()
+        ? List.of(newest(), milestones.newest(), milestones.nextJump())
+        : List.of(newest());
+  }
+
+  /** Adds a result that has the {@link #nextLinks}. */
   void add(long seq, long millis, long address) {
-    int rank = 1;
-    if (nextSpansTwo()) {
-      rank += newest().rank();
-      links -= 2;
+    if (isMilestoneNext()) {
+      milestones.add(seq, millis, address);
     }
-    push(new Link(seq, millis, address, rank));
+    sinceMilestone = (sinceMilestone + 1) % RESULTS_PER_MILESTONE;
+    setNewest(seq, millis, address);
   }
 
-  /** Returns the best place to start searching for a SEQ that is not above the newest. */
+  /** Returns the best place to start searching for a SEQ that is not above the highest. */
   Link oldestAtOrAbove(long seq) {
-    int back = 0;
-    while (fromEnd(back + 1).seq() >= seq) {
-      back++;
-    }
-    return fromEnd(back);
-  }
-
-  int links() {
-    return links;
+    return milestones.newest().seq() < seq ? newest() : milestones.oldestAtOrAbove(seq);
   }
 
   void write(RowWriter out) {
-    out.unsigned(links);
-    for (int back = links - 1; back >= 0; back--) {
-      fromEnd(back).write(out);
-    }
+    milestones.write(out);
+    newest().write(out.unsigned(sinceMilestone));
   }
 
   static Chain read(RowReader in) {
-    Chain chain = new Chain();
-    for (int left = in.unsignedInt(); left > 0; left--) {
-      chain.push(Link.read(in));
-    }
+    Chain chain = new Chain(Milestones.read(in));
+    chain.sinceMilestone = in.upTo(RESULTS_PER_MILESTONE - 1);
+    Link newest = Link.read(in);
+    chain.setNewest(newest.seq(), newest.millis(), newest.address());
     return chain;
   }
 
-  private boolean nextSpansTwo() {
-    return links >= 2 && fromEnd(0).rank() == fromEnd(1).rank();
+  private boolean isMilestoneNext() {
+    return sinceMilestone == RESULTS_PER_MILESTONE - 1;
   }
 
-  private Link fromEnd(int back) {
-    if (back >= links) {
-      return Link.NONE;
-    }
-    int at = (links - 1 - back) * FIELDS;
-    return new Link(path[at], path[at + 1], path[at + 2], (int) path[at + 3]);
+  private Link newest() {
+    return new Link(newestSeq, newestMillis, newestAddress, 0);
   }
 
-  private void push(Link link) {
-    int at = links++ * FIELDS;
-    if (at == path.length) {
-      path = Arrays.copyOf(path, at + 2 * FIELDS);
-    }
-    path[at] = link.seq();
-    path[at + 1] = link.millis();
-    path[at + 2] = link.address();
-    path[at + 3] = link.rank();
+  private void setNewest(long seq, long millis, long address) {
+    newestSeq = seq;
+    newestMillis = millis;
+    newestAddress = address;
   }
 }

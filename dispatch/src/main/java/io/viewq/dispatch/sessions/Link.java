@@ -7,7 +7,7 @@ import io.viewq.dispatch.store.RowWriter;
  * Points at a result in a session's {@link Chain}. It repeats the result's SEQ and time, so that a
  * search never reads a result that is too low or has been dropped.
  *
- * @param rank the result's jump leads 2^rank - 1 results back
+ * @param rank a milestone's jump leads 2^rank - 1 milestones back
  */
 record Link(long seq, long millis, long address, int rank) {
   /** Stands before a chain's first result. Its SEQ is below every operation's. */

@@ -6,10 +6,10 @@ import io.viewq.dispatch.store.Changes;
 import io.viewq.dispatch.store.EncodedRows;
 import io.viewq.dispatch.store.Key;
 import io.viewq.dispatch.store.RowCache;
+import io.viewq.dispatch.store.RowReader;
+import io.viewq.dispatch.store.RowWriter;
 import io.viewq.dispatch.store.Store;
 import io.viewq.dispatch.store.Table;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.zip.CRC32C;
 
 /**
@@ -30,7 +30,7 @@ final class ResultLog {
   private static final long SLICE_MILLIS = 30_000;
 
   /** Enough to be worth a write, and so little that blocks leave the heap while they are young. */
- private static final long SPILL_BYTES = 256 << 10;
+  private static final long SPILL_BYTES = 256 << 10;
 
   private static final long DIGEST_MULTIPLIER = 0x9E3779B97F4A7C15L;
   private static final Key TAIL = Key.tagged(Tags.RESULT_TAIL).build();
@@ -54,7 +54,7 @@ final class ResultLog {
   private long emptyAtMillis;
 
   /** The unfinished block: records, each after its length. */
-  private ByteBuffer tail = ByteBuffer.allocate(BLOCK_BYTES);
+  private final RowWriter tail = new RowWriter();
 
   ResultLog(Store store, RetryWindow window, long cacheBytes) {
     this.window = window;
@@ -62,43 +62,39 @@ final class ResultLog {
     this.blocks = cache.rows(Table.RESULTS, new EncodedRows());
     byte[] row = store.get(Table.ROWS, TAIL.bytes());
     if (row != null) {
-      ByteBuffer in = ByteBuffer.wrap(row);
-      digest = in.getLong();
-      tailNumber = in.getLong();
-      tailSlice = in.getLong();
-      emptyAtMillis = in.getLong();
-      tail.put(in);
+      RowReader in = new RowReader(row);
+      digest = in.fixed();
+      tailNumber = in.unsigned();
+      tailSlice = in.unsigned();
+      emptyAtMillis = in.unsigned();
+      tail.raw(row, row.length - in.remaining(), in.remaining());
     }
   }
 
-  /** Appends a record and returns its address. */
-  long append(byte[] record, long nowMillis) {
+  /** Appends a record, empties its writer, and returns its address. */
+  long append(RowWriter record, long nowMillis) {
     advanceTo(nowMillis);
     emptyAtMillis = (tailSlice + 1) * SLICE_MILLIS + window.lengthMillis();
-    if (record.length > BLOCK_BYTES && tail.position() > 0) {
-      endBlock(Arrays.copyOf(tail.array(), tail.position()));
-    }
-    long address = tailNumber * BLOCK_BYTES + tail.position();
-    int needed = Integer.BYTES + record.length;
-    if (needed > tail.remaining()) {
-      tail = ByteBuffer.allocate(tail.position() + needed).put(tail.flip());
-    }
-    tail.putInt(record.length).put(record);
-    if (!tail.hasRemaining()) {
-      endBlock(tail.array());
-    }
     checksum.reset();
-    checksum.update(record);
+    checksum.update(record.array(), 0, record.size());
     digest = Long.rotateLeft((digest ^ checksum.getValue()) * DIGEST_MULTIPLIER, Integer.SIZE);
+    if (record.size() > BLOCK_BYTES) {
+      endBlock();
+    }
+    long address = tailNumber * BLOCK_BYTES + tail.size();
+    if (tail.unsigned(record.size()).take(record).size() >= BLOCK_BYTES) {
+      endBlock();
+    }
     return address;
   }
 
   /** Returns the record that was appended at that time, which must be within the window. */
-  byte[] read(long address, long millis) {
+  RowReader read(long address, long millis) {
     byte[] block = block(address / BLOCK_BYTES, sliceOf(millis));
-    int offset = (int) (address % BLOCK_BYTES);
-    int start = offset + Integer.BYTES;
-    return Arrays.copyOfRange(block, start, start + ByteBuffer.wrap(block).getInt(offset));
+    RowReader header = new RowReader(block, (int) (address % BLOCK_BYTES), block.length);
+    int length = header.upTo(header.remaining());
+    int start = block.length - header.remaining();
+    return new RowReader(block, start, start + length);
   }
 
   /** Returns a running hash of every record ever appended. */
@@ -113,8 +109,6 @@ final class ResultLog {
   void resize(long cacheBytes) {
     cache.resize(cacheBytes);
   }
-
-  
 
   boolean needsSpill() {
     return cache.needsWriteBack() || cache.unwrittenBytes() > SPILL_BYTES;
@@ -140,16 +134,17 @@ final class ResultLog {
 
   private void advanceTo(long nowMillis) {
     long slice = sliceOf(nowMillis);
-    if (slice != tailSlice && tail.position() > 0) {
-      endBlock(Arrays.copyOf(tail.array(), tail.position()));
+    if (slice != tailSlice) {
+      endBlock();
     }
     tailSlice = slice;
   }
 
-  private void endBlock(byte[] block) {
-    blocks.putAway(key(tailSlice, tailNumber++), block);
-    cache.trim();
-    tail = ByteBuffer.allocate(BLOCK_BYTES);
+  private void endBlock() {
+    if (tail.size() > 0) {
+      blocks.putAway(key(tailSlice, tailNumber++), tail.finish());
+      cache.trim();
+    }
   }
 
   private byte[] block(long number, long slice) {
@@ -162,13 +157,13 @@ final class ResultLog {
   }
 
   private byte[] tailRow() {
-    return ByteBuffer.allocate(4 * Long.BYTES + tail.position())
-        .putLong(digest)
-        .putLong(tailNumber)
-        .putLong(tailSlice)
-        .putLong(emptyAtMillis)
-        .put(tail.array(), 0, tail.position())
-        .array();
+    return new RowWriter()
+        .fixed(digest)
+        .unsigned(tailNumber)
+        .unsigned(tailSlice)
+        .unsigned(emptyAtMillis)
+        .raw(tail.array(), 0, tail.size())
+        .finish();
   }
 
   private static long sliceOf(long millis) {

@@ -5,6 +5,7 @@ import io.viewq.dispatch.store.Changes;
 import io.viewq.dispatch.store.RowCache;
 import io.viewq.dispatch.store.RowReader;
 import io.viewq.dispatch.store.RowWriter;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * newest expired result, and a search runs into it if and only if it seeks a SEQ at or below it.
  */
 final class Results {
+  /** An operation with its encoded result. */
+  record Applied(long fingerprint, RowWriter result) {}
+
   private final RetryWindow window;
   private final ResultLog log;
   private final RecentIndex stragglers;
@@ -47,13 +51,14 @@ final class Results {
   }
 
   /** Remembers a free SEQ's result, or that it was aborted if there is none. */
-  void add(Session session, long seq, Verdict.@Nullable Done result, long nowMillis) {
+  void add(Session session, long seq, @Nullable Applied applied, long nowMillis) {
     Chain chain = session.chain;
     if (seq > session.highestSeq()) {
-      Decision decision = new Decision(chain.newest(), chain.nextJump(), result);
-      chain.add(seq, nowMillis, append(decision, seq, nowMillis));
+      writeLinks(chain.nextLinks(), seq, nowMillis);
+      chain.add(seq, nowMillis, append(applied, nowMillis));
     } else {
-      long address = append(new Decision(Link.NONE, Link.NONE, result), seq, nowMillis);
+      writeLinks(List.of(), seq, nowMillis);
+      long address = append(applied, nowMillis);
       stragglers.put(name(session, seq), new RecentIndex.Entry(nowMillis, address));
       session.highestStraggler = Math.max(session.highestStraggler, seq);
     }
@@ -74,46 +79,53 @@ final class Results {
       if (link.seq() == seq) {
         return decision.verdict();
       }
-      link = decision.jump().seq() >= seq ? decision.jump() : decision.previous();
+      link = decision.furthestTowards(seq);
     }
     return null;
   }
 
+  private void writeLinks(List<Link> links, long seq, long nowMillis) {
+    out.unsigned(links.size());
+    for (int i = 0; i < links.size(); i++) {
+      links.get(i).writeBefore(seq, nowMillis, out);
+    }
+  }
+
   /**
-   * A large reply is a record of its own. Every replica reads a decision for each retry and each
-   * {@code resolve}, and a run of those would stall the group if each read megabytes.
+   * Ends the record that has its links. A large reply is a record of its own. Every replica reads a
+   * decision for each retry and each {@code resolve}, and a run of those would stall the group if
+   * each read megabytes.
    */
-  private long append(Decision decision, long seq, long nowMillis) {
-    decision.previous().writeBefore(seq, nowMillis, out);
-    decision.jump().writeBefore(seq, nowMillis, out);
-    Verdict.Done done = decision.result();
-    if (done != null) {
-      ByteString reply = done.result().get();
-      out.fixed(done.fingerprint());
-      if (reply.size() <= ResultLog.BLOCK_BYTES) {
-        out.bytes(reply);
+  private long append(@Nullable Applied applied, long nowMillis) {
+    if (applied != null) {
+      boolean isLarge = applied.result().size() > ResultLog.BLOCK_BYTES;
+      out.fixed(applied.fingerprint()).flag(isLarge);
+      if (isLarge) {
+        out.unsigned(log.append(applied.result(), nowMillis));
       } else {
-        out.optionalBytes(null).unsigned(log.append(reply.toByteArray(), nowMillis));
+        out.take(applied.result());
       }
     }
-    return log.append(out.finish(), nowMillis);
+    return log.append(out, nowMillis);
   }
 
   private Decision read(Link at) {
-    RowReader in = new RowReader(log.read(at.address(), at.millis()));
+    RowReader in = log.read(at.address(), at.millis());
+    List<Link> links = in.list(_ -> Link.readBefore(at, in));
     return new Decision(
-        Link.readBefore(at, in),
-        Link.readBefore(at, in),
-        in.hasMore() ? new Verdict.Done(in.fixed(), readReply(in, at.millis())) : null);
+        links,
+        in.hasMore()
+            ? new Verdict.Done(in.fixed(), readReply(in, at.millis()))
+            : Verdict.Barred.ABORTED);
   }
 
   private Supplier<ByteString> readReply(RowReader in, long millis) {
-    ByteString small = in.optionalBytes();
-    if (small != null) {
-      return () -> small;
+    if (in.flag()) {
+      long address = in.unsigned();
+      return () -> ByteString.copyFrom(log.read(address, millis).rest());
     }
-    long address = in.unsigned();
-    return () -> ByteString.copyFrom(log.read(address, millis));
+    ByteString small = ByteString.copyFrom(in.rest());
+    return () -> small;
   }
 
   private static RecentIndex.Name name(Session session, long seq) {
@@ -121,10 +133,16 @@ final class Results {
     return key -> key.text(sessionName).number(seq);
   }
 
-  /** One record of the log. */
-  private record Decision(Link previous, Link jump, Verdict.@Nullable Done result) {
-    Verdict verdict() {
-      return result != null ? result : Verdict.Barred.ABORTED;
+  /** One record of the log. Its links are in the order of {@link Chain#nextLinks}. */
+  private record Decision(List<Link> links, Verdict verdict) {
+    /** Returns the oldest link that does not pass the SEQ, or else the one to the result before. */
+    Link furthestTowards(long seq) {
+      for (Link link : links.reversed()) {
+        if (link.seq() >= seq) {
+          return link;
+        }
+      }
+      return links.getFirst();
     }
   }
 }

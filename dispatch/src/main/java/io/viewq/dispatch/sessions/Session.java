@@ -10,7 +10,7 @@ public final class Session {
   static final RowCodec<Session> CODEC = new Codec();
 
   final Key key;
-  final String zone;
+
   private final String worker;
   final Chain chain;
 
@@ -22,9 +22,9 @@ public final class Session {
   /** The highest SEQ that was decided after a higher one, or 0. */
   long highestStraggler;
 
-  Session(Key key, String zone, String worker, Chain chain) {
+  Session(Key key, String worker, Chain chain) {
     this.key = key;
-    this.zone = zone;
+
     this.worker = worker;
     this.chain = chain;
   }
@@ -33,21 +33,25 @@ public final class Session {
     return worker;
   }
 
-  String name() {
+  String zone() {
     return key.fields().text();
   }
 
+  String name() {
+    return key.fields().skipText().text();
+  }
+
   long highestSeq() {
-    return chain.newest().seq();
+    return chain.highestSeq();
   }
 
   private static final class Codec implements RowCodec<Session> {
-    private static final int FIXED_HEAP_BYTES = 240;
-    private static final int LINK_HEAP_BYTES = 48;
+    /** With a name of the usual length, and the milestones of some thousands of results. */
+    private static final int HEAP_BYTES = 512;
 
     @Override
     public void write(Session session, RowWriter out) {
-      session.chain.write(out.text(session.zone).text(session.worker));
+      session.chain.write(out.text(session.worker));
       out.flag(session.superseded)
           .unsigned(session.activeMillis)
           .unsigned(session.highestStraggler);
@@ -55,7 +59,7 @@ public final class Session {
 
     @Override
     public Session read(Key key, RowReader in) {
-      Session session = new Session(key, in.text(), in.text(), Chain.read(in));
+      Session session = new Session(key, in.text(), Chain.read(in));
       session.superseded = in.flag();
       session.activeMillis = in.unsigned();
       session.highestStraggler = in.unsigned();
@@ -64,10 +68,7 @@ public final class Session {
 
     @Override
     public int heapBytes(Session session) {
-      return FIXED_HEAP_BYTES
-          + session.zone.length()
-          + session.worker.length()
-          + LINK_HEAP_BYTES * session.chain.links();
+      return HEAP_BYTES;
     }
   }
 }

@@ -1,6 +1,5 @@
 package io.viewq.dispatch.sessions;
 
-import com.google.protobuf.ByteString;
 import io.viewq.dispatch.store.Changes;
 import io.viewq.dispatch.store.Key;
 import io.viewq.dispatch.store.RowCache;
@@ -82,10 +81,13 @@ public final class SessionTable {
     return seq == session.highestSeq() || results.find(session, seq, nowMillis) != null;
   }
 
-  /** Stores the result of an operation that {@link #check} has just found undecided. */
+  /**
+   * Stores the result of an operation that {@link #check} has just found undecided, and empties its
+   * writer.
+   */
   public void remember(
-      Session session, long seq, long fingerprint, ByteString result, long nowMillis) {
-    results.add(session, seq, new Verdict.Done(fingerprint, () -> result), nowMillis);
+      Session session, long seq, long fingerprint, RowWriter result, long nowMillis) {
+    results.add(session, seq, new Results.Applied(fingerprint, result), nowMillis);
     sessions.markActive(session, nowMillis);
   }
 

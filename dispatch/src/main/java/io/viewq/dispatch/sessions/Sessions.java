@@ -58,7 +58,7 @@ final class Sessions {
       openKeys.put(key, new RecentIndex.Entry(nowMillis, number));
     }
     String name = namePrefix + number;
-    Session session = new Session(key(name), zone, workerOf(request, name), new Chain());
+    Session session = new Session(key(zone, name), workerOf(request, name), new Chain());
     markActive(session, nowMillis);
     openedSinceSweep++;
     return new Opened(name, session.worker(), false, supersedeEarlier(session));
@@ -66,10 +66,8 @@ final class Sessions {
 
   /** Returns the zone's session of that name, unless it has expired. */
   @Nullable Session find(String zone, String name, long nowMillis) {
-    Session session = byName.get(key(name));
-    return session != null && session.zone.equals(zone) && !hasExpired(session, nowMillis)
-        ? session
-        : null;
+    Session session = byName.get(key(zone, name));
+    return session != null && !hasExpired(session, nowMillis) ? session : null;
   }
 
   /** Saves a session's changes, and starts its lifetime anew. */
@@ -102,7 +100,7 @@ final class Sessions {
     Key worker = workerKey(session);
     String earlierName = newestOfWorker.peek(worker);
     newestOfWorker.put(worker, session.name());
-    Session earlier = earlierName == null ? null : byName.get(key(earlierName));
+    Session earlier = earlierName == null ? null : byName.get(key(session.zone(), earlierName));
     if (earlier != null) {
       earlier.superseded = true;
       byName.put(earlier.key, earlier);
@@ -131,12 +129,12 @@ final class Sessions {
     return request.getWorker().isEmpty() ? "worker-" + session : request.getWorker();
   }
 
-  private static Key key(String name) {
-    return Key.tagged(Tags.SESSION).text(name).build();
+  private static Key key(String zone, String name) {
+    return Key.of(Tags.SESSION, zone, name);
   }
 
   private static Key workerKey(Session session) {
-    return Key.tagged(Tags.WORKER).text(session.zone).text(session.worker()).build();
+    return Key.of(Tags.WORKER, session.zone(), session.worker());
   }
 
   private static final class NameCodec implements RowCodec<String> {

@@ -1,13 +1,12 @@
 package io.viewq.dispatch.store;
 
-import java.util.Map;
 /** Collects one atomic write. Later calls override earlier ones. Arrays must not be changed. */
 public interface Changes {
   void put(Table table, byte[] key, byte[] value);
 
-  /** Puts many rows, which take about that much heap. The caller gives up the map. */
-  default void putAll(Table table, Map<Key, byte[]> rows, long heapBytes) {
-    rows.forEach((key, value) -> put(table, key.bytes(), value));
+  /** Puts many rows. The caller must add no more to them. */
+  default void putAll(Table table, PackedRows rows) {
+    rows.forEachInKeyOrder((key, value) -> put(table, key, value));
   }
 
   void delete(Table table, byte[] key);

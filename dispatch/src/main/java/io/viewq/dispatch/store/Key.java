@@ -10,8 +10,8 @@ import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A store key: a tag byte that says what kind of row it names, then numbers and texts. Keys with
- * the same tag sort as their fields do, and no field's encoding is a prefix of another's.
+ * A store key: a tag byte that says what kind of row it names, then numbers and texts. Numbers sort
+ * as their values do, and no field's encoding is a prefix of another's.
  *
  * <p>A key that has been used with a {@link RowCache} remembers where its row is. Whoever keeps the
  * key therefore reaches the row without a search, and must not share the key with another cache.
@@ -20,6 +20,10 @@ public final class Key implements Comparable<Key> {
   /** A number's first byte is this plus its length, or less than this if it is negative. */
   private static final int ZERO = 0x80;
 
+  /** Ends a text. UTF-8 never has it. */
+  private static final byte END = (byte) 0xFF;
+
+  private static final int USUAL_BYTES = 16;
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
   static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -35,13 +39,18 @@ public final class Key implements Comparable<Key> {
 
   private Key(byte[] bytes) {
     this.bytes = bytes;
-    this.hash = hash(bytes);
+    this.hash = hash(0, bytes, 0, bytes.length);
     this.length = bytes.length;
   }
 
   /** Begins a key with a tag from 0 to 255. */
   public static Builder tagged(int tag) {
-    return new Builder(tag);
+    return new Builder(tag, USUAL_BYTES);
+  }
+
+  /** Returns the key with a tag and two texts. */
+  public static Key of(int tag, String first, String second) {
+    return new Builder(tag, first.length() + second.length() + 3).text(first).text(second).build();
   }
 
   /** Wraps what {@link #bytes} returned. The array must not be changed. */
@@ -87,14 +96,14 @@ public final class Key implements Comparable<Key> {
    * Mixes in eight bytes at a time. With {@link Arrays#hashCode}'s small multiplier, consecutive
    * numbers would collide.
    */
-  private static int hash(byte[] bytes) {
-    long hash = bytes.length;
-    int at = 0;
-    for (; at + Long.BYTES <= bytes.length; at += Long.BYTES) {
+  static int hash(long seed, byte[] bytes, int from, int to) {
+    long hash = seed + (to - from);
+    int at = from;
+    for (; at + Long.BYTES <= to; at += Long.BYTES) {
       hash = mix(hash ^ (long) WORDS.get(bytes, at));
     }
     long rest = 0;
-    for (; at < bytes.length; at++) {
+    for (; at < to; at++) {
       rest = (rest << Byte.SIZE) | (bytes[at] & 0xFF);
     }
     return (int) mix(hash ^ rest);
@@ -106,10 +115,11 @@ public final class Key implements Comparable<Key> {
 
   /** Appends a key's fields. */
   public static final class Builder {
-    private byte[] bytes = new byte[48];
+    private byte[] bytes;
     private int size;
 
-    private Builder(int tag) {
+    private Builder(int tag, int capacity) {
+      bytes = new byte[capacity];
       bytes[size++] = (byte) tag;
     }
 
@@ -124,25 +134,38 @@ public final class Key implements Comparable<Key> {
       return this;
     }
 
-    /** Appends any text. UTF-8 has no byte 0xFF, so adding one to each frees 0 to end it. */
     public Builder text(String value) {
-      byte[] utf8 = value.getBytes(UTF_8);
-      reserve(utf8.length + 1);
-      for (int i = 0; i < utf8.length; i++) {
-        bytes[size + i] = (byte) (utf8[i] + 1);
+      reserve(value.length() + 1);
+      if (Ascii.copy(value, bytes, size)) {
+        size += value.length();
+      } else {
+        byte[] utf8 = value.getBytes(UTF_8);
+        reserve(utf8.length + 1);
+        append(utf8, 0);
       }
-      size += utf8.length;
-      bytes[size++] = 0;
+      bytes[size++] = END;
+      return this;
+    }
+
+    /** Appends all the fields of another key. */
+    public Builder fieldsOf(Key other) {
+      reserve(other.length - 1);
+      append(other.bytes, 1);
       return this;
     }
 
     public Key build() {
-      return new Key(Arrays.copyOf(bytes, size));
+      return new Key(size == bytes.length ? bytes : Arrays.copyOf(bytes, size));
+    }
+
+    private void append(byte[] source, int from) {
+      System.arraycopy(source, from, bytes, size, source.length - from);
+      size += source.length - from;
     }
 
     private void reserve(int more) {
       if (size + more > bytes.length) {
-        bytes = Arrays.copyOf(bytes, 2 * size + more);
+        bytes = Arrays.copyOf(bytes, size + more);
       }
     }
   }
@@ -167,12 +190,16 @@ public final class Key implements Comparable<Key> {
     }
 
     public String text() {
-      byte[] utf8 = new byte[bytes.length - offset];
-      int length = 0;
-      for (byte b = bytes[offset++]; b != 0; b = bytes[offset++]) {
-        utf8[length++] = (byte) (b - 1);
+      int start = offset;
+      return new String(bytes, start, skipText().offset - 1 - start, UTF_8);
+    }
+
+    public Reader skipText() {
+      while (bytes[offset] != END) {
+        offset++;
       }
-      return new String(utf8, 0, length, UTF_8);
+      offset++;
+      return this;
     }
   }
 }

@@ -1,10 +1,10 @@
 package io.viewq.dispatch.store;
 
-import java.util.List;
 import java.util.ArrayList;
-import java.util.Objects;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,7 +43,7 @@ public final class RowCache {
 
   /** Adds a kind of row that is written once and seldom read. */
   public ColdRows coldRows(Table table) {
-    coldRows.add(new ColdRows(store, table, bytes -> dirty.bytes += bytes));
+    coldRows.add(new ColdRows(store, table));
     return coldRows.getLast();
   }
 
@@ -55,11 +55,15 @@ public final class RowCache {
 
   /** Whether unwritten rows, which cannot be dropped, take too much of the budget. */
   public boolean needsWriteBack() {
-    return dirty.bytes > Math.min(capacityBytes / 4 * 3, MAX_UNWRITTEN_BYTES);
+    return unwrittenBytes() > Math.min(capacityBytes / 4 * 3, MAX_UNWRITTEN_BYTES);
   }
 
   public long unwrittenBytes() {
-    return dirty.bytes;
+    long bytes = dirty.bytes;
+    for (int i = 0; i < coldRows.size(); i++) {
+      bytes += coldRows.get(i).heapBytes();
+    }
+    return bytes;
   }
 
   /**
@@ -68,7 +72,8 @@ public final class RowCache {
    * neighbours that are not in the processor's cache.
    */
   public void trim() {
-    while (clean.bytes + dirty.bytes > capacityBytes && clean.next instanceof Slot<?> oldest) {
+    long roomBytes = capacityBytes - unwrittenBytes();
+    while (clean.bytes > roomBytes && clean.next instanceof Slot<?> oldest) {
       if (oldest.wasRead) {
         oldest.wasRead = false;
         oldest.moveTo(clean);
@@ -120,7 +125,7 @@ public final class RowCache {
     /** Returns the row for reading only, and leaves the cache as it is. */
     public @Nullable V peek(Key key) {
       Slot<V> slot = find(key);
- return slot == null ? load(key) : slot.row;
+      return slot == null ? load(key) : slot.row;
     }
 
     /** Sets the row, or records that it was changed in place. */
@@ -186,18 +191,18 @@ public final class RowCache {
   }
 
   /** A member of a doubly linked ring. */
-  private static class Link {
+  static class Link {
     Link previous = this;
     Link next = this;
   }
 
   /** The anchor of a ring of slots, and their total weight. */
-  private static final class Chain extends Link {
+  static final class Chain extends Link {
     long bytes;
   }
 
   /** A cached row, or its absence. */
- static final class Slot<V> extends Link {
+  static final class Slot<V> extends Link {
     final Rows<V> rows;
     final Key key;
     @Nullable V row;
@@ -208,7 +213,7 @@ public final class RowCache {
     boolean stored;
 
     boolean wasRead;
- boolean isDropped;
+    boolean isDropped;
 
     /** Whether to drop it as soon as it has been written. */
     boolean isCold;

@@ -3,8 +3,13 @@ package io.viewq.dispatch.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
 import io.viewq.group.Invariant;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,10 +18,18 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RowReader {
   private final byte[] bytes;
+  private final int end;
   private int offset;
 
   public RowReader(byte[] bytes) {
+    this(bytes, 0, bytes.length);
+  }
+
+  /** Reads the part of the array from one offset up to another. */
+  public RowReader(byte[] bytes, int from, int to) {
     this.bytes = bytes;
+    this.offset = from;
+    this.end = to;
   }
 
   public long unsigned() {
@@ -45,7 +58,7 @@ public final class RowReader {
   }
 
   public int remaining() {
-    return bytes.length - offset;
+    return end - offset;
   }
 
   /** Returns a field that must be there. */
@@ -75,7 +88,10 @@ public final class RowReader {
 
   public @Nullable String optionalText() {
     int length = unsignedInt() - 1;
-    return length < 0 ? null : new String(bytes, advance(length), length, UTF_8);
+    if (length <= 0) {
+      return length < 0 ? null : "";
+    }
+    return new String(bytes, advance(length), length, UTF_8);
   }
 
   public ByteString bytes() {
@@ -87,17 +103,36 @@ public final class RowReader {
     return length < 0 ? null : ByteString.copyFrom(bytes, advance(length), length);
   }
 
+  /** Reads a number, and then that many elements. */
+  public <T> List<T> list(Function<RowReader, T> element) {
+    int size = upTo(remaining());
+    List<T> elements = new ArrayList<>(size);
+    while (elements.size() < size) {
+      elements.add(element.apply(this));
+    }
+    return elements;
+  }
+
+  /** Reads a message that was written as {@link #bytes}. */
+  public <T> T message(Parser<T> parser) {
+    try {
+      return parser.parseFrom(bytes());
+    } catch (InvalidProtocolBufferException e) {
+      throw malformed(e.toString());
+    }
+  }
+
   public void raw(byte[] target, int targetOffset, int length) {
     System.arraycopy(bytes, advance(length), target, targetOffset, length);
   }
 
   /** Returns all that has not been read. */
   public byte[] rest() {
-    return Arrays.copyOfRange(bytes, advance(bytes.length - offset), bytes.length);
+    return Arrays.copyOfRange(bytes, advance(remaining()), end);
   }
 
   public boolean hasMore() {
-    return offset < bytes.length;
+    return offset < end;
   }
 
   private int advance(int length) {
@@ -109,7 +144,7 @@ public final class RowReader {
     return start;
   }
 
-  private static Invariant.Violation malformed(String problem) {
+  public static Invariant.Violation malformed(String problem) {
     return new Invariant.Violation("a stored row is malformed: " + problem);
   }
 }

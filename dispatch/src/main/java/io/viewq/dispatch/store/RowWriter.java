@@ -13,7 +13,7 @@ public final class RowWriter {
   private static final int FIRST_BYTES = 128;
 
   /** A writer that is kept for reuse lets go of a larger array than this. */
-  private static final int KEPT_BYTES = 32 << 10;
+  private static final int KEPT_BYTES = 64 << 10;
 
   private byte[] bytes = new byte[FIRST_BYTES];
   private int size;
@@ -55,6 +55,13 @@ public final class RowWriter {
     if (value == null) {
       return unsigned(0);
     }
+    int start = size;
+    unsigned(value.length() + 1L).reserve(value.length());
+    if (Ascii.copy(value, bytes, size)) {
+      size += value.length();
+      return this;
+    }
+    size = start;
     byte[] utf8 = value.getBytes(UTF_8);
     return unsigned(utf8.length + 1L).raw(utf8, 0, utf8.length);
   }
@@ -81,6 +88,18 @@ public final class RowWriter {
     return this;
   }
 
+  /** Moves all that another writer has here, without its length, and leaves that one empty. */
+  public RowWriter take(RowWriter other) {
+    raw(other.bytes, 0, other.size);
+    other.clear();
+    return this;
+  }
+
+  /** Returns the writer's own array, whose first {@link #size} bytes are the row so far. */
+  public byte[] array() {
+    return bytes;
+  }
+
   public int size() {
     return size;
   }
@@ -88,11 +107,15 @@ public final class RowWriter {
   /** Returns the row and leaves the writer empty, ready for the next. */
   public byte[] finish() {
     byte[] row = Arrays.copyOf(bytes, size);
+    clear();
+    return row;
+  }
+
+  public void clear() {
     size = 0;
     if (bytes.length > KEPT_BYTES) {
       bytes = new byte[FIRST_BYTES];
     }
-    return row;
   }
 
   private void reserve(int more) {

@@ -1,16 +1,13 @@
 package io.viewq.dispatch.tasks;
 
+import io.viewq.dispatch.store.Key;
 import io.viewq.group.Invariant;
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Changed;
-import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.ClaimTask;
-import io.viewq.protocol.wire.Complete;
 import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.Configured;
-import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.Extend;
-import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.QueueSettings;
 import io.viewq.protocol.wire.Release;
 import io.viewq.protocol.wire.Reply;
@@ -25,12 +22,19 @@ import org.jspecify.annotations.Nullable;
 
 /** One worker's write, with the rules of each verb. Every check comes before the first change. */
 record Command(Tables tables, Lifecycle lifecycle, String zone, String worker, long nowMillis) {
-  Result apply(Write write) throws Refusal {
+  Result apply(Instruction instruction) throws Refusal {
+    return switch (instruction) {
+      case Instruction.Add add -> enqueue(add);
+      case Instruction.Take take -> claim(take);
+      case Instruction.Finish finish -> complete(finish);
+      case Instruction.Other(Write write) -> apply(write);
+    };
+  }
+
+  private Result apply(Write write) throws Refusal {
     return switch (write.getCommandCase()) {
-      case ENQUEUE -> enqueue(write.getEnqueue());
-      case CLAIM -> claim(write.getClaim());
       case CLAIM_TASK -> claimTask(write.getClaimTask());
-      case COMPLETE -> complete(write.getComplete());
+
       case REQUEUE -> changed(requeue(write.getRequeue()));
       case EXTEND -> changed(extend(write.getExtend()));
       case CANCEL -> changed(cancel(write.getCancel()));
@@ -39,43 +43,52 @@ record Command(Tables tables, Lifecycle lifecycle, String zone, String worker, l
       case CONFIGURE ->
           new Result.Other(
               Reply.newBuilder().setConfigured(configure(write.getConfigure())).build());
-      case COMMAND_NOT_SET -> throw new Invariant.Violation("a write has no command");
+      case ENQUEUE, CLAIM, COMPLETE, COMMAND_NOT_SET ->
+          throw new Invariant.Violation("an instruction has the wrong command");
     };
   }
 
-  private Result enqueue(Enqueue enqueue) {
-    List<Result.Added.Entry> added = new ArrayList<>(enqueue.getTasksCount());
-    for (NewTask given : enqueue.getTasksList()) {
-      String id = given.hasId() ? given.getId() : TaskIds.madeUp(tables, zone, nowMillis);
-      boolean isNew = !given.hasId() || !tables.isTaken(zone, id, nowMillis);
+  private Result enqueue(Instruction.Add enqueue) {
+    List<Result.Added.Entry> added = new ArrayList<>(enqueue.tasks().size());
+    TaskQueue queue = null;
+    for (Instruction.Add.Entry given : enqueue.tasks()) {
+      String id = given.id() != null ? given.id() : TaskIds.madeUp(tables, zone, nowMillis);
+      Key key = Keys.task(zone, id);
+      boolean isNew =
+          given.id() == null
+              || tables.births().isNoneSince(enqueue.freeAtTicket(), key)
+              || !tables.isTaken(key, nowMillis);
       if (isNew) {
-        create(new Task(zone, id, enqueue.getQueue()), given);
+        queue = queue != null ? queue : tables.queues().findOrCreate(zone, enqueue.queue());
+        create(new Task(key, queue), given);
       }
       added.add(new Result.Added.Entry(id, isNew));
     }
     return new Result.Added(added);
   }
 
-  private void create(Task task, NewTask given) {
-    TaskIds.noteSupplied(tables.ledger(), given.getId());
-    task.priority = given.getPriority();
-    task.lock = given.hasLock() ? given.getLock() : null;
-    task.replyTo = given.hasReplyTo() ? given.getReplyTo() : null;
-    lifecycle.create(task, given.getPayload(), given.getDelayMs(), nowMillis);
+  private void create(Task task, Instruction.Add.Entry given) {
+    if (given.id() != null) {
+      TaskIds.noteSupplied(tables.ledger(), given.id());
+    }
+    task.priority = given.priority();
+    task.lock = given.lock();
+    task.replyTo = given.replyTo();
+    lifecycle.create(task, given.payload(), given.delayMillis(), nowMillis);
   }
 
-  private Result.Claimed claim(Claim claim) {
-    List<Grant> granted = new ArrayList<>();
-    ReplyRoom room = new ReplyRoom(claim.hasMax() ? claim.getMax() : 1);
-    for (int i = 0; i < claim.getQueuesCount() && !room.isFull(); i++) {
-      TaskQueue queue = tables.queues().find(zone, claim.getQueues(i));
+  private Result.Claimed claim(Instruction.Take claim) {
+    List<Grant> granted = new ArrayList<>(1);
+    ReplyRoom room = new ReplyRoom(claim.max());
+    boolean hasLease = claim.leaseMillis() != Instruction.QUEUES_LEASE;
+    for (int i = 0; i < claim.queues().size() && !room.isFull(); i++) {
+      TaskQueue queue = tables.queues().find(zone, claim.queues().get(i));
       while (queue != null && !room.isFull()) {
         Task task = firstClaimable(queue);
         if (task == null) {
           break;
         }
-        Grant taken =
-            take(task, claim.hasLeaseMs() ? claim.getLeaseMs() : queue.settings.getLeaseMs());
+        Grant taken = take(task, hasLease ? claim.leaseMillis() : queue.settings.getLeaseMs());
         granted.add(taken);
         room.add(taken.payload());
       }
@@ -111,10 +124,9 @@ record Command(Tables tables, Lifecycle lifecycle, String zone, String worker, l
     return tables.live().asGrant(task, nowMillis);
   }
 
-  private Result complete(Complete complete) throws Refusal {
-    Task task = heldWith(complete.getTask(), complete.getToken());
-    lifecycle.complete(task, complete.hasResult() ? complete.getResult() : null, nowMillis);
-    return new Result.Finished(complete.hasNext() ? claim(complete.getNext()) : null);
+  private Result complete(Instruction.Finish complete) throws Refusal {
+    lifecycle.complete(heldWith(complete.task(), complete.token()), complete.result(), nowMillis);
+    return new Result.Finished(complete.next() == null ? null : claim(complete.next()));
   }
 
   private Changed.Builder requeue(Requeue requeue) throws Refusal {
@@ -161,7 +173,8 @@ record Command(Tables tables, Lifecycle lifecycle, String zone, String worker, l
     lifecycle.update(
         task,
         update.hasQueue() ? update.getQueue() : task.queue,
-        update.hasPriority() ? update.getPriority() : task.priority, nowMillis);
+        update.hasPriority() ? update.getPriority() : task.priority,
+        nowMillis);
     return stateOf(task);
   }
 

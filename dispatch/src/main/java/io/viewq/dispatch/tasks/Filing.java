@@ -1,7 +1,7 @@
 package io.viewq.dispatch.tasks;
 
-import io.viewq.group.Invariant;
 import io.viewq.dispatch.store.Key;
+import io.viewq.group.Invariant;
 import io.viewq.protocol.wire.TaskState;
 import java.util.function.BiConsumer;
 
@@ -55,7 +55,7 @@ final class Filing {
     task.holder = worker;
     task.ticket = tables.ledger().nextTicket();
     if (task.lock != null) {
-      tables.locks().named(task.zone, task.lock).take(worker, task.id);
+      tables.locks().named(task.zone, task.lock).take(worker, task.id());
     }
   }
 
@@ -92,7 +92,7 @@ final class Filing {
       case CLAIMED -> visit.accept(leases, Rank.of(task.dueMillis, task.ticket));
       case OVERDUE -> visit.accept(Keys.allOverdue(), ZoneOrder.rank(task.zone, task.ticket));
       case DEAD -> visit.accept(Keys.allDead(), ZoneOrder.rank(task.zone, task.ticket));
-      default -> throw new Invariant.Violation("a " + task.state + " task has no such place");
+      default -> throw new Invariant.Violation("a ready or finished task has no such place");
     }
   }
 

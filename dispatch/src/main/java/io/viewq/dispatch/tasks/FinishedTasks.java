@@ -1,10 +1,9 @@
 package io.viewq.dispatch.tasks;
 
-import io.viewq.dispatch.store.ColdRows;
-
 import com.google.protobuf.ByteString;
 import io.viewq.dispatch.store.Changes;
-import io.viewq.dispatch.store.EncodedRows;
+import io.viewq.dispatch.store.ColdRows;
+import io.viewq.dispatch.store.Key;
 import io.viewq.dispatch.store.RowCache;
 import io.viewq.dispatch.store.RowReader;
 import io.viewq.dispatch.store.RowWriter;
@@ -24,7 +23,7 @@ final class FinishedTasks {
   private static final int GENERATIONS_PER_WINDOW = 2;
 
   private final ColdRows rows;
- private final RowWriter out = new RowWriter();
+  private final RowWriter out = new RowWriter();
   private final Ledger ledger;
   private final long generationMillis;
   private boolean dropUnwritten;
@@ -43,23 +42,23 @@ final class FinishedTasks {
     }
     ledger.newestGeneration = generation;
     out.unsigned(Deadlines.after(nowMillis, ledger.keepFinishedMillis));
-    rows.put(Keys.finished(generation, task.zone, task.id), encode(task, result, out));
+    rows.put(Keys.finished(generation, task.key), encode(task, result, out));
   }
 
-  @Nullable TaskInfo find(String zone, String id, long nowMillis) {
+  @Nullable TaskInfo find(Key task, long nowMillis) {
     long oldest = Math.max(ledger.oldestGeneration, oldestNeeded(nowMillis));
     for (long generation = ledger.newestGeneration; generation >= oldest; generation--) {
-      byte[] row = rows.get(Keys.finished(generation, zone, id));
+      byte[] row = rows.get(Keys.finished(generation, task));
       if (row != null) {
         RowReader in = new RowReader(row);
-        return nowMillis < in.unsigned() ? decode(zone, id, in) : null;
+        return nowMillis < in.unsigned() ? decode(task, in) : null;
       }
     }
     return null;
   }
 
   TaskInfo require(String zone, String id, long nowMillis) throws Refusal {
-    TaskInfo info = find(zone, id, nowMillis);
+    TaskInfo info = find(Keys.task(zone, id), nowMillis);
     if (info == null) {
       throw Refusal.notFound();
     }
@@ -98,7 +97,7 @@ final class FinishedTasks {
     return Math.floorDiv(nowMillis - ledger.keepFinishedMillis, generationMillis);
   }
 
-  private static byte[] encode(Task task, @Nullable ByteString result, RowWriter out) {
+  private static RowWriter encode(Task task, @Nullable ByteString result, RowWriter out) {
     return out.text(task.queue)
         .unsigned(task.state.getNumber())
         .signed(task.priority)
@@ -106,19 +105,18 @@ final class FinishedTasks {
         .flag(task.cancelRequested)
         .optionalText(task.lock)
         .optionalText(task.reason)
-        .optionalBytes(result)
-        .finish();
+        .optionalBytes(result);
   }
 
-  private static TaskInfo decode(String zone, String id, RowReader in) {
-    Task task = new Task(zone, id, in.text());
+  private static TaskInfo decode(Key key, RowReader in) {
+    Task task = new Task(key, in.text());
     task.state = RowReader.present(TaskState.forNumber(in.unsignedInt()));
     task.priority = in.signed();
     task.attempt = in.unsignedInt();
     task.cancelRequested = in.flag();
     task.lock = in.optionalText();
     task.reason = in.optionalText();
-    TaskInfo.Builder info = task.describe().setId(id);
+    TaskInfo.Builder info = task.describe();
     ByteString result = in.optionalBytes();
     return (result == null ? info : info.setResult(result)).build();
   }

@@ -23,7 +23,10 @@ final class IndexPage {
   private long[] ranks;
 
   private @Nullable Key[] targets;
-  /** Where slot 0 is in the arrays, so that a queue's first entry leaves without moving the rest. */
+
+  /**
+   * Where slot 0 is in the arrays, so that a queue's first entry leaves without moving the rest.
+   */
   private int start;
 
   private int size;
@@ -73,8 +76,8 @@ final class IndexPage {
   void remove(int slot) {
     keyBytes -= target(slot).length();
     move(start, start + 1, slot);
- targets[start++] = null;
- size--;
+    targets[start++] = null;
+    size--;
   }
 
   /** Returns a leaf's first slot at or above the rank, or the slot of a branch's child for it. */
@@ -87,7 +90,8 @@ final class IndexPage {
     } else if (rank(low).compareTo(rank) >= 0) {
       high = low + 1;
     }
-    while (low < high) { int middle = (low + high) >>> 1;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
       int order = rank(middle).compareTo(rank);
       if (order == 0) {
         return middle;
@@ -112,7 +116,7 @@ final class IndexPage {
       upper.insert(upper.size, get(slot));
     }
     size = kept;
- reallocate(kept);
+    reallocate(kept);
     keyBytes -= upper.keyBytes;
     return upper;
   }

@@ -112,7 +112,8 @@ final class Indexes {
       }
       page.insert(++slot, newChild);
     }
-    IndexEntry upperHalf = page.size() > PAGE_ENTRIES ? allocate(page.split(slot == PAGE_ENTRIES)) : null;
+    IndexEntry upperHalf =
+        page.size() > PAGE_ENTRIES ? allocate(page.split(slot == PAGE_ENTRIES)) : null;
     pages.put(key, page);
     return upperHalf;
   }

@@ -10,31 +10,42 @@ final class Keys {
   private Keys() {}
 
   /** The index of delayed tasks, by when they become ready. */
-  static Key delays() { return Key.tagged(0x02).build(); }
+  static Key delays() {
+    return Key.tagged(0x02).build();
+  }
 
   /** The index of claimed tasks, by when their leases end. */
-  static Key leases() { return Key.tagged(0x03).build(); }
+  static Key leases() {
+    return Key.tagged(0x03).build();
+  }
 
   /** The index of all zones' queues, in {@link ZoneOrder} and then by number. */
-  static Key allQueues() { return Key.tagged(0x04).build(); }
+  static Key allQueues() {
+    return Key.tagged(0x04).build();
+  }
 
   /** The index of all zones' overdue tasks, in {@link ZoneOrder} and then by ticket. */
-  static Key allOverdue() { return Key.tagged(0x05).build(); }
+  static Key allOverdue() {
+    return Key.tagged(0x05).build();
+  }
 
   /** The same, for dead tasks. */
-  static Key allDead() { return Key.tagged(0x06).build(); }
+  static Key allDead() {
+    return Key.tagged(0x06).build();
+  }
 
   static Key task(String zone, String id) {
-    return Key.tagged(0x10).text(zone).text(id).build();
+    return Key.of(0x10, zone, id);
   }
 
   /** A payload that is too large to be rewritten with its task. */
   static Key payload(String zone, String id) {
-    return Key.tagged(0x11).text(zone).text(id).build();
+    return Key.of(0x11, zone, id);
   }
 
-  static Key finished(long generation, String zone, String id) {
-    return inGeneration(generation).text(zone).text(id).build();
+  /** Takes the key that the task had while it was unfinished. */
+  static Key finished(long generation, Key task) {
+    return inGeneration(generation).fieldsOf(task).build();
   }
 
   /** Sorts before the generation's finished tasks and after all earlier ones. */
@@ -47,7 +58,7 @@ final class Keys {
   }
 
   static Key queue(String zone, String name) {
-    return Key.tagged(0x20).text(zone).text(name).build();
+    return Key.of(0x20, zone, name);
   }
 
   /** The index of a zone's queues, by number. */
@@ -72,21 +83,21 @@ final class Keys {
 
   /** The index of a worker's tasks, by token. */
   static Key heldBy(String zone, String worker) {
-    return Key.tagged(0x30).text(zone).text(worker).build();
+    return Key.of(0x30, zone, worker);
   }
 
   static Key lockHolder(String zone, String lock) {
-    return Key.tagged(0x40).text(zone).text(lock).build();
+    return Key.of(0x40, zone, lock);
   }
 
   /** The index of a lock's ready tasks, by queue number and then in claim order. */
   static Key lanes(String zone, String lock) {
-    return Key.tagged(0x41).text(zone).text(lock).build();
+    return Key.of(0x41, zone, lock);
   }
 
   /** The index of the queues that offer none of a held lock's tasks, by number. */
   static Key parkedLanes(String zone, String lock) {
-    return Key.tagged(0x42).text(zone).text(lock).build();
+    return Key.of(0x42, zone, lock);
   }
 
   /** An index page other than a root. */

@@ -43,6 +43,10 @@ final class Ledger {
     return ++lastTicket;
   }
 
+  long lastTicket() {
+    return lastTicket;
+  }
+
   void skipTicketsTo(long ticket) {
     lastTicket = Math.max(lastTicket, ticket);
   }

@@ -1,6 +1,7 @@
 package io.viewq.dispatch.tasks;
 
 import com.google.protobuf.ByteString;
+import io.viewq.dispatch.store.Key;
 import io.viewq.protocol.wire.TaskState;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +16,7 @@ final class Lifecycle {
   }
 
   void create(Task task, ByteString payload, long delayMillis, long nowMillis) {
-    task.join(tables.queues().findOrCreate(task.zone, task.queue));
+    tables.births().note(task.key);
     tables.live().create(task, payload);
     enterQueue(task, delayMillis, nowMillis);
   }
@@ -24,7 +25,7 @@ final class Lifecycle {
     filing.unfile(task);
     filing.hold(task, worker);
     task.attempt++;
- enter(task, TaskState.CLAIMED, Deadlines.after(nowMillis, leaseMillis), nowMillis);
+    enter(task, TaskState.CLAIMED, Deadlines.after(nowMillis, leaseMillis), nowMillis);
   }
 
   void extend(Task task, long leaseMillis, long nowMillis) {
@@ -114,7 +115,8 @@ final class Lifecycle {
   /** Enqueues the reply, if one was asked for. The task must still have its holder, if any. */
   private void report(Task task, TaskState outcome, @Nullable ByteString result, long nowMillis) {
     if (task.replyTo != null) {
-      Task reply = new Task(task.zone, TaskIds.forReply(tables.ledger()), task.replyTo);
+      Key key = Keys.task(task.zone, TaskIds.forReply(tables.ledger()));
+      Task reply = new Task(key, tables.queues().findOrCreate(task.zone, task.replyTo));
       create(reply, Outcomes.payload(task, outcome, result), 0, nowMillis);
     }
   }

@@ -26,6 +26,11 @@ final class LiveTasks {
     return tasks.get(Keys.task(zone, id));
   }
 
+  /** Leaves the cache as it is. */
+  boolean has(Key task) {
+    return tasks.peek(task) != null;
+  }
+
   Task get(IndexEntry entry) {
     return Linked.row(tasks.get(entry.target()), entry.target());
   }
@@ -39,7 +44,7 @@ final class LiveTasks {
     if (payload.size() <= INLINE_PAYLOAD_BYTES) {
       task.inlinePayload = payload;
     } else {
-      payloads.create(Keys.payload(task.zone, task.id), payload);
+      payloads.create(Keys.payload(task.zone, task.id()), payload);
     }
     tasks.create(task.key, task);
   }
@@ -51,7 +56,7 @@ final class LiveTasks {
   void delete(Task task) {
     tasks.discard(task.key);
     if (task.inlinePayload == null) {
-      payloads.discard(Keys.payload(task.zone, task.id));
+      payloads.discard(Keys.payload(task.zone, task.id()));
     }
   }
 
@@ -59,14 +64,14 @@ final class LiveTasks {
     if (task.inlinePayload != null) {
       return task.inlinePayload;
     }
-    Key key = Keys.payload(task.zone, task.id);
+    Key key = Keys.payload(task.zone, task.id());
     return Linked.row(payloads.peek(key), key);
   }
 
   /** Returns a held task as its holder sees it. */
   Grant asGrant(Task task, long nowMillis) {
     return new Grant(
-        task.id,
+        task.id(),
         task.queue,
         payload(task),
         task.priority,

@@ -18,7 +18,7 @@ final class Outcomes {
     ByteString.Output text = ByteString.newOutput();
     try (JsonGenerator json = JSON.createGenerator(ObjectWriteContext.empty(), text)) {
       json.writeStartObject();
-      json.writeStringProperty("task", task.id);
+      json.writeStringProperty("task", task.id());
       json.writeStringProperty("state", nameOf(outcome));
       if (task.holder != null) {
         json.writeStringProperty("worker", task.holder);

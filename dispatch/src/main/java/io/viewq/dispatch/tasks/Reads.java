@@ -68,7 +68,7 @@ final class Reads {
   }
 
   private TaskInfo describe(Task task) {
-    return task.describe().setId(task.id).setPayload(tables.live().payload(task)).build();
+    return task.describe().setPayload(tables.live().payload(task)).build();
   }
 
   private LockInfo.Builder lock(String zone, String name, long nowMillis) throws Refusal {

@@ -47,7 +47,7 @@ final class Searches {
       page.addQueues(tables.queues().peek(entry).describe().toBuilder().setZone(zone));
     } else {
       Task task = tables.live().peek(entry);
-      page.addTasks(task.describe().setId(task.id).setZone(zone));
+      page.addTasks(task.describe().setZone(zone));
     }
   }
 

@@ -1,15 +1,11 @@
 package io.viewq.dispatch.tasks;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.UnsafeByteOperations;
 import io.viewq.dispatch.store.RowReader;
 import io.viewq.dispatch.store.RowWriter;
 import io.viewq.group.Invariant;
 import io.viewq.protocol.wire.Reply;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
 
 /** The form in which a result is kept for retries: its position, its kind, and its fields. */
 public final class StoredResult {
@@ -20,9 +16,9 @@ public final class StoredResult {
 
   private StoredResult() {}
 
-  /** Uses an empty writer, and leaves it empty. */
- public static ByteString encode(Result result, long position, RowWriter out) {
- out.unsigned(position);
+  /** Appends the result to the writer, and returns that. */
+  public static RowWriter encode(Result result, long position, RowWriter out) {
+    out.unsigned(position);
     switch (result) {
       case Result.Added(List<Result.Added.Entry> tasks) -> {
         out.unsigned(ADDED).unsigned(tasks.size());
@@ -37,7 +33,7 @@ public final class StoredResult {
       }
       case Result.Other(Reply message) -> out.unsigned(OTHER).bytes(message.toByteString());
     }
-    return UnsafeByteOperations.unsafeWrap(out.finish()); // Nothing else has the array.
+    return out;
   }
 
   /** Returns the reply that the operation got. */
@@ -47,10 +43,10 @@ public final class StoredResult {
     Result result =
         switch (in.unsignedInt()) {
           case ADDED ->
-              new Result.Added(list(in, () -> new Result.Added.Entry(in.text(), in.flag())));
+              new Result.Added(in.list(_ -> new Result.Added.Entry(in.text(), in.flag())));
           case CLAIMED -> readClaimed(in);
           case FINISHED -> new Result.Finished(in.flag() ? readClaimed(in) : null);
-          case OTHER -> new Result.Other(parse(in.bytes()));
+          case OTHER -> new Result.Other(in.message(Reply.parser()));
           default -> throw new Invariant.Violation("a remembered result is of an unknown kind");
         };
     return asReply(result, position);
@@ -67,22 +63,6 @@ public final class StoredResult {
   }
 
   private static Result.Claimed readClaimed(RowReader in) {
-    return new Result.Claimed(list(in, () -> Grant.read(in)));
-  }
-
-  private static <T> List<T> list(RowReader in, Supplier<T> element) {
-    List<T> elements = new ArrayList<>();
-    for (int left = in.unsignedInt(); left > 0; left--) {
-      elements.add(element.get());
-    }
-    return elements;
-  }
-
-  private static Reply parse(ByteString message) {
-    try {
-      return Reply.parseFrom(message);
-    } catch (InvalidProtocolBufferException e) {
-      throw new Invariant.Violation("a remembered result is malformed: " + e);
-    }
+    return new Result.Claimed(in.list(Grant::read));
   }
 }

@@ -1,10 +1,12 @@
 package io.viewq.dispatch.tasks;
 
+import io.viewq.dispatch.store.Key;
 import io.viewq.dispatch.store.RowCache;
 
 /** All of the board's state, by kind of row. */
 record Tables(
     Ledger ledger,
+    Births births,
     Indexes indexes,
     LiveTasks live,
     FinishedTasks finished,
@@ -18,6 +20,7 @@ record Tables(
     Offers offers = new Offers(indexes, queues, listener);
     return new Tables(
         ledger,
+        new Births(ledger),
         indexes,
         new LiveTasks(cache),
         new FinishedTasks(cache, ledger),
@@ -26,8 +29,8 @@ record Tables(
         new Locks(cache, indexes, queues, offers));
   }
 
-  /** Whether the id is that of a live task, or of a finished one that is still remembered. */
-  boolean isTaken(String zone, String id, long nowMillis) {
-    return live.find(zone, id) != null || finished.find(zone, id, nowMillis) != null;
+  /** Whether the key is that of a live task, or of a finished one that is still remembered. */
+  boolean isTaken(Key task, long nowMillis) {
+    return live.has(task) || finished.find(task, nowMillis) != null;
   }
 }

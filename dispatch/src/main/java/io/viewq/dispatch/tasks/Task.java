@@ -14,7 +14,6 @@ final class Task {
   static final RowCodec<Task> CODEC = new Codec();
 
   final Key key;
-  final String id;
 
   String zone;
   String queue;
@@ -38,16 +37,28 @@ final class Task {
   @Nullable ByteString inlinePayload;
 
   /** Not stored, and null once the claim is in the indexes. */
- FreshClaims.@Nullable Entry freshClaim;
+  FreshClaims.@Nullable Entry freshClaim;
 
-/** The key of the queue that it is filed under, unless that has not been needed yet. */
+  /** The key of the queue that it is filed under, unless that has not been needed yet. */
   private @Nullable Key queueKey;
 
-  Task(String zone, String id, String queue) {
-    this.key = Keys.task(zone, id);
-    this.zone = zone;
-    this.id = id;
+  /** Makes a new task in that queue. */
+  Task(Key key, TaskQueue home) {
+    this.key = key;
+    this.zone = home.zone;
+    this.queue = home.name;
+    this.queueKey = home.key;
+  }
+
+  /** Begins a task that is read from the store. */
+  Task(Key key, String queue) {
+    this.key = key;
+    this.zone = key.fields().text();
     this.queue = queue;
+  }
+
+  String id() {
+    return key.fields().skipText().text();
   }
 
   Key queueKey() {
@@ -72,10 +83,11 @@ final class Task {
     return isHeld() && ticket == token;
   }
 
-  /** Returns what users see of the task, but for its id and payload. */
+  /** Returns what users see of the task, but for its payload. */
   TaskInfo.Builder describe() {
     TaskInfo.Builder info =
         TaskInfo.newBuilder()
+            .setId(id())
             .setQueue(queue)
             .setState(state)
             .setPriority(priority)
@@ -112,8 +124,7 @@ final class Task {
 
     @Override
     public Task read(Key key, RowReader in) {
-      Key.Reader names = key.fields();
-      Task task = new Task(names.text(), names.text(), in.text());
+      Task task = new Task(key, in.text());
       task.state = RowReader.present(TaskState.forNumber(in.unsignedInt()));
       task.priority = in.signed();
       task.attempt = in.unsignedInt();
@@ -132,8 +143,8 @@ final class Task {
     public int heapBytes(Task task) {
       int options = heapBytes(task.lock) + heapBytes(task.replyTo) + heapBytes(task.reason);
       int payload = task.inlinePayload == null ? 0 : task.inlinePayload.size();
-      // The key's length stands for the id's. The other names are mostly shared.
-      return 224 + task.key.length() + options + payload;
+      // The other names are mostly shared.
+      return 200 + options + payload;
     }
 
     private static int heapBytes(@Nullable String text) {

@@ -4,10 +4,11 @@ import io.viewq.dispatch.store.Changes;
 import io.viewq.dispatch.store.RowCache;
 import io.viewq.dispatch.store.Store;
 import io.viewq.protocol.Limits;
+import io.viewq.protocol.wire.Enqueue;
+import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.WorkerInfo;
-import io.viewq.protocol.wire.Write;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +30,7 @@ public final class TaskBoard {
   private final RowCache cache;
   private final Tables tables;
   private final FreshClaims freshClaims;
- private final Lifecycle lifecycle;
+  private final Lifecycle lifecycle;
   private final Reads reads;
   private final Timers timers;
 
@@ -39,8 +40,8 @@ public final class TaskBoard {
     cache = new RowCache(store, cacheBytes);
     tables = Tables.in(cache, ledger, listener);
     Filing filing = new Filing(tables);
- freshClaims = filing.freshClaims;
- lifecycle = new Lifecycle(tables, filing);
+    freshClaims = filing.freshClaims;
+    lifecycle = new Lifecycle(tables, filing);
     reads = new Reads(tables);
     timers = new Timers(tables, filing, lifecycle);
   }
@@ -49,20 +50,35 @@ public final class TaskBoard {
    * Applies a valid command and returns its result or refusal. A claim that finds nothing changes
    * no task, and leaves {@link #claimable} at 0 for its queues.
    */
-  public Result apply(String zone, String worker, Write write, long position, long nowMillis) {
+  public Result apply(String zone, String worker, Instruction instruction, long nowMillis) {
     cache.trim();
     try {
-      return new Command(tables, lifecycle, zone, worker, nowMillis).apply(write);
+      return new Command(tables, lifecycle, zone, worker, nowMillis).apply(instruction);
     } catch (Refusal refusal) {
       return new Result.Other(refusal.reply().build());
     }
   }
 
+  /**
+   * Looks up the ids of an enqueue that this replica is about to send, to spare the others that.
+   * Returns the last ticket if all are free now, and otherwise 0.
+   */
+  public long checkIds(String zone, Enqueue enqueue, long nowMillis) {
+    for (int i = 0; i < enqueue.getTasksCount(); i++) {
+      NewTask task = enqueue.getTasks(i);
+      if (task.hasId() && tables.isTaken(Keys.task(zone, task.getId()), nowMillis)) {
+        return 0;
+      }
+    }
+    return tables.ledger().lastTicket();
+  }
+
   /** Answers a valid read, without {@code position}. */
   public Reply.Builder read(Request request, long nowMillis) {
     cache.trim();
- freshClaims.settle();
- try { return reads.answer(request, nowMillis);
+    freshClaims.settle();
+    try {
+      return reads.answer(request, nowMillis);
     } catch (Refusal refusal) {
       return refusal.reply();
     }
@@ -72,7 +88,7 @@ public final class TaskBoard {
   public WorkerInfo worker(String zone, String worker, long nowMillis) {
     cache.trim();
     freshClaims.settle();
- return reads.worker(zone, worker, nowMillis);
+    return reads.worker(zone, worker, nowMillis);
   }
 
   /** Whether the token is the task's current one. */
@@ -100,7 +116,7 @@ public final class TaskBoard {
   }
 
   /** Ends a bounded number of the delays and leases that are due, and drops old finished tasks. */
-  public void runTimers(long position, long nowMillis) {
+  public void runTimers(long nowMillis) {
     cache.trim();
     timers.run(nowMillis);
   }
@@ -113,6 +129,7 @@ public final class TaskBoard {
   /** Makes every later token, and every id that is made up, come from above that number. */
   public void skipTokensTo(long number) {
     tables.ledger().skipTicketsTo(number);
+    tables.births().forgetAll(); // What a sender saw may have been lost in a recovery.
   }
 
   /** Changes the bound on the heap for its cache. */
@@ -128,7 +145,7 @@ public final class TaskBoard {
   /** Hands over all unwritten changes. The store has them before the next call. */
   public void writeBack(Changes changes) {
     freshClaims.settle();
- cache.writeBack(changes);
+    cache.writeBack(changes);
     tables.finished().writeDrops(changes);
     tables.ledger().writeBack(changes);
   }

@@ -22,7 +22,7 @@ final class TaskIds {
     while (true) {
       long ticket = tables.ledger().nextTicket();
       String id = MADE_UP + zoneHash + '-' + Long.toString(ticket, Character.MAX_RADIX);
-      if (!tables.ledger().idImitated || !tables.isTaken(zone, id, nowMillis)) {
+      if (!tables.ledger().idImitated || !tables.isTaken(Keys.task(zone, id), nowMillis)) {
         return id;
       }
     }

@@ -14,17 +14,18 @@ final class Timers {
 
   private final Tables tables;
   private final Filing filing;
- private final Lifecycle lifecycle;
+  private final Lifecycle lifecycle;
 
   Timers(Tables tables, Filing filing, Lifecycle lifecycle) {
- this.filing = filing;
+    this.filing = filing;
     this.tables = tables;
     this.lifecycle = lifecycle;
   }
 
   long nextMillis() {
-    long firstLeaseMillis = Math.min(firstDueMillis(filing.leases), filing.freshClaims.firstDueMillis());
- long leaseMillis = Math.max(firstLeaseMillis, tables.ledger().leasesHeldUntilMillis);
+    long firstLeaseMillis =
+        Math.min(firstDueMillis(filing.leases), filing.freshClaims.firstDueMillis());
+    long leaseMillis = Math.max(firstLeaseMillis, tables.ledger().leasesHeldUntilMillis);
     return Math.min(
         Math.min(firstDueMillis(filing.delays), leaseMillis), tables.finished().nextDropMillis());
   }
@@ -33,7 +34,7 @@ final class Timers {
     endDue(filing.delays, nowMillis, task -> lifecycle.endDelay(task, nowMillis));
     if (nowMillis >= tables.ledger().leasesHeldUntilMillis) {
       filing.freshClaims.settle();
- endDue(filing.leases, nowMillis, task -> endLease(task, nowMillis));
+      endDue(filing.leases, nowMillis, task -> endLease(task, nowMillis));
     }
     tables.finished().dropExpired(nowMillis);
   }

@@ -176,7 +176,8 @@ class SessionTableModelTest {
       if (abort) {
         stored.table.abort(session, seq, nowMillis);
       } else {
-        stored.table.remember(session, seq, fingerprint, reply.toByteString(), nowMillis);
+        stored.table.remember(
+            session, seq, fingerprint, StoredTable.writerWith(reply.toByteString()), nowMillis);
       }
     }
     Verdict verdict =

@@ -108,15 +108,15 @@ class SessionTableTest {
   }
 
   @Test
-  void asksForAWriteBackBeforeResultsOutgrowTheCache() {
+  void asksForASpillBeforeResultsOutgrowTheCache() {
     Reply large = Reply.newBuilder().addRevoked("x".repeat((int) CACHE_BYTES)).build();
-    assertThat(stored.table.needsWriteBack()).isFalse();
+    assertThat(stored.table.needsSpill()).isFalse();
 
     stored.decide(session, 1, large);
-    assertThat(stored.table.needsWriteBack()).isTrue();
+    assertThat(stored.table.needsSpill()).isTrue();
 
     stored.writeBack();
-    assertThat(stored.table.needsWriteBack()).isFalse();
+    assertThat(stored.table.needsSpill()).isFalse();
   }
 
   @Test

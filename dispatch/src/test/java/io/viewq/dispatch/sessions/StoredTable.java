@@ -1,6 +1,8 @@
 package io.viewq.dispatch.sessions;
 
+import com.google.protobuf.ByteString;
 import io.viewq.dispatch.WatchedStore;
+import io.viewq.dispatch.store.RowWriter;
 import io.viewq.group.Checkpoint;
 import io.viewq.protocol.wire.OpenSession;
 import io.viewq.protocol.wire.Reply;
@@ -40,8 +42,12 @@ final class StoredTable {
         ((Verdict.Undecided) check(session, seq)).session(),
         seq,
         seq,
-        reply.toByteString(),
+        writerWith(reply.toByteString()),
         nowMillis);
+  }
+
+  static RowWriter writerWith(ByteString result) {
+    return new RowWriter().raw(result.toByteArray(), 0, result.size());
   }
 
   void writeBack() {

@@ -10,11 +10,8 @@ import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 
 class EncodingTest {
-  private static final List<String> ASCENDING_TEXTS =
-      List.of("", "\0", "\0\0", "\u0001", "a", "a\0", "ab", "a".repeat(99) + "z", "b", "é", "📦")
-          .stream()
-          .sorted()
-          .toList();
+  private static final List<String> TEXTS =
+      List.of("", "\0", "\0\0", "\u0001", "a", "a\0", "ab", "a".repeat(99) + "z", "b", "é", "📦");
 
   private static Set<Long> numbersAroundEveryPowerOfTwo() {
     TreeSet<Long> numbers = new TreeSet<>();
@@ -28,9 +25,9 @@ class EncodingTest {
   }
 
   @Test
-  void keysSortAsTheirFieldsAndGiveThemBack() {
-    List<Key> keys = new ArrayList<>();
-    for (String text : ASCENDING_TEXTS) {
+  void keysSortAsTheirNumbersAndGiveTheirFieldsBack() {
+    for (String text : TEXTS) {
+      List<Key> keys = new ArrayList<>();
       for (long number : numbersAroundEveryPowerOfTwo()) {
         Key key = Key.tagged(0x90).text(text).number(number).text(text).build();
         Key.Reader fields = Key.wrap(key.bytes().clone()).fields();
@@ -39,8 +36,8 @@ class EncodingTest {
         assertThat(fields.text()).isEqualTo(text);
         keys.add(key);
       }
+      assertThat(keys).isSorted().doesNotHaveDuplicates();
     }
-    assertThat(keys).isSorted().doesNotHaveDuplicates();
   }
 
   @Test

@@ -70,7 +70,7 @@ class RowCacheTest {
     for (int i = 0; i < 10; i++) {
       rows.create(key(i), "row " + i);
       cache.trim();
-      assertThat(cache.needsWriteBack()).isEqualTo(i >= 1);
+      assertThat(cache.needsWriteBack()).isEqualTo(i >= 2);
     }
     assertThat(rows.get(key(0))).isEqualTo("row 0");
     writeBack();

@@ -14,7 +14,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class IndexesTest {
-  
 
   /** Enough for three levels. */
   private static final int ENTRIES = 3 * Indexes.PAGE_ENTRIES * Indexes.PAGE_ENTRIES;
@@ -26,7 +25,7 @@ class IndexesTest {
   }
 
   private final Key index = Keys.delays();
- private final Random random = new Random(1);
+  private final Random random = new Random(1);
   private final CountingStore store = new CountingStore();
   private final RowCache cache = new RowCache(store, 200_000);
   private final Indexes indexes = new Indexes(cache, new Ledger(store, 0));

@@ -7,11 +7,15 @@ import io.viewq.dispatch.store.Table;
 import io.viewq.dispatch.tasks.ReferenceZone.Item;
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Claim;
+import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.ListQueues;
 import io.viewq.protocol.wire.Release;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.TaskState;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,6 +29,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 class ModelTest {
   private static final int STEPS = 1_500;
 
+  /** An enqueue as it was sent some steps ago, with what its sender saw of its ids then. */
+  private record InFlight(Enqueue.Builder command, byte[] sent) {}
+
+  private final Queue<InFlight> inFlight = new ArrayDeque<>();
   private Random random;
   private ReferenceZone reference;
   private RandomCommands commands;
@@ -63,8 +71,16 @@ class ModelTest {
     harried.announced.clear();
     if (commands.chance(20)) {
       passTime(random.nextInt(commands.oneOf(3, 50)));
+    } else if (!inFlight.isEmpty() && commands.chance(5)) {
+      InFlight enqueue = inFlight.remove();
+      apply(enqueue.command(), enqueue.sent());
     } else {
-      apply(commands.next());
+      MessageLite.Builder command = commands.next();
+      if (command instanceof Enqueue.Builder enqueue && commands.chance(20)) {
+        inFlight.add(new InFlight(enqueue, calm.send(enqueue)));
+      } else {
+        apply(command);
+      }
     }
     if (reference.next(queue).isPresent()) {
       assertThat(claimable(queue)).isPositive();
@@ -75,10 +91,14 @@ class ModelTest {
   }
 
   private void apply(MessageLite.Builder command) {
+    apply(command, calm.send(command));
+  }
+
+  private void apply(MessageLite.Builder command, byte[] sent) {
     calm.worker = harried.worker = commands.worker();
     Reply expected = reference.apply(calm.worker, command.build());
-    Reply.Builder actual = calm.apply(command).toBuilder();
-    assertThat(harried.apply(command)).isEqualTo(actual.build());
+    Reply.Builder actual = calm.apply(sent).toBuilder();
+    assertThat(harried.apply(sent)).isEqualTo(actual.build());
     if (actual.hasFailure()) {
       actual.setFailure(actual.getFailure().toBuilder().clearMessage());
     }
@@ -157,12 +177,19 @@ class ModelTest {
     assertThat(harried.board.nextTimerMillis()).isEqualTo(Long.MAX_VALUE);
   }
 
+  /** Index pages, and the ledger that numbers them, depend on when claims were settled. */
   private void assertSameRows() {
     calm.writeBack();
     harried.writeBack();
-    for (Table table : Table.values()) {
-      assertThat(harried.store.contents(table)).isEqualTo(calm.store.contents(table));
-    }
+    assertThat(harried.store.contents(Table.FINISHED))
+        .isEqualTo(calm.store.contents(Table.FINISHED));
+    assertThat(rowsButTheLedger(harried)).isEqualTo(rowsButTheLedger(calm));
+  }
+
+  private static List<String> rowsButTheLedger(TestBoard board) {
+    return board.store.contents(Table.ROWS).stream()
+        .filter(row -> !row.startsWith(Keys.LEDGER + "="))
+        .toList();
   }
 
   private long claimable(String queue) {

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.viewq.dispatch.store.Key;
 import io.viewq.dispatch.store.RowCodec;
 import io.viewq.dispatch.store.RowReader;
+import io.viewq.dispatch.store.RowWriter;
 import io.viewq.dispatch.store.Table;
 import io.viewq.group.Checkpoint;
 import io.viewq.protocol.wire.Reply;
@@ -34,7 +35,7 @@ class TaskRowsFuzzTest {
 
   @Test
   void finishedTasks() {
-    byte[] key = Keys.finished(0, board.zone, "d").bytes();
+    byte[] key = Keys.finished(0, Keys.task(board.zone, "d")).bytes();
     fuzz(
         board.store.get(Table.FINISHED, key),
         row -> {
@@ -53,7 +54,7 @@ class TaskRowsFuzzTest {
             new Result.Finished(new Result.Claimed(List.of(grant, grant))),
             new Result.Other(Reply.newBuilder().setPosition(300).setReplayed(true).build()));
     for (Result result : results) {
-      byte[] stored = StoredResult.encode(result, 9).toByteArray();
+      byte[] stored = StoredResult.encode(result, 9, new RowWriter()).finish();
       fuzz(stored, row -> StoredResult.decode(ByteString.copyFrom(row)));
     }
   }

@@ -1,11 +1,12 @@
 package io.viewq.dispatch.tasks;
 
-import io.viewq.dispatch.store.RowWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.viewq.dispatch.store.CountingStore;
+import io.viewq.dispatch.store.RowReader;
+import io.viewq.dispatch.store.RowWriter;
 import io.viewq.group.Checkpoint;
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Claim;
@@ -80,7 +81,7 @@ final class TestBoard {
   }
 
   void runTimers() {
-    board.runTimers(++position, nowMillis);
+    board.runTimers(nowMillis);
   }
 
   /** Moves time on and runs the timers until none is due. */
@@ -91,7 +92,7 @@ final class TestBoard {
     }
   }
 
-  Reply apply(MessageLite.Builder command) {
+  private static Write writeOf(MessageLite.Builder command) {
     Write.Builder write = Write.newBuilder();
     switch (command) {
       case Enqueue.Builder it -> write.setEnqueue(it);
@@ -106,8 +107,25 @@ final class TestBoard {
       case Configure.Builder it -> write.setConfigure(it);
       default -> throw new IllegalArgumentException("not a command: " + command.getClass());
     }
-    Result result = board.apply(zone, worker, write.build(), ++position, nowMillis);
-    assertThat(StoredResult.decode(StoredResult.encode(result, position, new RowWriter())))
+    return write.build();
+  }
+
+  Reply apply(MessageLite.Builder command) {
+    return apply(send(command));
+  }
+
+  /** Returns the command as a replica with this board would put it in the log. */
+  byte[] send(MessageLite.Builder command) {
+    Write write = writeOf(command);
+    RowWriter out = new RowWriter();
+    Instructions.write(write, board.checkIds(zone, write.getEnqueue(), nowMillis), out);
+    return out.finish();
+  }
+
+  Reply apply(byte[] sent) {
+    Result result = board.apply(zone, worker, Instructions.read(new RowReader(sent)), nowMillis);
+    byte[] stored = StoredResult.encode(result, ++position, new RowWriter()).finish();
+    assertThat(StoredResult.decode(ByteString.copyFrom(stored)))
         .isEqualTo(StoredResult.asReply(result, position));
     return result.reply().build();
   }

@@ -2,6 +2,7 @@ package io.viewq.storage.store;
 
 import io.viewq.dispatch.store.Changes;
 import io.viewq.dispatch.store.Key;
+import io.viewq.dispatch.store.PackedRows;
 import io.viewq.dispatch.store.Table;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,50 +14,54 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The net effect of one write, which answers reads until RocksDB has it. One thread fills it; after
- * that nothing changes it, and any may read it.
+ * One write, which answers look-ups until RocksDB has it. The group's thread fills it and looks up.
+ * Once it is full, another thread may add it to a batch.
  */
 final class PendingWrite implements Changes {
-  /** Stands for a deletion, and is told from an empty value by its identity. */
- private static final byte[] DELETED = {};
+  /** What the write leaves under a key. Without a value, it is a deletion. */
+  record Row(Key key, byte @Nullable [] value) {}
 
-  private record Range(Table table, Key from, Key to) {
+  /** Changes to one table, which override those of earlier steps. */
+  private sealed interface Step {}
+
+  private record Rows(Map<Key, Row> byKey) implements Step {}
+
+  private record Packed(PackedRows rows) implements Step {
+    @Nullable Row get(Key key) {
+      byte[] value = rows.get(key);
+      return value == null ? null : new Row(key, value);
+    }
+  }
+
+  private record DeletedRange(Key from, Key to) implements Step {
     boolean contains(Key key) {
       return from.compareTo(key) <= 0 && key.compareTo(to) < 0;
     }
   }
 
-  /** These are all later than any deleted range that contains them. */
-  private final Map<Table, Map<Key, byte[]>> rows = new EnumMap<>(Table.class);
-
-  private final List<Range> deletedRanges = new ArrayList<>();
+  private final Map<Table, List<Step>> steps = new EnumMap<>(Table.class);
   private long sizeBytes;
 
   @Override
   public void put(Table table, byte[] key, byte[] value) {
-    rowsOf(table).put(Key.wrap(key), value);
- sizeBytes += key.length + value.length; }
+    note(table, new Row(Key.wrap(key), value));
+  }
 
   @Override
-  public void putAll(Table table, Map<Key, byte[]> added, long heapBytes) {
-    Map<Key, byte[]> earlier = rows.put(table, added);
-    if (earlier != null) {
-      earlier.forEach(added::putIfAbsent);
-    }
-    sizeBytes += heapBytes;
+  public void putAll(Table table, PackedRows rows) {
+    stepsOf(table).add(new Packed(rows));
+    sizeBytes += rows.sizeBytes();
   }
 
   @Override
   public void delete(Table table, byte[] key) {
-    put(table, key, DELETED);
+    note(table, new Row(Key.wrap(key), null));
   }
 
   @Override
   public void deleteRange(Table table, byte[] from, byte[] to) {
     if (Arrays.compareUnsigned(from, to) < 0) {
-      Range range = new Range(table, Key.wrap(from), Key.wrap(to));
-      rowsOf(table).keySet().removeIf(range::contains);
-      deletedRanges.add(range);
+      stepsOf(table).add(new DeletedRange(Key.wrap(from), Key.wrap(to)));
     }
   }
 
@@ -65,48 +70,61 @@ final class PendingWrite implements Changes {
   }
 
   boolean changes(Table table) {
-    return rows.containsKey(table);
+    return steps.containsKey(table);
   }
 
-  /** Whether the write puts or deletes that row. */
-  boolean decides(Table table, Key key) {
-    Map<Key, byte[]> byKey = rows.get(table);
-    return byKey != null && (byKey.containsKey(key) || isInDeletedRange(table, key));
-  }
-
-  /** Returns a row that the write {@linkplain #decides decides}. */
-  byte @Nullable [] get(Table table, Key key) {
-    byte[] value = rows.getOrDefault(table, Map.of()).get(key);
-    return value == DELETED ? null : value;
-  }
-
-  /** Adds the rows in key order, in which the memtable takes them fastest. */
-  void addTo(AtomicWrite batch, KeySpace space) {
-    for (Range range : deletedRanges) {
-      batch.deleteRange(
-          range.table(), space.qualify(range.from().bytes()), space.qualify(range.to().bytes()));
+  /** Returns the row after this write, or null if the write leaves it alone. */
+  @Nullable Row get(Table table, Key key) {
+    List<Step> all = steps.getOrDefault(table, List.of());
+    Row row = null;
+    for (int i = all.size() - 1; i >= 0 && row == null; i--) {
+      row =
+          switch (all.get(i)) {
+            case Rows(Map<Key, Row> byKey) -> byKey.get(key);
+            case Packed packed -> packed.get(key);
+            case DeletedRange range -> range.contains(key) ? new Row(key, null) : null;
+          };
     }
-    rows.forEach((table, byKey) -> addSorted(batch, space, table, byKey));
+    return row;
   }
 
-  private Map<Key, byte[]> rowsOf(Table table) {
-    return rows.computeIfAbsent(table, _ -> new HashMap<>());
+  /** Adds each step's rows in key order, in which the memtable takes them fastest. */
+  void addTo(AtomicWrite batch, KeySpace space) {
+    steps.forEach((table, all) -> all.forEach(step -> add(batch, space, table, step)));
   }
 
-  private boolean isInDeletedRange(Table table, Key key) {
-    return !deletedRanges.isEmpty() && deletedRanges.stream().anyMatch(range -> range.table() == table && range.contains(key));
+  private void note(Table table, Row row) {
+    List<Step> soFar = stepsOf(table);
+    if (soFar.isEmpty() || !(soFar.getLast() instanceof Rows)) {
+      soFar.add(new Rows(new HashMap<>()));
+    }
+    ((Rows) soFar.getLast()).byKey().put(row.key(), row);
+    sizeBytes += row.key().length() + (row.value() == null ? 0 : row.value().length);
   }
 
-  private static void addSorted(AtomicWrite batch, KeySpace space, Table table, Map<Key, byte[]> byKey) {
-    List<Map.Entry<Key, byte[]>> rows = new ArrayList<>(byKey.entrySet());
-    rows.sort(Map.Entry.comparingByKey());
-    for (Map.Entry<Key, byte[]> row : rows) {
-      byte[] key = space.qualify(row.getKey().bytes());
-      if (row.getValue() == DELETED) {
-        batch.delete(table, key);
-      } else {
-        batch.put(table, key, row.getValue());
-      }
+  private List<Step> stepsOf(Table table) {
+    return steps.computeIfAbsent(table, _ -> new ArrayList<>());
+  }
+
+  private static void add(AtomicWrite batch, KeySpace space, Table table, Step step) {
+    switch (step) {
+      case Rows(Map<Key, Row> byKey) ->
+          byKey.values().stream()
+              .sorted(Comparator.comparing(Row::key))
+              .forEachOrdered(
+                  row -> add(batch, table, space.qualify(row.key().bytes()), row.value()));
+      case Packed(PackedRows rows) ->
+          rows.forEachInKeyOrder((key, value) -> batch.put(table, space.qualify(key), value));
+      case DeletedRange(Key from, Key to) ->
+          batch.deleteRange(table, space.qualify(from.bytes()), space.qualify(to.bytes()));
+    }
+  }
+
+  private static void add(AtomicWrite batch, Table table, byte[] key, byte @Nullable [] value) {
+    if (value == null) {
+      batch.delete(table, key);
+    } else {
+      batch.put(table, key, value);
     }
   }
 }

@@ -1,16 +1,16 @@
 package io.viewq.storage.store;
 
-import java.util.Deque;
-import java.util.concurrent.ConcurrentLinkedDeque;
-import io.viewq.dispatch.store.Key;
 import io.viewq.dispatch.store.Changes;
 import io.viewq.dispatch.store.Cursor;
+import io.viewq.dispatch.store.Key;
 import io.viewq.dispatch.store.Store;
 import io.viewq.dispatch.store.Table;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Restore;
 import io.viewq.group.Snapshot;
+import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
@@ -29,7 +29,7 @@ final class RocksStore implements Store {
   private volatile CompletableFuture<Void> lastWrite = CompletableFuture.completedFuture(null);
 
   /** The writes that the database may lack, newest first. {@link Writers} bounds them. */
- private final Deque<PendingWrite> pending = new ConcurrentLinkedDeque<>();
+  private final Deque<PendingWrite> pending = new ConcurrentLinkedDeque<>();
 
   private int lastGeneration;
 
@@ -50,18 +50,21 @@ final class RocksStore implements Store {
     if (!pending.isEmpty()) {
       Key sought = Key.wrap(key);
       for (PendingWrite write : pending) {
-        if (write.decides(table, sought)) {
-          return write.get(table, sought);
+        PendingWrite.Row row = write.get(table, sought);
+        if (row != null) {
+          return row.value();
         }
       }
     }
-    return database.get(table, head.space().qualify(key)); }
+    return database.get(table, head.space().qualify(key));
+  }
 
   @Override
   public Cursor scan(Table table, byte[] from, byte[] to) {
     if (pending.stream().anyMatch(write -> write.changes(table))) {
- lastWrite.join(); }
- KeySpace space = head.space();
+      lastWrite.join();
+    }
+    KeySpace space = head.space();
     return new RocksCursor(
         database, table, new ReadOptions(), space.qualify(from), space.qualify(to));
   }
@@ -72,12 +75,14 @@ final class RocksStore implements Store {
     writer.accept(write);
     Catalog.Head next = new Catalog.Head(head.space(), checkpoint);
     lastWrite.getNow(null); // Throws if one has failed.
- head = next;
- pending.addFirst(write);
+    head = next;
+    pending.addFirst(write);
     lastWrite =
         threads
             .writers()
-            .startAfter(lastWrite, write.sizeBytes(),
+            .startAfter(
+                lastWrite,
+                write.sizeBytes(),
                 () -> {
                   commit(next, batch -> write.addTo(batch, next.space()));
                   pending.removeLast();

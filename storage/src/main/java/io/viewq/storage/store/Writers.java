@@ -18,7 +18,8 @@ final class Writers {
     this.threads = threads;
   }
 
-  CompletableFuture<Void> startAfter(CompletableFuture<Void> earlier, long sizeBytes, Runnable write) {
+  CompletableFuture<Void> startAfter(
+      CompletableFuture<Void> earlier, long sizeBytes, Runnable write) {
     int bytes = (int) Math.min(sizeBytes, MAX_PENDING_BYTES);
     room.acquireUninterruptibly(bytes);
     return earlier.thenRunAsync(write, threads).whenComplete((_, _) -> room.release(bytes));

@@ -62,10 +62,12 @@ final class ApplyBench {
   private long serve(BenchNode node, Devices devices, long count, DataOutputStream log)
       throws IOException, InvalidRequestException {
     long nanos = 0;
-    List<Devices.Turn> turns;
-    for (long done = 0;
-        done < count && !(turns = devices.nextTurns(REQUESTS_PER_PASS)).isEmpty();
-        done += turns.size()) {
+    long end = requests + count;
+    while (requests < end) {
+      List<Devices.Turn> turns = devices.nextTurns(REQUESTS_PER_PASS);
+      if (turns.isEmpty()) {
+        break;
+      }
       requests += turns.size();
       nanos -= Meter.threadNanos();
       node.advanceTo(requests * 1_000 / workload.rate);

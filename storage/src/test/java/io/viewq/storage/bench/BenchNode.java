@@ -29,7 +29,8 @@ final class BenchNode implements Clock, AutoCloseable {
     private long position;
 
     Replica(int group, long cacheBytes) {
-      DispatchConfig config = new DispatchConfig(Long.MAX_VALUE, group, 600_000, 86_400_000, cacheBytes);
+      DispatchConfig config =
+          new DispatchConfig(Long.MAX_VALUE, group, 600_000, 86_400_000, cacheBytes);
       dispatcher = new Dispatcher(config, stores.store(group), this, BenchNode.this, _ -> {});
       dispatcher.statusChanged(new Status(Status.Role.SEQUENCER, SENDER, true, true, 0, ""));
     }

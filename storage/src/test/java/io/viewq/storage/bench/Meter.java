@@ -34,7 +34,8 @@ final class Meter {
         nanos.entrySet().stream()
             .map(kind -> "%s %.2f".formatted(kind.getKey(), kind.getValue() / 1e3 / count))
             .collect(Collectors.joining(", "));
-    return "%.2f us (%s), %d bytes allocated".formatted(sum(nanos) / 1e3 / count, parts, bytes / count);
+    return "%.2f us (%s), %d bytes allocated"
+        .formatted(sum(nanos) / 1e3 / count, parts, bytes / count);
   }
 
   private static Map<String, Long> onceIdle() throws IOException, InterruptedException {

@@ -59,7 +59,8 @@ final class Workload {
     byte[] noise = new byte[payloadBytes];
     random.nextBytes(noise);
     String text = Base64.getEncoder().encodeToString(noise).substring(0, payloadBytes - 2);
-    NewTask.Builder task = NewTask.newBuilder().setPayload(ByteString.copyFromUtf8('"' + text + '"'));
+    NewTask.Builder task =
+        NewTask.newBuilder().setPayload(ByteString.copyFromUtf8('"' + text + '"'));
     if (shape == Shape.PRIORITIES) {
       task.setPriority(random.nextInt());
     } else if (shape == Shape.LOCKS) {
@@ -91,6 +92,7 @@ final class Workload {
   }
 
   private static <E extends Enum<E>> E choice(Class<E> type, String property, E otherwise) {
-    return Enum.valueOf(type, System.getProperty(property, otherwise.name()).toUpperCase(Locale.ROOT));
+    return Enum.valueOf(
+        type, System.getProperty(property, otherwise.name()).toUpperCase(Locale.ROOT));
   }
 }

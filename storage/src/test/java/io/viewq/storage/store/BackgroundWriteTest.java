@@ -27,7 +27,7 @@ class BackgroundWriteTest {
   @TempDir Path root;
 
   @Test
-  void lookUpsSeeAWriteBeforeAndAfterTheDatabaseHasIt() throws IOException {
+  void lookUpsSeeWritesBeforeAndAfterTheDatabaseHasThem() throws IOException {
     try (Database database = new Database(root, true, 64 << 20, _ -> {})) {
       RocksStore store = storeOn(database);
       store.write(
@@ -38,7 +38,6 @@ class BackgroundWriteTest {
               changes.put(Table.INDEXES, key(i), OLD);
             }
           });
-      heldBack.removeFirst().run();
       store.write(
           Checkpoint.ORIGIN,
           changes -> {
@@ -47,6 +46,9 @@ class BackgroundWriteTest {
             changes.deleteRange(Table.ROWS, key(2), key(5));
             changes.put(Table.ROWS, key(4), NEW);
           });
+      checkSecondWrite(store);
+
+      heldBack.removeFirst().run();
       assertThat(store.lastWrite()).isNotDone();
       assertThat(database.get(Table.ROWS, SPACE.qualify(key(0)))).isEqualTo(OLD);
       checkSecondWrite(store);

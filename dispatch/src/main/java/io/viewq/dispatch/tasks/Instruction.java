@@ -1,0 +1,40 @@
+package io.viewq.dispatch.tasks;
+
+import com.google.protobuf.ByteString;
+import io.viewq.protocol.wire.Write;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A write's command as every replica reads it from the log. The frequent verbs are plain records,
+ * since parsing a {@link Write} takes longer than applying it. {@link Instructions} has the format.
+ */
+public sealed interface Instruction {
+  /** The lease of a claim that names none. */
+  long QUEUES_LEASE = 0;
+
+  /**
+   * An {@code enqueue}.
+   *
+   * @param freeAtTicket as {@link TaskBoard#checkIds} returned it to the sender
+   */
+  record Add(String queue, List<Entry> tasks, long freeAtTicket) implements Instruction {
+    record Entry(
+        @Nullable String id,
+        ByteString payload,
+        long priority,
+        long delayMillis,
+        @Nullable String lock,
+        @Nullable String replyTo) {}
+  }
+
+  /** A {@code claim} on queues. */
+  record Take(List<String> queues, int max, long leaseMillis) implements Instruction {}
+
+  /** A {@code complete}. */
+  record Finish(String task, long token, @Nullable ByteString result, @Nullable Take next)
+      implements Instruction {}
+
+  /** Any other verb. The write has only its command. */
+  record Other(Write write) implements Instruction {}
+}

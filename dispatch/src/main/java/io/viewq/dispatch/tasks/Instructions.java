@@ -1,0 +1,105 @@
+package io.viewq.dispatch.tasks;
+
+import io.viewq.dispatch.store.RowReader;
+import io.viewq.dispatch.store.RowWriter;
+import io.viewq.protocol.wire.Claim;
+import io.viewq.protocol.wire.Complete;
+import io.viewq.protocol.wire.Enqueue;
+import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.Write;
+
+/** The form of an {@link Instruction} in the log: its kind, and its fields. */
+public final class Instructions {
+  private static final int ADD = 1;
+  private static final int TAKE = 2;
+  private static final int FINISH = 3;
+  private static final int OTHER = 4;
+
+  private Instructions() {}
+
+  /** Writes the command of a valid write. */
+  public static void write(Write write, long freeAtTicket, RowWriter out) {
+    switch (write.getCommandCase()) {
+      case ENQUEUE -> write(write.getEnqueue(), out.unsigned(ADD).unsigned(freeAtTicket));
+      case CLAIM -> write(write.getClaim(), out.unsigned(TAKE));
+      case COMPLETE -> write(write.getComplete(), out.unsigned(FINISH));
+      default -> {
+        Write command = write.toBuilder().clearSession().clearSeq().clearAfter().build();
+        out.unsigned(OTHER).bytes(command.toByteString());
+      }
+    }
+  }
+
+  /** Fails as {@link RowReader} does if the instruction is malformed. */
+  public static Instruction read(RowReader in) {
+    return switch (in.unsignedInt()) {
+      case ADD -> readAdd(in);
+      case TAKE -> readTake(in);
+      case FINISH ->
+          new Instruction.Finish(
+              in.text(), in.unsigned(), in.optionalBytes(), in.flag() ? readTake(in) : null);
+      case OTHER -> readOther(in);
+      default -> throw RowReader.malformed("an instruction is of an unknown kind");
+    };
+  }
+
+  private static void write(Enqueue enqueue, RowWriter out) {
+    out.text(enqueue.getQueue()).unsigned(enqueue.getTasksCount());
+    for (int i = 0; i < enqueue.getTasksCount(); i++) {
+      NewTask task = enqueue.getTasks(i);
+      out.optionalText(task.hasId() ? task.getId() : null)
+          .bytes(task.getPayload())
+          .signed(task.getPriority())
+          .unsigned(task.getDelayMs())
+          .optionalText(task.hasLock() ? task.getLock() : null)
+          .optionalText(task.hasReplyTo() ? task.getReplyTo() : null);
+    }
+  }
+
+  private static void write(Claim claim, RowWriter out) {
+    out.unsigned(claim.getQueuesCount());
+    for (int i = 0; i < claim.getQueuesCount(); i++) {
+      out.text(claim.getQueues(i));
+    }
+    out.unsigned(claim.hasMax() ? claim.getMax() : 1)
+        .unsigned(claim.hasLeaseMs() ? claim.getLeaseMs() : Instruction.QUEUES_LEASE);
+  }
+
+  private static void write(Complete complete, RowWriter out) {
+    out.text(complete.getTask())
+        .unsigned(complete.getToken())
+        .optionalBytes(complete.hasResult() ? complete.getResult() : null)
+        .flag(complete.hasNext());
+    if (complete.hasNext()) {
+      write(complete.getNext(), out);
+    }
+  }
+
+  private static Instruction.Add readAdd(RowReader in) {
+    long freeAtTicket = in.unsigned();
+    return new Instruction.Add(in.text(), in.list(Instructions::readEntry), freeAtTicket);
+  }
+
+  private static Instruction.Add.Entry readEntry(RowReader in) {
+    return new Instruction.Add.Entry(
+        in.optionalText(),
+        in.bytes(),
+        in.signed(),
+        in.unsigned(),
+        in.optionalText(),
+        in.optionalText());
+  }
+
+  private static Instruction.Take readTake(RowReader in) {
+    return new Instruction.Take(in.list(RowReader::text), in.unsignedInt(), in.unsigned());
+  }
+
+  private static Instruction.Other readOther(RowReader in) {
+    Write write = in.message(Write.parser());
+    return switch (write.getCommandCase()) {
+      case ENQUEUE, CLAIM, COMPLETE, COMMAND_NOT_SET ->
+          throw RowReader.malformed("an instruction has the wrong command");
+      default -> new Instruction.Other(write);
+    };
+  }
+}

@@ -1,0 +1,65 @@
+package io.viewq.dispatch.tasks;
+
+import static io.viewq.dispatch.tasks.TestBoard.task;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.protocol.wire.Enqueue;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class BirthsTest {
+  private final TestBoard board = new TestBoard(60_000, 1 << 20);
+  private byte[] sent;
+
+  @BeforeEach
+  void sendAnEnqueueWhoseIdIsFree() {
+    board.enqueue("pick", task("earlier"));
+    sent = board.send(Enqueue.newBuilder().setQueue("pick").addTasks(task("x")));
+  }
+
+  @Test
+  void nobodyLooksItUpAgain() {
+    board.enqueue("pick", task("another"));
+    board.writeBack();
+    board.store.resetCounts();
+
+    assertThat(creates()).isTrue();
+    assertThat(board.store.gets).isZero();
+  }
+
+  @Test
+  void aCopyOfTheMessageFindsItTaken() {
+    assertThat(creates()).isTrue();
+    assertThat(creates()).isFalse();
+  }
+
+  @Test
+  void aTaskThatCameAndWentMeanwhileKeepsIt() {
+    board.enqueue("pick", task("x"));
+    board.cancel("x");
+    board.writeBack();
+
+    assertThat(creates()).isFalse();
+  }
+
+  @Test
+  void aReplicaThatRestartedMeanwhileLooksItUp() {
+    board.enqueue("pick", task("x"));
+    board.restart();
+
+    assertThat(creates()).isFalse();
+  }
+
+  @Test
+  void whatWasSeenInAHistoryThatIsLostDoesNotCount() {
+    TestBoard recovered = new TestBoard(60_000, 1 << 20);
+    recovered.enqueue("pick", task("x"));
+    recovered.board.skipTokensTo(1_000);
+
+    assertThat(recovered.apply(sent).getEnqueued().getTasks(0).getCreated()).isFalse();
+  }
+
+  private boolean creates() {
+    return board.apply(sent).getEnqueued().getTasks(0).getCreated();
+  }
+}
