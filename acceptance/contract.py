@@ -49,7 +49,8 @@ class Contract:
             operation.responses.get(str(status)) or operation.responses["default"]
         )
         schema = response["content"][media]["schema"]
-        answer: Any = json.loads(data) if media == "application/json" else data.decode()
+        text = data.decode(errors="replace" if media == "application/octet-stream" else "strict")
+        answer: Any = json.loads(text) if media == "application/json" else text
         self._check(schema, answer)
         if status != 200:
             assert self.statuses.get(answer["error"]["code"]) == status, answer

@@ -115,6 +115,7 @@ class OpenApiTest(unittest.TestCase):
         self.call("getZone")
         self.call("getReplica", group=0)
         self.call("recover", {})
+        self.call("readBackup", {}, cursor=self.call("beginBackup", {}, group=0)["next"])
 
     def tour_outage(self) -> None:
         self.addCleanup(self.cluster.mend)

@@ -717,6 +717,46 @@ paths:
                   groups: { $ref: "#/components/schemas/Groups" }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/node/backup/{group}:
+    post:
+      tags: [Inspection]
+      operationId: beginBackup
+      summary: Freeze this node's replica of a group, as `viewq backup` does
+      parameters: [{ name: group, in: path, required: true, schema: { type: integer, minimum: 0 } }]
+      requestBody: { $ref: "#/components/requestBodies/Empty" }
+      responses:
+        "200":
+          description: Where it was frozen, for a backup's manifest.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [group, index, position, time_millis, digest, era, next]
+                properties:
+                  group: { type: integer }
+                  index: { type: integer }
+                  position: { type: integer }
+                  time_millis: { type: integer }
+                  digest: { type: integer, format: int64 }
+                  era: { type: integer }
+                  next: { type: string, description: The first chunk's cursor. }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/node/chunks/{cursor}:
+    post:
+      tags: [Inspection]
+      operationId: readBackup
+      summary: Take the next chunk of a frozen replica. A cursor works once, within 30 seconds
+      parameters: [{ name: cursor, in: path, required: true, schema: { type: string } }]
+      requestBody: { $ref: "#/components/requestBodies/Empty" }
+      responses:
+        "200":
+          description: A chunk, or nothing after the last.
+          headers:
+            Viewq-Next: { description: The next cursor., schema: { type: string } }
+          content: { application/octet-stream: { schema: { type: string, format: binary } } }
+        default: { $ref: "#/components/responses/Error" }
+
 components:
   securitySchemes:
     token:
@@ -837,7 +877,8 @@ components:
     State: { enum: [ready, delayed, claimed, overdue, dead, completed, cancelled] }
     Cause:
       enum:
-        [failover, handover, cold_start, full_roster, recovered, founded, resumed, joined, removed]
+        [failover, handover, cold_start, full_roster, recovered, founded, resumed, joined, removed,
+         wished, enlisted, seated, released, restored]
 
     NewTask:
       type: object

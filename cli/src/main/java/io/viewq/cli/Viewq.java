@@ -11,6 +11,9 @@ import io.viewq.cli.admin.CanStopCommand;
 import io.viewq.cli.admin.RecoverCommand;
 import io.viewq.cli.admin.StatusCommand;
 import io.viewq.cli.admin.ViewsCommand;
+import io.viewq.cli.backup.BackupCommand;
+import io.viewq.cli.backup.RestoreCommand;
+import io.viewq.cli.backup.ResumeCommand;
 import io.viewq.cli.bench.BenchCommand;
 import io.viewq.cli.bench.DriveCommand;
 import io.viewq.cli.bulk.ImportCommand;
@@ -70,6 +73,9 @@ public final class Viewq {
     ViewsCommand.class,
     CanStopCommand.class,
     RecoverCommand.class,
+    BackupCommand.class,
+    RestoreCommand.class,
+    ResumeCommand.class,
     EnqueueCommand.class,
     ImportCommand.class,
     DeviceCommands.ClaimCommand.class,

@@ -5,8 +5,10 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.viewq.dispatch.Caller;
+import io.viewq.dispatch.store.MemoryStore;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Checkpoint;
+import io.viewq.group.Snapshot;
 import io.viewq.group.Status;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.Reply;
@@ -80,6 +82,11 @@ final class ScriptedNode implements Backend, AutoCloseable {
   @Override
   public boolean isReady() {
     return status.ready();
+  }
+
+  @Override
+  public CompletableFuture<Snapshot> backUp(int group) {
+    return CompletableFuture.completedFuture(new MemoryStore().snapshot());
   }
 
   @Override

@@ -16,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 
 /**
  * One replica of one group's task service. It owns no thread, socket, file or clock: a host feeds
@@ -180,10 +181,19 @@ public final class Dispatcher implements Application {
 
   @Override
   public CompletableFuture<Snapshot> snapshot() {
+    return freeze(store::snapshot);
+  }
+
+  /** Freezes the state for a {@link Revival}. */
+  public CompletableFuture<Snapshot> backup() {
+    return freeze(store::backup);
+  }
+
+  private CompletableFuture<Snapshot> freeze(Supplier<Snapshot> frozen) {
     return restored.thenApply(
         _ -> {
           state.writeBack();
-          return store.snapshot();
+          return frozen.get();
         });
   }
 

@@ -97,7 +97,7 @@ final class StateMachine {
   }
 
   void apply(View view) {
-    board.skipTokensTo(numbersPassedOver());
+    board.skipTokensTo(numbersPassedOverAt(checkpoint));
     if (view.outageMillis() > SHORT_OUTAGE_MILLIS) {
       board.holdLeasesUntil(checkpoint.timeMillis() + LEASE_GRACE_MILLIS);
     }
@@ -287,7 +287,7 @@ final class StateMachine {
         sessions.open(
             zone,
             request.getOpenSession(),
-            numbersPassedOver() + position,
+            numbersPassedOverAt(checkpoint) + position,
             checkpoint.elapsedMillis());
     if (opened.superseded() != null) {
       listener.superseded(opened.superseded());
@@ -311,7 +311,7 @@ final class StateMachine {
    * A recovery may have lost sessions and tokens that devices still have. Were their numbers given
    * out again, one device would get another's results, or complete its task.
    */
-  private long numbersPassedOver() {
+  static long numbersPassedOverAt(Checkpoint checkpoint) {
     return NUMBERS_PER_ERA * checkpoint.view().map(view -> view.epoch().era()).orElse(0L);
   }
 

@@ -13,6 +13,10 @@ public record Epoch(long counter, long nonce) implements Comparable<Epoch> {
   /** Keeps a wall clock that is centuries off from using up the eras. */
   private static final long LAST_DATED_ERA = 1L << 32;
 
+  static Epoch firstOf(long era, long nonce) {
+    return new Epoch(era << ERA_SHIFT, nonce);
+  }
+
   @Override
   public int compareTo(Epoch other) {
     int byCounter = Long.compare(counter, other.counter);
@@ -28,8 +32,8 @@ public record Epoch(long counter, long nonce) implements Comparable<Epoch> {
   }
 
   /**
-   * Is 0 until an operator's recovery, and rises with each. Replicas of different eras may hold
-   * different histories.
+   * Is 0 until an operator's recovery or a restore, and rises with each. Replicas of different eras
+   * may hold different histories.
    */
   public long era() {
     return counter >>> ERA_SHIFT;

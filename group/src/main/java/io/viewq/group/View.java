@@ -55,7 +55,9 @@ public record View(
     /** The recruit got a seat, and became a member. */
     SEATED,
     /** A replica that is not wanted gave up its seat. */
-    RELEASED
+    RELEASED,
+    /** Stands for all that went before a backup, in a group that is restored from one. */
+    RESTORED
   }
 
   public View {

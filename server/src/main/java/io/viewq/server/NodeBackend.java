@@ -3,6 +3,7 @@ package io.viewq.server;
 import io.viewq.dispatch.Caller;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.NodeId;
+import io.viewq.group.Snapshot;
 import io.viewq.protocol.Zones;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.GroupPlacement;
@@ -11,7 +12,9 @@ import io.viewq.server.api.Backend;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.NodeConfig;
+import io.viewq.server.host.CurrentSnapshot;
 import io.viewq.server.host.Host;
+import io.viewq.server.host.HostedGroup;
 import io.viewq.server.relay.Router;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -78,12 +81,22 @@ final class NodeBackend implements Backend {
     return host.recover();
   }
 
+  @Override
+  public CompletableFuture<Snapshot> backUp(int group) {
+    HostedGroup hosted = group >= 0 && group < groups ? host.group(group) : null;
+    return hosted == null
+        ? CompletableFuture.failedFuture(
+            new IllegalStateException("This node has no replica of that group."))
+        : CurrentSnapshot.of(hosted);
+  }
+
   private static ClusterMap mapOf(NodeConfig config) {
     ClusterConfig cluster = config.cluster();
     ClusterMap.Builder map =
         ClusterMap.newBuilder()
             .setClusterId(cluster.name())
             .setNode(config.self().number())
+            .setKeepFinishedMs(cluster.keepFinished().toMillis())
             .setRetryWindowMs(cluster.retryWindow().toMillis());
     for (Address address : cluster.nodes()) {
       map.addNodes(

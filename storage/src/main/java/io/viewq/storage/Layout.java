@@ -16,13 +16,14 @@ import java.util.function.Consumer;
 final class Layout {
   static final String LOCK = "lock";
   static final String STORE = "store";
+  static final String RESTORING = "restoring";
   static final String SET_ASIDE = "set-aside";
 
   /** An empty file, left when damage is found while the node runs. */
   static final String DAMAGE_MARK = "damaged";
 
   /** The identity comes first: without it, what remains is never trusted. */
-  private static final List<String> CONTENTS = List.of(Identity.FILE, SharedLog.DIRECTORY, STORE);
+  static final List<String> CONTENTS = List.of(Identity.FILE, SharedLog.DIRECTORY, STORE);
 
   private static final Set<String> OTHER_NAMES =
       Set.of(LOCK, SET_ASIDE, DAMAGE_MARK, Identity.DRAFT_FILE, "lost+found");
@@ -41,6 +42,9 @@ final class Layout {
           "%s belongs to %s, not to %s".formatted(disk, identity.get().owner(), owner));
     }
     if (!disk.exists(Identity.FILE)) {
+      if (disk.exists(RESTORING)) {
+        throw new RefusedException(disk + " holds a restore that has not finished; run it again");
+      }
       // A mistyped path must not get someone's own "log" directory set aside.
       for (String name : disk.list(Disk.ROOT)) {
         if (!CONTENTS.contains(name) && !OTHER_NAMES.contains(name)) {

@@ -148,6 +148,13 @@ public final class SessionTable {
     writtenBackMillis = nowMillis;
   }
 
+  /** Deletes all that any session table has stored, and nothing of the tasks. */
+  public static void dropAll(Changes changes) {
+    for (Table table : Table.values()) {
+      changes.deleteRange(table, new byte[] {(byte) Tags.FORMAT}, new byte[] {(byte) 0xFF});
+    }
+  }
+
   private static long resultsShare(long cacheBytes) {
     return cacheBytes / 4;
   }

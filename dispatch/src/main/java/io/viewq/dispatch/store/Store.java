@@ -27,6 +27,11 @@ public interface Store {
   /** Freezes all tables as the last write left them. */
   Snapshot snapshot();
 
+  /** Like {@link #snapshot}, but may leave out {@link Table#RESULTS}, which no restore keeps. */
+  default Snapshot backup() {
+    return snapshot();
+  }
+
   /** Begins to receive a snapshot. The store is not called while that is being committed. */
   Restore restore(Checkpoint checkpoint);
 }

@@ -76,7 +76,7 @@ final class Queues {
         .toList();
   }
 
-  private TaskQueue get(Key key) {
+  TaskQueue get(Key key) {
     return Linked.row(rows.get(key), key);
   }
 }

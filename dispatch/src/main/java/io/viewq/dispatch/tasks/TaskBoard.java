@@ -29,6 +29,7 @@ public final class TaskBoard {
 
   private final RowCache cache;
   private final Tables tables;
+  private final Filing filing;
   private final FreshClaims freshClaims;
   private final Lifecycle lifecycle;
   private final Reads reads;
@@ -39,7 +40,7 @@ public final class TaskBoard {
     Ledger ledger = new Ledger(store, Math.min(keepFinishedMillis, Limits.EXACT_INTEGER));
     cache = new RowCache(store, cacheBytes);
     tables = Tables.in(cache, ledger, listener);
-    Filing filing = new Filing(tables);
+    filing = new Filing(tables);
     freshClaims = filing.freshClaims;
     lifecycle = new Lifecycle(tables, filing);
     reads = new Reads(tables);
@@ -130,6 +131,18 @@ public final class TaskBoard {
   public void skipTokensTo(long number) {
     tables.ledger().skipTicketsTo(number);
     tables.births().forgetAll(); // What a sender saw may have been lost in a recovery.
+  }
+
+  /** Pauses every queue and voids every token. The caller may write back between the steps. */
+  public void quarantine(Runnable betweenSteps) {
+    new Quarantine(
+            tables,
+            filing,
+            () -> {
+              betweenSteps.run();
+              cache.trim();
+            })
+        .run();
   }
 
   /** Changes the bound on the heap for its cache. */

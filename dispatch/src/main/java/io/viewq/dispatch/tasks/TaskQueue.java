@@ -35,6 +35,9 @@ final class TaskQueue {
 
   QueueSettings settings = DEFAULT_SETTINGS;
 
+  /** Whether it is paused only because its cluster was restored. */
+  private boolean pausedByRestore;
+
   /** The size of the index of {@link Keys#offered} tasks. */
   long offered;
 
@@ -60,6 +63,7 @@ final class TaskQueue {
     QueueSettings.Builder changed = settings.toBuilder();
     if (command.hasPaused()) {
       changed.setPaused(command.getPaused());
+      pausedByRestore = false;
     }
     if (command.hasLeaseMs()) {
       changed.setLeaseMs(command.getLeaseMs());
@@ -71,6 +75,11 @@ final class TaskQueue {
       changed.setOnOverdue(command.getOnOverdue());
     }
     settings = changed.build();
+  }
+
+  void pauseForRestore() {
+    pausedByRestore |= !settings.getPaused();
+    settings = settings.toBuilder().setPaused(true).build();
   }
 
   void addToCount(TaskState state, int change) {
@@ -92,6 +101,7 @@ final class TaskQueue {
         .setCompleted(count(TaskState.COMPLETED))
         .setCancelled(count(TaskState.CANCELLED))
         .setSettings(settings)
+        .setPausedByRestore(pausedByRestore)
         .build();
   }
 
@@ -103,6 +113,7 @@ final class TaskQueue {
           .unsigned(queue.settings.getLeaseMs())
           .unsigned(queue.settings.getMaxAttempts())
           .unsigned(queue.settings.getOnOverdueValue())
+          .flag(queue.pausedByRestore)
           .unsigned(queue.offered);
       for (long count : queue.counts) {
         out.unsigned(count);
@@ -120,6 +131,7 @@ final class TaskQueue {
               .setMaxAttempts(in.unsignedInt())
               .setOnOverdueValue(in.unsignedInt())
               .build();
+      queue.pausedByRestore = in.flag();
       queue.offered = in.unsigned();
       for (int i = 0; i < queue.counts.length; i++) {
         queue.counts[i] = in.unsigned();

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 public final class Directories {
   private Directories() {}
 
-  static void copy(Path from, Path to) throws IOException {
+  public static void copy(Path from, Path to) throws IOException {
     for (Path source : parentsFirst(from)) {
       Files.copy(source, to.resolve(from.relativize(source)), StandardCopyOption.COPY_ATTRIBUTES);
     }

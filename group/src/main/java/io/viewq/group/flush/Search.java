@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toCollection;
 import io.viewq.group.Epoch;
 import io.viewq.group.Lineup;
 import io.viewq.group.NodeId;
+import io.viewq.group.View;
 import io.viewq.group.View.Cause;
 import io.viewq.group.flush.FlushRules.Cut;
 import io.viewq.group.flush.FlushRules.Verdict;
@@ -82,7 +83,9 @@ public final class Search {
   public Epoch nextEpoch(Cause cause) {
     noteEpoch(local.state().promised());
     long nonce = local.environment().random().nextLong();
-    return cause == Cause.RECOVERED
+    // A restored group, too, may lack history that others have seen.
+    View last = local.log().lastView();
+    return cause == Cause.RECOVERED || (last != null && last.cause() == Cause.RESTORED)
         ? newestEpoch.nextEra(local.environment().clock().wallMillis(), nonce)
         : newestEpoch.next(nonce);
   }

@@ -3,6 +3,7 @@ package io.viewq.server.api;
 import io.viewq.dispatch.Caller;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Checkpoint;
+import io.viewq.group.Snapshot;
 import io.viewq.group.Status;
 import io.viewq.group.View;
 import io.viewq.protocol.wire.ClusterMap;
@@ -38,4 +39,10 @@ public interface Backend {
 
   /** Vouches for the disks of the groups that are waiting here, and returns those groups. */
   CompletableFuture<List<Integer>> recover();
+
+  /**
+   * Freezes this node's replica of a group, with all that was acknowledged before this call. It
+   * fails with a message for the operator if there is none, or if it cannot serve a read.
+   */
+  CompletableFuture<Snapshot> backUp(int group);
 }

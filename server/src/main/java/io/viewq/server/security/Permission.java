@@ -14,6 +14,7 @@ public enum Permission {
   SUPERVISE("release tasks or configure queues"),
   MONITOR("read a node's state or metrics"),
   ACT_AS_ANY_WORKER("act as other workers"),
+  BACK_UP("take backups"),
   RECOVER("recover groups");
 
   /** Completes "may not ...". */

@@ -4,7 +4,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.dispatch.Caller;
+import io.viewq.dispatch.store.MemoryStore;
 import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.group.Snapshot;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.GroupPlacement;
 import io.viewq.protocol.wire.NodeAddress;
@@ -71,6 +73,11 @@ final class FakeBackend implements Backend {
   @Override
   public boolean isReady() {
     return ready;
+  }
+
+  @Override
+  public CompletableFuture<Snapshot> backUp(int group) {
+    return CompletableFuture.completedFuture(new MemoryStore().snapshot());
   }
 
   @Override

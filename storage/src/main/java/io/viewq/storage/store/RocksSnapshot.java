@@ -28,16 +28,17 @@ final class RocksSnapshot implements Snapshot {
   private final Executor sender;
   private final Throttle throttle;
   private final org.rocksdb.Snapshot frozen;
-  private final Deque<Table> tablesLeft = new ArrayDeque<>(Chunk.TABLES);
+  private final Deque<Table> tablesLeft;
   private byte[] nextKey = FIRST_KEY;
   private long chunks;
   private boolean closed;
 
-  RocksSnapshot(Database database, Catalog.Head head, Executor sender, Throttle throttle) {
+  RocksSnapshot(Database database, Catalog.Head head, List<Table> tables, StoreThreads threads) {
     this.database = database;
     this.head = head;
-    this.sender = sender;
-    this.throttle = throttle;
+    this.tablesLeft = new ArrayDeque<>(tables);
+    this.sender = threads.sender();
+    this.throttle = threads.throttle();
     this.frozen = database.rocks().getSnapshot();
   }
 

@@ -9,6 +9,7 @@ import io.viewq.group.Checkpoint;
 import io.viewq.group.Restore;
 import io.viewq.group.Snapshot;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Consumer;
@@ -96,8 +97,17 @@ final class RocksStore implements Store {
 
   @Override
   public Snapshot snapshot() {
+    return freeze(Chunk.TABLES);
+  }
+
+  @Override
+  public Snapshot backup() {
+    return freeze(Chunk.TABLES.stream().filter(table -> table != Table.RESULTS).toList());
+  }
+
+  private Snapshot freeze(List<Table> tables) {
     lastWrite.join();
-    return new RocksSnapshot(database, head, threads.sender(), threads.throttle());
+    return new RocksSnapshot(database, head, tables, threads);
   }
 
   @Override

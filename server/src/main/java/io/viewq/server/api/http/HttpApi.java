@@ -21,14 +21,19 @@ public final class HttpApi {
   private static final List<String> ZONES = List.of("v1", "zones");
   private static final List<String> GROUPS = List.of("v1", "node", "groups");
 
+  private static final List<String> BACKUP = List.of("v1", "node", "backup");
+  private static final List<String> CHUNKS = List.of("v1", "node", "chunks");
+
   private static final String BEARER = "Bearer ";
 
   private final BrowserGuard guard;
   private final NodePages pages;
+  private final BackupPages backups;
 
   public HttpApi(
       InetSocketAddress address, Backend backend, PrometheusRegistry registry, Surveyor surveyor) {
     this.guard = new BrowserGuard(address);
+    this.backups = new BackupPages(backend);
     this.pages = new NodePages(backend, registry, surveyor);
   }
 
@@ -76,6 +81,12 @@ public final class HttpApi {
     if (isBelow(GROUPS, path) && path.size() == GROUPS.size() + 1) {
       return monitoring(grant, () -> pages.group(path.getLast()));
     }
+    if (isBelow(BACKUP, path) && path.size() == BACKUP.size() + 1) {
+      return action(grant, Permission.BACK_UP, () -> backups.begin(path.getLast()));
+    }
+    if (isBelow(CHUNKS, path) && path.size() == CHUNKS.size() + 1) {
+      return action(grant, Permission.BACK_UP, () -> backups.read(path.getLast()));
+    }
     return switch (String.join("/", path)) {
       case "metrics" -> monitoring(grant, pages::metrics);
       case "v1/queues" -> ZoneRoutes.allQueues();
@@ -85,19 +96,23 @@ public final class HttpApi {
       case "v1/overview" -> monitoring(grant, () -> pages.overview(token));
       case "v1/node/report" -> monitoring(grant, pages::report);
       case "v1/node" -> monitoring(grant, pages::node);
-      case "v1/node/recover" -> {
-        grant.require(Permission.RECOVER);
-        yield new Endpoint(HttpMethod.POST, this::recover);
-      }
+      case "v1/node/recover" -> action(grant, Permission.RECOVER, pages::recover);
       default -> null;
     };
   }
 
-  /** Recovery can lose data, so an option that it would ignore must stop it. */
-  private Route recover(Received received, Target target) throws InvalidRequestException {
-    target.allowOnly(List.of());
-    JsonBody.read(received.body(), Shape.empty(), this);
-    return new Route.Pending(pages.recover());
+  /** Recovery can lose data, so an option that an action would ignore must stop it. */
+  private Endpoint action(
+      Grant grant, Permission needed, Supplier<CompletableFuture<Response>> action)
+      throws InvalidRequestException {
+    grant.require(needed);
+    return new Endpoint(
+        HttpMethod.POST,
+        (received, target) -> {
+          target.allowOnly(List.of());
+          JsonBody.read(received.body(), Shape.empty(), this);
+          return new Route.Pending(action.get());
+        });
   }
 
   private static Endpoint page(Supplier<Response> page) {

@@ -204,6 +204,7 @@ public final class ReplyJson {
         .put("dead", queue.getDead())
         .put("completed", queue.getCompleted())
         .put("cancelled", queue.getCancelled());
+
     settings(json, queue.getSettings());
   }
 

@@ -1,0 +1,55 @@
+package io.viewq.cli.backup;
+
+import io.viewq.cli.CommandException;
+import io.viewq.cli.text.Terminal;
+import io.viewq.server.backup.BackupSource;
+import io.viewq.server.backup.Frozen;
+import io.viewq.server.backup.Parallel;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.function.Consumer;
+
+/** A backup on disk. Nothing of it is used before its checksum has been checked. */
+record Backup(Sums sums, Manifest manifest) implements BackupSource {
+  static Backup open(Path directory) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      throw CommandException.usage(
+          directory + " is not a directory; name one that 'viewq backup' wrote");
+    }
+    Sums sums = new Sums(directory);
+    sums.check(Manifest.FILE);
+    return new Backup(sums, Manifest.read(directory));
+  }
+
+  /** Finds damage anywhere, before anything is written. */
+  void check() throws IOException, InterruptedException {
+    Parallel.map(manifest.groups().stream().map(Frozen::group).toList(), this::checked);
+  }
+
+  @Override
+  public Instant takenAt() {
+    return manifest.takenAt();
+  }
+
+  @Override
+  public Frozen frozen(int group) {
+    return manifest.groups().get(group);
+  }
+
+  @Override
+  public void read(int group, Consumer<byte[]> chunks) throws IOException {
+    GroupFile.read(checked(group), chunks);
+  }
+
+  String describe() {
+    return "cluster %s as of %s, %d groups"
+        .formatted(
+            Terminal.escape(manifest.clusterId()), manifest.takenAt(), manifest.groups().size());
+  }
+
+  private Path checked(int group) throws IOException {
+    return sums.check(GroupFile.nameOf(group));
+  }
+}

@@ -1,0 +1,105 @@
+package io.viewq.cli.backup;
+
+import io.viewq.cli.ClusterOptions;
+import io.viewq.cli.CommandException;
+import io.viewq.cli.ExitCode;
+import io.viewq.cli.FileErrors;
+import io.viewq.cli.text.Parting;
+import io.viewq.client.ViewqClient;
+import io.viewq.protocol.wire.ClusterMap;
+import io.viewq.server.backup.Frozen;
+import io.viewq.server.backup.Parallel;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code viewq backup}. */
+@Command(
+    name = "backup",
+    description = "Copies a running cluster's tasks and queues to a new directory.")
+@SuppressWarnings("NullAway.Init") // Picocli sets the fields.
+public final class BackupCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+
+  @Parameters(paramLabel = "BACKUP", description = "The directory to create.")
+  private Path target;
+
+  @Option(
+      names = "--check",
+      description = "Only check that BACKUP is a complete and intact backup.")
+  private boolean checkOnly;
+
+  @Mixin private ClusterOptions cluster;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    try {
+      if (checkOnly) {
+        check();
+      } else {
+        take();
+      }
+      return ExitCode.OK.number();
+    } catch (IOException e) {
+      throw new CommandException(ExitCode.FAILED, FileErrors.describe(e));
+    }
+  }
+
+  private void check() throws IOException, InterruptedException {
+    Backup backup = Backup.open(target);
+    backup.check();
+    out().printf("The backup is intact: %s.%n", backup.describe());
+    out().printf("A cluster for it needs 'viewq init %s'.%n", backup.manifest().initOptions());
+  }
+
+  private void take() throws IOException, InterruptedException {
+    if (Files.exists(target, LinkOption.NOFOLLOW_LINKS)) {
+      throw CommandException.usage(target + " exists; each backup needs a new directory");
+    }
+    Instant began = Instant.now().truncatedTo(ChronoUnit.SECONDS);
+    ClusterMap map;
+    try (ViewqClient client = cluster.client()) {
+      map = ClusterOptions.reach(client);
+    }
+    try (Draft draft = new Draft(target);
+        Download download = new Download(map, cluster.credentials());
+        var _ =
+            new Parting(
+                spec.commandLine().getErr(),
+                "no backup was written; delete " + draft.directory())) {
+      List<Frozen> groups =
+          Parallel.map(
+              IntStream.range(0, map.getGroupsCount()).boxed().toList(),
+              group -> download.copy(group, draft.directory()));
+      long bytes =
+          draft.publish(
+              new Manifest(
+                  Manifest.VERSION, map.getClusterId(), began, map.getKeepFinishedMs(), groups));
+      out()
+          .printf(
+              Locale.ROOT,
+              "Wrote %s, %,.1f MiB: %s.%n",
+              target,
+              bytes / 1_048_576.0,
+              Backup.open(target).describe());
+    }
+  }
+
+  private PrintWriter out() {
+    return spec.commandLine().getOut();
+  }
+}

@@ -1,0 +1,133 @@
+package io.viewq.cli.backup;
+
+import static io.viewq.cli.CommandException.usage;
+import static java.util.Objects.requireNonNullElse;
+
+import io.viewq.cli.CommandException;
+import io.viewq.cli.ExitCode;
+import io.viewq.cli.FileErrors;
+import io.viewq.server.backup.Restorer;
+import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.config.ClusterDirectory;
+import io.viewq.server.config.ConfigException;
+import io.viewq.server.config.NodeConfig;
+import io.viewq.server.config.NodeFile;
+import io.viewq.storage.Staging;
+import io.viewq.storage.identity.RefusedException;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code viewq restore}. */
+@Command(
+    name = "restore",
+    description = {
+      "Fills the nodes of a new cluster from a backup, before they first start.",
+      "Its queues are paused until 'viewq resume'. It knows no old session or token."
+    })
+@SuppressWarnings("NullAway.Init") // Picocli sets the fields.
+public final class RestoreCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+
+  @Parameters(index = "0", paramLabel = "BACKUP", description = "What 'viewq backup' wrote.")
+  private Path source;
+
+  @Parameters(
+      index = "1",
+      paramLabel = "DIR",
+      description =
+          "From 'viewq init': one node's directory, such as site/n1, or the whole cluster's.")
+  private Path directory;
+
+  @Option(
+      names = "--data",
+      paramLabel = "PATH",
+      description = "As for 'viewq node', if DIR is one node's (default: DIR/data).")
+  private Optional<Path> data;
+
+  private record Target(NodeConfig node, Path data) {}
+
+  @Override
+  public Integer call() throws InterruptedException {
+    try {
+      restore(Backup.open(source));
+      return ExitCode.OK.number();
+    } catch (ConfigException | RefusedException e) {
+      throw usage(String.valueOf(e.getMessage()));
+    } catch (IOException e) {
+      throw new CommandException(ExitCode.FAILED, FileErrors.describe(e));
+    } catch (CompletionException | IllegalStateException | UncheckedIOException e) {
+      Throwable cause = requireNonNullElse(e.getCause(), e);
+      throw new CommandException(ExitCode.FAILED, "the restore failed: " + cause.getMessage());
+    }
+  }
+
+  private void restore(Backup backup) throws IOException, InterruptedException {
+    List<Target> targets = targets(backup.manifest());
+    for (Target target : targets) {
+      requireFit(backup.manifest(), target.node().cluster());
+      Staging.requireUnused(target.data());
+    }
+    backup.check();
+    PrintWriter out = spec.commandLine().getOut();
+    out.printf("Restoring %s.%n", backup.describe());
+    for (Target target : targets) {
+      Restorer restorer = new Restorer(backup, target.node());
+      restorer.write(target.data());
+      out.printf(
+          "%s has its %d groups in %s.%n",
+          target.node().self(), restorer.groups().size(), target.data());
+    }
+    out.println(
+        """
+        Start the nodes once all are restored, and keep the old cluster stopped. Every queue is
+        paused: when the tasks have been checked against the site, run 'viewq resume'.\
+        """);
+  }
+
+  private List<Target> targets(Manifest manifest) {
+    if (Files.notExists(directory)) {
+      throw usage(
+          "%s does not exist. First make the new cluster: viewq init DIR --nodes HOST:PORT,... %s"
+              .formatted(directory, manifest.initOptions()));
+    }
+    if (Files.notExists(directory.resolve(ClusterDirectory.CLIENT_FILE))) {
+      return List.of(new Target(NodeFile.read(directory), data.orElse(directory.resolve("data"))));
+    }
+    if (data.isPresent()) {
+      throw usage("--data is for one node; name its directory, such as " + directory.resolve("n1"));
+    }
+    return IntStream.rangeClosed(1, NodeFile.read(directory.resolve("n1")).cluster().nodes().size())
+        .mapToObj(number -> directory.resolve("n" + number))
+        .map(home -> new Target(NodeFile.read(home), home.resolve("data")))
+        .toList();
+  }
+
+  private void requireFit(Manifest manifest, ClusterConfig cluster) {
+    String remedy =
+        "Make a new one: viewq init DIR --nodes HOST:PORT,... " + manifest.initOptions();
+    if (cluster.name().equals(manifest.clusterId())) {
+      throw usage(
+          "%s belongs to the cluster that was backed up, whose sessions and tokens must not work again. %s"
+              .formatted(directory, remedy));
+    }
+    if (cluster.groups() != manifest.groups().size()
+        || cluster.keepFinished().toMillis() != manifest.keepFinishedMs()) {
+      throw usage(
+          "the cluster of %s does not fit the backup: it has %s. %s"
+              .formatted(directory, cluster.replicatedSettings(), remedy));
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package io.viewq.cli.backup;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import io.viewq.cli.ClusterOptions;
+import io.viewq.cli.CommandException;
+import io.viewq.cli.ExitCode;
+import io.viewq.cli.text.Terminal;
+import io.viewq.client.AccessException;
+import io.viewq.client.Session;
+import io.viewq.client.ViewqClient;
+import io.viewq.client.ViewqException;
+import io.viewq.protocol.Limits;
+import io.viewq.protocol.wire.Configure;
+import io.viewq.protocol.wire.Found;
+import io.viewq.protocol.wire.QueueInfo;
+import io.viewq.protocol.wire.Search;
+import io.viewq.protocol.wire.Sought;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code viewq resume}. */
+@Command(
+    name = "resume",
+    description =
+        "Resumes the queues that a restore paused. Those that were paused before stay so.")
+@SuppressWarnings("NullAway.Init") // Picocli sets the fields.
+public final class ResumeCommand implements Runnable {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  @Spec private CommandSpec spec;
+
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "PREFIX",
+      description = "Only the zones whose names begin with this.")
+  private String zonePrefix = "";
+
+  @Mixin private ClusterOptions cluster;
+
+  private final SortedSet<Integer> unavailable = new TreeSet<>();
+  private long resumed;
+  private long leftPaused;
+
+  @Override
+  public void run() {
+    try (ViewqClient client = cluster.client()) {
+      ClusterOptions.reach(client);
+      resumeAll(client);
+    } catch (AccessException e) {
+      throw new CommandException(ExitCode.DENIED, String.valueOf(e.getMessage()));
+    } catch (ViewqException e) {
+      throw new CommandException(
+          ExitCode.UNAVAILABLE,
+          "stopped after %d queues, and is safe to run again: %s"
+              .formatted(resumed, e.getMessage()));
+    }
+    spec.commandLine()
+        .getOut()
+        .printf(
+            Locale.ROOT,
+            "Queues resumed: %,d. Left paused, as they were: %,d.%n",
+            resumed,
+            leftPaused);
+    if (!unavailable.isEmpty()) {
+      throw new CommandException(
+          ExitCode.UNAVAILABLE,
+          "groups %s are not serving; run this again once they are"
+              .formatted(Terminal.ranges(List.copyOf(unavailable))));
+    }
+  }
+
+  private void resumeAll(ViewqClient client) {
+    Search.Builder search =
+        Search.newBuilder()
+            .setSought(Sought.ALL_QUEUES)
+            .setZonePrefix(zonePrefix)
+            .setLimit(Limits.TASKS_PER_REQUEST);
+    Found page;
+    do {
+      page = client.search(search.build()).deadline(TIMEOUT).run();
+      unavailable.addAll(page.getUnavailableGroupsList());
+      leftPaused +=
+          page.getQueuesList().stream()
+              .filter(it -> it.getSettings().getPaused() && !it.getPausedByRestore())
+              .count();
+      page.getQueuesList().stream()
+          .filter(QueueInfo::getPausedByRestore)
+          .collect(groupingBy(QueueInfo::getZone))
+          .forEach(
+              (zone, queues) ->
+                  resume(client.zone(zone).openSession().deadline(TIMEOUT).run(), queues));
+      search.setAfter(page.getNext());
+    } while (page.hasNext());
+  }
+
+  private void resume(Session session, List<QueueInfo> queues) {
+    for (QueueInfo queue : queues) {
+      Configure unpause =
+          Configure.newBuilder().setQueue(queue.getQueue()).setPaused(false).build();
+      session.configure(unpause).deadline(TIMEOUT).run();
+      resumed++;
+    }
+  }
+}

@@ -1,0 +1,224 @@
+package io.viewq.cli;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.viewq.client.Call;
+import io.viewq.client.Session;
+import io.viewq.client.ViewqClient;
+import io.viewq.client.ViewqException;
+import io.viewq.client.Zone;
+import io.viewq.fleet.cluster.Directories;
+import io.viewq.fleet.cluster.Launcher;
+import io.viewq.fleet.cluster.LocalCluster;
+import io.viewq.fleet.cluster.LocalNode;
+import io.viewq.fleet.cluster.Ports;
+import io.viewq.protocol.wire.Claim;
+import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.Configure;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.TaskState;
+import io.viewq.protocol.wire.Write;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A secure cluster of real processes is backed up, goes on, and is lost. */
+@Timeout(180)
+class BackupTest {
+  private static final List<String> ZONES = List.of("dock", "freezer", "yard", "mezzanine");
+  private static final int TASKS = 1_000;
+
+  @TempDir private static Path scratch;
+
+  private static Path backup;
+  private static String oldSession;
+  private static ClaimedTask heldInBackup;
+  private static ClaimedTask claimedLater;
+  private static List<CommandTest.Outcome> denials;
+
+  @BeforeAll
+  static void backUpWhileANodeIsDown() throws Exception {
+    backup = scratch.resolve("backup");
+    try (LocalCluster old = open(init("old", 3, "--groups=2 --secure"));
+        ViewqClient client = old.client()) {
+      old.start();
+      for (String zone : ZONES) {
+        NewTask task =
+            NewTask.newBuilder().setPayload(ByteString.copyFromUtf8("1".repeat(400))).build();
+        client
+            .zone(zone)
+            .openSession()
+            .run()
+            .enqueue("pick", Collections.nCopies(TASKS, task))
+            .run();
+      }
+      Session robot = client.zone("dock").openSession("robot").run();
+      oldSession = robot.id();
+      robot.configure(Configure.newBuilder().setQueue("stopped").setPaused(true).build()).run();
+      robot.enqueue("done", List.of(named("finished"))).run();
+      robot.complete(robot.claim("done").run().getFirst()).run();
+      old.node("n2").kill();
+      heldInBackup = robot.claim("pick").run().getFirst();
+
+      succeed("backup", backup, "--cluster", scratch.resolve("old"));
+
+      robot.enqueue("pick", List.of(named("lost"))).run();
+      claimedLater = robot.claim("pick").run().getFirst();
+      denials = List.of(backUpAs("--role=supervisor"), backUpAs("--role=admin --zones=d"));
+      forget(old);
+    }
+  }
+
+  @Test
+  void aClusterOnOtherNodesHasTheTasksAndNothingThatDevicesRemember() throws Exception {
+    Path site = init("new", 3, "--groups=2 --secure");
+    // n3 is left out, and must be sent the state by the others.
+    succeed("restore", backup, site.resolve("n1"));
+    succeed("restore", backup, site.resolve("n2"));
+
+    try (LocalCluster restored = open(site);
+        ViewqClient client = restored.client()) {
+      restored.start();
+      restored.node("n1").kill();
+      Zone dock = client.zone("dock");
+      assertThat(dock.task("finished").run().getState()).isEqualTo(TaskState.COMPLETED);
+      assertRefused(dock.task("lost"), ErrorCode.TASK_NOT_FOUND);
+      assertRefused(client.call(claimIn(oldSession)), ErrorCode.SESSION_EXPIRED);
+      assertThat(
+              viewq("status --cluster", site, "--token-file", scratch.resolve("old/admin.token"))
+                  .exitCode())
+          .isEqualTo(ExitCode.DENIED.number());
+
+      Session robot = dock.openSession("robot").run();
+      assertThat(robot.claim("pick").run()).isEmpty();
+      assertRefused(robot.complete(heldInBackup), ErrorCode.STALE_TOKEN);
+      assertThat(robot.held()).extracting(ClaimedTask::getId).containsExactly(heldInBackup.getId());
+      robot.complete(robot.held().getFirst()).run();
+
+      assertThat(succeed("resume d --cluster", site)).contains("resumed: 2.", "as they were: 1.");
+      assertThat(succeed("resume --cluster", site)).contains("resumed: 3.");
+      ClaimedTask again = robot.claim("pick").run().getFirst();
+      assertThat(again.getId()).isEqualTo(claimedLater.getId());
+      assertThat(again.getToken()).isGreaterThan(claimedLater.getToken() + 1_000_000);
+      assertRefused(robot.complete(claimedLater), ErrorCode.STALE_TOKEN);
+      assertThat(dock.queue("stopped").run().getSettings().getPaused()).isTrue();
+      assertThat(ZONES.stream().map(zone -> client.zone(zone).queue("pick").run().getReady()))
+          .containsExactly(TASKS - 2L, (long) TASKS, (long) TASKS, (long) TASKS);
+      forget(restored);
+    }
+  }
+
+  @Test
+  void onlyAnAdminOfAllZonesMayBackUp() throws IOException {
+    assertThat(denials)
+        .extracting(CommandTest.Outcome::exitCode)
+        .containsOnly(ExitCode.DENIED.number());
+    try (Stream<Path> files = Files.list(scratch)) {
+      assertThat(files).noneMatch(file -> file.getFileName().toString().startsWith("denied"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SHA256SUMS", "manifest.json", "group-0001.gz"})
+  void aDamagedOrIncompleteBackupIsRefusedBeforeAnythingIsWritten(String name) throws IOException {
+    Path site = init("for-" + name, 1, "--groups=2");
+    Path copy = scratch.resolve("copy-" + name);
+    Directories.copy(backup, copy);
+    assertThat(succeed("backup --check", copy)).contains("intact", "--groups 2");
+
+    byte[] bytes = Files.readAllBytes(copy.resolve(name));
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(copy.resolve(name), bytes);
+    assertThat(viewq("restore", copy, site).err()).contains("is damaged");
+    assertThat(viewq("backup --check", copy).exitCode()).isEqualTo(ExitCode.FAILED.number());
+
+    Files.delete(copy.resolve(name));
+    assertThat(viewq("restore", copy, site).err()).contains("not a complete backup", name);
+    assertThat(site.resolve("n1/data")).doesNotExist();
+  }
+
+  @Test
+  void aRestoreNeedsANewClusterThatFitsAndReplacesNothing() throws IOException {
+    assertThat(viewq("restore", backup, scratch.resolve("old")).err()).contains("was backed up");
+    assertThat(viewq("restore", backup, init("misfit", 1, "--groups=3")).err())
+        .contains("does not fit", "--groups 2");
+
+    Path site = init("twice", 1, "--groups=2");
+    Path data = site.resolve("n1/data");
+    Files.createDirectories(data.resolve("restoring/store"));
+    assertThat(viewq("node", site.resolve("n1")).err()).contains("restore that has not finished");
+    succeed("restore", backup, site);
+    assertThat(data.resolve("restoring")).doesNotExist();
+    assertThat(viewq("restore", backup, site).err()).contains("is not empty");
+  }
+
+  private static CommandTest.Outcome backUpAs(String bearer) throws IOException {
+    Path old = scratch.resolve("old");
+    Path token =
+        Files.writeString(
+            scratch.resolve("token"), succeed("token", old, "--name=someone", bearer));
+    return viewq("backup", scratch.resolve("denied"), "--cluster", old, "--token-file", token);
+  }
+
+  private static Path init(String name, int nodes, String options) throws IOException {
+    String addresses = Ports.free(nodes).stream().map(Object::toString).collect(joining(","));
+    succeed("init", scratch.resolve(name), "--nodes", addresses, options);
+    return scratch.resolve(name);
+  }
+
+  private static LocalCluster open(Path site) throws IOException {
+    return LocalCluster.open(Launcher.current().shortLived(), site);
+  }
+
+  private static void forget(LocalCluster cluster) throws IOException {
+    for (LocalNode node : cluster.nodes()) {
+      node.kill();
+      node.forgetWitness();
+    }
+  }
+
+  private static NewTask named(String id) {
+    return NewTask.newBuilder().setId(id).setPayload(ByteString.copyFromUtf8("{}")).build();
+  }
+
+  private static Request claimIn(String session) {
+    Write.Builder write =
+        Write.newBuilder()
+            .setSession(session)
+            .setSeq(99)
+            .setClaim(Claim.newBuilder().addQueues("pick"));
+    return Request.newBuilder().setZone("dock").setWrite(write).build();
+  }
+
+  private static void assertRefused(Call<?> call, ErrorCode code) {
+    assertThatThrownBy(call::run)
+        .isInstanceOfSatisfying(ViewqException.class, e -> assertThat(e.code()).isEqualTo(code));
+  }
+
+  private static String succeed(Object... words) {
+    CommandTest.Outcome outcome = viewq(words);
+    assertThat(outcome.exitCode()).as(outcome.err()).isZero();
+    return outcome.out();
+  }
+
+  private static CommandTest.Outcome viewq(Object... words) {
+    return CommandTest.run(
+        Stream.of(words)
+            .flatMap(word -> Stream.of(word.toString().split(" ", -1)))
+            .toArray(String[]::new));
+  }
+}

@@ -1,0 +1,31 @@
+package io.viewq.dispatch;
+
+import io.viewq.dispatch.sessions.SessionTable;
+import io.viewq.dispatch.store.Store;
+import io.viewq.dispatch.tasks.TaskBoard;
+import io.viewq.group.Checkpoint;
+
+/**
+ * Turns a group's state from a backup into that of a new cluster. The world has moved on since, so
+ * nothing that a device remembers may count: sessions go, held tasks get new tokens, and queues are
+ * paused. Like all else here, it comes out the same on every replica.
+ */
+public final class Revival {
+  private static final long CACHE_BYTES = 16 << 20;
+
+  private Revival() {}
+
+  /** Takes a store that holds the backup's rows to the checkpoint of a {@link Seed}. */
+  public static void revive(Store store, Checkpoint seed, long keepFinishedMillis) {
+    store.write(seed, SessionTable::dropAll);
+    TaskBoard board = new TaskBoard(store, keepFinishedMillis, CACHE_BYTES, (_, _) -> {});
+    board.skipTokensTo(StateMachine.numbersPassedOverAt(seed));
+    board.quarantine(
+        () -> {
+          if (board.needsWriteBack()) {
+            store.write(seed, board::writeBack);
+          }
+        });
+    store.write(seed, board::writeBack);
+  }
+}

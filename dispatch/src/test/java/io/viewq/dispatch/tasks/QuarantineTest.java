@@ -1,0 +1,74 @@
+package io.viewq.dispatch.tasks;
+
+import static io.viewq.dispatch.tasks.TestBoard.claimOf;
+import static io.viewq.dispatch.tasks.TestBoard.completion;
+import static io.viewq.dispatch.tasks.TestBoard.ids;
+import static io.viewq.dispatch.tasks.TestBoard.task;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.protocol.wire.Claim;
+import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.Configure;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.TaskState;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class QuarantineTest {
+  private static final int QUEUES = 300;
+
+  /** The cache is so small that the work must be written back many times on the way. */
+  private final TestBoard board = new TestBoard(60_000, 4 << 10);
+
+  @Test
+  void everyQueueIsPausedAndEveryHeldTaskKeepsAllButItsToken() {
+    List<ClaimedTask> held = new ArrayList<>();
+    for (int i = 0; i < QUEUES; i++) {
+      board.enqueue("q" + i, task("held" + i).setLock("pallet" + i), task("ready" + i));
+      Claim.Builder claim = claimOf("q" + i).setLeaseMs(i % 2 == 0 ? 10 : 1_000);
+      held.addAll(board.apply(claim).getClaims().getTasksList());
+    }
+    board.pass(100);
+
+    quarantine();
+
+    List<ClaimedTask> renewed = board.board.worker(board.zone, board.worker, 100).getHeldList();
+    assertThat(ids(renewed)).containsExactlyInAnyOrderElementsOf(ids(held));
+    for (int i = 0; i < QUEUES; i++) {
+      assertThat(board.claim(1, "q" + i)).isEmpty();
+      assertThat(board.state("held" + i))
+          .isEqualTo(i % 2 == 0 ? TaskState.OVERDUE : TaskState.CLAIMED);
+      assertThat(board.apply(completion(held.get(i))).getFailure().getCode())
+          .isEqualTo(ErrorCode.STALE_TOKEN);
+    }
+    board.pass(1_000);
+    assertThat(board.state("held1")).isEqualTo(TaskState.OVERDUE);
+    assertThat(renewed).allMatch(task -> board.apply(completion(task)).hasCompleted());
+  }
+
+  @Test
+  void onlyAQueueThatItPausedIsMarkedAndOnlyUntilSomeoneDecides() {
+    board.enqueue("running", task());
+    board.apply(Configure.newBuilder().setQueue("stopped").setPaused(true));
+
+    quarantine();
+    quarantine();
+    board.apply(Configure.newBuilder().setQueue("running").setMaxAttempts(3));
+
+    assertThat(board.queue("stopped").getPausedByRestore()).isFalse();
+    assertThat(board.queue("running").getPausedByRestore()).isTrue();
+    board.apply(Configure.newBuilder().setQueue("running").setPaused(true));
+    assertThat(board.queue("running").getPausedByRestore()).isFalse();
+  }
+
+  private void quarantine() {
+    board.board.quarantine(
+        () -> {
+          if (board.board.needsWriteBack()) {
+            board.writeBack();
+          }
+        });
+    board.restart();
+  }
+}

@@ -1,0 +1,115 @@
+package io.viewq.server.api.http;
+
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.viewq.group.Snapshot;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.server.api.Backend;
+import io.viewq.server.backup.Frozen;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+
+/** Hands out frozen groups, a chunk for each request, so that the reader sets the pace. */
+final class BackupPages {
+  /** Each keeps the store from dropping the rows that have changed since. */
+  private static final int MAX_OPEN = 16;
+
+  private static final int IDLE_SECONDS = 30;
+  private static final String BYTES = "Content-Type: application/octet-stream\r\n";
+
+  private final Backend backend;
+  private final Semaphore room = new Semaphore(MAX_OPEN);
+  private final SecureRandom random = new SecureRandom();
+
+  /** A snapshot is here between reads, so two requests never read one at once. */
+  private final Map<String, Snapshot> waiting = new ConcurrentHashMap<>();
+
+  BackupPages(Backend backend) {
+    this.backend = backend;
+  }
+
+  CompletableFuture<Response> begin(String group) {
+    if (!group.matches("[0-9]{1,9}")) {
+      return completedFuture(Errors.notFound("A group is a number. GET /v1/cluster lists them."));
+    }
+    if (!room.tryAcquire()) {
+      return completedFuture(
+          Errors.of(ErrorCode.OVERLOADED, "This node has too many backups under way."));
+    }
+    int number = Integer.parseInt(group);
+    return backend
+        .backUp(number)
+        .handle((snapshot, failure) -> failure == null ? begun(number, snapshot) : failed(failure));
+  }
+
+  /** Each cursor works once, so a chunk that is lost or asked for twice cannot go unnoticed. */
+  CompletableFuture<Response> read(String cursor) {
+    Snapshot snapshot = waiting.remove(cursor);
+    if (snapshot == null) {
+      return completedFuture(
+          Errors.notFound("That cursor was used, or is too old. Begin the group's backup again."));
+    }
+    return snapshot
+        .next()
+        .handle(
+            (chunk, failure) -> {
+              if (failure != null) {
+                snapshot.close();
+                return failed(failure);
+              }
+              if (chunk.isEmpty()) {
+                close(snapshot);
+                return new Response(HttpResponseStatus.OK, BYTES, new byte[0]);
+              }
+              return new Response(HttpResponseStatus.OK, BYTES, chunk.get())
+                  .with("Viewq-Next", park(snapshot));
+            });
+  }
+
+  private Response begun(int group, Snapshot snapshot) {
+    Frozen frozen = Frozen.at(group, snapshot.checkpoint());
+    String next = park(snapshot);
+    return Response.ok(
+        json ->
+            json.put("group", group)
+                .put("index", frozen.index())
+                .put("position", frozen.position())
+                .put("time_millis", frozen.timeMillis())
+                .put("digest", frozen.digest())
+                .put("era", frozen.era())
+                .put("next", next));
+  }
+
+  private String park(Snapshot snapshot) {
+    String cursor = HexFormat.of().toHexDigits(random.nextLong());
+    waiting.put(cursor, snapshot);
+    CompletableFuture.delayedExecutor(IDLE_SECONDS, SECONDS).execute(() -> expire(cursor));
+    return cursor;
+  }
+
+  private void expire(String cursor) {
+    Snapshot snapshot = waiting.remove(cursor);
+    if (snapshot != null) {
+      close(snapshot);
+    }
+  }
+
+  private void close(Snapshot snapshot) {
+    snapshot.close();
+    room.release();
+  }
+
+  private Response failed(Throwable failure) {
+    room.release();
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    return Errors.notReady(String.valueOf(requireNonNullElse(cause, failure).getMessage()));
+  }
+}

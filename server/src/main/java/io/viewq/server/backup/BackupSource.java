@@ -1,0 +1,15 @@
+package io.viewq.server.backup;
+
+import java.io.IOException;
+import java.time.Instant;
+import java.util.function.Consumer;
+
+/** A backup, as a restore reads it. Several threads may read a group each. */
+public interface BackupSource {
+  Instant takenAt();
+
+  Frozen frozen(int group);
+
+  /** Checks a group's checksum, and hands over its chunks in order. */
+  void read(int group, Consumer<byte[]> chunks) throws IOException;
+}

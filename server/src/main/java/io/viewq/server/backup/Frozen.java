@@ -1,0 +1,35 @@
+package io.viewq.server.backup;
+
+import io.viewq.group.Checkpoint;
+import io.viewq.group.Seed;
+import java.time.Instant;
+import java.util.List;
+
+/**
+ * The point at which a group was backed up. A backup outlives the format of a {@link Checkpoint},
+ * so it keeps only these of its fields.
+ */
+public record Frozen(int group, long index, long position, long timeMillis, long digest, long era) {
+  public static Frozen at(int group, Checkpoint checkpoint) {
+    return new Frozen(
+        group,
+        checkpoint.index(),
+        checkpoint.position(),
+        checkpoint.timeMillis(),
+        checkpoint.digest(),
+        checkpoint.view().map(view -> view.epoch().era()).orElse(0L));
+  }
+
+  /** Returns enough of the checkpoint for a store to recognise its chunks. */
+  Checkpoint checkpoint() {
+    return new Checkpoint(index, position, timeMillis, digest, List.of());
+  }
+
+  /**
+   * The seed's era is dated, so that the tokens given to held tasks are far above any that the old
+   * cluster went on to give out, and so that the newer of two backups would win a flush.
+   */
+  Seed seed(Instant takenAt) {
+    return new Seed(digest, Math.max(era + 1, takenAt.getEpochSecond()), position + 1, timeMillis);
+  }
+}

@@ -1,0 +1,51 @@
+package io.viewq.server.backup;
+
+import io.viewq.dispatch.Revival;
+import io.viewq.dispatch.store.Store;
+import io.viewq.group.Checkpoint;
+import io.viewq.group.Restore;
+import io.viewq.server.SystemClock;
+import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.config.NodeConfig;
+import io.viewq.storage.Staging;
+import io.viewq.storage.StorageConfig;
+import io.viewq.storage.identity.Owner;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Writes the data directory of a new cluster's node from a backup. */
+public final class Restorer {
+  private final BackupSource backup;
+  private final NodeConfig node;
+  private final ClusterConfig cluster;
+
+  public Restorer(BackupSource backup, NodeConfig node) {
+    this.backup = backup;
+    this.node = node;
+    this.cluster = node.cluster();
+  }
+
+  /** Returns the groups that the node starts with. */
+  public List<Integer> groups() {
+    return cluster.placement().groupsOf(node.self());
+  }
+
+  public void write(Path data) throws IOException, InterruptedException {
+    Staging.create(
+        new StorageConfig(data, new Owner(cluster.name(), node.self())),
+        new SystemClock(),
+        stores -> Parallel.map(groups(), group -> restore(group, stores.apply(group))));
+  }
+
+  private Checkpoint restore(int group, Store store) throws IOException {
+    Frozen frozen = backup.frozen(group);
+    Restore rows = store.restore(frozen.checkpoint());
+    backup.read(group, chunk -> rows.write(chunk).join());
+    rows.commit().join();
+    Checkpoint seed =
+        frozen.seed(backup.takenAt()).checkpointFor(cluster.placement().replicasOf(group));
+    Revival.revive(store, seed, cluster.keepFinished().toMillis());
+    return seed;
+  }
+}

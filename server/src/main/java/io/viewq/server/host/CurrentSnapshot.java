@@ -1,0 +1,57 @@
+package io.viewq.server.host;
+
+import io.viewq.dispatch.Caller;
+import io.viewq.dispatch.validation.InvalidRequestException;
+import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.group.Snapshot;
+import io.viewq.protocol.wire.GetQueue;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Freezes a replica after a read, which shows that it has all that has been acknowledged. */
+public final class CurrentSnapshot implements Caller {
+  private static final Request ANY_READ =
+      Request.newBuilder()
+          .setZone("any")
+          .setGetQueue(GetQueue.newBuilder().setQueue("any"))
+          .build();
+
+  private final HostedGroup group;
+  private final CompletableFuture<CompletableFuture<Snapshot>> asked = new CompletableFuture<>();
+
+  private CurrentSnapshot(HostedGroup group) {
+    this.group = group;
+  }
+
+  public static CompletableFuture<Snapshot> of(HostedGroup group) {
+    CurrentSnapshot caller = new CurrentSnapshot(group);
+    try {
+      if (!group.offer(ValidRequest.of(ANY_READ), caller)) {
+        caller.fail("This node is overloaded.");
+      }
+    } catch (InvalidRequestException e) {
+      throw new IllegalStateException(e);
+    }
+    return caller.asked.thenCompose(Function.identity());
+  }
+
+  @Override
+  public void reply(Reply reply) {
+    if (reply.hasFailure()) {
+      fail("Its replica of the group is not serving.");
+    } else {
+      group.execute(dispatcher -> asked.complete(dispatcher.backup()));
+    }
+  }
+
+  @Override
+  public boolean isGone() {
+    return false;
+  }
+
+  private void fail(String why) {
+    asked.completeExceptionally(new IllegalStateException(why));
+  }
+}

@@ -1,0 +1,81 @@
+package io.viewq.storage;
+
+import io.viewq.dispatch.store.Store;
+import io.viewq.group.Clock;
+import io.viewq.storage.disk.Disk;
+import io.viewq.storage.disk.RealDisk;
+import io.viewq.storage.identity.Identity;
+import io.viewq.storage.identity.MappedWitness;
+import io.viewq.storage.identity.ProcessLock;
+import io.viewq.storage.identity.RefusedException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.IntFunction;
+
+/**
+ * Makes a data directory whose store is filled beforehand. It is built in a subdirectory, which
+ * keeps a node from starting there, and then moved up.
+ */
+public final class Staging {
+  /** Writes to the stores, from as many threads as it likes. */
+  public interface Filler {
+    void fill(IntFunction<Store> stores) throws IOException, InterruptedException;
+  }
+
+  private Staging() {}
+
+  /**
+   * Checks that the directory is missing, is empty, or holds only what an interrupted call left.
+   *
+   * @throws RefusedException otherwise
+   */
+  public static void requireUnused(Path directory) throws IOException {
+    if (Files.notExists(directory)) {
+      return;
+    }
+    try (RealDisk disk = new RealDisk(directory)) {
+      boolean wasInterrupted = disk.exists(Layout.RESTORING) && !disk.exists(Identity.FILE);
+      for (String name : disk.list(Disk.ROOT)) {
+        boolean isLeftOver = name.equals(Layout.RESTORING) || Layout.CONTENTS.contains(name);
+        if (!name.equals("lost+found") && !(wasInterrupted && isLeftOver)) {
+          throw new RefusedException(directory + " is not empty, and a restore replaces nothing");
+        }
+      }
+    }
+  }
+
+  /** Blocks until the directory is whole and durable. If it fails, it can be called again. */
+  public static void create(StorageConfig config, Clock clock, Filler filler)
+      throws IOException, InterruptedException {
+    requireUnused(config.directory());
+    try (RealDisk disk = new RealDisk(config.directory())) {
+      Path staged = config.directory().resolve(Layout.RESTORING);
+      ProcessLock.acquire(
+              Files.createDirectories(staged),
+              Layout.LOCK,
+              disk + " is being restored by another process")
+          .close();
+      for (String name : disk.list(Layout.RESTORING)) {
+        disk.delete(Layout.RESTORING + "/" + name);
+      }
+      NodeStorage storage =
+          NodeStorage.open(new StorageConfig(staged, config.owner()), clock, _ -> {}, _ -> {});
+      try {
+        try (storage) {
+          Layout.clear(disk);
+          filler.fill(storage::store);
+          storage.flushStores().join();
+        }
+        // The identity goes last: without it, a node refuses the directory.
+        for (String name : Layout.CONTENTS.reversed()) {
+          disk.rename(Layout.RESTORING + "/" + name, name);
+          disk.syncDirectory(Disk.ROOT);
+        }
+      } finally {
+        MappedWitness.delete(config.owner());
+      }
+      disk.delete(Layout.RESTORING);
+    }
+  }
+}
