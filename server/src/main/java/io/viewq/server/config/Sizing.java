@@ -8,8 +8,11 @@ import java.util.OptionalLong;
  * @param cacheBytes heap for cached rows, shared out among the node's groups
  */
 public record Sizing(int applyThreads, int clientThreads, int handshakeThreads, long cacheBytes) {
+  /** These sleep until they are needed, and this many keep up with one ordering thread. */
+  private static final int MOST_APPLY_THREADS = 4;
+
   /** More threads than this would each get smaller batches, and wake more often for them. */
-  private static final int MOST_THREADS = 4;
+  private static final int MOST_CLIENT_THREADS = 2;
 
   /** Enough to shake hands with a dead node's devices in a fraction of a second. */
   private static final int MOST_HANDSHAKE_THREADS = 8;
@@ -42,13 +45,11 @@ public record Sizing(int applyThreads, int clientThreads, int handshakeThreads, 
    */
   public static Sizing ofThisMachine() {
     Runtime runtime = Runtime.getRuntime();
-    int threads = Math.clamp(runtime.availableProcessors() / 2, 1, MOST_THREADS);
+    int half = Math.max(1, runtime.availableProcessors() / 2);
     return new Sizing(
-        Integer.getInteger("viewq.applyThreads", threads),
-        Integer.getInteger("viewq.clientThreads", threads),
-        Integer.getInteger(
-            "viewq.handshakeThreads",
-            Math.clamp(runtime.availableProcessors() / 2, 1, MOST_HANDSHAKE_THREADS)),
+        Integer.getInteger("viewq.applyThreads", Math.min(half, MOST_APPLY_THREADS)),
+        Integer.getInteger("viewq.clientThreads", Math.min(half, MOST_CLIENT_THREADS)),
+        Integer.getInteger("viewq.handshakeThreads", Math.min(half, MOST_HANDSHAKE_THREADS)),
         runtime.maxMemory() / 8);
   }
 }

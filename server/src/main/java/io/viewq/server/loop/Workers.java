@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Threads that give {@link Strand}s their turns, as few of them as keep up. Waking a thread costs
  * more than a small turn does, so a second is woken only for a turn that is overdue: because there
- * is too much work for one, or because that one is held up by a long turn or by the disk.
+ * is too much work for one, or because that one is held up by a long turn or by the disk. Leisurely
+ * turns come in bursts and are long, so they have a thread to themselves while they last.
  */
 public final class Workers implements AutoCloseable {
   /** How soon a turn is needed. */
@@ -38,13 +39,24 @@ public final class Workers implements AutoCloseable {
     boolean isBusy();
   }
 
-  private record Turn(Strand strand, long dueNanos) {}
+  private record Turn(Strand strand, Haste haste, long dueNanos) {}
+
+  /** The turns of one haste that wait, oldest first, and how many are being taken. */
+  private static final class Line {
+    final Deque<Turn> turns = new ArrayDeque<>();
+    int running;
+
+    boolean needsWorker(long nowNanos) {
+      Turn oldest = turns.peek();
+      return oldest != null && (running == 0 || nowNanos - oldest.dueNanos >= 0);
+    }
+  }
 
   private final List<Worker> workers = new ArrayList<>();
 
   // These are guarded by this object's lock. A strand has one turn in them at most.
-  private final Deque<Turn> urgent = new ArrayDeque<>();
-  private final Deque<Turn> leisurely = new ArrayDeque<>();
+  private final Line urgent = new Line();
+  private final Line leisurely = new Line();
 
   /** The last to fall asleep is the first to be woken, since its core's cache is still warm. */
   private final Deque<Worker> asleep = new ArrayDeque<>();
@@ -84,7 +96,7 @@ public final class Workers implements AutoCloseable {
         strand.wanted = haste;
         if (!strand.isRunning) {
           if (earlier != null) {
-            leisurely.removeIf(turn -> turn.strand == strand);
+            leisurely.turns.removeIf(turn -> turn.strand == strand);
           }
           enqueue(strand, haste, nowNanos);
         }
@@ -95,12 +107,11 @@ public final class Workers implements AutoCloseable {
   }
 
   private void enqueue(Strand strand, Haste haste, long nowNanos) {
-    Deque<Turn> turns = haste == Haste.URGENT ? urgent : leisurely;
-    turns.add(new Turn(strand, nowNanos + haste.patienceNanos));
+    lineOf(haste).turns.add(new Turn(strand, haste, nowNanos + haste.patienceNanos));
   }
 
   /** Ends the worker's turn, if it had one, and begins its next; null if it may sleep. */
-  private @Nullable Strand next(Worker worker, @Nullable Strand finished) {
+  private @Nullable Turn next(Worker worker, @Nullable Turn finished) {
     Turn turn;
     Worker helper;
     synchronized (this) {
@@ -108,44 +119,59 @@ public final class Workers implements AutoCloseable {
       if (finished == null) {
         isWaking = false;
       } else {
-        finished.isRunning = false;
-        Haste again = finished.wanted;
-        if (again != null) {
-          enqueue(finished, again, nowNanos);
-        }
+        end(finished, nowNanos);
       }
-      turn = dueFirst().poll();
+      turn = choose(nowNanos);
       if (turn == null) {
         worker.isAsleep = true;
         asleep.push(worker);
         return null;
       }
-      turn.strand.wanted = null;
-      turn.strand.isRunning = true;
+      begin(turn);
       helper = takeHelper(nowNanos);
     }
     wake(helper);
-    return turn.strand;
+    return turn;
   }
 
-  private Deque<Turn> dueFirst() {
-    if (urgent.isEmpty() || leisurely.isEmpty()) {
-      return urgent.isEmpty() ? leisurely : urgent;
+  private void begin(Turn turn) {
+    Line line = lineOf(turn.haste);
+    line.turns.remove();
+    line.running++;
+    turn.strand.wanted = null;
+    turn.strand.isRunning = true;
+  }
+
+  private void end(Turn turn, long nowNanos) {
+    lineOf(turn.haste).running--;
+    turn.strand.isRunning = false;
+    Haste again = turn.strand.wanted;
+    if (again != null) {
+      enqueue(turn.strand, again, nowNanos);
     }
-    return urgent.element().dueNanos - leisurely.element().dueNanos <= 0 ? urgent : leisurely;
+  }
+
+  private @Nullable Turn choose(long nowNanos) {
+    Turn pressing = urgent.turns.peek();
+    Turn other = leisurely.needsWorker(nowNanos) ? leisurely.turns.peek() : null;
+    return pressing == null || (other != null && other.dueNanos - pressing.dueNanos < 0)
+        ? other
+        : pressing;
   }
 
   /** Returns a worker that must be woken. One wakes at a time, as one may well be enough. */
   private @Nullable Worker takeHelper(long nowNanos) {
-    Turn first = dueFirst().peek();
-    if (first == null || isWaking || asleep.isEmpty()) {
-      return null;
-    }
-    if (asleep.size() < workers.size() && nowNanos - first.dueNanos < 0) {
+    if (isWaking
+        || asleep.isEmpty()
+        || !(urgent.needsWorker(nowNanos) || leisurely.needsWorker(nowNanos))) {
       return null;
     }
     isWaking = true;
     return asleep.pop();
+  }
+
+  private Line lineOf(Haste haste) {
+    return haste == Haste.URGENT ? urgent : leisurely;
   }
 
   private static void wake(@Nullable Worker helper) {
@@ -175,13 +201,13 @@ public final class Workers implements AutoCloseable {
     }
 
     private void run() {
-      Strand strand = null;
+      Turn turn = null;
       while (!isClosed) {
-        strand = next(this, strand);
-        if (strand != null) {
-          strand.takeTurn(progress);
+        turn = next(this, turn);
+        if (turn != null) {
+          turn.strand.takeTurn(progress);
         }
-        while (strand == null && isAsleep && !isClosed) {
+        while (turn == null && isAsleep && !isClosed) {
           LockSupport.park(this);
         }
       }
