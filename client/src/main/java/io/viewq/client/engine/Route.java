@@ -58,10 +58,12 @@ final class Route {
     return promising != null ? promising : leastBad();
   }
 
-  /** Whether several nodes are connected and all are late, so that another needs a handshake. */
-  boolean isStalled() {
-    return first(this::isReady) == null
-        && replicas.stream().filter(Link::isEstablished).count() > 1;
+  /** Counts the connections, if every one is late, so that another node needs a handshake. */
+  long stalledLinks() {
+    List<Link> nodes = replicas.isEmpty() ? seeds : replicas;
+    return first(link -> link.isOpen() && isPromising(link)) == null
+        ? nodes.stream().filter(Link::isOpen).count()
+        : 0;
   }
 
   /** Whether there is a node against which nothing is known. */

@@ -13,7 +13,7 @@ import java.util.function.IntSupplier;
 final class Sender {
   // A node that is late but not silent is probably waiting out a view change, as any other would.
   private static final int LIVE_NODE_PATIENCE = 4;
-  // Two late nodes are more often busy than dead, and a fleet's handshakes would make that last.
+
   private static final int HANDSHAKE_PATIENCE = 10;
   private static final int MAX_DOUBLINGS = 4;
   private static final long BLOCKED_PAUSE_MILLIS = 25;
@@ -141,9 +141,7 @@ final class Sender {
   private void hedge(Exchange exchange, Copy late) {
     late.route.avoid(late.link);
     Route route = router.routeTo(exchange.request().getZone());
-    boolean isRecent =
-        loop.polledAt() - exchange.startedAt() < HANDSHAKE_PATIENCE * hedgeDelay.millis();
-    Link other = isRecent && route.isStalled() ? null : route.choose();
+    Link other = isEarlyForHandshake(exchange, route.stalledLinks()) ? null : route.choose();
     // Leaving a silent node adds no load to the cluster, so it needs no budget.
     if (other != null && !other.isSilent() && (late.link.isSilent() || withinBudget())) {
       exchange.hedges++;
@@ -151,6 +149,16 @@ final class Sender {
     } else {
       alarm.ringBy(loop.polledAt() + BLOCKED_PAUSE_MILLIS);
     }
+  }
+
+  /**
+   * Several late nodes are more often busy than dead, and a whole fleet's handshakes would make
+   * that last. So a third connection waits, and each further one four times as long.
+   */
+  private boolean isEarlyForHandshake(Exchange exchange, long stalledLinks) {
+    long patience = HANDSHAKE_PATIENCE * hedgeDelay.millis();
+    return stalledLinks >= 2
+        && loop.polledAt() - exchange.startedAt() < patience << 2 * Math.min(stalledLinks - 2, 2);
   }
 
   private void rest(Exchange exchange, long millis) {

@@ -12,9 +12,9 @@ import java.util.stream.IntStream;
 /** Chooses the addresses of local nodes. */
 public final class Ports {
   private static final int SPACING = 10;
-  // Below Linux's ephemeral range, or an outgoing connection could take a stopped node's port.
-  private static final int LOWEST = 10_000;
-  private static final int HIGHEST = 32_000;
+  // Below the usual ephemeral ranges, or an outgoing connection could take a stopped node's port.
+  private static final int LOWEST = 5_000;
+  private static final int HIGHEST = 16_000;
   private static final int TRIES = 50;
 
   private Ports() {}

@@ -29,6 +29,8 @@ import java.util.stream.IntStream;
  */
 final class Site {
   private static final int REQUESTS_IN_FLIGHT = 512;
+  // Each may take two handshakes, and a client that waits long for those dials more nodes.
+  private static final int OPENINGS_IN_FLIGHT = 32;
   private static final int BATCHES_IN_FLIGHT = 32;
   private static final int BATCH_PAYLOAD_BYTES = 1 << 20;
   // Few enough that claims often meet a held lock, and enough that locked tasks do not pile up.
@@ -70,7 +72,7 @@ final class Site {
     zones.forEach(zone -> homes.addAll(Collections.nCopies(zone.devices(), zone)));
 
     List<CompletableFuture<Link>> links = new ArrayList<>();
-    Window window = new Window("open sessions", REQUESTS_IN_FLIGHT, patience);
+    Window window = new Window("open sessions", OPENINGS_IN_FLIGHT, patience);
     for (Zone zone : homes) {
       window.submit(
           () -> {

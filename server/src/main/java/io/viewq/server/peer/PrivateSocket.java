@@ -3,10 +3,14 @@ package io.viewq.server.peer;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import io.viewq.group.Invariant;
+import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.Semaphore;
+import java.util.stream.IntStream;
 
 /**
  * Holds a socket open in a table of files that belongs to one idle thread.
@@ -23,6 +27,11 @@ final class PrivateSocket {
   private static final long HIGHEST_FILE = Integer.MAX_VALUE;
   private static final MethodHandle SYSCALL = linkSyscall();
 
+  /** The JVM opens its own files before any other. */
+  private static final int EARLY_FILES = 16;
+
+  private static final int LAST_FILE_OF_JVM = findHeapFile();
+
   private final Semaphore taken = new Semaphore(0);
   private final Semaphore released = new Semaphore(0);
 
@@ -34,7 +43,7 @@ final class PrivateSocket {
 
   /** It needs Linux 5.9, and a container's filter may forbid it. */
   static boolean isSupported() {
-    return closeRange(HIGHEST_FILE, HIGHEST_FILE, 0);
+    return Files.isDirectory(Path.of("/proc/self/fd")) && closeRange(HIGHEST_FILE, HIGHEST_FILE, 0);
   }
 
   void close() {
@@ -44,11 +53,30 @@ final class PrivateSocket {
   /** Nothing here may log or load a class of viewq's, since the thread gives up those files. */
   private void hold(int descriptor) {
     // Without a table of its own, the second call would close the files of the whole process.
-    if (closeRange(descriptor + 1L, HIGHEST_FILE, CLOSE_RANGE_UNSHARE) && descriptor > 0) {
-      closeRange(0, descriptor - 1L, 0);
+    if (closeRange(Math.max(descriptor, LAST_FILE_OF_JVM) + 1L, HIGHEST_FILE, CLOSE_RANGE_UNSHARE)
+        && descriptor > LAST_FILE_OF_JVM + 1) {
+      closeRange(LAST_FILE_OF_JVM + 1L, descriptor - 1L, 0);
     }
     taken.release();
     released.acquireUninterruptibly();
+  }
+
+  /**
+   * ZGC keeps the heap in a nameless file, and any thread that runs Java code may have to map more
+   * of it. The JVM would crash if that thread had closed the file.
+   */
+  private static int findHeapFile() {
+    return IntStream.range(0, EARLY_FILES).filter(PrivateSocket::isNameless).max().orElse(0);
+  }
+
+  private static boolean isNameless(int descriptor) {
+    try {
+      return Files.readSymbolicLink(Path.of("/proc/self/fd/" + descriptor))
+          .toString()
+          .endsWith("(deleted)");
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   private static boolean closeRange(long first, long last, long flags) {
