@@ -6,6 +6,7 @@ import io.viewq.dispatch.store.RowCache;
 import io.viewq.dispatch.store.RowCodec;
 import io.viewq.dispatch.store.RowReader;
 import io.viewq.dispatch.store.RowWriter;
+import io.viewq.dispatch.store.Rows;
 import io.viewq.dispatch.store.Table;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +23,7 @@ final class RecentIndex {
 
   private final int tag;
   private final RetryWindow window;
-  private final RowCache.Rows<Entry> rows;
+  private final Rows<Entry> rows;
 
   RecentIndex(int tag, RetryWindow window, RowCache cache) {
     this.tag = tag;

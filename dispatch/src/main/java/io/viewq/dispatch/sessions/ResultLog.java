@@ -8,6 +8,7 @@ import io.viewq.dispatch.store.Key;
 import io.viewq.dispatch.store.RowCache;
 import io.viewq.dispatch.store.RowReader;
 import io.viewq.dispatch.store.RowWriter;
+import io.viewq.dispatch.store.Rows;
 import io.viewq.dispatch.store.Store;
 import io.viewq.dispatch.store.Table;
 import java.util.zip.CRC32C;
@@ -44,7 +45,7 @@ final class ResultLog {
    */
   private final RowCache cache;
 
-  private final RowCache.Rows<byte[]> blocks;
+  private final Rows<byte[]> blocks;
 
   private long digest;
   private long tailNumber;

@@ -7,6 +7,7 @@ import io.viewq.dispatch.store.RowCache;
 import io.viewq.dispatch.store.RowCodec;
 import io.viewq.dispatch.store.RowReader;
 import io.viewq.dispatch.store.RowWriter;
+import io.viewq.dispatch.store.Rows;
 import io.viewq.dispatch.store.Store;
 import io.viewq.dispatch.store.Table;
 import io.viewq.protocol.wire.OpenSession;
@@ -29,8 +30,8 @@ final class Sessions {
 
   private final String namePrefix;
   private final long lifetimeMillis;
-  private final RowCache.Rows<Session> byName;
-  private final RowCache.Rows<String> newestOfWorker;
+  private final Rows<Session> byName;
+  private final Rows<String> newestOfWorker;
   private final RecentIndex openKeys;
 
   private Key sweepFrom = FIRST;

@@ -34,8 +34,8 @@ public final class Key implements Comparable<Key> {
   /** Saves whoever only weighs the key a cache miss on its array. */
   private final int length;
 
-  /** Only {@link RowCache} uses it. */
-  RowCache.@Nullable Slot<?> slot;
+  /** Only {@link Rows} sets it. */
+  @Nullable Slot<?> slot;
 
   private Key(byte[] bytes) {
     this.bytes = bytes;
@@ -65,6 +65,11 @@ public final class Key implements Comparable<Key> {
 
   public int length() {
     return length;
+  }
+
+  /** Whether the key has been used to reach a row that is still cached. */
+  public boolean remembersItsRow() {
+    return slot != null && slot.isCached();
   }
 
   /** Returns a reader of the fields after the tag. */

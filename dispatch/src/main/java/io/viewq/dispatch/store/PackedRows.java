@@ -34,13 +34,15 @@ public final class PackedRows {
 
   private int hashedCount;
 
-  /** Leaves the writer empty. */
-  void add(Key key, RowWriter value) {
+  /** Leaves the writer empty, and returns how much heap the row takes. */
+  int add(Key key, RowWriter value) {
+    int heapBytes = ROW_OVERHEAD_BYTES + key.length() + value.size();
     if (2 * count + 2 >= offsets.length) {
       offsets = Arrays.copyOf(offsets, 2 * offsets.length);
     }
     offsets[2 * count + 1] = bytes.raw(key.bytes(), 0, key.length()).size();
     offsets[2 * ++count] = bytes.take(value).size();
+    return heapBytes;
   }
 
   public byte @Nullable [] get(Key key) {
@@ -65,10 +67,6 @@ public final class PackedRows {
   /** Returns the length of all keys and values. */
   public int sizeBytes() {
     return bytes.size();
-  }
-
-  long heapBytes() {
-    return sizeBytes() + (long) ROW_OVERHEAD_BYTES * count;
   }
 
   private void hashNewRows() {

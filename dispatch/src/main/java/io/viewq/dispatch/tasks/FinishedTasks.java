@@ -2,11 +2,12 @@ package io.viewq.dispatch.tasks;
 
 import com.google.protobuf.ByteString;
 import io.viewq.dispatch.store.Changes;
-import io.viewq.dispatch.store.ColdRows;
 import io.viewq.dispatch.store.Key;
 import io.viewq.dispatch.store.RowCache;
+import io.viewq.dispatch.store.RowCodec;
 import io.viewq.dispatch.store.RowReader;
 import io.viewq.dispatch.store.RowWriter;
+import io.viewq.dispatch.store.Rows;
 import io.viewq.dispatch.store.Table;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskState;
@@ -22,14 +23,16 @@ final class FinishedTasks {
   /** With n, a miss costs up to n + 1 look-ups, and the disk holds up to 1/n more than it must. */
   private static final int GENERATIONS_PER_WINDOW = 2;
 
-  private final ColdRows rows;
-  private final RowWriter out = new RowWriter();
+  /** A task that has reached its last state, and when it is forgotten. */
+  private record Finished(long deadlineMillis, Task task, @Nullable ByteString result) {}
+
+  private final Rows<Finished> rows;
   private final Ledger ledger;
   private final long generationMillis;
   private boolean dropUnwritten;
 
   FinishedTasks(RowCache cache, Ledger ledger) {
-    this.rows = cache.coldRows(Table.FINISHED);
+    this.rows = cache.rows(Table.FINISHED, new Codec());
     this.ledger = ledger;
     this.generationMillis = ledger.keepFinishedMillis / GENERATIONS_PER_WINDOW + 1;
   }
@@ -41,17 +44,16 @@ final class FinishedTasks {
       ledger.oldestGeneration = generation;
     }
     ledger.newestGeneration = generation;
-    out.unsigned(Deadlines.after(nowMillis, ledger.keepFinishedMillis));
-    rows.put(Keys.finished(generation, task.key), encode(task, result, out));
+    long deadlineMillis = Deadlines.after(nowMillis, ledger.keepFinishedMillis);
+    rows.pack(Keys.finished(generation, task.key), new Finished(deadlineMillis, task, result));
   }
 
   @Nullable TaskInfo find(Key task, long nowMillis) {
     long oldest = Math.max(ledger.oldestGeneration, oldestNeeded(nowMillis));
     for (long generation = ledger.newestGeneration; generation >= oldest; generation--) {
-      byte[] row = rows.get(Keys.finished(generation, task));
+      Finished row = rows.peek(Keys.finished(generation, task));
       if (row != null) {
-        RowReader in = new RowReader(row);
-        return nowMillis < in.unsigned() ? decode(task, in) : null;
+        return nowMillis < row.deadlineMillis() ? describe(row) : null;
       }
     }
     return null;
@@ -97,27 +99,44 @@ final class FinishedTasks {
     return Math.floorDiv(nowMillis - ledger.keepFinishedMillis, generationMillis);
   }
 
-  private static RowWriter encode(Task task, @Nullable ByteString result, RowWriter out) {
-    return out.text(task.queue)
-        .unsigned(task.state.getNumber())
-        .signed(task.priority)
-        .unsigned(task.attempt)
-        .flag(task.cancelRequested)
-        .optionalText(task.lock)
-        .optionalText(task.reason)
-        .optionalBytes(result);
+  private static TaskInfo describe(Finished row) {
+    TaskInfo.Builder info = row.task().describe();
+    return (row.result() == null ? info : info.setResult(row.result())).build();
   }
 
-  private static TaskInfo decode(Key key, RowReader in) {
-    Task task = new Task(key, in.text());
-    task.state = RowReader.present(TaskState.forNumber(in.unsignedInt()));
-    task.priority = in.signed();
-    task.attempt = in.unsignedInt();
-    task.cancelRequested = in.flag();
-    task.lock = in.optionalText();
-    task.reason = in.optionalText();
-    TaskInfo.Builder info = task.describe();
-    ByteString result = in.optionalBytes();
-    return (result == null ? info : info.setResult(result)).build();
+  private static final class Codec implements RowCodec<Finished> {
+    @Override
+    public void write(Finished row, RowWriter out) {
+      Task task = row.task();
+      out.unsigned(row.deadlineMillis())
+          .text(task.queue)
+          .unsigned(task.state.getNumber())
+          .signed(task.priority)
+          .unsigned(task.attempt)
+          .flag(task.cancelRequested)
+          .optionalText(task.lock)
+          .optionalText(task.reason)
+          .optionalBytes(row.result());
+    }
+
+    @Override
+    public Finished read(Key key, RowReader in) {
+      long deadlineMillis = in.unsigned();
+      Key.Reader names = key.fields();
+      names.number();
+      Task task = new Task(Keys.task(names.text(), names.text()), in.text());
+      task.state = RowReader.present(TaskState.forNumber(in.unsignedInt()));
+      task.priority = in.signed();
+      task.attempt = in.unsignedInt();
+      task.cancelRequested = in.flag();
+      task.lock = in.optionalText();
+      task.reason = in.optionalText();
+      return new Finished(deadlineMillis, task, in.optionalBytes());
+    }
+
+    @Override
+    public int heapBytes(Finished row) {
+      return Task.CODEC.heapBytes(row.task()) + (row.result() == null ? 0 : row.result().size());
+    }
   }
 }

@@ -2,6 +2,7 @@ package io.viewq.dispatch.tasks;
 
 import io.viewq.dispatch.store.Key;
 import io.viewq.dispatch.store.RowCache;
+import io.viewq.dispatch.store.Rows;
 import io.viewq.dispatch.store.Table;
 import io.viewq.group.Invariant;
 import java.util.ArrayList;
@@ -23,11 +24,11 @@ final class Indexes {
   /** More would make trees shallower, and an addition to a cold page dearer. */
   static final int PAGE_ENTRIES = 64;
 
-  private final RowCache.Rows<IndexPage> pages;
+  private final Rows<IndexPage> pages;
   private final Ledger ledger;
 
   Indexes(RowCache cache, Ledger ledger) {
-    this.pages = cache.rows(Table.INDEXES, IndexPage.CODEC);
+    this.pages = cache.countedRows(Table.INDEXES, IndexPage.CODEC, Keys.PAGE_CENSUS);
     this.ledger = ledger;
   }
 
@@ -106,9 +107,13 @@ final class Indexes {
       page.insert(slot, entry);
     } else {
       Key child = page.target(slot);
-      IndexEntry newChild = addBelow(child, page(child), entry);
+      IndexPage childPage = page(child);
+      IndexEntry newChild = addBelow(child, childPage, entry);
       if (newChild == null) {
         return null;
+      }
+      if (isLeftBehind(childPage)) {
+        pages.pack(child, childPage);
       }
       page.insert(++slot, newChild);
     }
@@ -116,6 +121,13 @@ final class Indexes {
         page.size() > PAGE_ENTRIES ? allocate(page.split(slot == PAGE_ENTRIES)) : null;
     pages.put(key, page);
     return upperHalf;
+  }
+
+  /** Whether a page that has just been split lies in the middle of a deep backlog. */
+  private static boolean isLeftBehind(IndexPage page) {
+    return page.isLeaf()
+        && page.size() > PAGE_ENTRIES / 2 + 1
+        && !page.target(page.size() - 1).remembersItsRow();
   }
 
   private void removeBelow(Key key, IndexPage page, Rank rank) {

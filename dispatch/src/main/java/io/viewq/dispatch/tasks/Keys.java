@@ -7,6 +7,12 @@ import io.viewq.protocol.wire.TaskState;
 final class Keys {
   static final Key LEDGER = Key.tagged(0x01).build();
 
+  /** The counts of three kinds of row. */
+  static final Key TASK_CENSUS = Key.tagged(0x07).build();
+
+  static final Key PAGE_CENSUS = Key.tagged(0x08).build();
+  static final Key HOLDER_CENSUS = Key.tagged(0x09).build();
+
   private Keys() {}
 
   /** The index of delayed tasks, by when they become ready. */

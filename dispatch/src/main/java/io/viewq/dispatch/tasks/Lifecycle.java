@@ -19,6 +19,7 @@ final class Lifecycle {
     tables.births().note(task.key);
     tables.live().create(task, payload);
     enterQueue(task, delayMillis, nowMillis);
+    tables.live().packIfAmong(tables.queues().of(task).count(task.state), task);
   }
 
   void claim(Task task, String worker, long leaseMillis, long nowMillis) {

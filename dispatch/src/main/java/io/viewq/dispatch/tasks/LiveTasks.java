@@ -6,6 +6,7 @@ import io.viewq.dispatch.store.RowCache;
 import io.viewq.dispatch.store.RowCodec;
 import io.viewq.dispatch.store.RowReader;
 import io.viewq.dispatch.store.RowWriter;
+import io.viewq.dispatch.store.Rows;
 import io.viewq.dispatch.store.Table;
 import org.jspecify.annotations.Nullable;
 
@@ -14,11 +15,11 @@ final class LiveTasks {
   /** Up to this size, rewriting a payload with its task costs less than a second row would. */
   static final int INLINE_PAYLOAD_BYTES = 1 << 10;
 
-  private final RowCache.Rows<Task> tasks;
-  private final RowCache.Rows<ByteString> payloads;
+  private final Rows<Task> tasks;
+  private final Rows<ByteString> payloads;
 
   LiveTasks(RowCache cache) {
-    tasks = cache.rows(Table.ROWS, Task.CODEC);
+    tasks = cache.countedRows(Table.ROWS, Task.CODEC, Keys.TASK_CENSUS);
     payloads = cache.rows(Table.ROWS, new PayloadCodec());
   }
 
@@ -51,6 +52,13 @@ final class LiveTasks {
 
   void changed(Task task) {
     tasks.put(task.key, task);
+  }
+
+  /** Takes a task out of the cache if it waits among so many that it would not stay there. */
+  void packIfAmong(long waiting, Task task) {
+    if (tasks.wouldOverflow(waiting, task.key, task)) {
+      tasks.pack(task.key, task);
+    }
   }
 
   void delete(Task task) {

@@ -5,6 +5,7 @@ import io.viewq.dispatch.store.RowCache;
 import io.viewq.dispatch.store.RowCodec;
 import io.viewq.dispatch.store.RowReader;
 import io.viewq.dispatch.store.RowWriter;
+import io.viewq.dispatch.store.Rows;
 import io.viewq.dispatch.store.Table;
 import io.viewq.group.Invariant;
 import org.jspecify.annotations.Nullable;
@@ -26,13 +27,13 @@ final class Locks {
 
   private record Holder(String worker, String task) {}
 
-  private final RowCache.Rows<Holder> holders;
+  private final Rows<Holder> holders;
   private final Indexes indexes;
   private final Queues queues;
   private final Offers offers;
 
   Locks(RowCache cache, Indexes indexes, Queues queues, Offers offers) {
-    this.holders = cache.rows(Table.ROWS, new HolderCodec());
+    this.holders = cache.countedRows(Table.ROWS, new HolderCodec(), Keys.HOLDER_CENSUS);
     this.indexes = indexes;
     this.queues = queues;
     this.offers = offers;

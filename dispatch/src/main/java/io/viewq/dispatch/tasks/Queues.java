@@ -2,6 +2,7 @@ package io.viewq.dispatch.tasks;
 
 import io.viewq.dispatch.store.Key;
 import io.viewq.dispatch.store.RowCache;
+import io.viewq.dispatch.store.Rows;
 import io.viewq.dispatch.store.Table;
 import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.TaskState;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows of queues. A queue exists from when it first gets a task or is configured. */
 final class Queues {
-  private final RowCache.Rows<TaskQueue> rows;
+  private final Rows<TaskQueue> rows;
   private final Indexes indexes;
   private final Ledger ledger;
 

@@ -86,7 +86,7 @@ final class TaskQueue {
     counts[state.getNumber() - 1] += change;
   }
 
-  private long count(TaskState state) {
+  long count(TaskState state) {
     return counts[state.getNumber() - 1];
   }
 

@@ -13,25 +13,24 @@ class RowCacheTest {
   /** Has room for three rows. */
   private final RowCache cache = new RowCache(store, 7 * ROW_BYTES / 2);
 
-  private final RowCache.Rows<String> rows =
-      cache.rows(
-          Table.ROWS,
-          new RowCodec<>() {
-            @Override
-            public void write(String row, RowWriter out) {
-              out.text(row);
-            }
+  private final RowCodec<String> codec =
+      new RowCodec<>() {
+        @Override
+        public void write(String row, RowWriter out) {
+          out.text(row);
+        }
 
-            @Override
-            public String read(Key key, RowReader in) {
-              return in.text();
-            }
+        @Override
+        public String read(Key key, RowReader in) {
+          return in.text();
+        }
 
-            @Override
-            public int heapBytes(String row) {
-              return ROW_BYTES;
-            }
-          });
+        @Override
+        public int heapBytes(String row) {
+          return ROW_BYTES;
+        }
+      };
+  private final Rows<String> rows = cache.rows(Table.ROWS, codec);
 
   private static Key key(int number) {
     return Key.tagged(1).number(number).build();
@@ -89,6 +88,39 @@ class RowCacheTest {
     assertThat(store.gets).isZero();
     assertThat(rows.get(key(1))).isEqualTo("a");
     assertThat(store.gets).isEqualTo(1);
+  }
+
+  @Test
+  void aPackedRowIsFoundAndLaterChangesOverrideIt() {
+    rows.pack(key(1), "a");
+    rows.pack(key(2), "a");
+    rows.pack(key(3), "a");
+    assertThat(cache.unwrittenBytes()).isLessThan(ROW_BYTES);
+    assertThat(rows.get(key(1))).isEqualTo("a");
+    rows.discard(key(1));
+    rows.put(key(2), "b");
+    writeBack();
+    cache.resize(0);
+
+    assertThat(rows.get(key(1))).isNull();
+    assertThat(rows.get(key(2))).isEqualTo("b");
+    assertThat(rows.get(key(3))).isEqualTo("a");
+  }
+
+  @Test
+  void countedRowsSpareTheStoreOnlyWhileAllAreCached() {
+    Rows<String> before = cache.countedRows(Table.ROWS, codec, key(0));
+    before.create(key(1), "a");
+    writeBack();
+    Rows<String> restarted =
+        new RowCache(store, Long.MAX_VALUE).countedRows(Table.ROWS, codec, key(0));
+    store.resetCounts();
+
+    assertThat(restarted.get(key(2))).isNull();
+    assertThat(restarted.get(key(1))).isEqualTo("a");
+    assertThat(store.gets).isEqualTo(2);
+    assertThat(restarted.get(key(3))).isNull();
+    assertThat(store.gets).isEqualTo(2);
   }
 
   @Test

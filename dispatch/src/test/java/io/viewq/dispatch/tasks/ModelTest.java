@@ -3,6 +3,7 @@ package io.viewq.dispatch.tasks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.MessageLite;
+import io.viewq.dispatch.store.RowReader;
 import io.viewq.dispatch.store.Table;
 import io.viewq.dispatch.tasks.ReferenceZone.Item;
 import io.viewq.protocol.wire.Cancel;
@@ -61,7 +62,9 @@ class ModelTest {
     finishEverything();
     assertSameRows();
     assertThat(calm.store.contents(Table.FINISHED)).isEmpty();
-    assertThat(calm.store.contents(Table.INDEXES)).as("the lists of queues").hasSize(2);
+    assertThat(calm.store.contents(Table.INDEXES))
+        .as("the lists of queues, and their count")
+        .hasSize(3);
     assertThat(calm.store.contents(Table.ROWS)).hasSize(reference.queues().size() + 1);
   }
 
@@ -183,6 +186,9 @@ class ModelTest {
     harried.writeBack();
     assertThat(harried.store.contents(Table.FINISHED))
         .isEqualTo(calm.store.contents(Table.FINISHED));
+    List<String> pages = harried.store.contents(Table.INDEXES);
+    byte[] census = harried.store.get(Table.INDEXES, Keys.PAGE_CENSUS.bytes());
+    assertThat(new RowReader(census).unsigned()).isEqualTo(pages.size() - 1);
     assertThat(rowsButTheLedger(harried)).isEqualTo(rowsButTheLedger(calm));
   }
 

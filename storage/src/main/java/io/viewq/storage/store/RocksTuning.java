@@ -73,7 +73,10 @@ final class RocksTuning implements AutoCloseable {
 
   ColumnFamilyOptions table(Table table) {
     return switch (table) {
-      case ROWS, INDEXES -> filtered(blocks(4));
+      case ROWS -> filtered(blocks(4));
+      // Pages repeat their tasks' ids, and only entropy coding shrinks random ones.
+      case INDEXES ->
+          filtered(blocks(4)).setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION);
       case FINISHED -> filtered(blocks(16));
       // Blobs are written once. They expire in the order of their writing, so whole files die
       // together, and compaction only ever moves the keys.

@@ -1,0 +1,185 @@
+package io.viewq.dispatch.store;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of one kind in a {@link RowCache}. A row is looked for among the cached ones, then among
+ * those that are {@linkplain #pack packed}, and then in the store.
+ */
+public final class Rows<V> {
+  /** A slot, its map entry and its key, without the key's bytes. */
+  private static final int SLOT_BYTES = 160;
+
+  private final RowCache cache;
+  private final Table table;
+  private final RowCodec<V> codec;
+  private final Census census;
+  private final Map<Key, Slot<V>> slots = new HashMap<>();
+  private PackedRows packed = new PackedRows();
+
+  Rows(RowCache cache, Table table, RowCodec<V> codec, Census census) {
+    this.cache = cache;
+    this.table = table;
+    this.codec = codec;
+    this.census = census;
+  }
+
+  /** Returns the row, and caches it or its absence. */
+  public @Nullable V get(Key key) {
+    Slot<V> slot = find(key);
+    if (slot != null) {
+      slot.wasRead = true;
+      return slot.row;
+    }
+    V row = load(key);
+    if (row != null) {
+      census.uncached--;
+    }
+    set(slot(key, row != null), row, cache.clean);
+    return row;
+  }
+
+  /** Returns the row for reading only, and leaves the cache as it is. */
+  public @Nullable V peek(Key key) {
+    Slot<V> slot = find(key);
+    return slot == null ? load(key) : slot.row;
+  }
+
+  /** Sets the row, or records that it was changed in place. */
+  public void put(Key key, V row) {
+    set(slot(key, true), row, cache.dirty);
+  }
+
+  /** Like {@link #put}, for a row that the caller knows not to exist. */
+  public void create(Key key, V row) {
+    set(slot(key, false), row, cache.dirty);
+  }
+
+  /** Like {@link #put}, for a large row that is unlikely to be read: it leaves once written. */
+  public void putAway(Key key, V row) {
+    Slot<V> slot = slot(key, true);
+    set(slot, row, cache.dirty);
+    slot.isCold = true;
+  }
+
+  /**
+   * Like {@link #put}, for a small row that will not be read soon. Only its bytes wait for the
+   * write-back, so it burdens neither the cache nor the collector. Do not use the object again.
+   */
+  public void pack(Key key, V row) {
+    Slot<V> slot = find(key);
+    if (slot != null) {
+      drop(slot);
+    }
+    census.uncached++;
+    codec.write(row, cache.out);
+    cache.packedBytes += packed.add(key, cache.out);
+  }
+
+  /** Deletes the row and remembers its absence. */
+  public void delete(Key key) {
+    Slot<V> slot = slot(key, true);
+    set(slot, null, slot.stored ? cache.dirty : cache.clean);
+  }
+
+  /** Like {@link #delete}, for a key that is unlikely to be asked for again. */
+  public void discard(Key key) {
+    Slot<V> slot = slot(key, true);
+    if (slot.stored) {
+      set(slot, null, cache.dirty);
+      slot.isCold = true;
+    } else {
+      drop(slot);
+    }
+  }
+
+  /** Whether that many rows like this one would be more than the cache can hold. */
+  public boolean wouldOverflow(long count, Key key, V row) {
+    return count * weightOf(key, row) > cache.capacityBytes();
+  }
+
+  /** Must come before the slots are written, which override packed rows. */
+  void writePacked(Changes changes) {
+    if (packed.sizeBytes() > 0) {
+      changes.putAll(table, packed);
+      packed = new PackedRows();
+    }
+    census.writeBack(changes);
+  }
+
+  void write(Slot<V> slot, Changes changes) {
+    if (slot.row == null) {
+      changes.delete(table, slot.key.bytes());
+    } else {
+      changes.put(table, slot.key.bytes(), codec.encode(slot.row, cache.out));
+    }
+    slot.stored = slot.row != null;
+  }
+
+  void evict(Slot<V> slot) {
+    if (slot.row != null) {
+      census.uncached++;
+    }
+    drop(slot);
+  }
+
+  private void set(Slot<V> slot, @Nullable V row, Ring ring) {
+    setRow(slot, row);
+    slot.isCold = false;
+    slot.weigh(weightOf(slot.key, row), ring);
+  }
+
+  private void setRow(Slot<V> slot, @Nullable V row) {
+    census.cached += (row == null ? 0 : 1) - (slot.row == null ? 0 : 1);
+    slot.row = row;
+  }
+
+  /** Other keys may still remember the slot, so it must not keep its row on the heap. */
+  private void drop(Slot<V> slot) {
+    setRow(slot, null);
+    slot.leaveRing();
+    slot.key.slot = null;
+    slots.remove(slot.key);
+  }
+
+  private int weightOf(Key key, @Nullable V row) {
+    return SLOT_BYTES + key.length() + (row == null ? 0 : codec.heapBytes(row));
+  }
+
+  private @Nullable Slot<V> find(Key key) {
+    Slot<V> slot = rememberedBy(key);
+    if (slot == null) {
+      slot = slots.get(key);
+      key.slot = slot;
+    }
+    return slot;
+  }
+
+  private Slot<V> slot(Key key, boolean storedIfUncached) {
+    Slot<V> slot = rememberedBy(key);
+    if (slot == null) {
+      Slot<V> added = new Slot<>(this, key, storedIfUncached);
+      slot = Objects.requireNonNullElse(slots.putIfAbsent(key, added), added);
+      key.slot = slot;
+    }
+    return slot;
+  }
+
+  @SuppressWarnings("unchecked") // A slot of these rows has their type.
+  private @Nullable Slot<V> rememberedBy(Key key) {
+    Slot<?> slot = key.slot;
+    return slot != null && slot.rows == this && slot.isCached() ? (Slot<V>) slot : null;
+  }
+
+  private @Nullable V load(Key key) {
+    if (census.isAllCached()) {
+      return null;
+    }
+    byte[] value = packed.get(key);
+    value = value != null ? value : cache.store.get(table, key.bytes());
+    return value == null ? null : codec.read(key, new RowReader(value));
+  }
+}

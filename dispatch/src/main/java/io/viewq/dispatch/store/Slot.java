@@ -1,0 +1,63 @@
+package io.viewq.dispatch.store;
+
+import org.jspecify.annotations.Nullable;
+
+/** A cached row, or its absence. */
+final class Slot<V> extends Ring.Link {
+  final Rows<V> rows;
+  final Key key;
+  @Nullable V row;
+
+  /** Whether the store may have a row with this key, now or after the next write-back begins. */
+  boolean stored;
+
+  boolean wasRead;
+
+  /** Whether to drop it as soon as it has been written. */
+  boolean isCold;
+
+  private @Nullable Ring ring;
+  private int bytes;
+
+  Slot(Rows<V> rows, Key key, boolean stored) {
+    this.rows = rows;
+    this.key = key;
+    this.stored = stored;
+  }
+
+  boolean isCached() {
+    return ring != null;
+  }
+
+  /** Gives it a new weight, in that ring. If it is there already, it keeps its place. */
+  void weigh(int newBytes, Ring target) {
+    if (ring != target) {
+      moveTo(target);
+    }
+    target.bytes += newBytes - bytes;
+    bytes = newBytes;
+  }
+
+  void moveTo(Ring target) {
+    leaveRing();
+    target.add(this);
+    target.bytes += bytes;
+    ring = target;
+  }
+
+  void leaveRing() {
+    if (ring != null) {
+      Ring.remove(this);
+      ring.bytes -= bytes;
+      ring = null;
+    }
+  }
+
+  void write(Changes changes) {
+    rows.write(this, changes);
+  }
+
+  void evict() {
+    rows.evict(this);
+  }
+}
