@@ -81,6 +81,7 @@ final class Locks {
     }
 
     void free() {
+      Invariant.check(holder() != null, "a lock is freed twice");
       holders.delete(holder);
       if (indexes.first(lanes) == null) {
         return; // Spares the store a look-up, since only lanes with tasks are parked.
