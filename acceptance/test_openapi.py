@@ -112,6 +112,7 @@ class OpenApiTest(unittest.TestCase):
         for name, operation in self.contract.operations.items():
             if operation.method == "GET" and not operation.parameters:
                 self.call(name)
+        eventually(lambda: "rates" in self.call("getOverview"))
         self.call("getZone")
         self.call("getReplica", group=0)
         self.call("recover", {})

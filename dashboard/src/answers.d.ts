@@ -10,7 +10,7 @@ interface Bearer {
 interface Overview {
   cluster_id: string;
   node: string;
-  rates: Rates;
+  rates?: Rates;
   nodes: NodeHealth[];
   groups: GroupHealth[];
   events: ViewEvent[];

@@ -10,21 +10,37 @@ const MAX_NODES_NAMED = 5;
 
 /** @param {Overview} overview @returns {Verdict} */
 export function verdictOn({ groups, nodes }) {
+  const troubles = troublesOf(nodes);
+  const { tone, headline } = verdictOnGroups(groups);
+  const ready = nodes.filter((node) => node.vitals?.ready).length;
+  const isAlone =
+    nodes.length > 1 && nodes.filter((node) => node.problem).length === nodes.length - 1;
+  const doubt = isAlone
+    ? ["This node may be the one that is cut off: look at another's page."]
+    : [];
+  return {
+    tone: tone === "good" && troubles.length > 0 ? "fair" : tone,
+    headline,
+    detail: [
+      `${number(ready)} of ${counted(nodes.length, "node")} ready.`,
+      ...troubles,
+      ...doubt,
+    ].join(" "),
+  };
+}
+
+/** Returns a sentence for each kind of trouble, the worst first. @param {NodeHealth[]} nodes */
+function troublesOf(nodes) {
   const troubled = nodes
     .map((node) => ({ name: node.node, ...conditionOfNode(node) }))
     .filter(({ tone }) => RANK[tone] < RANK[""])
     .sort((a, b) => RANK[a.tone] - RANK[b.tone]);
-  const named = troubled.slice(0, MAX_NODES_NAMED).map(({ name, text }) => `${name}: ${text}.`);
-  if (troubled.length > named.length) {
-    named.push(`And ${counted(troubled.length - named.length, "more node")}.`);
-  }
-  const { tone, headline } = verdictOnGroups(groups);
-  const ready = nodes.filter((node) => node.vitals?.ready).length;
-  return {
-    tone: tone === "good" && troubled.length > 0 ? "fair" : tone,
-    headline,
-    detail: [`${number(ready)} of ${counted(nodes.length, "node")} ready.`, ...named].join(" "),
-  };
+  return [...new Set(troubled.map(({ text }) => text))].map((trouble) => {
+    const names = troubled.filter(({ text }) => text === trouble).map(({ name }) => name);
+    const rest =
+      names.length > MAX_NODES_NAMED ? ` and ${number(names.length - MAX_NODES_NAMED)} more` : "";
+    return `${names.slice(0, MAX_NODES_NAMED).join(", ")}${rest}: ${trouble}.`;
+  });
 }
 
 /** @param {GroupHealth[]} groups @returns {Omit<Verdict, "detail">} */
@@ -42,7 +58,11 @@ function verdictOnGroups(groups) {
   const alike = serving.filter((group) => group.can_lose === weakest.can_lose).length;
   const which = alike === groups.length ? "each" : number(alike);
   const { tone, text } = conditionOfGroup(weakest);
-  return { tone, headline: `All ${all} serving, and ${which} ${text}` };
+  const margin =
+    which === "each" && weakest.can_lose === 0
+      ? "but none can take another failure"
+      : `and ${which} ${text}`;
+  return { tone, headline: `All ${all} serving, ${margin}` };
 }
 
 /** @param {Verdict} verdict */

@@ -1,7 +1,7 @@
 // Gathers the queues and the stranded tasks, which only groups that serve can tell.
 
 import { get, messageOf } from "./api.js";
-import { note, show } from "./dom.js";
+import { badge, note, show } from "./dom.js";
 import { counted, number } from "./format.js";
 import { showQueues } from "./queues.js";
 import { offerZones } from "./search.js";
@@ -22,6 +22,7 @@ export async function refreshWork() {
     /** @type {Swept<Queue>} */
     const queues = await sweep("queues", {}, MAX_QUEUES);
     showQueues(queues.items, gapsIn([queues], "queues"));
+    showCounts(queues.items);
     offerZones(
       queues.items.map(({ zone }) => zone),
       !queues.isCut && queues.unavailable === 0,
@@ -29,6 +30,7 @@ export async function refreshWork() {
     showStranded([await stranded("overdue", queues), await stranded("dead", queues)]);
   } catch (error) {
     showQueues([], messageOf(error));
+    showCounts([]);
     showStranded([], messageOf(error));
   }
 }
@@ -76,6 +78,17 @@ function gapsIn(sweeps, things) {
   return sweeps.some((swept) => swept.isCut)
     ? `Only the first ${number(found)} were fetched. The command line lists all ${things}.`
     : "";
+}
+
+/** @param {Queue[]} queues */
+function showCounts(queues) {
+  const overdue = queues.reduce((sum, queue) => sum + queue.overdue, 0);
+  const dead = queues.reduce((sum, queue) => sum + queue.dead, 0);
+  show("stranded-counts", [overdue, dead], () => [
+    overdue > 0 && badge("poor", `${number(overdue)} overdue`),
+    " ",
+    dead > 0 && badge("bad", `${number(dead)} dead`),
+  ]);
 }
 
 /** @param {Swept<Task>[]} sweeps */

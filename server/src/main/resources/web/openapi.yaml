@@ -1033,9 +1033,11 @@ components:
 
     Overview:
       allOf: [$ref: "#/components/schemas/Speaker"]
-      required: [rates, nodes, groups, events]
+      required: [nodes, groups, events]
       properties:
-        rates: { $ref: "#/components/schemas/Rates" }
+        rates:
+          $ref: "#/components/schemas/Rates"
+          description: Absent until each node that answers has given two reports.
         nodes: { type: array, items: { $ref: "#/components/schemas/NodeHealth" } }
         groups: { type: array, items: { $ref: "#/components/schemas/GroupHealth" } }
         events:

@@ -66,9 +66,10 @@ final class UpCommand implements Callable<Integer> {
           ./viewq status%1$s
           ./viewq bench --cluster %2$s
           curl %3$s
+        The dashboard is at %4$s://%5$s/
         Kill a node's process to see a failover. Ctrl-C stops the cluster and keeps its data.
         """,
-        where, directory, curl);
+        where, directory, curl, cluster.credentials().scheme(), first);
   }
 
   /** Returns when no node is left. A node that ends stays down, as whoever killed it intends. */

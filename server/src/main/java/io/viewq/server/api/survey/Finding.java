@@ -1,5 +1,7 @@
 package io.viewq.server.api.survey;
 
+import org.jspecify.annotations.Nullable;
+
 /** What a survey knows of one node. */
 sealed interface Finding {
   /** The node's turn has not come yet, in a cluster that takes several rounds. */
@@ -7,14 +9,14 @@ sealed interface Finding {
 
   record Failed(String problem) implements Finding {}
 
-  /** A report, and the rates since the one before it. */
-  record Reported(Report report, Traffic rates) implements Finding {}
+  /** A report, and the rates since the one before it if the same process made that. */
+  record Reported(Report report, @Nullable Traffic rates) implements Finding {}
 
   default Finding followedBy(Report next) {
     return new Reported(
         next,
         this instanceof Reported(Report last, _)
             ? next.traffic().perSecondSince(last.traffic(), next.clockMs() - last.clockMs())
-            : Traffic.NONE);
+            : null);
   }
 }

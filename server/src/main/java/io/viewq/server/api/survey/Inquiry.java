@@ -58,10 +58,10 @@ final class Inquiry extends SimpleChannelInboundHandler<FullHttpResponse> {
     connecting.addListener(
         outcome -> {
           if (!outcome.isSuccess()) {
-            fail("cannot be connected to");
+            fail("unreachable");
           }
         });
-    var _ = loop.schedule(() -> fail("does not answer"), PATIENCE_MILLIS, MILLISECONDS);
+    var _ = loop.schedule(() -> fail("not answering"), PATIENCE_MILLIS, MILLISECONDS);
     var _ = report.whenComplete((_, _) -> close(connecting.channel()));
     return report;
   }
@@ -99,7 +99,7 @@ final class Inquiry extends SimpleChannelInboundHandler<FullHttpResponse> {
       if (objection == null) {
         send(context);
       } else {
-        fail("fails at TLS: " + objection);
+        fail("failing at TLS: " + objection);
       }
     }
   }
@@ -110,18 +110,18 @@ final class Inquiry extends SimpleChannelInboundHandler<FullHttpResponse> {
       report.complete(
           Json.MAPPER.readValue(ByteBufUtil.getBytes(response.content()), Report.class));
     } else {
-      fail("answers " + response.status());
+      fail("answering " + response.status());
     }
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    fail("closes the connection");
+    fail("closing connections");
   }
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    fail(cause instanceof IOException ? "closes the connection" : "sends no valid report");
+    fail(cause instanceof IOException ? "closing connections" : "sending no valid report");
   }
 
   private void send(ChannelHandlerContext context) {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 record Overview(
     String clusterId,
     String node,
-    Rates rates,
+    @Nullable Rates rates,
     List<Node> nodes,
     List<GroupHealth> groups,
     List<Timeline.Event> events) {
@@ -33,7 +33,7 @@ record Overview(
     }
   }
 
-  /** A node has either vitals and rates, or a problem, or neither until it has been asked. */
+  /** A node has vitals or a problem once it has been asked, and rates from its second report. */
   record Node(
       String node,
       String address,
@@ -51,8 +51,7 @@ record Overview(
     return new Overview(
         map.getClusterId(),
         nameOf(map.getNode()),
-        Rates.of(
-            reported.stream().map(Finding.Reported::rates).reduce(Traffic.NONE, Traffic::plus)),
+        known.size() == map.getNodesCount() ? totalOf(reported) : null,
         map.getNodesList().stream().map(node -> node(node, findings)).toList(),
         IntStream.range(0, map.getGroupsCount())
             .mapToObj(group -> GroupHealth.of(group, rosterOf(map, group), findings))
@@ -62,6 +61,18 @@ record Overview(
 
   static String nameOf(int node) {
     return new NodeId(node).toString();
+  }
+
+  /** Returns null rather than a sum that leaves out a node which is at work. */
+  private static @Nullable Rates totalOf(List<Finding.Reported> reported) {
+    Traffic total = Traffic.NONE;
+    for (Finding.Reported found : reported) {
+      if (found.rates() == null) {
+        return null;
+      }
+      total = total.plus(found.rates());
+    }
+    return Rates.of(total);
   }
 
   private static List<String> rosterOf(ClusterMap map, int group) {
@@ -75,7 +86,7 @@ record Overview(
       case Finding.Unasked _ -> new Node(name, address, null, null, null);
       case Finding.Failed(String problem) -> new Node(name, address, null, null, problem);
       case Finding.Reported(Report report, Traffic rates) ->
-          new Node(name, address, report.vitals(), Rates.of(rates), null);
+          new Node(name, address, report.vitals(), rates == null ? null : Rates.of(rates), null);
     };
   }
 }

@@ -79,7 +79,7 @@ final class Survey {
   private Finding findingIn(Report report, ClusterMap map, String name) {
     return report.clusterId().equals(map.getClusterId()) && report.node().equals(name)
         ? findings.getOrDefault(name, new Finding.Unasked()).followedBy(report)
-        : new Finding.Failed("another node answers at its address");
+        : new Finding.Failed("another node has its address");
   }
 
   private byte[] render(ClusterMap map) {

@@ -3,6 +3,7 @@ package io.viewq.server.api.survey;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Requests that a node has answered: in all, or in one second.
@@ -27,15 +28,15 @@ record Traffic(double requests, double refused, List<Bucket> waits) {
         counts.entrySet().stream().map(sum -> new Bucket(sum.getKey(), sum.getValue())).toList());
   }
 
-  /** Returns the rates between two totals, or none if the node has restarted in between. */
-  Traffic perSecondSince(Traffic earlier, long elapsedMillis) {
+  /** Returns the rates between two totals, or null if the node has restarted in between. */
+  @Nullable Traffic perSecondSince(Traffic earlier, long elapsedMillis) {
     Traffic gain = plus(earlier.times(-1));
     boolean hasRestarted =
         elapsedMillis <= 0
             || gain.requests < 0
             || gain.refused < 0
             || gain.waits.stream().anyMatch(bucket -> bucket.count < 0);
-    return hasRestarted ? NONE : gain.times(1e3 / elapsedMillis);
+    return hasRestarted ? null : gain.times(1e3 / elapsedMillis);
   }
 
   /** Estimates the wait that this share of requests stayed within, as Prometheus would; or 0. */

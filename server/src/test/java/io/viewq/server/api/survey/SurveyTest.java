@@ -35,7 +35,7 @@ class SurveyTest {
     down.add(2);
     GroupHealth group = nextRound().groups().getFirst();
     assertThat(group.canLose()).isEqualTo(1);
-    assertThat(group.notReady()).containsExactly(new Unready("n2", "does not answer"));
+    assertThat(group.notReady()).containsExactly(new Unready("n2", "not answering"));
 
     down.addAll(Set.of(3, 4));
     replicasAreReady = false;
@@ -74,13 +74,13 @@ class SurveyTest {
   @Test
   void ratesComeFromTwoReportsOfOneProcess() {
     requests = 1_000;
-    assertThat(nextRound().rates().requests()).isZero();
+    assertThat(nextRound().rates()).isNull();
 
     requests += 300;
     assertThat(nextRound().rates()).isEqualTo(new Overview.Rates(1_000, 0, 15, 19.9));
 
     requests = 10;
-    assertThat(nextRound().rates().requests()).isZero();
+    assertThat(nextRound().rates()).isNull();
   }
 
   @Test
@@ -89,7 +89,7 @@ class SurveyTest {
 
     assertThat(nextRound().nodes())
         .extracting(Overview.Node::problem)
-        .containsOnly("another node answers at its address");
+        .containsOnly("another node has its address");
   }
 
   @Test
@@ -117,7 +117,7 @@ class SurveyTest {
     int number = node.getNumber();
     asked.add(number);
     if (down.contains(number)) {
-      return CompletableFuture.failedFuture(new IOException("does not answer"));
+      return CompletableFuture.failedFuture(new IOException("not answering"));
     }
     double total = (double) requests;
     return CompletableFuture.completedFuture(

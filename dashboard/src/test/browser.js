@@ -1,0 +1,62 @@
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { join } from "node:path";
+import { chromium } from "playwright-core";
+import { PATIENCE_MS } from "./cluster.js";
+
+/** @typedef {import("playwright-core").Page} Page */
+
+export function launch() {
+  const executablePath =
+    process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
+  return chromium.launch({
+    executablePath,
+    args: [
+      "--disable-gpu",
+      "--disable-quic",
+      "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+    ],
+  });
+}
+
+/**
+ * Opens a tab that fails the test on a script error, a breach of the policy or a foreign request.
+ * @param {import("node:test").TestContext} test @param {import("playwright-core").Browser} browser
+ * @param {string} origin
+ */
+export async function openTab(test, browser, origin) {
+  const page = await browser.newPage({
+    viewport: { width: 1360, height: 1000 },
+    ignoreHTTPSErrors: true,
+  });
+  page.setDefaultTimeout(PATIENCE_MS);
+  /** @type {string[]} */
+  const faults = [];
+  page.on("pageerror", (error) => faults.push(error.message));
+  page.on("console", (line) => /Policy|Trusted/.test(line.text()) && faults.push(line.text()));
+  page.on("request", (request) => request.url().startsWith(origin) || faults.push(request.url()));
+  test.after(async () => {
+    await page.close();
+    assert.deepEqual(faults, []);
+  });
+  return page;
+}
+
+/** Waits until the element shows the text. @param {Page} page @param {string} selector @param {string | RegExp} hasText */
+export function sees(page, selector, hasText) {
+  return page.locator(selector).filter({ hasText }).first().waitFor();
+}
+
+/** Saves a picture if SCREENSHOTS names a folder. @param {Page} page @param {string} name */
+export async function photograph(page, name) {
+  if (process.env.SCREENSHOTS) {
+    await page.screenshot({ path: join(process.env.SCREENSHOTS, `${name}.png`), fullPage: true });
+  }
+}
+
+/** @param {Page} page @param {string} name @param {string} zone */
+export async function find(page, name, zone = "") {
+  await page.getByLabel("Task, worker or lock").fill(name);
+  await page.getByLabel("Zone", { exact: true }).fill(zone);
+  await page.getByRole("button", { name: "Find" }).click();
+}
