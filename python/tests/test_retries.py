@@ -22,6 +22,7 @@ class Step:
     status: int = 200
     body: object = field(default_factory=lambda: {"state": "ready", "outcome": "aborted"})
     is_silent: bool = False
+    until_copies: int = 0  # The answer is held until so many requests have come.
 
 
 @dataclass(frozen=True)
@@ -70,6 +71,8 @@ def serve(script: Script) -> http.server.ThreadingHTTPServer:
             step = script.next_step(Seen(server.server_port, verb, key, body, time.monotonic()))
             if step.is_silent:
                 script.over.wait()
+            while len(script.seen) < step.until_copies and not script.over.wait(0.01):
+                pass
             if step.status:
                 self.wfile.write(b"HTTP/1.0 %d -\r\nRetry-After: 1\r\n\r\n" % step.status)
                 self.wfile.write(json.dumps(step.body).encode())
@@ -122,6 +125,12 @@ class RetriesTest(unittest.TestCase):
         self.assertEqual([copy.key for copy in seen], ["s:1", "s:1", "s:2"])
         self.assertNotEqual(seen[0].port, seen[1].port)
         self.assertEqual(seen[1].port, seen[2].port)
+
+    def test_a_slow_first_copy_outlives_any_number_of_hedges(self) -> None:
+        self.enterContext(unittest.mock.patch("viewq.exchange.MAX_HEDGE_S", 0.05))
+        self.play(Step(until_copies=6), SILENT)
+
+        self.assertEqual(self.session.cancel("a").state, "ready")
 
     def test_a_waiting_claim_leaves_a_silent_node_with_the_rest_of_its_wait(self) -> None:
         seen = self.play(SILENT, Step(body={"tasks": [CLAIM]}))

@@ -13,6 +13,7 @@ from typing import Any
 from viewq import exact
 from viewq.nodes import Nodes
 
+_BLOCK_BYTES = 64 << 10
 _CONNECT_S = 5.0
 _NODE_ANSWERS_WITHIN_S = 6.0  # Past the request's own wait.
 
@@ -94,7 +95,11 @@ class Attempt:
             self._socket = connection.sock
             self.is_sent = True
         connection.sock.settimeout(message.wait_s + _NODE_ANSWERS_WITHIN_S)
-        connection.request(message.method, message.path, message.body, message.headers)
+        # The timeout is for each write, so a large body goes in blocks and may take longer in all.
+        body = message.body or b""
+        blocks = [body[at : at + _BLOCK_BYTES] for at in range(0, len(body), _BLOCK_BYTES)]
+        headers = {**message.headers, "Content-Length": str(len(body))}
+        connection.request(message.method, message.path, blocks, headers)
         response = connection.getresponse()
         retry_after = response.getheader("Retry-After", "")
         retry_after_s = int(retry_after) if retry_after.isdecimal() else 0

@@ -14,7 +14,7 @@ from viewq.attempt import Answer, Attempt, Message
 from viewq.errors import AccessError, NoAnswerError, ViewqError, error_of, outcome_unknown
 from viewq.nodes import MAX_HEDGE_S, Nodes
 
-_MAX_OPEN_COPIES = 3  # One more closes the oldest.
+_MAX_OPEN_COPIES = 3  # One more closes the second oldest.
 _PING_INTERVAL_S = 0.5
 _FIRST_BACKOFF_S = 0.01
 _MAX_BACKOFF_S = 1.0
@@ -89,7 +89,8 @@ class Exchange:
         if self._copies:
             self._hedge_s = min(2 * self._hedge_s, MAX_HEDGE_S)
         if len(self._copies) == _MAX_OPEN_COPIES:
-            self._drop(self._copies[0])
+            # The oldest stays, or a long transfer on a slow link would never get to its end.
+            self._drop(self._copies[1])
         self._copies.append(self._start(next(self._turns), self._message(now)))
         self._await_answer(now)
 
