@@ -1,5 +1,6 @@
 """Runs the examples that the manual prints, with only their addresses changed."""
 
+import json
 import os
 import re
 import shutil
@@ -59,7 +60,7 @@ class DocsTest(unittest.TestCase):
         steps = re.findall(r"^\$ (.*\n(?:> .*\n)*)((?:(?!\$ ).*\n)*)", transcript, re.MULTILINE)
         commands = [command.replace("\n> ", "\n") for command, _ in steps]
         script = "".join(f"{command}printf -- '{END_OF_OUTPUT}'\n" for command in commands)
-        outputs = self.run_shell(script).split(END_OF_OUTPUT)[:-1]
+        outputs = self.run_shell("exec 2>&1\n" + script).split(END_OF_OUTPUT)[:-1]
         for (command, printed), output in zip(steps, outputs, strict=True):
             self.assertRegex(output, rf"\A{re.escape(printed).replace('…', '.+')}\Z", command)
 
@@ -76,6 +77,19 @@ class DocsTest(unittest.TestCase):
         before, completion, after = re.split(r"(.*TOKEN.*)", script)
         token = self.run_shell(before).splitlines()[-1].split()[1]
         self.assertIn("completed", self.run_shell(completion.replace("TOKEN", token) + after))
+
+    def test_the_command_line_page(self) -> None:
+        """A claim's token differs from run to run."""
+        transcript = examples(DOCS / "cli.md", "console")[0].replace("wh07", "cli")
+        before, completion, after = re.split(r"(\$ viewq complete .* )\d+", transcript)
+        self.replay(re.sub(r"(?m)^(order-1  )\d+ +", r"\1…", before))
+        held = json.loads(self.run_shell("viewq worker cli robot-12 --json"))["held"]
+        self.replay(f"{completion}{held[0]['token']}{after}")
+
+    def test_the_import_page(self) -> None:
+        transcript = self.examples(DOCS / "import.md", "console")[0].replace("wh0", "import-")
+        (self.scratch / "orders.csv").write_text(transcript.split("$ ")[1].partition("\n")[2])
+        self.replay(transcript)
 
     def test_the_retry_recipe(self) -> None:
         (recipe,) = self.examples(DOCS / "api.md", "python")
