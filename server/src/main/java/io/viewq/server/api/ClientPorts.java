@@ -5,14 +5,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
-import io.netty.channel.socket.SocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.viewq.protocol.Framing;
@@ -50,7 +48,6 @@ public final class ClientPorts implements AutoCloseable {
       new MultiThreadIoEventLoopGroup(
           1, new DefaultThreadFactory("viewq-accept"), EpollIoHandler.newFactory());
   private final List<Channel> listeners = new CopyOnWriteArrayList<>();
-  private final EventLoopGroup loops;
   private final Connections connections;
   private final Surveyor surveyor;
   private final @Nullable Handshakes handshakes;
@@ -68,7 +65,6 @@ public final class ClientPorts implements AutoCloseable {
       Backend backend,
       PrometheusRegistry registry,
       @Nullable Secured secured) {
-    this.loops = loops;
     this.surveyor =
         new Surveyor(backend, registry, secured == null ? null : secured.security().tls());
     this.connections = new Connections(loops, limits, registry);
@@ -153,7 +149,9 @@ public final class ClientPorts implements AutoCloseable {
   private void listen(InetSocketAddress address, Connections.Factory protocol, byte[] plainRefusal)
       throws IOException {
     ServerBootstrap port =
-        handshakes == null ? plain(protocol) : handshakes.secure(acceptor, protocol, plainRefusal);
+        handshakes == null
+            ? connections.plain(acceptor, protocol)
+            : handshakes.secure(acceptor, protocol, plainRefusal);
     ChannelFuture bound =
         port.channel(EpollServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
@@ -172,17 +170,5 @@ public final class ClientPorts implements AutoCloseable {
           bound.cause());
     }
     listeners.add(bound.channel());
-  }
-
-  private ServerBootstrap plain(Connections.Factory protocol) {
-    return new ServerBootstrap()
-        .group(acceptor, loops)
-        .childHandler(
-            new ChannelInitializer<SocketChannel>() {
-              @Override
-              protected void initChannel(SocketChannel channel) {
-                connections.admit(channel, protocol);
-              }
-            });
   }
 }

@@ -6,6 +6,8 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.NotSslRecordException;
+import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
+import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
@@ -41,6 +43,10 @@ public final class Tls implements AutoCloseable {
           "TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256",
           "TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256",
           "TLS_ECDHE_RSA_WITH_CHACHA20_POLY1305_SHA256");
+
+  /** Netty would compress the certificate anew for each handshake, at a ninth of its cost. */
+  private static final OpenSslCertificateCompressionConfig NO_COMPRESSION =
+      OpenSslCertificateCompressionConfig.newBuilder().build();
 
   private final ClusterConfig cluster;
   private final SslContext fromClients;
@@ -170,7 +176,11 @@ public final class Tls implements AutoCloseable {
 
   private static SslContext build(SslContextBuilder builder) throws SSLException {
     // Counting references frees a closed connection's native memory at once, with no finalizer.
-    return builder.sslProvider(SslProvider.OPENSSL_REFCNT).ciphers(CIPHERS).build();
+    return builder
+        .sslProvider(SslProvider.OPENSSL_REFCNT)
+        .ciphers(CIPHERS)
+        .option(OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS, NO_COMPRESSION)
+        .build();
   }
 
   private static SslHandler handler(SslContext context, ByteBufAllocator allocator) {

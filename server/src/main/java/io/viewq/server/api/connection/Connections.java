@@ -3,6 +3,7 @@ package io.viewq.server.api.connection;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.util.concurrent.EventExecutor;
@@ -34,9 +35,18 @@ public final class Connections {
     }
   }
 
+  /** Returns a port without TLS. */
+  public ServerBootstrap plain(EventLoopGroup acceptor, Factory protocol) {
+    return AcceptPacer.port(acceptor, threads, channel -> admit(channel, protocol));
+  }
+
   /** Serves a new channel, or closes it if there are too many. Call it on the channel's loop. */
-  public void admit(SocketChannel channel, Factory protocol) {
-    requireNonNull(loops.get(channel.eventLoop())).admit(channel, protocol);
+  void admit(SocketChannel channel, Factory protocol) {
+    loopOn(channel.eventLoop()).admit(channel, protocol);
+  }
+
+  Loop loopOn(EventExecutor thread) {
+    return requireNonNull(loops.get(thread));
   }
 
   /** Lets each connection send what it owes, for at most {@code grace}, and then closes it. */

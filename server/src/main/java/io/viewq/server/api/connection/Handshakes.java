@@ -6,10 +6,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -34,7 +32,6 @@ import java.util.SequencedSet;
  * loop that serves requests. However many clients arrive, those that are connected lose no time.
  */
 public final class Handshakes implements AutoCloseable {
-  private static final int WAITING_PER_THREAD = 32;
 
   /** Every TLS connection begins with this byte, and no HTTP or native one does. */
   private static final byte HANDSHAKE_RECORD = 0x16;
@@ -42,7 +39,6 @@ public final class Handshakes implements AutoCloseable {
   private final Tls tls;
   private final Connections connections;
   private final EventLoopGroup threads;
-  private final int maxWaiting;
   private final int maxPerThread;
   private final Duration patience;
 
@@ -58,7 +54,6 @@ public final class Handshakes implements AutoCloseable {
             threadCount,
             new DefaultThreadFactory("handshake", /* daemon= */ true),
             EpollIoHandler.newFactory());
-    this.maxWaiting = threadCount * WAITING_PER_THREAD;
     this.maxPerThread = Math.ceilDiv(limits.handshakes(), threadCount);
     this.patience = limits.handshakePatience();
     threads.forEach(thread -> inProgress.put(thread, new LinkedHashSet<>()));
@@ -71,26 +66,10 @@ public final class Handshakes implements AutoCloseable {
    */
   public ServerBootstrap secure(
       EventLoopGroup acceptor, Connections.Factory protocol, byte[] plainRefusal) {
-    return new ServerBootstrap()
-        .group(acceptor, threads)
-        .handler(
-            new ChannelInitializer<>() {
-              @Override
-              protected void initChannel(Channel listener) {
-                listener.pipeline().addLast(new AcceptPacer(listener, maxWaiting));
-              }
-            })
-        .childHandler(
-            new ChannelInitializer<SocketChannel>() {
-              @Override
-              protected void initChannel(SocketChannel channel) {
-                AcceptPacer pacer = channel.parent().pipeline().get(AcceptPacer.class);
-                if (pacer != null) { // The port may have been closed since.
-                  pacer.takenUp();
-                }
-                channel.pipeline().addLast(new Handshake(channel, protocol, plainRefusal));
-              }
-            });
+    return AcceptPacer.port(
+        acceptor,
+        threads,
+        channel -> channel.pipeline().addLast(new Handshake(channel, protocol, plainRefusal)));
   }
 
   /** Closes the connections that have not finished their handshakes. */
@@ -173,10 +152,12 @@ public final class Handshakes implements AutoCloseable {
     private void move() {
       if (channel.isOpen()) {
         EventLoop target = connections.threads.next();
-        target.execute(
-            () -> {
-              var _ = target.register(channel).addListener(_ -> arrive());
-            });
+        connections
+            .loopOn(target)
+            .receive(
+                () -> {
+                  var _ = target.register(channel).addListener(_ -> arrive());
+                });
       }
     }
 

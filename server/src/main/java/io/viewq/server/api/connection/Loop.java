@@ -35,6 +35,7 @@ public final class Loop {
   private final Allowance buffers;
   private final ReplyBacklog backlog;
   private final PortMetrics metrics;
+  private final Arrivals arrivals;
   private final Set<Connection> connections = new HashSet<>();
   private final List<Connection> answered = new ArrayList<>();
   private final Future<?> sweeps;
@@ -56,6 +57,7 @@ public final class Loop {
     this.buffers = buffers;
     this.backlog = new ReplyBacklog(limits.bufferedBytes() / BACKLOG_DIVISOR);
     this.metrics = metrics;
+    this.arrivals = new Arrivals(thread);
     long periodNanos = limits.patience().toNanos() / SWEEPS_OF_PATIENCE;
     this.sweeps = thread.scheduleWithFixedDelay(this::sweep, periodNanos, periodNanos, NANOSECONDS);
   }
@@ -74,6 +76,11 @@ public final class Loop {
 
   ReplyBacklog backlog() {
     return backlog;
+  }
+
+  /** Runs a new connection's first step on the loop, in its turn. For any thread. */
+  void receive(Runnable arrival) {
+    execute(() -> arrivals.add(arrival));
   }
 
   void admit(SocketChannel channel, Connections.Factory protocol) {
