@@ -31,7 +31,12 @@
         <include>LICENSE</include>
         <include>README.md</include>
         <include>docs/**</include>
+        <include>examples/**</include>
         <include>journal/**</include>
+        <include>monitoring/alerts.yml</include>
+        <include>python/pyproject.toml</include>
+        <include>python/viewq/*.py</include>
+        <include>python/viewq/py.typed</include>
       </includes>
     </fileSet>
   </fileSets>

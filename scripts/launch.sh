@@ -13,7 +13,7 @@ launch() {
 
   local cache=$lib/viewq.aot
   local lasting=(-XX:+UseCompactObjectHeaders -Dio.netty.leakDetection.level=disabled)
-  local brief=(-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -XX:-UsePerfData)
+  local brief=(-XX:TieredStopAtLevel=1 -XX:-UsePerfData)
   case ${1:-} in
     # A pause of 200 ms makes a node's peers suspect it, hence ZGC. The heap is modest because the
     # store's memory is outside it, and five nodes may share a machine. The JVM's statistics file
@@ -24,7 +24,7 @@ launch() {
     # A driver's pauses would count as its devices' waits.
     drive) tuning=("${lasting[@]}" -XX:+UseZGC -XX:ErgoHeapSizeLimit=3g -XX:+PerfDisableSharedMem) ;;
     backup | restore) tuning=(-XX:+UseParallelGC -XX:-UsePerfData -Xmx384m -Dviewq.log=warn) ;;
-    import) tuning=(-XX:+UseParallelGC -XX:-UsePerfData) ;;
+    import) tuning=(-XX:-UsePerfData) ;;
     warm-up) tuning=("${brief[@]}" -XX:AOTCacheOutput="$cache.new") ;;
     *)
       tuning=("${brief[@]}")
@@ -36,7 +36,8 @@ launch() {
 
   local java=("$home/bin/java" --enable-native-access=ALL-UNNAMED
     --sun-misc-unsafe-memory-access=allow "${tuning[@]}" "${options[@]}"
-    -Dviewq.launcher="$launcher" -cp "$lib/*" io.viewq.cli.Viewq "$@")
+    -Dviewq.launcher="$launcher" -Dviewq.typed="$0"
+    -cp "$lib/*" io.viewq.cli.Viewq "$@")
   if [[ $* == warm-up ]]; then
     warm_up "$cache" "${java[@]}"
   else
@@ -57,7 +58,7 @@ warm_up() {
     echo "viewq: cannot write to ${cache%/*}. Run this as the user who installed viewq." >&2
     return 1
   fi
-  output=$("${@:2}" 2>&1) || { echo "$output" >&2 && return 1; }
+  output=$(env --unset VIEWQ_CA "${@:2}" 2>&1) || { echo "$output" >&2 && return 1; }
   mv "$cache.new" "$cache"
   echo "Wrote $cache. Run this again after upgrading viewq or Java."
 }

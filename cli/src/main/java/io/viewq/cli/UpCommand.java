@@ -20,6 +20,9 @@ import picocli.CommandLine.Spec;
 @Command(name = "up", description = "Runs a five-process cluster on this machine until Ctrl-C.")
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 final class UpCommand implements Callable<Integer> {
+  /** The launcher as the user typed it, so that what is suggested can be pasted. */
+  private static final String PROGRAM = System.getProperty("viewq.typed", "viewq");
+
   private static final int FIRST_PORT = 7400;
   private static final Duration POLL = Duration.ofMillis(250);
 
@@ -63,13 +66,13 @@ final class UpCommand implements Callable<Integer> {
         """
 
         The cluster is ready. In another terminal, try:
-          ./viewq status%1$s
-          ./viewq bench --cluster %2$s
+          %6$s status%1$s
+          %6$s bench --cluster %2$s
           curl %3$s
         The dashboard is at %4$s://%5$s/
         Kill a node's process to see a failover. Ctrl-C stops the cluster and keeps its data.
         """,
-        where, directory, curl, cluster.credentials().scheme(), first);
+        where, directory, curl, cluster.credentials().scheme(), first, PROGRAM);
   }
 
   /** Returns when no node is left. A node that ends stays down, as whoever killed it intends. */
@@ -81,8 +84,8 @@ final class UpCommand implements Callable<Integer> {
         if (!node.isRunning() && !cluster.isClosed()) {
           running.remove(node);
           out.printf(
-              "%s has stopped. To bring it back: ./viewq node %s%n",
-              node.name(), directory.resolve(node.name()));
+              "%s has stopped. To bring it back: %s node %s%n",
+              node.name(), PROGRAM, directory.resolve(node.name()));
         }
       }
     }

@@ -180,7 +180,7 @@ public final class Viewq {
   }
 
   private static int fail(PrintWriter err, ExitCode exitCode, String message) {
-    err.println("viewq: " + Terminal.escape(message));
+    Terminal.complain(err, message);
     return exitCode.number();
   }
 

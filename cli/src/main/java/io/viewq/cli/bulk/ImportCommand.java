@@ -120,7 +120,7 @@ public final class ImportCommand implements Callable<Integer> {
   private Upload.Tally send(ViewqClient client, Spool spool, Intake.Contents contents)
       throws IOException, InterruptedException {
     try (ProgressBar bar = new ProgressBar(err(), "Sending");
-        Parting _ = new Parting(err(), "interrupted. " + RERUN)) {
+        Parting _ = new Parting(() -> onInterrupt(bar))) {
       Upload upload =
           new Upload(
               client,
@@ -139,6 +139,11 @@ public final class ImportCommand implements Callable<Integer> {
                 .formatted(e.getMessage(), upload.tally().total(), contents.rows(), RERUN));
       }
     }
+  }
+
+  private void onInterrupt(ProgressBar bar) {
+    bar.close();
+    Terminal.complain(err(), "interrupted. " + RERUN);
   }
 
   private static String describe(Upload.Tally tally) {

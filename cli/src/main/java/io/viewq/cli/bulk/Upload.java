@@ -25,11 +25,12 @@ import org.jspecify.annotations.Nullable;
  * failover. No batch has a deadline of its own, since giving one up would let the next overtake it.
  */
 final class Upload {
-  /** Of the batches that await their answers. */
-  private static final int WINDOW_BYTES = 16 << 20;
+  /** Of the batches that await their answers. More would only make devices wait behind them. */
+  private static final int WINDOW_BYTES = 32 << 20;
 
-  /** What a batch counts for at least, which bounds their number too. */
-  private static final int MIN_BATCH_BYTES = 16 << 10;
+  // What a batch and a task count for beside their bytes, since small ones are work too.
+  private static final int BATCH_WEIGHT_BYTES = 32 << 10;
+  private static final int TASK_WEIGHT_BYTES = 256;
 
   private static final long POLL_MILLIS = 100;
 
@@ -72,7 +73,7 @@ final class Upload {
   void send(Batch batch) throws IOException, InterruptedException {
     List<Batch.Row> rows = batch.rows();
     List<NewTask> tasks = rows.stream().map(this::named).toList();
-    int bytes = Math.max(MIN_BATCH_BYTES, batch.encodedRows().length);
+    int bytes = BATCH_WEIGHT_BYTES + rows.size() * TASK_WEIGHT_BYTES + batch.encodedRows().length;
     reserve(bytes);
     Destination to = batch.destination();
     CompletableFuture<Session> turn =

@@ -3,12 +3,16 @@ package io.viewq.cli.text;
 import java.io.PrintWriter;
 import java.util.concurrent.atomic.AtomicBoolean;
 
-/** A warning that is printed if a signal ends the process before this is closed. */
+/** Last words, which are said if a signal ends the process before this is closed. */
 public final class Parting implements AutoCloseable {
   private final AtomicBoolean isDue = new AtomicBoolean(true);
 
   public Parting(PrintWriter err, String warning) {
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> printIfDue(err, warning)));
+    this(() -> Terminal.complain(err, warning));
+  }
+
+  public Parting(Runnable words) {
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> sayIfDue(words)));
   }
 
   @Override
@@ -16,9 +20,9 @@ public final class Parting implements AutoCloseable {
     isDue.set(false);
   }
 
-  private void printIfDue(PrintWriter err, String warning) {
+  private void sayIfDue(Runnable words) {
     if (isDue.get()) {
-      err.printf("%nviewq: %s%n", Terminal.escape(warning));
+      words.run();
     }
   }
 }

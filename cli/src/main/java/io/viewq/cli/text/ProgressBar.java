@@ -11,7 +11,7 @@ public final class ProgressBar implements AutoCloseable {
 
   private final PrintWriter err;
   private final String activity;
-  private final boolean isShown = Boolean.getBoolean("viewq.terminal"); // The launcher sets it.
+  private boolean isShown = Boolean.getBoolean("viewq.terminal"); // The launcher sets it.
   private final long startNanos = System.nanoTime();
   private long drawnNanos = startNanos;
 
@@ -21,7 +21,7 @@ public final class ProgressBar implements AutoCloseable {
   }
 
   /** Shows that so many tasks are done, which is that share of all, or NaN if nobody can tell. */
-  public void show(long tasks, double share) {
+  public synchronized void show(long tasks, double share) {
     long now = System.nanoTime();
     if (isShown && now - drawnNanos >= REDRAW_NANOS) {
       drawnNanos = now;
@@ -37,7 +37,8 @@ public final class ProgressBar implements AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public synchronized void close() {
+    isShown = false;
     if (drawnNanos != startNanos) {
       err.print(CLEAR_LINE);
       err.flush();

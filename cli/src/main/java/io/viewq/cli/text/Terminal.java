@@ -1,5 +1,6 @@
 package io.viewq.cli.text;
 
+import java.io.PrintWriter;
 import java.util.List;
 import java.util.Locale;
 import java.util.StringJoiner;
@@ -23,6 +24,11 @@ public final class Terminal {
               }
             });
     return escaped.toString();
+  }
+
+  /** Prints a failure or a warning. */
+  public static void complain(PrintWriter err, String message) {
+    err.println("viewq: " + escape(message));
   }
 
   /** Returns a constant's name as the API spells it. */
