@@ -158,7 +158,7 @@ final class Sender {
   private boolean isEarlyForHandshake(Exchange exchange, long stalledLinks) {
     long patience = HANDSHAKE_PATIENCE * hedgeDelay.millis();
     return stalledLinks >= 2
-        && loop.polledAt() - exchange.startedAt() < patience << 2 * Math.min(stalledLinks - 2, 2);
+        && loop.polledAt() - exchange.startedAt() < patience << (2 * Math.min(stalledLinks - 2, 2));
   }
 
   private void rest(Exchange exchange, long millis) {
