@@ -8,22 +8,26 @@ The cluster replaces a silent sequencer in about a quarter of that, so the recip
 ## What was tried
 
 `acceptance/waits.py` put all four clients through the same ten failures of each kind, on five nodes on
-loopback. Other work kept the machine's load average between 22 and 52, on 32 cores. The figures are
-the longest wait in a trial, in ms: the median and the worst.
+loopback. It ran twice, the second time with quicker detection of a crash. Other work kept the load average
+of the 32-core machine at 22 to 52 in the first run, and 50 to 66 in the second. The figures are the longest
+wait in a trial, in ms: the median and the worst.
 
-| client | sequencer frozen | sequencer killed |
-|---|---|---|
-| Time out after 1 s, then 2 s | 1,036; 1,059 | 342; 488 |
-| Time out after 100 ms, doubling each round | 329; 343 | 379; 562 |
-| Keep the copy open and send another (the Python client) | 247; 292 | 359; 515 |
-| The Java client | 238; 346 | 342; 487 |
+| client | frozen, first run | second | killed, first run | second |
+|---|---|---|---|---|
+| Time out after 1 s, then 2 s | 1,036; 1,059 | 1,065; 1,193 | 342; 488 | 305; 433 |
+| Time out after 100 ms, doubling each round | 329; 343 | 357; 675 | 379; 562 | 243; 514 |
+| Keep the copy open and send another (the Python client) | 247; 292 | 306; 568 | 359; 515 | 228; 430 |
+| The Java client | 238; 346 | 282; 450 | 342; 487 | 215; 478 |
 
-The short timeout is the recipe now. It stays about 90 ms behind, since it closes a connection that
-was about to be answered and can come round to the frozen node again. It also costs a little where the
-node is killed, for the same reason. The Python client pays a thread for each request to avoid both.
+The short timeout is the recipe now. It stays under 100 ms behind the Java client at the median, since it
+closes a connection that was about to be answered and can come round to the frozen node again. The Python
+client pays a thread for each request to avoid both.
 
-A kill was expected to be the quicker case. On that busy machine it was not, and it held up all four
-clients alike, so that time was the cluster's.
+A kill was expected to be far quicker than a freeze. On that busy machine it held up all four clients
+much alike, so that time was the cluster's.
+
+With at most three copies open, the client at first closed the oldest. Then a transfer that needed longer
+than three hedge delays, such as 4 MiB over weak Wi-Fi, could never have finished. Now the oldest stays.
 
 ## Waiting claims
 
