@@ -117,6 +117,10 @@ class OpenApiTest(unittest.TestCase):
         self.call("getReplica", group=0)
         self.call("recover", {})
         self.call("readBackup", {}, cursor=self.call("beginBackup", {}, group=0)["next"])
+        self.call("recoverDirectory", {})
+        rehearsal = {"change": {"action": "rebalance"}, "dry_run": True, "force": False}
+        self.call("changeCluster", rehearsal)
+        self.call("changeCluster", {"change": {"action": "drain", "nodes": ["n1"]}})
 
     def tour_outage(self) -> None:
         self.addCleanup(self.cluster.mend)

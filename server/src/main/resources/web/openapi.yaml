@@ -673,18 +673,7 @@ paths:
           description: The views come oldest first.
           content:
             application/json:
-              schema:
-                allOf: [$ref: "#/components/schemas/Replica"]
-                required: [views]
-                properties:
-                  views:
-                    type: array
-                    items:
-                      allOf: [$ref: "#/components/schemas/View", $ref: "#/components/schemas/Ordered"]
-                      required: [reason, digest]
-                      properties:
-                        reason: { type: string }
-                        digest: { type: string }
+              schema: { $ref: "#/components/schemas/History" }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/node/report:
@@ -757,6 +746,86 @@ paths:
           content: { application/octet-stream: { schema: { type: string, format: binary } } }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/cluster/map:
+    get:
+      tags: [Inspection]
+      operationId: getMap
+      summary: Read this node's copy of the cluster's map
+      responses:
+        "200":
+          description: It may be a moment behind the directory.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/MapPage" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/cluster/changes:
+    post:
+      tags: [Inspection]
+      operationId: changeCluster
+      summary: Change the nodes, or revoke tokens
+      description: |
+        Needs an admin's token. Repeating a change does no more than making it once.
+
+        | `action` | its other fields |
+        |---|---|
+        | `add` | `nodes: [{address, rack?}]` |
+        | `drain`, `undrain`, `remove` | `nodes: [NAME]` |
+        | `replace` | `node`, `address` |
+        | `rebalance` | |
+        | `revoke` | `tokens: [ID]` |
+      requestBody:
+        required: true
+        content:
+          application/json:
+            example: { change: { action: rebalance }, dry_run: true }
+            schema:
+              type: object
+              required: [change]
+              additionalProperties: false
+              properties:
+                change: { type: object, required: [action] }
+                dry_run: { type: boolean, default: false }
+                force: { type: boolean, default: false, description: Even if one rack could then stop a group. }
+      responses:
+        "200":
+          description: The map with the change in it. Replicas move afterwards.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/MapPage" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/node/directory:
+    get:
+      tags: [Inspection]
+      operationId: getDirectoryReplica
+      summary: Read this node's replica of the directory group
+      responses:
+        "200":
+          description: As for a data group. A node that has none answers 404.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/History" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/node/directory/recover:
+    post:
+      tags: [Inspection]
+      operationId: recoverDirectory
+      summary: Vouch for the directory's disks, if it is waiting here
+      requestBody: { $ref: "#/components/requestBodies/Empty" }
+      responses:
+        "200":
+          description: Whether it was waiting.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [recovering]
+                properties:
+                  recovering: { type: boolean }
+        default: { $ref: "#/components/responses/Error" }
+
 components:
   securitySchemes:
     token:
@@ -816,6 +885,7 @@ components:
         | 404 | `task_not_found` | The final result. Nothing changed. |
         | 409 | `stale_token`, `task_unavailable` | The final result. Nothing changed. |
         | 409 | `operation_aborted` | It was resolved as aborted. |
+        | 409 | `change_refused` | A change of the cluster is mistaken or unsafe. Nothing changed. |
         | 400 | `invalid_request` | Not applied, and the ID is not used up. |
         | 401 | `unauthenticated` | The same. |
         | 403 | `forbidden` | The same. |
@@ -1031,6 +1101,50 @@ components:
         ready: { type: boolean }
         waiting_for: { type: string }
 
+    History:
+      allOf: [$ref: "#/components/schemas/Replica"]
+      required: [views]
+      properties:
+        views:
+          type: array
+          items:
+            allOf: [$ref: "#/components/schemas/View", $ref: "#/components/schemas/Ordered"]
+            required: [reason, digest]
+            properties:
+              reason: { type: string }
+              digest: { type: string }
+    MapPage:
+      type: object
+      required: [settings, map]
+      properties:
+        settings: { type: object, description: What was fixed at `init`. }
+        map:
+          type: object
+          required: [version, nodes, last_number, ring, groups, revoked]
+          properties:
+            version: { $ref: "#/components/schemas/Count" }
+            nodes:
+              type: array
+              items:
+                type: object
+                required: [node, address, rack, state]
+                properties:
+                  node: { type: string }
+                  address: { type: string }
+                  rack: { type: string }
+                  state: { enum: [joining, active, draining, leaving] }
+            last_number: { type: integer, description: No node's number is used twice. }
+            ring: { $ref: "#/components/schemas/Nodes" }
+            groups:
+              description: By number, and then the directory.
+              type: array
+              items:
+                type: object
+                required: [assignment, target]
+                properties:
+                  assignment: { type: object, description: Its replicas and the move under way. }
+                  target: { $ref: "#/components/schemas/Nodes" }
+            revoked: { type: array, items: { type: string } }
     Overview:
       allOf: [$ref: "#/components/schemas/Speaker"]
       required: [nodes, groups, events]

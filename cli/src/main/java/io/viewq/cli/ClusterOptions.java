@@ -92,6 +92,11 @@ public final class ClusterOptions {
         : Stream.of(listed.split(",")).map(String::strip).toList();
   }
 
+  /** Returns the directory that {@code --cluster} names. */
+  public Optional<Path> directory() {
+    return Optional.ofNullable(directory);
+  }
+
   public Credentials credentials() {
     Optional<Path> trusted =
         Optional.ofNullable(authority)

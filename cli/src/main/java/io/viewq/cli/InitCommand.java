@@ -7,9 +7,11 @@ import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.ClusterDirectory;
 import io.viewq.server.config.ConfigException;
 import io.viewq.server.config.Durations;
+import io.viewq.server.config.Origin;
 import io.viewq.server.config.Protection;
 import io.viewq.server.security.Certificates;
 import io.viewq.server.security.SecureDirectory;
+import io.viewq.server.topology.Topology;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -40,6 +42,13 @@ final class InitCommand implements Runnable {
       paramLabel = "HOST:PORT",
       description = "A node serves HTTP on PORT, the native protocol on PORT+1, peers on PORT+2.")
   private List<String> nodes;
+
+  @Option(
+      names = "--racks",
+      split = ",",
+      paramLabel = "RACK",
+      description = "The rack of each node. A group's replicas are kept in different racks.")
+  private List<String> racks = List.of();
 
   @Option(
       names = "--groups",
@@ -132,12 +141,18 @@ final class InitCommand implements Runnable {
         replicas.orElse(ClusterConfig.defaultReplicas(nodes.size())),
         Durations.parse(retryWindow),
         Durations.parse(keepFinished),
-        protectionOf(addresses));
+        protectionOf(addresses),
+        new Origin.Founding(racks));
   }
 
   private void report(ClusterConfig cluster, List<Path> homes) {
     PrintWriter out = spec.commandLine().getOut();
-    out.printf("Created cluster %s: %s.%n", cluster.name(), cluster.replicatedSettings());
+    out.printf(
+        "Created cluster %s: %d nodes, %s.%n",
+        cluster.name(), homes.size(), cluster.replicatedSettings());
+    if (!racks.isEmpty() && !Topology.of(cluster).outlivesARack(cluster.replicas())) {
+      out.println("These racks are too few: the failure of one can stop groups.");
+    }
     out.println("It serves once every node has been started, each on its own host:");
     for (int i = 0; i < homes.size(); i++) {
       out.printf("  viewq node %s    # %s%n", homes.get(i), cluster.nodes().get(i));

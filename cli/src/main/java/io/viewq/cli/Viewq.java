@@ -17,6 +17,9 @@ import io.viewq.cli.backup.ResumeCommand;
 import io.viewq.cli.bench.BenchCommand;
 import io.viewq.cli.bench.DriveCommand;
 import io.viewq.cli.bulk.ImportCommand;
+import io.viewq.cli.cluster.ClusterCommand;
+import io.viewq.cli.cluster.RenewCommand;
+import io.viewq.cli.cluster.RevokeCommand;
 import io.viewq.cli.demo.DemoCommand;
 import io.viewq.cli.faults.FaultsCommand;
 import io.viewq.cli.text.Terminal;
@@ -76,6 +79,9 @@ public final class Viewq {
     BackupCommand.class,
     RestoreCommand.class,
     ResumeCommand.class,
+    ClusterCommand.class,
+    RevokeCommand.class,
+    RenewCommand.class,
     EnqueueCommand.class,
     ImportCommand.class,
     DeviceCommands.ClaimCommand.class,

@@ -14,6 +14,7 @@ import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.SessionOpened;
+import io.viewq.server.api.Administration;
 import io.viewq.server.api.Backend;
 import io.viewq.server.api.Backend.ReplicaState;
 import io.viewq.server.api.ClientPorts;
@@ -101,5 +102,10 @@ final class ScriptedNode implements Backend, AutoCloseable {
       ports.close();
       loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     }
+  }
+
+  @Override
+  public Administration administration() {
+    throw new UnsupportedOperationException("it has no directory");
   }
 }

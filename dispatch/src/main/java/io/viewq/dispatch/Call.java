@@ -6,6 +6,7 @@ import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
 import java.util.Queue;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -118,6 +119,14 @@ final class Call {
   /** Ends a call for which a serving replica found no room in time. */
   void shed() {
     finish(multicast ? Refusals.OUTCOME_UNKNOWN : Refusals.OVERLOADED);
+  }
+
+  /** Ends a waiting claim, none of whose copies is in flight, and leaves its answer to another. */
+  void passTo(BiConsumer<ValidRequest, Caller> other, long nowMillis) {
+    end();
+    if (!isAbandoned()) {
+      other.accept(valid.waitingUntil(waitEndMillis, nowMillis), caller);
+    }
   }
 
   /** Ends the call without an answer. */

@@ -16,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -101,6 +102,11 @@ public final class Dispatcher implements Application {
   /** Whether a delivery from another sender may end a wait here, and so should not be put off. */
   public boolean hasWaitingClaims() {
     return waiters.hasAny();
+  }
+
+  /** Gives away the claims that are waiting, unanswered, for a replica that is about to leave. */
+  public void passWaitsTo(BiConsumer<ValidRequest, Caller> other) {
+    service.passWaitsTo(other);
   }
 
   /** Sets whether enqueues are refused for lack of disk space. */

@@ -9,6 +9,7 @@ import io.viewq.protocol.wire.Request;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 
 /**
@@ -120,6 +121,13 @@ final class Service {
   void snapshotInstalled() {
     flights.loseAll();
     waiters.endWaitsIf(_ -> true);
+  }
+
+  void passWaitsTo(BiConsumer<ValidRequest, Caller> other) {
+    Queue<Call> calls = new ArrayDeque<>();
+    waiters.endWaitsIf(_ -> true);
+    waiters.moveUnparkedTo(calls);
+    calls.forEach(call -> call.passTo(other, clock.monotonicMillis()));
   }
 
   void tick() {

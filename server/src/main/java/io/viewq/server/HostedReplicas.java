@@ -7,7 +7,6 @@ import io.viewq.server.host.Host;
 import io.viewq.server.host.HostedGroup;
 import io.viewq.server.relay.Refusals;
 import io.viewq.server.relay.Replicas;
-import java.util.Objects;
 
 /** Shows a host's groups to the router. */
 record HostedReplicas(Host host) implements Replicas {
@@ -22,7 +21,10 @@ record HostedReplicas(Host host) implements Replicas {
   @Override
   public boolean serves(int group) {
     HostedGroup hosted = host.group(group);
-    return hosted != null && hosted.servedWithin(LAPSE_MILLIS) && !host.isStuck();
+    return hosted != null
+        && hosted.servedWithin(LAPSE_MILLIS)
+        && !hosted.isLeaving()
+        && !host.isStuck();
   }
 
   @Override
@@ -39,7 +41,10 @@ record HostedReplicas(Host host) implements Replicas {
 
   @Override
   public void submit(int group, ValidRequest request, Caller caller) {
-    if (!Objects.requireNonNull(host.group(group)).offer(request, caller)) {
+    HostedGroup hosted = host.group(group);
+    if (hosted == null) {
+      caller.reply(Refusals.NO_QUORUM); // It has moved away since the caller looked.
+    } else if (!hosted.offer(request, caller)) {
       caller.reply(Refusals.OVERLOADED);
     }
   }

@@ -14,6 +14,8 @@ import io.viewq.server.api.ClientPorts;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.NodeConfig;
 import io.viewq.server.config.Sizing;
+import io.viewq.server.directory.Directory;
+import io.viewq.server.directory.MapCache;
 import io.viewq.server.host.Host;
 import io.viewq.server.host.Surroundings;
 import io.viewq.server.loop.IoLoop;
@@ -22,6 +24,7 @@ import io.viewq.server.peer.PeerPort;
 import io.viewq.server.peer.Purpose;
 import io.viewq.server.relay.Router;
 import io.viewq.server.security.NodeSecurity;
+import io.viewq.server.security.Renewal;
 import io.viewq.storage.NodeStorage;
 import io.viewq.storage.StorageConfig;
 import io.viewq.storage.identity.Owner;
@@ -47,6 +50,7 @@ public final class Node implements AutoCloseable {
 
   private final NodeConfig config;
   private final Deque<Runnable> closers;
+  private final Directory directory;
   private final Host host;
   private final Router router;
   private final Backend backend;
@@ -92,9 +96,7 @@ public final class Node implements AutoCloseable {
     this.config = config;
     this.closers = closers;
     Clock clock = new SystemClock();
-    Identity identity =
-        new Identity(
-            config, new SecureRandom().nextLong(), security == null ? null : security.tls());
+
     IoLoop ordering = new IoLoop("ordering", failed);
     closers.push(ordering::close);
 
@@ -110,24 +112,41 @@ public final class Node implements AutoCloseable {
         storage.directory().standing(),
         storage.directory().reason());
 
-    host = new Host(new Surroundings(identity, clock, storage, failed), sizing, ordering);
+    MapCache cache = new MapCache(config.cluster(), storage.mapFile());
+    if (cache.get().find(config.self()).isEmpty()) {
+      throw new IOException(
+          config.self() + " has been removed from the cluster; delete its directory");
+    }
+    Identity identity =
+        new Identity(
+            config, new SecureRandom().nextLong(), security == null ? null : security.tls(), cache);
+    directory = new Directory(identity, cache, storage, clock, failed);
+
+    closers.push(directory::close);
+    host =
+        new Host(new Surroundings(identity, clock, storage, directory, failed), sizing, ordering);
     closers.push(host::close);
     router = new Router(identity, new HostedReplicas(host), clock, failed);
     closers.push(router::close);
-    backend = new NodeBackend(config, host, router);
+    host.passWaitsTo(router::submit);
+    backend = new NodeBackend(config, host, router, directory);
 
     closers.push(PeerPort.open(identity, this::acceptorFor, failed)::close);
     EventLoopGroup loops = clientLoops(sizing);
     closers.push(() -> loops.shutdownGracefully(0, 0, MILLISECONDS).awaitUninterruptibly());
     Address address = config.address();
     String listenHost = config.local(address.port()).getHostString();
-    PrometheusRegistry metrics = NodeMetrics.of(host, router, storage);
+    PrometheusRegistry metrics = NodeMetrics.of(host, router, storage, directory);
+    if (security != null) {
+      keepCurrent(security, metrics);
+    }
     ClientPorts.Secured secured =
         security == null ? null : new ClientPorts.Secured(security, sizing.handshakeThreads());
     clientPorts = ClientPorts.open(listenHost, address.port(), backend, metrics, loops, secured);
 
     host.start();
     router.start();
+    directory.start(host::follow);
     LOG.info(
         "{} serves {} on {}, the native protocol on port {} and its peers on port {}",
         config.self(),
@@ -168,6 +187,13 @@ public final class Node implements AutoCloseable {
     }
   }
 
+  /** Revocations and renewed certificates take effect without a restart. */
+  private void keepCurrent(NodeSecurity security, PrometheusRegistry metrics) {
+    directory.watch(map -> security.tokens().revoke(map.revoked()));
+    directory.every(Renewal.PERIOD_MILLIS, security.renewal()::check);
+    NodeMetrics.addCertificate(metrics, security.renewal());
+  }
+
   private void closeParts() {
     while (!closers.isEmpty()) {
       closers.pop().run();
@@ -180,6 +206,7 @@ public final class Node implements AutoCloseable {
       case HEARTBEAT -> host.heartbeatAcceptor();
       case LIFELINE -> host.lifelineAcceptor();
       case RELAY -> router.acceptor();
+      case DIRECTORY -> directory.acceptor();
     };
   }
 

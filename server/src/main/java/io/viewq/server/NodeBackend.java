@@ -2,16 +2,13 @@ package io.viewq.server;
 
 import io.viewq.dispatch.Caller;
 import io.viewq.dispatch.validation.ValidRequest;
-import io.viewq.group.NodeId;
 import io.viewq.group.Snapshot;
 import io.viewq.protocol.Zones;
 import io.viewq.protocol.wire.ClusterMap;
-import io.viewq.protocol.wire.GroupPlacement;
-import io.viewq.protocol.wire.NodeAddress;
+import io.viewq.server.api.Administration;
 import io.viewq.server.api.Backend;
-import io.viewq.server.config.Address;
-import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.NodeConfig;
+import io.viewq.server.directory.Directory;
 import io.viewq.server.host.CurrentSnapshot;
 import io.viewq.server.host.Host;
 import io.viewq.server.host.HostedGroup;
@@ -23,15 +20,18 @@ import java.util.concurrent.CompletableFuture;
 final class NodeBackend implements Backend {
   private final Host host;
   private final Router router;
-  private final int groups;
-  // Clients ask for the map as their ping, so it is rebuilt only where a sequencer has changed.
-  private volatile ClusterMap map;
 
-  NodeBackend(NodeConfig config, Host host, Router router) {
+  private final int groups;
+  private final ClientMap map;
+  private final Administration administration;
+
+  NodeBackend(NodeConfig config, Host host, Router router, Directory directory) {
     this.host = host;
     this.router = router;
     this.groups = config.cluster().groups();
-    this.map = mapOf(config);
+
+    this.map = new ClientMap(config, directory::map, router::sequencerOf);
+    this.administration = new NodeAdministration(config.cluster(), directory, host);
   }
 
   @Override
@@ -45,20 +45,7 @@ final class NodeBackend implements Backend {
 
   @Override
   public ClusterMap clusterMap() {
-    ClusterMap known = map;
-    ClusterMap.Builder changed = null;
-    for (int group = 0; group < groups; group++) {
-      int sequencer = router.sequencerOf(group);
-      if (known.getGroups(group).getSequencer() != sequencer) {
-        changed = changed == null ? known.toBuilder() : changed;
-        changed.setGroups(group, known.getGroups(group).toBuilder().setSequencer(sequencer));
-      }
-    }
-    if (changed != null) {
-      known = changed.build();
-      map = known;
-    }
-    return known;
+    return map.get();
   }
 
   @Override
@@ -90,27 +77,8 @@ final class NodeBackend implements Backend {
         : CurrentSnapshot.of(hosted);
   }
 
-  private static ClusterMap mapOf(NodeConfig config) {
-    ClusterConfig cluster = config.cluster();
-    ClusterMap.Builder map =
-        ClusterMap.newBuilder()
-            .setClusterId(cluster.name())
-            .setNode(config.self().number())
-            .setKeepFinishedMs(cluster.keepFinished().toMillis())
-            .setRetryWindowMs(cluster.retryWindow().toMillis());
-    for (Address address : cluster.nodes()) {
-      map.addNodes(
-          NodeAddress.newBuilder()
-              .setNumber(map.getNodesCount() + 1)
-              .setHost(address.host())
-              .setPort(address.port()));
-    }
-    for (int group = 0; group < cluster.groups(); group++) {
-      List<NodeId> replicas = cluster.placement().replicasOf(group);
-      map.addGroups(
-          GroupPlacement.newBuilder()
-              .addAllReplicas(replicas.stream().map(NodeId::number).toList()));
-    }
-    return map.build();
+  @Override
+  public Administration administration() {
+    return administration;
   }
 }

@@ -6,10 +6,12 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.viewq.group.NodeId;
 import io.viewq.group.Status;
 import io.viewq.group.View;
+import io.viewq.server.directory.Directory;
 import io.viewq.server.host.Host;
 import io.viewq.server.host.HostedGroup;
 import io.viewq.server.host.Suspicions;
 import io.viewq.server.relay.Router;
+import io.viewq.server.security.Renewal;
 import io.viewq.storage.NodeStorage;
 import io.viewq.storage.log.SharedLog;
 import java.lang.management.GarbageCollectorMXBean;
@@ -27,10 +29,11 @@ final class NodeMetrics {
     this.host = host;
   }
 
-  static PrometheusRegistry of(Host host, Router router, NodeStorage storage) {
+  static PrometheusRegistry of(Host host, Router router, NodeStorage storage, Directory directory) {
     NodeMetrics metrics = new NodeMetrics(host);
     metrics.addNode(router);
     metrics.addGroups();
+    metrics.addMap(directory);
     metrics.addPeers(host.suspicions());
     metrics.addStorage(storage, storage.directory().log());
     metrics.addJvm(Runtime.getRuntime());
@@ -41,6 +44,25 @@ final class NodeMetrics {
     gauge("viewq_ready", "1 while /ready answers 200.", () -> flag(host.isReady()));
     gauge("viewq_stuck", "1 while a disk or thread makes no progress.", () -> flag(host.isStuck()));
     counter("viewq_passed_on_total", "Requests that sought another node.", router::passedOn);
+  }
+
+  static void addCertificate(PrometheusRegistry registry, Renewal renewal) {
+    GaugeWithCallback.builder()
+        .name("viewq_certificate_expiry_seconds")
+        .help("When the node's certificate ends, since 1970.")
+        .callback(sample -> sample.call((double) renewal.expiry().getEpochSecond()))
+        .register(registry);
+  }
+
+  private void addMap(Directory directory) {
+    gauge(
+        "viewq_map_version",
+        "The version of the cluster's map here.",
+        () -> directory.map().version());
+    gauge(
+        "viewq_moves_left",
+        "Replicas that have yet to move, in the whole cluster.",
+        () -> directory.map().movesLeft());
   }
 
   private void addGroups() {

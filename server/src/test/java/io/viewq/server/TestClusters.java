@@ -9,6 +9,7 @@ import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.NodeConfig;
 import io.viewq.server.config.Protection;
 import io.viewq.server.peer.Identity;
+import io.viewq.server.topology.Topology;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -40,7 +41,9 @@ public final class TestClusters {
 
   /** Returns the identity of a process that has just started. */
   public static Identity identity(ClusterConfig cluster, int node) {
-    return new Identity(new NodeConfig(new NodeId(node), cluster), RANDOM.nextLong(), null);
+    Topology map = Topology.of(cluster);
+    return new Identity(
+        new NodeConfig(new NodeId(node), cluster), RANDOM.nextLong(), null, () -> map);
   }
 
   public static <T> T next(BlockingQueue<T> queue) throws InterruptedException {

@@ -26,7 +26,14 @@ final class Layout {
   static final List<String> CONTENTS = List.of(Identity.FILE, SharedLog.DIRECTORY, STORE);
 
   private static final Set<String> OTHER_NAMES =
-      Set.of(LOCK, SET_ASIDE, DAMAGE_MARK, Identity.DRAFT_FILE, "lost+found");
+      Set.of(
+          LOCK,
+          SET_ASIDE,
+          DAMAGE_MARK,
+          Identity.DRAFT_FILE,
+          MapFile.NAME,
+          MapFile.DRAFT_NAME,
+          "lost+found");
 
   private Layout() {}
 

@@ -36,6 +36,7 @@ public final class NodeStorage implements AutoCloseable {
   private final RocksState state;
   private final DataDirectory directory;
   private final SpaceWatch space;
+  private final MapFile mapFile;
 
   private NodeStorage(
       StorageConfig config,
@@ -52,6 +53,7 @@ public final class NodeStorage implements AutoCloseable {
             config.directory(), Layout.LOCK, disk + " is in use by another process"));
     Witness witness = own(MappedWitness.open(config.owner()));
     own(disk);
+    mapFile = new MapFile(disk);
     state =
         own(
             new RocksState(
@@ -111,6 +113,10 @@ public final class NodeStorage implements AutoCloseable {
   /** Returns the node's incarnation, standing and log. */
   public DataDirectory directory() {
     return directory;
+  }
+
+  public MapFile mapFile() {
+    return mapFile;
   }
 
   /** Returns a group's store, the same one each time. For any thread. */

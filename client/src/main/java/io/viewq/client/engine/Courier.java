@@ -109,7 +109,9 @@ final class Courier implements Link.Listener {
     if (exchange == null || latest == null) {
       return;
     }
-    router.onSequencerHint(latest.route, reply.getSequencer());
+    if (router.onSequencerHint(latest.route, reply.getSequencer())) {
+      from.ping();
+    }
     boolean ofLatest = latest.request.getId() == reply.getId();
     if (!Replies.asksForRetry(reply.getFailure().getCode())) {
       latest.route.onServedBy(from);
@@ -136,6 +138,11 @@ final class Courier implements Link.Listener {
     if (!pending.isEmpty()) {
       alarm.ringNow();
     }
+  }
+
+  @Override
+  public long mapVersion() {
+    return router.mapVersion();
   }
 
   private void onAnswer(Exchange exchange, Reply reply) {

@@ -19,11 +19,13 @@ final class Link implements Connection.Listener {
     void onUnauthenticated(Reply refusal);
 
     void onLinkLost();
+
+    /** Returns the version of the map that the client has, which a ping need not fetch again. */
+    long mapVersion();
   }
 
-  // Its ID, 0, belongs to no exchange.
-  private static final Request PING =
-      Request.newBuilder().setDescribeCluster(DescribeCluster.getDefaultInstance()).build();
+  // It belongs to no exchange.
+  private static final long PING_ID = 0;
 
   // A new connection needs a look-up and a handshake before the round trip that is being timed.
   private static final int HANDSHAKE_ALLOWANCE = 4;
@@ -156,7 +158,11 @@ final class Link implements Connection.Listener {
       expectAnswer();
       if (!pinging) {
         pinging = true;
-        connection.send(PING);
+        connection.send(
+            Request.newBuilder()
+                .setDescribeCluster(
+                    DescribeCluster.newBuilder().setKnownVersion(listener.mapVersion()))
+                .build());
         pingNumber = connection.lastSent();
       }
     }
@@ -217,7 +223,7 @@ final class Link implements Connection.Listener {
     failures = 0;
     lastFailure = null;
     rejected = false;
-    pinging &= reply.getId() != PING.getId();
+    pinging &= reply.getId() != PING_ID;
     listener.onReply(this, reply);
   }
 
@@ -242,7 +248,7 @@ final class Link implements Connection.Listener {
     if (connection != null) {
       if (!greeted) {
         connection.markRefusedFrom(1);
-      } else if (refusal.getId() == PING.getId()) {
+      } else if (refusal.getId() == PING_ID) {
         connection.markRefusedFrom(pingNumber);
       }
       listener.onUnauthenticated(refusal);

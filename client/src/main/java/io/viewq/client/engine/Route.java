@@ -33,6 +33,10 @@ final class Route {
     this.replicas = replicas;
   }
 
+  boolean hasReplica(Link link) {
+    return replicas.contains(link);
+  }
+
   int sequencerNumber() {
     return sequencerNumber;
   }

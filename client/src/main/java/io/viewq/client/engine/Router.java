@@ -24,6 +24,7 @@ final class Router {
   // Long enough for a device to keep its connections while it carries out a task.
   private static final long ROUTE_LIFETIME_MILLIS = 600_000;
   private static final int PROBLEMS_LISTED = 5;
+  private static final int SPARE_SEEDS = 5;
 
   private final EventLoop loop;
   private final Function<Address, Link> newLink;
@@ -31,6 +32,7 @@ final class Router {
   private final Map<Address, Link> links = new HashMap<>();
   private final List<Link> seeds = new ArrayList<>();
   private final Map<Integer, Route> routes = new HashMap<>();
+  private final int givenSeeds;
   private final Route bootstrap;
   // Spreads the clients' standbys, and so their failovers, evenly over the replicas.
   private final int rotation = ThreadLocalRandom.current().nextInt(1 << 16);
@@ -45,6 +47,7 @@ final class Router {
       seeds.add(links.computeIfAbsent(seed, newLink));
     }
     Collections.shuffle(seeds, ThreadLocalRandom.current());
+    this.givenSeeds = seeds.size();
     this.bootstrap = new Route(seeds, /* keepsStandby= */ false);
   }
 
@@ -65,16 +68,45 @@ final class Router {
     return route;
   }
 
-  void onMap(ClusterMap received) {
-    map = received;
-    mapVersion++;
+  long mapVersion() {
+    return map.getVersion();
   }
 
-  void onSequencerHint(Route route, int node) {
-    if (node != 0 && node != route.sequencerNumber() && !route.equals(bootstrap)) {
-      Link link = linkTo(node);
-      // A node that the map lacks is looked up again at the next hint.
-      route.setSequencer(link == null ? 0 : node, link);
+  /** Takes a node's answer, unless that leaves the map out or the node is behind. */
+  void onMap(ClusterMap received) {
+    boolean isOlder =
+        received.getClusterId().equals(map.getClusterId())
+            && received.getVersion() < map.getVersion();
+    if (received.getGroupsCount() == 0 || isOlder) {
+      return;
+    }
+    boolean isNews = received.getVersion() != map.getVersion();
+    map = received;
+    mapVersion++;
+    if (isNews && map.getVersion() > 1) {
+      renewSeeds();
+    }
+  }
+
+  /** Returns whether the hint shows that the group has moved since the map was made. */
+  boolean onSequencerHint(Route route, int node) {
+    if (node == 0 || node == route.sequencerNumber() || route.equals(bootstrap)) {
+      return false;
+    }
+    Link link = linkTo(node);
+    // A node that the map lacks is looked up again at the next hint.
+    route.setSequencer(link == null ? 0 : node, link);
+    return link == null || !route.hasReplica(link);
+  }
+
+  /** In time a cluster may replace every node that this client was given, so a few more follow. */
+  private void renewSeeds() {
+    seeds.subList(givenSeeds, seeds.size()).clear();
+    for (int i = 0; i < Math.min(SPARE_SEEDS, map.getNodesCount()); i++) {
+      Link link = linkTo(map.getNodes((rotation + i) % map.getNodesCount()).getNumber());
+      if (link != null && !seeds.contains(link)) {
+        seeds.add(link);
+      }
     }
   }
 
@@ -116,7 +148,9 @@ final class Router {
     boolean isNew = route.mapVersion == 0;
     route.mapVersion = mapVersion;
     // A hint came from a node that had just served the group, which the map's author may not have.
-    if (route.sequencerNumber() == 0) {
+    if (route.sequencerNumber() == 0
+        || !placement.getReplicasList().contains(route.sequencerNumber())) {
+      route.setSequencer(0, null);
       onSequencerHint(route, placement.getSequencer());
     }
     route.warmUp(isNew ? Link::want : Link::wantEventually);

@@ -136,4 +136,12 @@ public record ValidRequest(Request request, long fingerprint) {
     }
     Fields.text("after", listing.getAfter());
   }
+
+  /** Returns this waiting claim as it should be passed on: its wait does not start again. */
+  public ValidRequest waitingUntil(long endMillis, long nowMillis) {
+    int leftMillis = Math.clamp(endMillis - nowMillis + 1, 0, request.getWrite().getWaitMs());
+    return new ValidRequest(
+        request.toBuilder().setWrite(request.getWrite().toBuilder().setWaitMs(leftMillis)).build(),
+        fingerprint);
+  }
 }

@@ -3,14 +3,21 @@ package io.viewq.fleet.cluster;
 import io.viewq.client.ViewqClient;
 import io.viewq.fleet.FleetException;
 import io.viewq.fleet.link.Credentials;
+import io.viewq.group.NodeId;
 import io.viewq.protocol.Zones;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.ClusterDirectory;
+import io.viewq.server.config.NodeConfig;
 import io.viewq.server.config.NodeFile;
 import io.viewq.server.config.Protection;
 import io.viewq.server.security.Certificates;
 import io.viewq.server.security.SecureDirectory;
+import io.viewq.server.topology.Change;
+import io.viewq.server.topology.MapPage;
+import io.viewq.server.topology.Member;
+import io.viewq.server.topology.Proposal;
+import io.viewq.server.topology.Topology;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -18,11 +25,13 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
  * A cluster of real {@code viewq node} processes on loopback. It is closed when this JVM exits, if
@@ -54,22 +63,26 @@ public final class LocalCluster implements AutoCloseable {
 
   private final Path directory;
   private final boolean temporary;
-  private final List<LocalNode> nodes = new ArrayList<>();
-  private final List<LocalNode> own = new ArrayList<>();
+
+  private final List<LocalNode> own = new CopyOnWriteArrayList<>();
+  private final Launcher launcher;
+  private final List<LocalNode> nodes = new CopyOnWriteArrayList<>();
   private final Credentials credentials;
   private final Inspector inspector;
+  private volatile Topology map;
   private boolean closed;
 
   private LocalCluster(Launcher launcher, Path directory, boolean temporary) throws IOException {
+    this.launcher = launcher;
     this.directory = directory;
     this.temporary = temporary;
-    nodes.add(new LocalNode(launcher, directory.resolve("n1")));
-    for (int number = 2; number <= config().nodes().size(); number++) {
-      nodes.add(new LocalNode(launcher, directory.resolve("n" + number)));
+    for (NodeId node : ClusterDirectory.nodesIn(directory)) {
+      nodes.add(new LocalNode(launcher, directory.resolve(node.toString())));
     }
     own.addAll(nodes);
+    map = Topology.of(config());
     credentials = config().isSecure() ? Credentials.ofOperator(directory) : Credentials.NONE;
-    inspector = new Inspector(config().nodes(), credentials);
+    inspector = new Inspector(addresses(), credentials);
     Runtime.getRuntime().addShutdownHook(new Thread(this::close, "cluster-cleanup"));
   }
 
@@ -137,15 +150,81 @@ public final class LocalCluster implements AutoCloseable {
     return Collections.unmodifiableList(own);
   }
 
+  /** Returns the nodes' addresses, as a live view. */
+  public List<Address> addresses() {
+    return new AbstractList<>() {
+      @Override
+      public Address get(int index) {
+        return nodes.get(index).address();
+      }
+
+      @Override
+      public int size() {
+        return nodes.size();
+      }
+    };
+  }
+
+  /** Returns the map as it was when this object last changed it or waited for its moves. */
+  public Topology map() {
+    return map;
+  }
+
+  /**
+   * Has the directory make a change, and writes the directories of new nodes, without starting
+   * them.
+   */
+  public void change(Change change) throws IOException, InterruptedException {
+    try (DirectoryClient client = directoryClient()) {
+      MapPage page = client.propose(Proposal.of(change));
+      map = page.map();
+      for (Member member : page.staying()) {
+        if (Files.notExists(directory.resolve(member.node().toString()))) {
+          NodeConfig node = page.configAt(member.address());
+          Path home =
+              config().isSecure()
+                  ? SecureDirectory.add(directory, node, Certificates.ofCluster(directory))
+                  : ClusterDirectory.add(directory, node);
+          nodes.add(new LocalNode(launcher, home));
+          own.add(nodes.getLast());
+        }
+      }
+    }
+  }
+
+  /** Whether all the moves that {@link #change} has caused are over. */
+  public boolean isSettled() throws IOException, InterruptedException {
+    try (DirectoryClient client = directoryClient()) {
+      map = client.map(map.version()).map();
+      return map.isSettled();
+    }
+  }
+
+  /** Kills a node that the cluster has removed, and deletes its data. Its log is kept. */
+  public void discard(LocalNode node) throws IOException {
+    nodes.remove(node);
+    own.remove(node);
+    if (node.isRunning()) {
+      node.kill();
+    }
+    node.wipe();
+    node.forgetWitness();
+    Files.move(directory.resolve(node.name()), directory.resolve(node.name() + ".removed"));
+  }
+
+  private DirectoryClient directoryClient() {
+    List<Address> shuffled = new ArrayList<>(addresses());
+    Collections.shuffle(shuffled);
+    return new DirectoryClient(shuffled, credentials, START_LIMIT);
+  }
+
   public LocalNode node(String name) {
     return nodes.stream().filter(node -> node.name().equals(name)).findFirst().orElseThrow();
   }
 
   /** Returns a new client, with an admin's rights. */
   public ViewqClient client() {
-    return credentials
-        .javaClient(config().nodes().stream().map(Address::toString).toList())
-        .build();
+    return credentials.javaClient(addresses().stream().map(Address::toString).toList()).build();
   }
 
   public Inspector inspector() {

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.viewq.fleet.cluster.LocalCluster;
 import io.viewq.fleet.cluster.LocalNode;
 import io.viewq.fleet.load.Workload;
-import io.viewq.server.config.Placement;
+import io.viewq.server.topology.Topology;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -19,15 +19,13 @@ import java.util.stream.Stream;
  */
 public final class Groups {
   private final LocalCluster cluster;
-  private final Placement placement;
+  private final Topology map;
   private final Map<Integer, Integer> devicesByGroup = new TreeMap<>();
   private final Map<Integer, String> busiestZones = new TreeMap<>();
 
   Groups(LocalCluster cluster, Workload workload) {
     this.cluster = cluster;
-    placement =
-        new Placement(
-            cluster.nodes().size(), cluster.config().groups(), cluster.config().replicas());
+    map = cluster.map();
     workload
         .devicesByZone()
         .forEach(
@@ -48,7 +46,7 @@ public final class Groups {
 
   /** Returns a group's replicas: its sequencer, then its successor, and so on. */
   public List<LocalNode> replicasOf(int group) {
-    return placement.replicasOf(group).stream().map(id -> cluster.node(id.toString())).toList();
+    return map.group(group).target().stream().map(id -> cluster.node(id.toString())).toList();
   }
 
   public LocalNode sequencerOf(int group) {

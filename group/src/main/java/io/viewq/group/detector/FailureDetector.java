@@ -49,7 +49,13 @@ public final class FailureDetector {
     this.clock = clock;
     this.output = output;
     awake = new AwakeClock(clock);
-    peers.forEach(node -> this.peers.put(node, new Peer(node)));
+    setPeers(peers);
+  }
+
+  /** Watches these peers from now on. No verdict is given on a former one. */
+  public void setPeers(Collection<NodeId> watched) {
+    peers.keySet().retainAll(watched);
+    watched.forEach(node -> peers.computeIfAbsent(node, Peer::new));
   }
 
   /** Sends the heartbeats that are due, and judges silence. */

@@ -45,4 +45,6 @@ public interface Backend {
    * fails with a message for the operator if there is none, or if it cannot serve a read.
    */
   CompletableFuture<Snapshot> backUp(int group);
+
+  Administration administration();
 }

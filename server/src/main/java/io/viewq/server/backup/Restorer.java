@@ -7,6 +7,7 @@ import io.viewq.group.Restore;
 import io.viewq.server.SystemClock;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.NodeConfig;
+import io.viewq.server.topology.Topology;
 import io.viewq.storage.Staging;
 import io.viewq.storage.StorageConfig;
 import io.viewq.storage.identity.Owner;
@@ -28,7 +29,7 @@ public final class Restorer {
 
   /** Returns the groups that the node starts with. */
   public List<Integer> groups() {
-    return cluster.placement().groupsOf(node.self());
+    return Topology.of(cluster).dataGroupsSeating(node.self());
   }
 
   public void write(Path data) throws IOException, InterruptedException {
@@ -44,7 +45,7 @@ public final class Restorer {
     backup.read(group, chunk -> rows.write(chunk).join());
     rows.commit().join();
     Checkpoint seed =
-        frozen.seed(backup.takenAt()).checkpointFor(cluster.placement().replicasOf(group));
+        frozen.seed(backup.takenAt()).checkpointFor(Topology.of(cluster).replicasOf(group));
     Revival.revive(store, seed, cluster.keepFinished().toMillis());
     return seed;
   }

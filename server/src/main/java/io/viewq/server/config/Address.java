@@ -58,8 +58,21 @@ public record Address(String host, int port) {
     return ip().filter(InetAddress::isLoopbackAddress).isPresent();
   }
 
+  /** Throws unless a node of a cluster with that protection may have this address. */
+  public void requireUsable(Protection protection) {
+    if (ip().filter(InetAddress::isAnyLocalAddress).isPresent()) {
+      throw new ConfigException(this + " names no host; give the address that peers should dial");
+    }
+    if (protection == Protection.LOOPBACK && !isLoopback()) {
+      throw new ConfigException(
+          this
+              + " is not a loopback address, and this cluster has no TLS or tokens. Create it"
+              + " anew for that host, or with --insecure if everyone on the network is trusted");
+    }
+  }
+
   /** Whether two nodes with these addresses would need the same port of the same host. */
-  boolean overlaps(Address other) {
+  public boolean overlaps(Address other) {
     return Math.abs(port - other.port) < PORTS && machine().equals(other.machine());
   }
 

@@ -1,17 +1,18 @@
 package io.viewq.server.config;
 
 import io.viewq.group.NodeId;
-import java.net.InetAddress;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * The settings that all nodes of a cluster share.
  *
  * @param id drawn at random when the cluster is created
- * @param nodes the addresses of n1, n2 and so on
+ * @param nodes their addresses when this was written; the cluster's map has the present ones
  * @param replicas of each group
  */
 public record ClusterConfig(
@@ -21,12 +22,35 @@ public record ClusterConfig(
     int replicas,
     Duration retryWindow,
     Duration keepFinished,
-    Protection protection) {
+    Protection protection,
+    Origin origin) {
   public static final int MAX_GROUPS = 4096;
+  public static final int MAX_NODES = 4096;
+
+  /** Describes a new cluster without racks. */
+  public ClusterConfig(
+      long id,
+      List<Address> nodes,
+      int groups,
+      int replicas,
+      Duration retryWindow,
+      Duration keepFinished,
+      Protection protection) {
+    this(
+        id,
+        nodes,
+        groups,
+        replicas,
+        retryWindow,
+        keepFinished,
+        protection,
+        new Origin.Founding(List.of()));
+  }
 
   public ClusterConfig {
     nodes = List.copyOf(nodes);
     checkAddresses(nodes, protection);
+    checkOrigin(origin, nodes.size());
     if (groups < 1 || groups > MAX_GROUPS) {
       throw new ConfigException("groups is %d, but must be 1 to %d".formatted(groups, MAX_GROUPS));
     }
@@ -57,47 +81,74 @@ public record ClusterConfig(
     return protection == Protection.SECURE;
   }
 
-  public boolean contains(NodeId node) {
-    return node.number() >= 1 && node.number() <= nodes.size();
+  /** Returns the number of the directory group, which follows those of the data groups. */
+  public int directory() {
+    return groups;
+  }
+
+  /** Returns a new cluster's settings with a rack for each node, or with none. */
+  public ClusterConfig inRacks(List<String> racks) {
+    return new ClusterConfig(
+        id,
+        nodes,
+        groups,
+        replicas,
+        retryWindow,
+        keepFinished,
+        protection,
+        new Origin.Founding(racks));
+  }
+
+  /** Returns the name of each of the {@link #nodes}. */
+  public List<NodeId> names() {
+    return origin instanceof Origin.Added(List<NodeId> names)
+        ? names
+        : IntStream.rangeClosed(1, nodes.size()).mapToObj(NodeId::new).toList();
   }
 
   public Address addressOf(NodeId node) {
-    return nodes.get(node.number() - 1);
+    return nodes.get(
+        origin instanceof Origin.Added(List<NodeId> names)
+            ? names.indexOf(node)
+            : node.number() - 1);
   }
 
-  public Placement placement() {
-    return new Placement(nodes.size(), groups, replicas);
+  /** Returns the node's rack, or nothing if it has none or that is not known here. */
+  public String rackOf(NodeId node) {
+    return origin instanceof Origin.Founding(List<String> racks) && !racks.isEmpty()
+        ? racks.get(node.number() - 1)
+        : "";
   }
 
-  /**
-   * Describes the settings that decide what replicas compute and where they are. Nodes that differ
-   * in them must not work together. Addresses are left out, so that a node can move.
-   */
+  /** Describes the settings that decide what replicas compute. Nodes must agree in them. */
   public String replicatedSettings() {
-    return "%d nodes, %d groups, %d replicas, retry window %s, keep finished %s"
-        .formatted(
-            nodes.size(),
-            groups,
-            replicas,
-            Durations.format(retryWindow),
-            Durations.format(keepFinished));
+    return "%d groups, %d replicas, retry window %s, keep finished %s"
+        .formatted(groups, replicas, Durations.format(retryWindow), Durations.format(keepFinished));
+  }
+
+  private static void checkOrigin(Origin origin, int nodes) {
+    switch (origin) {
+      case Origin.Founding(List<String> racks) -> {
+        if (!racks.isEmpty() && racks.size() != nodes) {
+          throw new ConfigException(
+              "racks has %d entries, but needs one for each of the %d nodes"
+                  .formatted(racks.size(), nodes));
+        }
+      }
+      case Origin.Added(List<NodeId> names) -> {
+        if (names.size() != nodes || Set.copyOf(names).size() != nodes) {
+          throw new ConfigException(
+              "numbers needs a different entry for each of the %d nodes".formatted(nodes));
+        }
+      }
+    }
   }
 
   private static void checkAddresses(List<Address> nodes, Protection protection) {
-    if (nodes.isEmpty()) {
-      throw new ConfigException("a cluster needs at least one node");
+    if (nodes.isEmpty() || nodes.size() > MAX_NODES) {
+      throw new ConfigException("a cluster needs at least one node, and has at most " + MAX_NODES);
     }
-    for (Address node : nodes) {
-      if (node.ip().filter(InetAddress::isAnyLocalAddress).isPresent()) {
-        throw new ConfigException(node + " names no host; give the address that peers should dial");
-      }
-      if (protection == Protection.LOOPBACK && !node.isLoopback()) {
-        throw new ConfigException(
-            node
-                + " is not a loopback address, and this cluster has no TLS or tokens. Create it"
-                + " anew for that host, or with --insecure if everyone on the network is trusted");
-      }
-    }
+    nodes.forEach(node -> node.requireUsable(protection));
     List<Address> sorted =
         nodes.stream()
             .sorted(Comparator.comparing(Address::machine).thenComparingInt(Address::port))

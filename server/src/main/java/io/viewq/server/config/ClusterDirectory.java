@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** What {@code viewq init} writes: a directory for each node, and a file for clients. */
@@ -23,6 +24,9 @@ public final class ClusterDirectory {
       """
           .formatted(AUTHORITY_FILE, ADMIN_TOKEN_FILE);
 
+  private static final Pattern NODES_AS_WRITTEN =
+      Pattern.compile("(?m)^nodes = \\[\n(?:  \".*\",\n)*+]\n");
+
   private ClusterDirectory() {}
 
   /**
@@ -37,17 +41,43 @@ public final class ClusterDirectory {
     }
     List<Path> homes = new ArrayList<>();
     for (int number = 1; number <= cluster.nodes().size(); number++) {
-      NodeId node = new NodeId(number);
-      Path home = Files.createDirectories(directory.resolve(node.toString()));
-      NodeFile.write(home, new NodeConfig(node, cluster));
-      homes.add(home);
+      homes.add(add(directory, new NodeConfig(new NodeId(number), cluster)));
     }
     Files.writeString(
         directory.resolve(CLIENT_FILE),
         "# The nodes' HTTP addresses.\n"
-            + NodeFile.nodesSetting(cluster)
+            + NodeFile.nodesSetting(cluster.nodes())
             + (cluster.isSecure() ? SECURE_CLIENT_SETTINGS : ""));
     return homes;
+  }
+
+  /** Writes one node's settings, but no keys, and returns its directory. */
+  public static Path add(Path directory, NodeConfig node) throws IOException {
+    Path home = Files.createDirectories(directory.resolve(node.self().toString()));
+    NodeFile.write(home, node);
+    return home;
+  }
+
+  /** Returns the nodes that have a directory in the cluster's, in ascending order. */
+  public static List<NodeId> nodesIn(Path directory) throws IOException {
+    try (Stream<Path> entries = Files.list(directory)) {
+      return entries
+          .map(entry -> entry.getFileName().toString())
+          .filter(name -> name.matches("n[1-9][0-9]{0,8}"))
+          .map(name -> new NodeId(Integer.parseInt(name.substring(1))))
+          .sorted()
+          .toList();
+    }
+  }
+
+  /** Lists other nodes in the file for clients, unless someone has rewritten that list. */
+  public static void listNodes(Path directory, List<Address> nodes) throws IOException {
+    Path file = directory.resolve(CLIENT_FILE);
+    Files.writeString(
+        file,
+        NODES_AS_WRITTEN
+            .matcher(Files.readString(file))
+            .replaceFirst(NodeFile.nodesSetting(nodes)));
   }
 
   private static boolean isEmptyDirectory(Path path) throws IOException {

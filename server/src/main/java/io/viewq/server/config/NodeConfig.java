@@ -6,9 +6,14 @@ import java.net.InetSocketAddress;
 /** All that one node is told. */
 public record NodeConfig(NodeId self, ClusterConfig cluster) {
   public NodeConfig {
-    if (!cluster.contains(self)) {
+    if (!cluster.names().contains(self)) {
       throw new ConfigException(
-          "node is %d, but must be 1 to %d".formatted(self.number(), cluster.nodes().size()));
+          "node is %d, but must be %s"
+              .formatted(
+                  self.number(),
+                  cluster.origin() instanceof Origin.Founding
+                      ? "1 to " + cluster.nodes().size()
+                      : "one of numbers"));
     }
   }
 

@@ -33,7 +33,18 @@ public final class NodeFile {
       String keepFinished,
       boolean secure,
       boolean insecure,
-      List<String> nodes) {
+      List<String> nodes,
+      List<String> racks,
+      List<Integer> numbers) {
+    Origin origin() {
+      if (!numbers.isEmpty() && !racks.isEmpty()) {
+        throw new ConfigException(
+            "racks cannot go with numbers: a node that was added learns the racks from the others");
+      }
+      return numbers.isEmpty()
+          ? new Origin.Founding(racks)
+          : new Origin.Added(numbers.stream().map(NodeId::new).toList());
+    }
 
     Protection protection() {
       if (secure && insecure) {
@@ -83,7 +94,7 @@ public final class NodeFile {
         # Allows hosts other than loopback to run without TLS or tokens.
         insecure = %b
 
-        # n1, n2 and so on. Each serves HTTP on its port, the native protocol on the next,
+        # Each node serves HTTP on its port, the native protocol on the next,
         # and its peers on the one after that.
         %s"""
             .formatted(
@@ -96,15 +107,23 @@ public final class NodeFile {
                 Durations.format(cluster.keepFinished()),
                 cluster.isSecure(),
                 cluster.protection() == Protection.INSECURE,
-                nodesSetting(cluster));
+                nodesSetting(cluster.nodes()) + originSetting(cluster.origin()));
     Files.writeString(directory.resolve(NAME), text);
   }
 
   /** Returns the TOML that lists the nodes. An address has no character that needs an escape. */
-  static String nodesSetting(ClusterConfig cluster) {
-    return cluster.nodes().stream()
-        .map("  \"%s\",\n"::formatted)
-        .collect(joining("", "nodes = [\n", "]\n"));
+  static String nodesSetting(List<Address> nodes) {
+    return nodes.stream().map("  \"%s\",\n"::formatted).collect(joining("", "nodes = [\n", "]\n"));
+  }
+
+  private static String originSetting(Origin origin) {
+    return switch (origin) {
+      case Origin.Founding(List<String> racks) ->
+          racks.isEmpty() ? "" : racks.stream().collect(joining("\", \"", "racks = [\"", "\"]\n"));
+      case Origin.Added(List<NodeId> names) ->
+          "# Their numbers. This node was added later, and asks them for the cluster's map.\nnumbers = %s\n"
+              .formatted(names.stream().map(NodeId::number).toList());
+    };
   }
 
   private static NodeConfig parse(String text) {
@@ -115,6 +134,8 @@ public final class NodeFile {
     }
     TomlFile.given(text, Fields.class); // Or a misspelt setting would be called missing.
     ObjectNode defaults = TOML.createObjectNode().put("secure", false);
+    defaults.putArray("racks");
+    defaults.putArray("numbers");
     Fields fields =
         TOML.treeToValue(defaults.setAll(TOML.readValue(text, ObjectNode.class)), Fields.class);
     if (!fields.clusterId().matches("[0-9a-f]{16}")) {
@@ -129,6 +150,7 @@ public final class NodeFile {
             fields.replicas(),
             Durations.parse(fields.retryWindow()),
             Durations.parse(fields.keepFinished()),
-            fields.protection()));
+            fields.protection(),
+            fields.origin()));
   }
 }

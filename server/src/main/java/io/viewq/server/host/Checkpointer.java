@@ -73,6 +73,7 @@ final class Checkpointer {
     }
 
     void next() {
+      remaining.retainAll(groups); // One that has moved away must not write again.
       HostedGroup group = remaining.poll();
       if (group != null) {
         group.execute(
@@ -104,6 +105,7 @@ final class Checkpointer {
             group.replica().touch().saved(checkpoint);
             savedIndexes.put(group, checkpoint.index());
           });
+      savedIndexes.keySet().retainAll(groups);
       round = null;
       lastRoundMillis = node.clock().monotonicMillis();
       if (done != null) {

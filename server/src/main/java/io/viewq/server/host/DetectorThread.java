@@ -14,6 +14,7 @@ import io.viewq.server.peer.PeerPort;
 import io.viewq.server.peer.Purpose;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
@@ -33,21 +34,31 @@ final class DetectorThread implements AutoCloseable {
   private volatile boolean isStuck;
 
   DetectorThread(Surroundings node, OrderingThread ordering, List<StallWatch> watches) {
-    List<NodeId> neighbours = node.placement().neighboursOf(node.self());
+
     this.node = node;
     this.ordering = ordering;
     this.watches = watches;
     this.loop = new IoLoop("detector", node.failed());
-    this.mesh = new Mesh(node.identity(), Purpose.HEARTBEAT, neighbours, loop, new Input());
+    this.mesh = new Mesh(node.identity(), Purpose.HEARTBEAT, loop, new Input());
     this.detector =
         new FailureDetector(
-            node.self(), node.identity().process(), neighbours, node.clock(), new Output());
+            node.self(), node.identity().process(), List.of(), node.clock(), new Output());
     this.lifelines = new Lifelines(node.identity(), loop, detector::refused);
     loop.every(FailureDetector.TICK_MILLIS, this::tick);
   }
 
   void start() {
     loop.start();
+  }
+
+  /** For any thread. */
+  void setNeighbours(Set<NodeId> neighbours) {
+    loop.execute(
+        () -> {
+          detector.setPeers(neighbours);
+          mesh.setPeers(neighbours);
+          lifelines.retain(neighbours);
+        });
   }
 
   PeerPort.Acceptor acceptor() {

@@ -1,8 +1,9 @@
 package io.viewq.server.host;
 
 import io.viewq.group.NodeId;
-import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,7 +17,7 @@ final class DiskGuard {
   private final Surroundings node;
   private final Suspicions suspicions;
   private final List<HostedGroup> groups;
-  private final BitSet refusing = new BitSet();
+  private final Set<HostedGroup> refusing = new HashSet<>();
 
   DiskGuard(Surroundings node, Suspicions suspicions, List<HostedGroup> groups) {
     this.node = node;
@@ -42,21 +43,21 @@ final class DiskGuard {
   /** For the ordering thread. */
   void check() {
     boolean isOwnLow = node.storage().isDiskLow();
-    int refusedBefore = refusing.cardinality();
+    refusing.retainAll(groups);
+    int refusedBefore = refusing.size();
     for (HostedGroup group : groups) {
       boolean refuse =
           isOwnLow
               || isMajorityThreatened(
                   group.replica().roster(), suspicions::isSuspected, suspicions::isDiskLow);
-      if (refuse != refusing.get(group.number())) {
-        refusing.flip(group.number());
+      if (refuse ? refusing.add(group) : refusing.remove(group)) {
         group.execute(dispatcher -> dispatcher.setDiskLow(refuse));
       }
     }
-    if (refusing.cardinality() > refusedBefore) {
+    if (refusing.size() > refusedBefore) {
       LOG.warn(
           "refusing enqueues in {} groups: {} short of disk space",
-          refusing.cardinality(),
+          refusing.size(),
           isOwnLow ? "this node is" : "other replicas are");
     } else if (refusing.isEmpty() && refusedBefore > 0) {
       LOG.info("taking enqueues again: there is disk space");

@@ -1,20 +1,23 @@
 package io.viewq.server.host;
 
-import io.viewq.dispatch.DispatchConfig;
+import io.viewq.dispatch.Caller;
 import io.viewq.dispatch.Dispatcher;
+import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Status;
 import io.viewq.group.detector.StallWatch;
 import io.viewq.group.replica.Replica;
 import io.viewq.server.api.Backend.ReplicaState;
-import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.Sizing;
 import io.viewq.server.loop.IoLoop;
 import io.viewq.server.loop.Workers;
 import io.viewq.server.peer.PeerPort;
+import io.viewq.server.topology.Topology;
 import io.viewq.storage.log.SharedLog;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -22,13 +25,16 @@ import org.jspecify.annotations.Nullable;
 /** All of a node's groups, and the threads that run them. Any thread may call it. */
 public final class Host implements AutoCloseable {
   private static final int SAMPLE_MILLIS = 100;
+  private static final int DIRECTORY_SAVE_MILLIS = 10_000;
 
+  private final Surroundings node;
   private final OrderingThread ordering;
   private final Applying applying;
   private final DetectorThread detector;
   private final Checkpointer checkpointer;
   private final List<HostedGroup> groups;
-  private final @Nullable HostedGroup[] byNumber;
+  private final Tenants tenants;
+  private final Mover mover;
   private volatile boolean isRetiring;
 
   /**
@@ -37,24 +43,23 @@ public final class Host implements AutoCloseable {
    * @param loop becomes the ordering thread; the log must have been given the same one
    */
   public Host(Surroundings node, Sizing sizing, IoLoop loop) {
+    this.node = node;
     ordering = new OrderingThread(loop, node);
     applying = new Applying(sizing, node.failed());
-    groups = recoverGroups(node, sizing);
-    byNumber = new HostedGroup[node.cluster().groups()];
-    for (HostedGroup group : groups) {
-      byNumber[group.number()] = group;
-      ordering.add(group.replica());
-    }
+    tenants = new Tenants(node, ordering, applying, sizing.cacheBytes());
+    groups = tenants.groups();
     detector = new DetectorThread(node, ordering, stallWatches(node.log()));
+    mover = new Mover(node, ordering, detector, tenants);
+    loop.every(Mover.PERIOD_MILLIS, mover::check);
+    loop.every(DIRECTORY_SAVE_MILLIS, () -> tenants.directory().ifPresent(HostedDirectory::save));
     checkpointer = new Checkpointer(node, loop, groups);
     loop.every(Checkpointer.TICK_MILLIS, checkpointer::tick);
-    CacheShares shares = new CacheShares(sizing.cacheBytes(), CacheShares.positionsOf(groups));
-    loop.every(CacheShares.PERIOD_MILLIS, () -> shares.rebalance(groups));
+    loop.every(CacheShares.PERIOD_MILLIS, tenants::shareCache);
     loop.every(DiskGuard.PERIOD_MILLIS, new DiskGuard(node, suspicions(), groups)::check);
     loop.every(
         LogGuard.PERIOD_MILLIS, new LogGuard(node.log()::isCrowded, suspicions(), groups)::check);
     loop.every(WaitLog.PERIOD_MILLIS, new WaitLog(groups)::check);
-    loop.every(Dispatcher.TICK_MILLIS, () -> groups.forEach(HostedGroup::tick));
+    loop.every(Dispatcher.TICK_MILLIS, tenants::tickDispatchers);
     loop.every(SAMPLE_MILLIS, () -> groups.forEach(HostedGroup::sample));
   }
 
@@ -70,7 +75,24 @@ public final class Host implements AutoCloseable {
   }
 
   public @Nullable HostedGroup group(int number) {
-    return byNumber[number];
+    return tenants.group(number);
+  }
+
+  /** Starts, steers and drops replicas as a map says, which must be on this node's disk. */
+  public void follow(Topology map) {
+    ordering.loop().execute(() -> mover.follow(map));
+  }
+
+  /** Has replicas that are moving away keep giving their waiting claims to others. Call it once. */
+  public void passWaitsTo(BiConsumer<ValidRequest, Caller> router) {
+    ordering
+        .loop()
+        .every(
+            Mover.PERIOD_MILLIS,
+            () ->
+                groups.stream()
+                    .filter(HostedGroup::isLeaving)
+                    .forEach(group -> group.execute(dispatcher -> dispatcher.passWaitsTo(router))));
   }
 
   public Suspicions suspicions() {
@@ -94,18 +116,42 @@ public final class Host implements AutoCloseable {
     return detector.isStuck();
   }
 
+  /**
+   * Whether every replica that the map seats here is ready. One that is arriving or leaving does
+   * not count, or a move would take the node from behind its load balancer. Nor does the directory.
+   */
   public boolean isReady() {
-    return !isRetiring && !isStuck() && groups.stream().allMatch(group -> group.status().ready());
+    boolean isInTouch = node.directory().isInTouch();
+    Topology map = node.directory().map();
+    List<Integer> seated = map.dataGroupsSeating(node.self());
+    return !isRetiring
+        && !isStuck()
+        && map.find(node.self()).isPresent()
+        && (isInTouch || !seated.isEmpty())
+        && seated.stream()
+            .map(this::group)
+            .allMatch(group -> group != null && group.status().ready());
   }
 
   public CompletableFuture<List<ReplicaState>> replicas() {
     return ask(() -> groups.stream().map(Host::stateOf).toList());
   }
 
-  /** Calls {@link Replica#recover} in every group, and returns those in which it took effect. */
+  public CompletableFuture<Optional<ReplicaState>> directoryReplica() {
+    return ask(() -> tenants.directory().map(HostedDirectory::state));
+  }
+
+  /** Calls {@link Replica#recover} in the directory, and returns whether it took effect. */
+  public CompletableFuture<Boolean> recoverDirectory() {
+    return ask(
+        () -> tenants.directory().filter(hosted -> hosted.replica().touch().recover()).isPresent());
+  }
+
+  /** Does so in every group, and returns the data groups in which it took effect. */
   public CompletableFuture<List<Integer>> recover() {
     return ask(
         () -> {
+          tenants.directory().ifPresent(hosted -> hosted.replica().touch().recover());
           List<Integer> recovered = new ArrayList<>();
           for (HostedGroup group : groups) {
             if (group.replica().touch().recover()) {
@@ -125,7 +171,7 @@ public final class Host implements AutoCloseable {
   public BooleanSupplier retire() {
     isRetiring = true;
     List<HostedGroup> serving = groups.stream().filter(group -> group.status().serving()).toList();
-    groups.forEach(group -> group.replica().execute(Replica::retire));
+    ordering.loop().execute(() -> ordering.replicas().forEach(host -> host.touch().retire()));
     return () ->
         serving.stream()
             .map(HostedGroup::status)
@@ -145,23 +191,6 @@ public final class Host implements AutoCloseable {
     detector.close();
     ordering.loop().close();
     applying.workers().close();
-  }
-
-  private List<HostedGroup> recoverGroups(Surroundings node, Sizing sizing) {
-    ClusterConfig cluster = node.cluster();
-    List<Integer> numbers = node.placement().groupsOf(node.self());
-    List<HostedGroup> recovered = new ArrayList<>();
-    for (int number : numbers) {
-      DispatchConfig config =
-          new DispatchConfig(
-              cluster.id(),
-              number,
-              cluster.retryWindow().toMillis(),
-              cluster.keepFinished().toMillis(),
-              sizing.cacheBytes() / numbers.size());
-      recovered.add(new HostedGroup(config, node, ordering, applying));
-    }
-    return List.copyOf(recovered);
   }
 
   private List<StallWatch> stallWatches(SharedLog log) {

@@ -5,6 +5,7 @@ import io.viewq.dispatch.DispatchConfig;
 import io.viewq.dispatch.Dispatcher;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Application;
+import io.viewq.group.Assignment;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Clock;
 import io.viewq.group.Delivery;
@@ -58,7 +59,12 @@ public final class HostedGroup {
   private volatile Checkpoint delivered = Checkpoint.ORIGIN;
   private volatile boolean hasWaitingClaims;
 
-  HostedGroup(DispatchConfig config, Surroundings node, OrderingThread thread, Applying applying) {
+  HostedGroup(
+      DispatchConfig config,
+      Assignment assignment,
+      Surroundings node,
+      OrderingThread thread,
+      Applying applying) {
     int group = config.group();
     this.clock = node.clock();
     this.ordering = thread.loop();
@@ -75,7 +81,7 @@ public final class HostedGroup {
             clock,
             task -> execute(_ -> task.run()),
             applying.admitted());
-    this.replica = new ReplicaHost(group, node, thread, toDispatcher);
+    this.replica = new ReplicaHost(group, assignment, node, thread, toDispatcher);
   }
 
   public int number() {
@@ -98,6 +104,11 @@ public final class HostedGroup {
   /** Returns how long the last flush took here, from the loss of the sequencer to the new view. */
   public long lastFlushMillis() {
     return flushes.lastMillis();
+  }
+
+  /** Whether the group is moving away, so that a request left here might be stranded. */
+  public boolean isLeaving() {
+    return replica.isLeaving();
   }
 
   /** Whether the replica is serving, or was until less than that long ago. */

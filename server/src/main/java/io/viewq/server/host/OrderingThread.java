@@ -12,7 +12,9 @@ import io.viewq.server.peer.PeerPort;
 import io.viewq.server.peer.Purpose;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -35,19 +37,33 @@ final class OrderingThread {
   private final @Nullable ReplicaHost[] byGroup;
 
   OrderingThread(IoLoop loop, Surroundings node) {
-    List<NodeId> neighbours = node.placement().neighboursOf(node.self());
+
     this.loop = loop;
-    this.byGroup = new ReplicaHost[node.cluster().groups()];
-    this.suspicions = new Suspicions(node.self(), neighbours, loop, this::tellGroupsOf);
-    this.mesh = new Mesh(node.identity(), Purpose.DATA, neighbours, loop, new DataListener());
+    this.byGroup = new ReplicaHost[node.cluster().directory() + 1];
+    this.suspicions = new Suspicions(node.self(), loop, this::tellGroups);
+    this.mesh = new Mesh(node.identity(), Purpose.DATA, loop, new DataListener());
     loop.afterWork(node.log()::commit);
     loop.every(Replica.TICK_MILLIS, () -> replicas.forEach(host -> host.touch().tick()));
   }
 
-  /** Call it before the loop starts. */
   void add(ReplicaHost host) {
     replicas.add(host);
     byGroup[host.group()] = host;
+    suspicions.brief(host.touch());
+  }
+
+  void remove(ReplicaHost host) {
+    replicas.remove(host);
+    byGroup[host.group()] = null;
+  }
+
+  List<ReplicaHost> replicas() {
+    return Collections.unmodifiableList(replicas);
+  }
+
+  void setNeighbours(Set<NodeId> neighbours, Set<NodeId> needed) {
+    suspicions.setNeighbours(neighbours, needed);
+    mesh.setPeers(neighbours);
   }
 
   IoLoop loop() {
@@ -58,8 +74,9 @@ final class OrderingThread {
     return suspicions;
   }
 
-  Semaphore transferSlots() {
-    return transferSlots;
+  /** The directory is tiny, and does not queue behind a rebuilt node's other groups. */
+  Semaphore transferSlots(int group) {
+    return group == byGroup.length - 1 ? new Semaphore(1) : transferSlots;
   }
 
   PeerPort.Acceptor acceptor() {
@@ -85,21 +102,16 @@ final class OrderingThread {
     };
   }
 
-  private void tellGroupsOf(NodeId node, Consumer<Replica> event) {
-    for (ReplicaHost host : replicas) {
-      if (host.roster().contains(node)) {
-        event.accept(host.touch());
-      }
-    }
+  private void tellGroups(Consumer<Replica> event) {
+    replicas.forEach(host -> event.accept(host.touch()));
   }
 
   private final class DataListener implements Mesh.Listener {
     @Override
     public void received(NodeId from, ByteBuffer frame) {
       int group = frame.remaining() < Short.BYTES ? -1 : frame.getShort();
-      ReplicaHost host = group >= 0 && group < byGroup.length ? byGroup[group] : null;
-      if (host == null || !host.roster().contains(from)) {
-        throw new BadFrameException("it sent a frame for a group that the two do not share");
+      if (group < 0 || group >= byGroup.length) {
+        throw new BadFrameException("it sent a frame for a group that does not exist");
       }
       Message message;
       try {
@@ -107,12 +119,16 @@ final class OrderingThread {
       } catch (IllegalArgumentException e) {
         throw new BadFrameException("it sent a malformed message: " + e.getMessage(), e);
       }
-      host.touch().receive(from, message);
+      ReplicaHost host = byGroup[group];
+      // Without one, the group is moving, and one of the two nodes has yet to hear of it.
+      if (host != null) {
+        host.touch().receive(from, message);
+      }
     }
 
     @Override
     public void connected(NodeId peer) {
-      tellGroupsOf(peer, replica -> replica.reconnected(peer));
+      tellGroups(replica -> replica.reconnected(peer));
       suspicions.linkOpened(peer);
     }
 
@@ -123,7 +139,7 @@ final class OrderingThread {
 
     @Override
     public void hasRoomAgain(NodeId peer) {
-      tellGroupsOf(peer, _ -> {}); // Being drained is all that they need.
+      tellGroups(_ -> {}); // Being drained is all that they need.
     }
   }
 }

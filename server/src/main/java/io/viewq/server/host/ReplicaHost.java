@@ -1,6 +1,7 @@
 package io.viewq.server.host;
 
 import io.viewq.group.Application;
+import io.viewq.group.Assignment;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.GroupConfig;
 import io.viewq.group.NodeId;
@@ -17,14 +18,21 @@ import java.util.function.Consumer;
 /** One group's replica, on the ordering thread. */
 final class ReplicaHost {
   private final int group;
-  private final List<NodeId> roster;
+  private final NodeId self;
   private final IoLoop loop;
   private final Agenda.Item drain;
   private final Replica replica;
+  private volatile Assignment assignment;
 
-  ReplicaHost(int group, Surroundings node, OrderingThread thread, Application application) {
+  ReplicaHost(
+      int group,
+      Assignment assignment,
+      Surroundings node,
+      OrderingThread thread,
+      Application application) {
     this.group = group;
-    this.roster = node.placement().replicasOf(group);
+    this.self = node.self();
+    this.assignment = assignment;
     this.loop = thread.loop();
     this.drain = loop.work().item(() -> peek().drain());
     Environment environment =
@@ -35,9 +43,9 @@ final class ReplicaHost {
             new WatchedJournal(node.log().journal(group), drain),
             thread.transport(group),
             task -> execute(_ -> task.run()),
-            thread.transferSlots());
+            thread.transferSlots(group));
     Checkpoint saved = node.storage().store(group).checkpoint();
-    GroupConfig config = new GroupConfig(node.self(), roster, Tuning.DEFAULT);
+    GroupConfig config = new GroupConfig(node.self(), assignment, Tuning.DEFAULT);
     this.replica = new Replica(config, environment, application, saved);
   }
 
@@ -46,7 +54,17 @@ final class ReplicaHost {
   }
 
   List<NodeId> roster() {
-    return roster;
+    return assignment.lineup().replicas();
+  }
+
+  /** Whether the group is moving away from this node. For any thread. */
+  boolean isLeaving() {
+    return !assignment.wish().wants(self);
+  }
+
+  void assign(Assignment newest) {
+    assignment = newest;
+    touch().assign(newest);
   }
 
   /** Returns the replica, to be given an event. It is drained at the end of this pass. */

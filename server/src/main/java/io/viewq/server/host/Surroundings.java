@@ -3,7 +3,7 @@ package io.viewq.server.host;
 import io.viewq.group.Clock;
 import io.viewq.group.NodeId;
 import io.viewq.server.config.ClusterConfig;
-import io.viewq.server.config.Placement;
+import io.viewq.server.directory.Directory;
 import io.viewq.server.peer.Identity;
 import io.viewq.storage.NodeStorage;
 import io.viewq.storage.log.SharedLog;
@@ -15,17 +15,17 @@ import java.util.function.Consumer;
  * @param failed stops the node
  */
 public record Surroundings(
-    Identity identity, Clock clock, NodeStorage storage, Consumer<Throwable> failed) {
+    Identity identity,
+    Clock clock,
+    NodeStorage storage,
+    Directory directory,
+    Consumer<Throwable> failed) {
   NodeId self() {
     return identity.self();
   }
 
   ClusterConfig cluster() {
     return identity.config().cluster();
-  }
-
-  Placement placement() {
-    return cluster().placement();
   }
 
   SharedLog log() {

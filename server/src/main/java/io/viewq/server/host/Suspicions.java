@@ -9,9 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,6 +34,7 @@ public final class Suspicions {
   private static final class Subject {
     @Nullable String accusation;
     boolean isLinked;
+    boolean isParting;
     // Tells a timer whether the link that it waits for has come and gone meanwhile.
     long linkChanges;
     volatile boolean isSuspected;
@@ -44,33 +44,17 @@ public final class Suspicions {
 
   private final NodeId self;
   private final IoLoop loop;
-  private final BiConsumer<NodeId, Consumer<Replica>> groupsOf;
-  private final Map<NodeId, Subject> subjects = new TreeMap<>();
+  private final Consumer<Consumer<Replica>> replicas;
+  private final Map<NodeId, Subject> subjects = new ConcurrentSkipListMap<>();
   private final AtomicLong count = new AtomicLong();
 
-  Suspicions(
-      NodeId self,
-      List<NodeId> neighbours,
-      IoLoop loop,
-      BiConsumer<NodeId, Consumer<Replica>> groupsOf) {
+  Suspicions(NodeId self, IoLoop loop, Consumer<Consumer<Replica>> replicas) {
     this.self = self;
     this.loop = loop;
-    this.groupsOf = groupsOf;
-    for (NodeId neighbour : neighbours) {
-      Subject subject = new Subject();
-      subject.accusation = "it has not been heard from";
-      subject.isSuspected = true;
-      subject.isUnknown = true;
-      subjects.put(neighbour, subject);
-    }
+    this.replicas = replicas;
     Subject own = new Subject();
     own.isLinked = true;
     subjects.put(self, own);
-    loop.execute(
-        () ->
-            loop.after(
-                INTRODUCTION_MILLIS,
-                () -> subjects.values().forEach(subject -> subject.isUnknown = false)));
   }
 
   /** Returns this node and its neighbours. */
@@ -84,7 +68,7 @@ public final class Suspicions {
     return subject != null && subject.isSuspected;
   }
 
-  /** Whether it is suspected for a reason other than that this node has only just started. */
+  /** Whether it is suspected for a reason other than that the two have only just met. */
   public boolean hasFailed(NodeId node) {
     return isSuspected(node) && !subject(node).isUnknown;
   }
@@ -92,6 +76,31 @@ public final class Suspicions {
   /** Counts the times that a trusted node has come under suspicion. */
   public long count() {
     return count.get();
+  }
+
+  /**
+   * A new neighbour is suspected until it is heard from, and so is a former one from now on.
+   *
+   * @param needed those that share a group with this node. The others are about to hang up
+   */
+  void setNeighbours(Set<NodeId> neighbours, Set<NodeId> needed) {
+    for (NodeId node : List.copyOf(subjects.keySet())) {
+      if (!node.equals(self) && !neighbours.contains(node)) {
+        subjects.remove(node);
+        replicas.accept(replica -> replica.suspect(node, "is no longer watched"));
+      }
+    }
+    neighbours.forEach(
+        node ->
+            subjects.computeIfAbsent(node, _ -> introduce()).isParting = !needed.contains(node));
+  }
+
+  /** Tells a new replica what the others have been told. */
+  void brief(Replica replica) {
+    subjects.keySet().stream().filter(node -> !isSuspected(node)).forEach(replica::trust);
+    if (isSuspected(self)) {
+      replica.suspect(self, String.valueOf(subject(self).accusation));
+    }
   }
 
   boolean isDiskLow(NodeId node) {
@@ -130,7 +139,7 @@ public final class Suspicions {
     loop.after(
         RELINK_MILLIS,
         () -> {
-          if (subject.linkChanges == change) {
+          if (subject.linkChanges == change && subject.equals(subjects.get(peer))) {
             suspect(peer, "its data connection is down");
           }
         });
@@ -140,9 +149,11 @@ public final class Suspicions {
     Subject subject = subject(node);
     if (!subject.isSuspected) {
       subject.isSuspected = true;
-      count.incrementAndGet();
-      LOG.warn("suspecting {}: {}", describe(node), why);
-      groupsOf.accept(node, replica -> replica.suspect(node, why));
+      if (!subject.isParting) {
+        count.incrementAndGet();
+        LOG.warn("suspecting {}: {}", describe(node), why);
+      }
+      replicas.accept(replica -> replica.suspect(node, why));
     }
   }
 
@@ -152,12 +163,27 @@ public final class Suspicions {
       subject.isSuspected = false;
       subject.isUnknown = false;
       LOG.info("trusting {}", describe(node));
-      groupsOf.accept(node, replica -> replica.trust(node));
+      replicas.accept(replica -> replica.trust(node));
     }
   }
 
+  /** News of a former neighbour may still be on its way, and goes nowhere. */
   private Subject subject(NodeId node) {
-    return Objects.requireNonNull(subjects.get(node));
+    return Objects.requireNonNullElseGet(subjects.get(node), Suspicions::stranger);
+  }
+
+  private Subject introduce() {
+    Subject subject = stranger();
+    loop.execute(() -> loop.after(INTRODUCTION_MILLIS, () -> subject.isUnknown = false));
+    return subject;
+  }
+
+  private static Subject stranger() {
+    Subject subject = new Subject();
+    subject.accusation = "it has not been heard from";
+    subject.isSuspected = true;
+    subject.isUnknown = true;
+    return subject;
   }
 
   private String describe(NodeId node) {

@@ -27,9 +27,11 @@ final class WaitLog {
   /** For the ordering thread. */
   void check() {
     Map<String, List<Integer>> byCause = new TreeMap<>();
+    BitSet waitedBefore = (BitSet) waitedLastTime.clone();
+    waitedLastTime.clear();
     for (HostedGroup group : groups) {
       Status status = group.replica().peek().status();
-      if (!status.ready() && waitedLastTime.get(group.number())) {
+      if (!status.ready() && waitedBefore.get(group.number())) {
         byCause.computeIfAbsent(status.waitingFor(), _ -> new ArrayList<>()).add(group.number());
       }
       waitedLastTime.set(group.number(), !status.ready());

@@ -10,6 +10,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.viewq.group.NodeId;
 import io.viewq.server.config.Address;
 import io.viewq.server.loop.IoLoop;
+import io.viewq.server.topology.Member;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +40,11 @@ public final class Dialer {
   }
 
   public void dial(NodeId peer, Outcome outcome) {
-    Address address = identity.config().cluster().addressOf(peer);
+    Address address = identity.map().get().find(peer).map(Member::address).orElse(null);
+    if (address == null) {
+      loop.execute(() -> outcome.failed(/* refused= */ false));
+      return;
+    }
     Attempt attempt = new Attempt(peer, address, outcome);
     address
         .ip()

@@ -9,22 +9,32 @@ import io.viewq.group.NodeId;
  * nothing more until it has the answer.
  *
  * @param settings a hash of the settings on which replicas must agree
+ * @param founders a hash of the first nodes' racks, which decide where groups begin; 0 from a node
+ *     that was added
  * @param process drawn at random when the sender started
  */
-record Hello(long cluster, long settings, NodeId from, NodeId to, long process, Purpose purpose) {
+record Hello(
+    long cluster,
+    long settings,
+    long founders,
+    NodeId from,
+    NodeId to,
+    long process,
+    Purpose purpose) {
   /** Covers all that nodes say to each other, the groups' messages included. */
   static final int VERSION = 1;
 
   /** "VWP", then the version. All versions begin like this. */
   static final int PREAMBLE = ('V' << 24) | ('W' << 16) | ('P' << 8) | VERSION;
 
-  static final int BYTES = 3 * Integer.BYTES + 3 * Long.BYTES + 1;
+  static final int BYTES = 3 * Integer.BYTES + 4 * Long.BYTES + 1;
 
   ByteBuf encode() {
     return Unpooled.buffer(BYTES)
         .writeInt(PREAMBLE)
         .writeLong(cluster)
         .writeLong(settings)
+        .writeLong(founders)
         .writeInt(from.number())
         .writeInt(to.number())
         .writeLong(process)
@@ -46,6 +56,7 @@ record Hello(long cluster, long settings, NodeId from, NodeId to, long process, 
   static Hello decode(ByteBuf in) {
     checkPreamble(in.readInt());
     return new Hello(
+        in.readLong(),
         in.readLong(),
         in.readLong(),
         new NodeId(in.readInt()),

@@ -5,8 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.channel.Channel;
 import io.viewq.group.NodeId;
 import io.viewq.server.config.NodeConfig;
+import io.viewq.server.config.Origin;
 import io.viewq.server.security.Tls;
+import io.viewq.server.topology.Member;
+import io.viewq.server.topology.Topology;
+import java.util.List;
 import java.util.UUID;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,14 +19,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param process drawn at random at each start
  * @param tls null if the cluster is not secure
+ * @param map the newest that this node knows
  */
-public record Identity(NodeConfig config, long process, @Nullable Tls tls) {
+public record Identity(NodeConfig config, long process, @Nullable Tls tls, Supplier<Topology> map) {
   public NodeId self() {
     return config.self();
   }
 
   Hello hello(NodeId to, Purpose purpose) {
-    return new Hello(config.cluster().id(), settings(), self(), to, process, purpose);
+    return new Hello(config.cluster().id(), settings(), founders(), self(), to, process, purpose);
   }
 
   void secureDialled(Channel channel) {
@@ -39,7 +45,12 @@ public record Identity(NodeConfig config, long process, @Nullable Tls tls) {
   /** Throws unless the hello is acceptable, and the channel's certificate is its sender's. */
   void check(Channel channel, Hello hello) {
     check(hello);
-    String objection = tls == null ? null : tls.objectionTo(channel, hello.from());
+    Member sender =
+        map.get()
+            .find(hello.from())
+            .orElseThrow(() -> new BadFrameException(unknown(hello.from())));
+    String objection =
+        tls == null ? null : tls.objectionTo(channel, sender.node(), sender.address());
     if (objection != null) {
       throw new BadFrameException(objection);
     }
@@ -57,16 +68,34 @@ public record Identity(NodeConfig config, long process, @Nullable Tls tls) {
           "the settings of %s differ from this node's, which are: %s"
               .formatted(hello.from(), config.cluster().replicatedSettings()));
     }
+    if (hello.founders() != founders() && hello.founders() != 0 && founders() != 0) {
+      throw new BadFrameException(
+          "the nodes or racks that %s lists differ from this node's".formatted(hello.from()));
+    }
     if (!hello.to().equals(self())) {
       throw new BadFrameException("it takes %s for %s".formatted(self(), hello.to()));
     }
-    if (hello.from().equals(self()) || !config.cluster().contains(hello.from())) {
+    if (hello.from().equals(self())) {
       throw new BadFrameException("it calls itself " + hello.from());
     }
   }
 
+  private String unknown(NodeId node) {
+    boolean hasLeft = node.number() >= 1 && node.number() <= map.get().lastNumber();
+    return hasLeft ? node + " has been removed from the cluster" : "it calls itself " + node;
+  }
+
   private long settings() {
-    byte[] text = config.cluster().replicatedSettings().getBytes(UTF_8);
-    return UUID.nameUUIDFromBytes(text).getMostSignificantBits();
+    return hash(config.cluster().replicatedSettings());
+  }
+
+  private long founders() {
+    return config.cluster().origin() instanceof Origin.Founding(List<String> racks)
+        ? hash(config.cluster().nodes().size() + " " + racks)
+        : 0;
+  }
+
+  private static long hash(String text) {
+    return UUID.nameUUIDFromBytes(text.getBytes(UTF_8)).getMostSignificantBits();
   }
 }

@@ -1,5 +1,7 @@
 package io.viewq.server.peer;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
@@ -9,7 +11,9 @@ import io.netty.channel.unix.UnixChannel;
 import io.viewq.group.NodeId;
 import io.viewq.server.loop.IoLoop;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +51,20 @@ public final class Lifelines implements AutoCloseable {
   public void offerTo(NodeId peer) {
     if (isSupported) {
       dialer.dial(peer, new Offer());
+    }
+  }
+
+  /** Lets go of all but these peers. */
+  public void retain(Set<NodeId> peers) {
+    for (NodeId former : List.copyOf(watched.keySet())) {
+      if (!peers.contains(former)) {
+        var _ = requireNonNull(watched.remove(former)).close();
+      }
+    }
+    for (NodeId former : List.copyOf(held.keySet())) {
+      if (!peers.contains(former)) {
+        requireNonNull(held.remove(former)).close();
+      }
     }
   }
 

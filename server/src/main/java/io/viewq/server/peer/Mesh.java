@@ -7,6 +7,7 @@ import io.viewq.server.loop.IoLoop;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -46,19 +47,23 @@ public final class Mesh {
   private final Listener listener;
   private final Map<NodeId, Neighbour> neighbours = new HashMap<>();
 
-  /** Dials as soon as the loop runs. */
-  public Mesh(
-      Identity identity,
-      Purpose purpose,
-      Collection<NodeId> peers,
-      IoLoop loop,
-      Listener listener) {
+  /** It has no peers until {@link #setPeers}. */
+  public Mesh(Identity identity, Purpose purpose, IoLoop loop, Listener listener) {
     this.self = identity.self();
     this.loop = loop;
     this.dialer = new Dialer(identity, purpose, loop);
     this.listener = listener;
-    peers.forEach(peer -> neighbours.put(peer, new Neighbour(peer)));
-    loop.execute(() -> neighbours.values().forEach(Neighbour::dial));
+  }
+
+  /** Dials the peers that are new, and hangs up on former ones without a word to the listener. */
+  public void setPeers(Collection<NodeId> peers) {
+    for (Neighbour former : List.copyOf(neighbours.values())) {
+      if (!peers.contains(former.peer)) {
+        neighbours.remove(former.peer);
+        former.drop();
+      }
+    }
+    peers.forEach(peer -> neighbours.computeIfAbsent(peer, Neighbour::new).dial());
   }
 
   /** Returns the present link to a peer, if there is one. */
@@ -88,6 +93,7 @@ public final class Mesh {
     private @Nullable Link link;
     private long linkedNanos;
     private boolean isDialling;
+    private boolean isDropped;
     private boolean isRedialSet;
     private boolean awaitsRefusal;
     private int redialMillis = FIRST_REDIAL_MILLIS;
@@ -101,9 +107,18 @@ public final class Mesh {
     }
 
     void dial() {
-      if (link == null && !isDialling) {
+      if (link == null && !isDialling && !isDropped) {
         isDialling = true;
         dialer.dial(peer, this);
+      }
+    }
+
+    void drop() {
+      isDropped = true;
+      awaitsRefusal = false;
+      if (link != null) {
+        link.close();
+        link = null;
       }
     }
 
@@ -128,7 +143,7 @@ public final class Mesh {
     @Override
     public void connected(Connection connection) {
       isDialling = false;
-      if (isAbove()) {
+      if (isAbove() && !isDropped) {
         adopt(connection);
       } else {
         connection.close();

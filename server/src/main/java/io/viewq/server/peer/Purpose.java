@@ -9,7 +9,9 @@ public enum Purpose {
   /** Clients' requests that the dialling node passes on, and their replies. */
   RELAY(3, 1_000, 32 << 20),
   /** Nothing but its end; see {@link Lifelines}. */
-  LIFELINE(4, Integer.MAX_VALUE, 0);
+  LIFELINE(4, Integer.MAX_VALUE, 0),
+  /** The cluster's map, and proposals to change it. */
+  DIRECTORY(5, 2_000, 4 << 20);
 
   final byte code;
 

@@ -75,13 +75,7 @@ final class Errand implements Caller {
     if (!isWaitingClaim()) {
       return request;
     }
-    Request original = request.request();
-    int leftMillis = Math.clamp(begunMillis + waitMillis() - nowMillis + 1, 0, waitMillis());
-    return new ValidRequest(
-        original.toBuilder()
-            .setWrite(original.getWrite().toBuilder().setWaitMs(leftMillis))
-            .build(),
-        request.fingerprint());
+    return request.waitingUntil(begunMillis + waitMillis(), nowMillis);
   }
 
   boolean isWaitingClaim() {

@@ -11,7 +11,7 @@ public final class Refusals {
           ErrorCode.OVERLOADED,
           "This node has too many requests waiting. Retry with the same operation ID.");
 
-  static final Reply NO_QUORUM =
+  public static final Reply NO_QUORUM =
       retry(
           ErrorCode.NO_QUORUM,
           "This node cannot reach a replica of the zone's group. Retry with the same operation ID,"

@@ -5,7 +5,6 @@ import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Clock;
 import io.viewq.group.NodeId;
 import io.viewq.protocol.Zones;
-import io.viewq.server.config.Placement;
 import io.viewq.server.loop.Budget;
 import io.viewq.server.loop.IoLoop;
 import io.viewq.server.loop.ReplyBacklog;
@@ -13,6 +12,7 @@ import io.viewq.server.peer.Dialer;
 import io.viewq.server.peer.Identity;
 import io.viewq.server.peer.PeerPort;
 import io.viewq.server.peer.Purpose;
+import io.viewq.server.topology.Topology;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Gives each request to this node's replica if that is serving, and otherwise passes it, in one
@@ -36,7 +37,8 @@ public final class Router implements AutoCloseable {
   private static final int SWEEP_MILLIS = 20;
 
   private final NodeId self;
-  private final Placement placement;
+  private final int groups;
+  private final Supplier<Topology> map;
   private final Replicas replicas;
   private final Clock clock;
   private final IoLoop loop;
@@ -51,12 +53,13 @@ public final class Router implements AutoCloseable {
 
   public Router(Identity identity, Replicas replicas, Clock clock, Consumer<Throwable> failed) {
     this.self = identity.self();
-    this.placement = identity.config().cluster().placement();
+    this.groups = identity.config().cluster().groups();
+    this.map = identity.map();
     this.replicas = replicas;
     this.clock = clock;
     this.loop = new IoLoop("relay", failed);
     this.dialer = new Dialer(identity, Purpose.RELAY, loop);
-    this.sequencersSeen = new AtomicIntegerArray(placement.groups());
+    this.sequencersSeen = new AtomicIntegerArray(groups);
     loop.every(SWEEP_MILLIS, this::sweep);
   }
 
@@ -66,13 +69,12 @@ public final class Router implements AutoCloseable {
 
   public PeerPort.Acceptor acceptor() {
     return new PeerPort.Acceptor(
-        loop,
-        connection -> connection.open(new Guest(loop, replicas, placement.groups(), backlog)));
+        loop, connection -> connection.open(new Guest(loop, replicas, groups, backlog)));
   }
 
   /** See {@link io.viewq.server.api.Backend#submit}. */
   public void submit(ValidRequest request, Caller caller) {
-    int group = Zones.groupOf(request.request(), placement.groups());
+    int group = Zones.groupOf(request.request(), groups);
     if (replicas.serves(group)) {
       replicas.submit(group, request, caller);
     } else if (budget.tryTake(Errand.bytesOf(request))) {
@@ -99,7 +101,7 @@ public final class Router implements AutoCloseable {
   }
 
   private void begin(Errand errand) {
-    List<NodeId> candidates = new ArrayList<>(placement.replicasOf(errand.group()));
+    List<NodeId> candidates = new ArrayList<>(map.get().replicasOf(errand.group()));
     candidates.remove(self);
     NodeId sequencer = new NodeId(sequencersSeen.get(errand.group()));
     if (candidates.remove(sequencer)) {
@@ -157,7 +159,7 @@ public final class Router implements AutoCloseable {
 
     @Override
     public void sequencerSeen(int group, int sequencer) {
-      boolean isReplica = placement.replicasOf(group).contains(new NodeId(sequencer));
+      boolean isReplica = map.get().replicasOf(group).contains(new NodeId(sequencer));
       sequencersSeen.set(group, isReplica ? sequencer : 0);
     }
   }

@@ -2,13 +2,14 @@ package io.viewq.server.security;
 
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.ClusterDirectory;
+import io.viewq.server.config.ConfigException;
 import io.viewq.server.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 
-/** Where a new cluster's certificates come from. All are PEM text. */
+/** Where a cluster's certificates come from. All are PEM text. */
 public interface Certificates {
   /** A node's certificate, followed by any intermediate ones, and its private key. */
   record Issued(String chain, String key) {
@@ -29,6 +30,16 @@ public interface Certificates {
   /** Returns a new authority, for this cluster alone. */
   static Certificates generated(ClusterConfig cluster) throws IOException {
     return new OwnAuthority(cluster);
+  }
+
+  /** Returns the authority that {@code viewq init} made for the cluster in that directory. */
+  static Certificates ofCluster(Path directory) throws IOException {
+    Path key = directory.resolve(SecureDirectory.AUTHORITY_KEY_FILE);
+    if (Files.notExists(key)) {
+      throw new ConfigException(
+          key + " is missing, so no certificate can be made; bring your own with --certificates");
+    }
+    return new OwnAuthority(directory.resolve(ClusterDirectory.AUTHORITY_FILE), key);
   }
 
   /** Returns the operator's own: {@code ca.pem}, {@code n1.pem}, {@code n1.key} and so on. */

@@ -104,7 +104,7 @@ public record Grant(
           "A token with the role %s may not %s. Use one with another role."
               .formatted(role, permission.phrase));
     }
-    if ((permission == Permission.RECOVER || permission == Permission.BACK_UP)
+    if ((permission == Permission.ADMINISTER || permission == Permission.BACK_UP)
         && !zonePrefix.isEmpty()) {
       throw forbidden("This concerns all zones. Use an admin's token without a zone prefix.");
     }

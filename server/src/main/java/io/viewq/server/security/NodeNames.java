@@ -1,7 +1,8 @@
 package io.viewq.server.security;
 
+import io.viewq.group.NodeId;
 import io.viewq.server.config.Address;
-import io.viewq.server.config.NodeConfig;
+import io.viewq.server.config.ClusterConfig;
 import java.net.InetAddress;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
@@ -25,14 +26,15 @@ final class NodeNames {
 
   private NodeNames() {}
 
-  static String uriOf(NodeConfig node) {
-    return SCHEME + "//" + node.cluster().name() + "/" + node.self();
+  static String uriOf(ClusterConfig cluster, NodeId node) {
+    return SCHEME + "//" + cluster.name() + "/" + node;
   }
 
   /** Returns why the certificate is not the node's, or null if it is. */
-  static @Nullable String objectionTo(X509Certificate certificate, NodeConfig node)
+  static @Nullable String objectionTo(
+      X509Certificate certificate, ClusterConfig cluster, NodeId node, Address address)
       throws CertificateParsingException {
-    Address address = node.address();
+
     boolean namesHost =
         names(certificate, DNS_NAME).anyMatch(address.host()::equalsIgnoreCase)
             || names(certificate, IP_ADDRESS)
@@ -40,13 +42,14 @@ final class NodeNames {
                 .anyMatch(ip -> address.ip().equals(Optional.of(ip)));
     if (!namesHost) {
       return "the certificate does not list %s, the host of %s, as a subject alternative name"
-          .formatted(address.host(), node.self());
+          .formatted(address.host(), node);
     }
     List<String> nodes =
         names(certificate, URI_NAME).filter(uri -> uri.startsWith(SCHEME)).toList();
-    return nodes.isEmpty() || nodes.contains(uriOf(node))
+    return nodes.isEmpty() || nodes.contains(uriOf(cluster, node))
         ? null
-        : "the certificate belongs to %s, not to %s".formatted(nodes.getFirst(), uriOf(node));
+        : "the certificate belongs to %s, not to %s"
+            .formatted(nodes.getFirst(), uriOf(cluster, node));
   }
 
   private static Stream<String> names(X509Certificate certificate, int kind)

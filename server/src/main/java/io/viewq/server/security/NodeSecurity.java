@@ -1,6 +1,5 @@
 package io.viewq.server.security;
 
-import io.viewq.server.config.ClusterDirectory;
 import io.viewq.server.config.ConfigException;
 import io.viewq.server.config.NodeConfig;
 import java.io.IOException;
@@ -9,7 +8,7 @@ import java.time.InstantSource;
 import org.jspecify.annotations.Nullable;
 
 /** What a node of a secure cluster proves itself with, and checks others against. */
-public record NodeSecurity(Tls tls, TokenVerifier tokens) {
+public record NodeSecurity(Renewal renewal, TokenVerifier tokens) {
   static final String CHAIN_FILE = "node.pem";
   static final String KEY_FILE = "node.key";
   static final String TOKEN_KEY_FILE = "token.pub";
@@ -28,11 +27,13 @@ public record NodeSecurity(Tls tls, TokenVerifier tokens) {
       TokenVerifier tokens =
           new TokenVerifier(
               Pem.readPublicKey(tokenKey, TokenFormat.KEY_ALGORITHM), InstantSource.system());
-      Path authority = home.resolve(ClusterDirectory.AUTHORITY_FILE);
-      return new NodeSecurity(
-          Tls.load(config, authority, home.resolve(CHAIN_FILE), home.resolve(KEY_FILE)), tokens);
+      return new NodeSecurity(new Renewal(home, config), tokens);
     } catch (IOException e) {
-      throw new ConfigException("cannot read %s: %s".formatted(tokenKey, e), e);
+      throw new ConfigException("cannot read the keys in %s: %s".formatted(home, e), e);
     }
+  }
+
+  public Tls tls() {
+    return renewal.tls();
   }
 }

@@ -5,6 +5,8 @@ import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.NodeConfig;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
@@ -12,6 +14,7 @@ import java.security.NoSuchAlgorithmException;
 import java.security.PublicKey;
 import java.security.SecureRandom;
 import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
@@ -34,7 +37,7 @@ import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 
-/** A new certificate authority for one cluster. Its keys are P-256: cheap, and known everywhere. */
+/** One cluster's own certificate authority. Its keys are P-256: cheap, and known everywhere. */
 final class OwnAuthority implements Certificates {
   /** An expiry stops a warehouse, so it is far off. */
   private static final Duration LIFETIME = Duration.ofDays(3_650);
@@ -45,11 +48,21 @@ final class OwnAuthority implements Certificates {
   private static final int SERIAL_BITS = 127;
   private static final SecureRandom RANDOM = new SecureRandom();
 
-  private final KeyPair keys = newKeys();
+  private final KeyPair keys;
   private final X500Name name;
   private final String certificate;
 
+  /** Reads an authority that was made earlier. */
+  OwnAuthority(Path certificateFile, Path keyFile) throws IOException {
+    X509Certificate own = Pem.readCertificate(certificateFile);
+    keys = new KeyPair(own.getPublicKey(), Pem.readPrivateKey(keyFile, "EC"));
+    name = X500Name.getInstance(own.getSubjectX500Principal().getEncoded());
+    certificate = Files.readString(certificateFile);
+  }
+
+  /** Makes a new one. */
   OwnAuthority(ClusterConfig cluster) throws IOException {
+    keys = newKeys();
     name = new X500Name("CN=viewq cluster " + cluster.name());
     certificate =
         sign(
@@ -85,7 +98,9 @@ final class OwnAuthority implements Certificates {
   private static GeneralNames namesOf(NodeConfig node) {
     Address address = node.address();
     List<GeneralName> names = new ArrayList<>();
-    names.add(new GeneralName(GeneralName.uniformResourceIdentifier, NodeNames.uriOf(node)));
+    names.add(
+        new GeneralName(
+            GeneralName.uniformResourceIdentifier, NodeNames.uriOf(node.cluster(), node.self())));
     address
         .ip()
         .ifPresent(ip -> names.add(new GeneralName(GeneralName.iPAddress, ip.getHostAddress())));

@@ -1,6 +1,7 @@
 package io.viewq.server.security;
 
 import io.viewq.server.config.ConfigException;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.nio.file.Files;
@@ -9,6 +10,7 @@ import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
 import java.security.PublicKey;
+import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.security.spec.X509EncodedKeySpec;
@@ -47,6 +49,17 @@ final class Pem {
       return KeyFactory.getInstance(algorithm).generatePublic(new X509EncodedKeySpec(read(file)));
     } catch (GeneralSecurityException e) {
       throw new ConfigException("%s holds no %s public key".formatted(file, algorithm), e);
+    }
+  }
+
+  /** Returns the file's first certificate. */
+  static X509Certificate readCertificate(Path file) throws IOException {
+    try {
+      return (X509Certificate)
+          CertificateFactory.getInstance("X.509")
+              .generateCertificate(new ByteArrayInputStream(read(file)));
+    } catch (GeneralSecurityException e) {
+      throw new ConfigException(file + " holds no certificate", e);
     }
   }
 

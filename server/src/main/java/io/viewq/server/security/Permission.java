@@ -15,7 +15,7 @@ public enum Permission {
   MONITOR("read a node's state or metrics"),
   ACT_AS_ANY_WORKER("act as other workers"),
   BACK_UP("take backups"),
-  RECOVER("recover groups");
+  ADMINISTER("change the cluster or recover groups");
 
   /** Completes "may not ...". */
   final String phrase;

@@ -38,7 +38,7 @@ public enum Role {
           case PRODUCE -> this == PRODUCER || this == SUPERVISOR;
           case SUPERVISE -> this == SUPERVISOR;
           case MONITOR -> this == READ_ONLY || this == SUPERVISOR;
-          case ACT_AS_ANY_WORKER, BACK_UP, RECOVER -> false;
+          case ACT_AS_ANY_WORKER, BACK_UP, ADMINISTER -> false;
         };
   }
 

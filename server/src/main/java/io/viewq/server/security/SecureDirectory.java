@@ -13,13 +13,14 @@ import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.NoSuchAlgorithmException;
 import java.security.PrivateKey;
+import java.security.PublicKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
 /** What {@code viewq init} writes for a secure cluster: its settings, certificates and keys. */
 public final class SecureDirectory {
-  private static final String AUTHORITY_KEY_FILE = "keys/ca.key";
+  static final String AUTHORITY_KEY_FILE = "keys/ca.key";
 
   private SecureDirectory() {}
 
@@ -35,15 +36,38 @@ public final class SecureDirectory {
 
     List<Path> homes = ClusterDirectory.create(directory, cluster);
     for (int i = 0; i < homes.size(); i++) {
-      Path home = homes.get(i);
-      Files.writeString(home.resolve(ClusterDirectory.AUTHORITY_FILE), authority);
-      Files.writeString(home.resolve(NodeSecurity.CHAIN_FILE), issued.get(i).chain());
-      SecretFiles.write(home.resolve(NodeSecurity.KEY_FILE), issued.get(i).key());
-      Files.writeString(home.resolve(NodeSecurity.TOKEN_KEY_FILE), Pem.of(tokenKeys.getPublic()));
+      writeKeys(homes.get(i), authority, issued.get(i), tokenKeys.getPublic());
     }
     Files.writeString(directory.resolve(ClusterDirectory.AUTHORITY_FILE), authority);
     writeOperatorsSecrets(directory, certificates.authorityKey(), tokenKeys.getPrivate());
     return homes;
+  }
+
+  /** Writes the directory of a node that is being added, and returns it. */
+  public static Path add(Path directory, NodeConfig node, Certificates certificates)
+      throws IOException {
+    Path home = Files.createDirectories(directory.resolve(node.self().toString()));
+    writeKeys(
+        home,
+        certificates.authority(),
+        certificates.issue(node),
+        TokenIssuer.of(directory).publicKey());
+    return ClusterDirectory.add(directory, node);
+  }
+
+  /** Replaces the certificate and key in a node's directory. */
+  public static void renew(Path home, Certificates.Issued issued) throws IOException {
+    Files.deleteIfExists(home.resolve(NodeSecurity.KEY_FILE));
+    SecretFiles.write(home.resolve(NodeSecurity.KEY_FILE), issued.key());
+    Files.writeString(home.resolve(NodeSecurity.CHAIN_FILE), issued.chain());
+  }
+
+  private static void writeKeys(
+      Path home, String authority, Certificates.Issued issued, PublicKey tokenKey)
+      throws IOException {
+    Files.writeString(home.resolve(ClusterDirectory.AUTHORITY_FILE), authority);
+    Files.writeString(home.resolve(NodeSecurity.TOKEN_KEY_FILE), Pem.of(tokenKey));
+    renew(home, issued);
   }
 
   private static void writeOperatorsSecrets(

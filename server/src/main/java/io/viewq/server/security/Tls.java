@@ -14,6 +14,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import io.netty.util.ReferenceCountUtil;
 import io.viewq.group.NodeId;
+import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.ConfigException;
 import io.viewq.server.config.NodeConfig;
@@ -24,6 +25,9 @@ import java.security.cert.Certificate;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.util.List;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Function;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
@@ -48,15 +52,23 @@ public final class Tls implements AutoCloseable {
   private static final OpenSslCertificateCompressionConfig NO_COMPRESSION =
       OpenSslCertificateCompressionConfig.newBuilder().build();
 
+  /** What is made of one set of files. */
+  private record Contexts(SslContext fromClients, SslContext fromPeers, SslContext toPeers) {
+    void release() {
+      List.of(fromClients, fromPeers, toPeers).forEach(ReferenceCountUtil::release);
+    }
+  }
+
   private final ClusterConfig cluster;
-  private final SslContext fromClients;
-  private final SslContext fromPeers;
-  private final SslContext toPeers;
+  // A context must not be freed while a handler is being made from it. A handler keeps it alive.
+  private final ReadWriteLock lock = new ReentrantReadWriteLock();
+  private Contexts contexts;
 
   private Tls(ClusterConfig cluster, File authority, File chain, File key) throws SSLException {
     this.cluster = cluster;
-    fromClients = build(SslContextBuilder.forServer(chain, key).protocols(TLS_1_3, TLS_1_2));
-    fromPeers =
+    SslContext fromClients =
+        build(SslContextBuilder.forServer(chain, key).protocols(TLS_1_3, TLS_1_2));
+    SslContext fromPeers =
         build(
             SslContextBuilder.forServer(chain, key)
                 .trustManager(authority)
@@ -64,13 +76,14 @@ public final class Tls implements AutoCloseable {
                 .protocols(TLS_1_3));
     // Both ends check the other's name by one rule, in objectionTo, once they know who it claims to
     // be.
-    toPeers =
+    SslContext toPeers =
         build(
             SslContextBuilder.forClient()
                 .keyManager(chain, key)
                 .trustManager(authority)
                 .endpointIdentificationAlgorithm(null)
                 .protocols(TLS_1_3));
+    contexts = new Contexts(fromClients, fromPeers, toPeers);
   }
 
   /**
@@ -88,7 +101,7 @@ public final class Tls implements AutoCloseable {
     String problem;
     try {
       Tls tls = new Tls(node.cluster(), authority.toFile(), chain.toFile(), key.toFile());
-      problem = tls.rehearse(node.self());
+      problem = tls.rehearse(node);
       if (problem == null) {
         return tls;
       }
@@ -102,23 +115,23 @@ public final class Tls implements AutoCloseable {
   }
 
   public SslHandler acceptClient(ByteBufAllocator allocator) {
-    return handler(fromClients, allocator);
+    return handler(Contexts::fromClients, allocator);
   }
 
   public SslHandler acceptPeer(ByteBufAllocator allocator) {
-    return handler(fromPeers, allocator);
+    return handler(Contexts::fromPeers, allocator);
   }
 
   public SslHandler dialPeer(ByteBufAllocator allocator) {
-    return handler(toPeers, allocator);
+    return handler(Contexts::toPeers, allocator);
   }
 
   /** Returns why the other end of a peer connection is not that node, or null if it is. */
-  public @Nullable String objectionTo(Channel channel, NodeId claimed) {
+  public @Nullable String objectionTo(Channel channel, NodeId claimed, Address address) {
     try {
       Certificate[] chain =
           channel.pipeline().get(SslHandler.class).engine().getSession().getPeerCertificates();
-      return NodeNames.objectionTo((X509Certificate) chain[0], new NodeConfig(claimed, cluster));
+      return NodeNames.objectionTo((X509Certificate) chain[0], cluster, claimed, address);
     } catch (SSLPeerUnverifiedException | CertificateParsingException e) {
       return describe(e);
     }
@@ -142,14 +155,25 @@ public final class Tls implements AutoCloseable {
   /** Frees the contexts once the last connection has closed. */
   @Override
   public void close() {
-    List.of(fromClients, fromPeers, toPeers).forEach(ReferenceCountUtil::release);
+    contexts.release();
+  }
+
+  /** Gives new connections what the other has loaded, and leaves open ones as they are. */
+  void replaceWith(Tls renewed) {
+    lock.writeLock().lock();
+    try {
+      contexts.release();
+      contexts = renewed.contexts;
+    } finally {
+      lock.writeLock().unlock();
+    }
   }
 
   /**
    * Shakes hands with itself, and returns what its peers would object to. That also loads the code,
    * which would otherwise hold up the heartbeats' thread at its first connection.
    */
-  private @Nullable String rehearse(NodeId self) {
+  private @Nullable String rehearse(NodeConfig node) {
     EmbeddedChannel dialler = new EmbeddedChannel(dialPeer(ByteBufAllocator.DEFAULT));
     EmbeddedChannel acceptor = new EmbeddedChannel(acceptPeer(ByteBufAllocator.DEFAULT));
     try {
@@ -157,7 +181,7 @@ public final class Tls implements AutoCloseable {
         pass(dialler, acceptor);
         pass(acceptor, dialler);
       }
-      return objectionTo(acceptor, self);
+      return objectionTo(acceptor, node.self(), node.address());
     } catch (DecoderException e) {
       return describe(e);
     } finally {
@@ -183,10 +207,16 @@ public final class Tls implements AutoCloseable {
         .build();
   }
 
-  private static SslHandler handler(SslContext context, ByteBufAllocator allocator) {
-    SslHandler handler = context.newHandler(allocator);
-    handler.setHandshakeTimeoutMillis(0); // Each port has a deadline of its own.
-    handler.setCloseNotifyFlushTimeoutMillis(1); // Closing must not wait for the other end to read.
-    return handler;
+  private SslHandler handler(Function<Contexts, SslContext> side, ByteBufAllocator allocator) {
+    lock.readLock().lock();
+    try {
+      SslHandler handler = side.apply(contexts).newHandler(allocator);
+      handler.setHandshakeTimeoutMillis(0); // Each port has a deadline of its own.
+      // Closing must not wait for the other end to read.
+      handler.setCloseNotifyFlushTimeoutMillis(1);
+      return handler;
+    } finally {
+      lock.readLock().unlock();
+    }
   }
 }

@@ -4,7 +4,12 @@ import io.viewq.server.config.ConfigException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
 import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.interfaces.RSAPrivateCrtKey;
+import java.security.spec.RSAPublicKeySpec;
 
 /** Holds the key with which a cluster's tokens are made. No node has it. For any thread. */
 public final class TokenIssuer {
@@ -29,5 +34,16 @@ public final class TokenIssuer {
 
   public String issue(Grant grant) {
     return TokenFormat.write(grant, key);
+  }
+
+  /** Returns what nodes check this key's tokens against. */
+  PublicKey publicKey() {
+    RSAPrivateCrtKey rsa = (RSAPrivateCrtKey) key;
+    try {
+      return KeyFactory.getInstance(TokenFormat.KEY_ALGORITHM)
+          .generatePublic(new RSAPublicKeySpec(rsa.getModulus(), rsa.getPublicExponent()));
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("every JDK has RSA", e);
+    }
   }
 }

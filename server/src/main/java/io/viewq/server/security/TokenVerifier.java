@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.security.PublicKey;
 import java.time.InstantSource;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,8 @@ public final class TokenVerifier {
   private final PublicKey key;
   private final InstantSource clock;
   private final AtomicReferenceArray<@Nullable Verified> recent = new AtomicReferenceArray<>(SLOTS);
+
+  private volatile List<String> revoked = List.of();
 
   TokenVerifier(PublicKey key, InstantSource clock) {
     this.key = key;
@@ -46,6 +49,18 @@ public final class TokenVerifier {
     Verified verified = new Verified(digest, grant);
     recent.set(slot, verified);
     return verified;
+  }
+
+  /** Refuses the tokens with these ids from now on, on open connections too. They are in order. */
+  public void revoke(List<String> ids) {
+    if (!ids.equals(revoked)) {
+      revoked = ids;
+    }
+  }
+
+  /** Returns the same list for as long as it does not change. */
+  List<String> revoked() {
+    return revoked;
   }
 
   /** Asked for each request, since a connection may outlive its token. */

@@ -84,4 +84,9 @@ final class FakeBackend implements Backend {
   public CompletableFuture<List<Integer>> recover() {
     return CompletableFuture.completedFuture(List.of(3, 5));
   }
+
+  @Override
+  public Administration administration() {
+    throw new UnsupportedOperationException("it has no directory");
+  }
 }

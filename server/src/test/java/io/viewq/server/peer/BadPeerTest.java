@@ -134,7 +134,7 @@ class BadPeerTest {
     assertEachCloses(
         Purpose.DATA,
         new byte[] {0},
-        inGroup(1, harmless),
+        inGroup(cluster.directory() + 1, harmless),
         inGroup(-1, harmless),
         inGroup(0, newer),
         inGroup(0, new byte[] {1, 99}),

@@ -42,8 +42,9 @@ class MeshTest {
 
     Peer(int number) throws IOException {
       Identity identity = identity(cluster, number);
-      List<NodeId> others = cluster.placement().neighboursOf(identity.self());
-      mesh = new Mesh(identity, Purpose.DATA, others, loop, this);
+      List<NodeId> others = identity.map().get().neighboursOf(identity.self());
+      mesh = new Mesh(identity, Purpose.DATA, loop, this);
+      loop.execute(() -> mesh.setPeers(others));
       port = PeerPort.open(identity, _ -> mesh.acceptor(), failures::add);
       loop.start();
       peers.add(this);

@@ -15,6 +15,7 @@ import io.viewq.server.security.Certificates;
 import io.viewq.server.security.NodeSecurity;
 import io.viewq.server.security.SecureDirectory;
 import io.viewq.server.security.Tls;
+import io.viewq.server.topology.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -119,7 +120,8 @@ class SecurePeersTest {
   }
 
   private Identity identity(int node, Tls tls) {
-    return new Identity(new NodeConfig(new NodeId(node), cluster), node, tls);
+    return new Identity(
+        new NodeConfig(new NodeId(node), cluster), node, tls, () -> Topology.of(cluster));
   }
 
   private static ClusterConfig onOneHost(ClusterConfig apart) {

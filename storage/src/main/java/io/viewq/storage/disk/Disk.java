@@ -1,6 +1,7 @@
 package io.viewq.storage.disk;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
@@ -36,4 +37,14 @@ public interface Disk {
   long freeBytes() throws IOException;
 
   long totalBytes() throws IOException;
+
+  /** Replaces a file of the root directory, atomically and durably, by way of a draft. */
+  default void replace(String name, String draftName, ByteBuffer contents) throws IOException {
+    try (DiskFile file = create(draftName)) {
+      file.write(contents, 0);
+      file.sync();
+    }
+    rename(draftName, name);
+    syncDirectory(ROOT);
+  }
 }

@@ -80,12 +80,7 @@ public record Identity(Owner owner, Incarnation incarnation) {
             owner.node().number(),
             incarnation.disk(),
             incarnation.start());
-    try (DiskFile file = disk.create(DRAFT_FILE)) {
-      file.write(UTF_8.encode(text + "checksum " + checksum(text) + "\n"), 0);
-      file.sync();
-    }
-    disk.rename(DRAFT_FILE, FILE);
-    disk.syncDirectory(Disk.ROOT);
+    disk.replace(FILE, DRAFT_FILE, UTF_8.encode(text + "checksum " + checksum(text) + "\n"));
   }
 
   private static String checksum(String text) {

@@ -14,6 +14,7 @@ import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.protocol.Framing;
 import io.viewq.protocol.Limits;
 import io.viewq.protocol.Replies;
+import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
@@ -183,7 +184,7 @@ public final class NativeConnection extends Connection {
       } else if (exchange.waits()) {
         startWaiting(grant.permit(valid), exchange);
       } else if (request.hasDescribeCluster()) {
-        track(exchange).reply(Reply.newBuilder().setCluster(backend.clusterMap()).build());
+        track(exchange).reply(describe(request.getDescribeCluster().getKnownVersion()));
       } else {
         backend.submit(grant.permit(valid), track(exchange));
       }
@@ -212,6 +213,15 @@ public final class NativeConnection extends Connection {
   private static boolean isThrottleable(Exchange exchange) {
     Request request = exchange.request();
     return request.hasWrite() && request.getWrite().getAfter() == 0 && !exchange.waits();
+  }
+
+  /** Clients ask this as their ping, and a large cluster's map has tens of kilobytes. */
+  private Reply describe(long knownVersion) {
+    ClusterMap map = backend.clusterMap();
+    boolean isKnown = knownVersion != 0 && knownVersion == map.getVersion();
+    return Reply.newBuilder()
+        .setCluster(isKnown ? map.toBuilder().clearNodes().clearGroups().build() : map)
+        .build();
   }
 
   private Exchange track(Exchange exchange) {

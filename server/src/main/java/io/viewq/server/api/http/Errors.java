@@ -34,6 +34,10 @@ final class Errors {
         "The rest of the request did not arrive in time. Send it again.");
   }
 
+  static Response changeRefused(String reason) {
+    return of(HttpResponseStatus.CONFLICT, "change_refused", reason);
+  }
+
   static Response notReady(String message) {
     return of(HttpResponseStatus.SERVICE_UNAVAILABLE, "not_ready", message)
         .with("Retry-After", "1");

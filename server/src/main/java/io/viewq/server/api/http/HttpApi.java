@@ -29,12 +29,14 @@ public final class HttpApi {
   private final BrowserGuard guard;
   private final NodePages pages;
   private final BackupPages backups;
+  private final DirectoryPages directory;
 
   public HttpApi(
       InetSocketAddress address, Backend backend, PrometheusRegistry registry, Surveyor surveyor) {
     this.guard = new BrowserGuard(address);
     this.backups = new BackupPages(backend);
     this.pages = new NodePages(backend, registry, surveyor);
+    this.directory = new DirectoryPages(backend);
   }
 
   Route route(Received received, Gate gate) throws InvalidRequestException {
@@ -96,7 +98,15 @@ public final class HttpApi {
       case "v1/overview" -> monitoring(grant, () -> pages.overview(token));
       case "v1/node/report" -> monitoring(grant, pages::report);
       case "v1/node" -> monitoring(grant, pages::node);
-      case "v1/node/recover" -> action(grant, Permission.RECOVER, pages::recover);
+      case "v1/node/recover" -> action(grant, Permission.ADMINISTER, pages::recover);
+
+      case "v1/node/directory" -> monitoring(grant, directory::replica);
+      case "v1/node/directory/recover" -> action(grant, Permission.ADMINISTER, directory::recover);
+      case "v1/cluster/map" -> monitoring(grant, directory::map);
+      case "v1/cluster/changes" -> {
+        grant.require(Permission.ADMINISTER);
+        yield new Endpoint(HttpMethod.POST, directory::change);
+      }
       default -> null;
     };
   }

@@ -186,7 +186,7 @@ final class NodePages {
         .putIf(!replica.status().ready(), "waiting_for", replica.status().waitingFor());
   }
 
-  private static void replicaWithViews(JsonWriter json, ReplicaState replica) {
+  static void replicaWithViews(JsonWriter json, ReplicaState replica) {
     replica(json, replica);
     json.objects("views", replica.delivered().views(), NodePages::deliveredView);
   }

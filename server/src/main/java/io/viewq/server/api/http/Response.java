@@ -15,7 +15,11 @@ record Response(HttpResponseStatus status, String headers, byte[] body) {
   private static final String JSON = "Content-Type: application/json\r\n";
 
   static Response json(HttpResponseStatus status, JsonWriter.Members members) {
-    return new Response(status, JSON, JsonWriter.encode(members));
+    return json(status, JsonWriter.encode(members));
+  }
+
+  static Response json(HttpResponseStatus status, byte[] body) {
+    return new Response(status, JSON, body);
   }
 
   static Response ok(JsonWriter.Members members) {

@@ -24,6 +24,7 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.NetUtil;
 import io.viewq.group.NodeId;
 import io.viewq.protocol.wire.NodeAddress;
+import io.viewq.server.config.Address;
 import io.viewq.server.security.Tls;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -94,7 +95,10 @@ final class Inquiry extends SimpleChannelInboundHandler<FullHttpResponse> {
     if (tls != null && event instanceof SslHandshakeCompletionEvent handshake) {
       String objection =
           handshake.isSuccess()
-              ? tls.objectionTo(context.channel(), new NodeId(node.getNumber()))
+              ? tls.objectionTo(
+                  context.channel(),
+                  new NodeId(node.getNumber()),
+                  new Address(node.getHost(), node.getPort()))
               : Tls.describe(handshake.cause());
       if (objection == null) {
         send(context);

@@ -1,0 +1,143 @@
+package io.viewq.cli.cluster;
+
+import static io.viewq.cli.CommandException.usage;
+
+import io.viewq.fleet.cluster.DirectoryClient;
+import io.viewq.server.config.Address;
+import io.viewq.server.config.ClusterDirectory;
+import io.viewq.server.config.NodeConfig;
+import io.viewq.server.config.NodeFile;
+import io.viewq.server.security.SecureDirectory;
+import io.viewq.server.security.TokenIssuer;
+import io.viewq.server.topology.Change;
+import io.viewq.server.topology.MapPage;
+import io.viewq.server.topology.TopologyJson;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The changes that bring new nodes, for each of which they write a directory. */
+@SuppressWarnings("NullAway.Init") // Picocli sets the fields.
+final class ArrivalCommands {
+  private ArrivalCommands() {}
+
+  abstract static class ArrivalCommand extends ChangeCommand {
+    @Mixin private CertificateOption certificates;
+
+    abstract List<Address> addresses();
+
+    @Override
+    void rehearse(MapPage plan) throws IOException {
+      Path files = files();
+      for (NodeConfig node : unwritten(plan)) {
+        if (node.cluster().isSecure()) {
+          TokenIssuer.of(files);
+          certificates.source(files).issue(node);
+        }
+      }
+    }
+
+    @Override
+    void follow(DirectoryClient directory, MapPage made) throws IOException {
+      for (NodeConfig node : unwritten(made)) {
+        if (node.cluster().isSecure()) {
+          SecureDirectory.add(files(), node, certificates.source(files()));
+        } else {
+          ClusterDirectory.add(files(), node);
+        }
+      }
+      out()
+          .printf(
+              "%d replicas will move. Start each new node on its own host:%n",
+              made.map().movesLeft());
+      for (Address address : addresses()) {
+        out().printf("  viewq node %s    # %s%n", homeOf(made.configAt(address)), address);
+      }
+      out().println("Then 'viewq cluster wait' shows the progress.");
+    }
+
+    /** Running the command again finishes what was interrupted, and overwrites nothing. */
+    private List<NodeConfig> unwritten(MapPage page) {
+      return addresses().stream()
+          .map(page::configAt)
+          .filter(node -> Files.notExists(homeOf(node).resolve(NodeFile.NAME)))
+          .toList();
+    }
+
+    private Path homeOf(NodeConfig node) {
+      return files().resolve(node.self().toString());
+    }
+
+    private Path files() {
+      return cluster
+          .directory()
+          .orElseThrow(() -> usage("give --cluster DIR, which gets the new node's directory"));
+    }
+  }
+
+  @Command(name = "add", description = "Adds nodes, and writes a directory for each.")
+  static final class AddCommand extends ArrivalCommand {
+    @Parameters(
+        paramLabel = "HOST:PORT",
+        arity = "1..*",
+        split = ",",
+        description = "The new nodes.")
+    private List<String> nodes;
+
+    @Option(
+        names = "--racks",
+        split = ",",
+        paramLabel = "RACK",
+        description = "The rack of each, if the cluster has racks.")
+    private List<String> racks = List.of();
+
+    @Override
+    List<Address> addresses() {
+      return nodes.stream().map(Address::parse).toList();
+    }
+
+    @Override
+    Change change() {
+      if (!racks.isEmpty() && racks.size() != nodes.size()) {
+        throw usage("--racks needs one rack for each of the %d nodes".formatted(nodes.size()));
+      }
+      List<Address> addresses = addresses();
+      return new Change.Add(
+          IntStream.range(0, nodes.size())
+              .mapToObj(
+                  i -> new Change.Newcomer(addresses.get(i), racks.isEmpty() ? "" : racks.get(i)))
+              .toList());
+    }
+  }
+
+  @Command(
+      name = "replace",
+      description =
+          "Gives a node's replicas to a new node, and removes the old one, dead or alive.")
+  static final class ReplaceCommand extends ArrivalCommand {
+    @Parameters(index = "0", paramLabel = "NODE", description = "The old node, such as n3.")
+    private String node;
+
+    @Parameters(
+        index = "1",
+        paramLabel = "HOST:PORT",
+        description = "The new one, in the same rack. It may have a dead node's address.")
+    private String address;
+
+    @Override
+    List<Address> addresses() {
+      return List.of(Address.parse(address));
+    }
+
+    @Override
+    Change change() {
+      return new Change.Replace(TopologyJson.node(node), Address.parse(address));
+    }
+  }
+}

@@ -1,0 +1,22 @@
+package io.viewq.cli.cluster;
+
+import io.viewq.server.security.Certificates;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+import picocli.CommandLine.Option;
+
+/** The option that says where a secure cluster's new certificates come from. */
+@SuppressWarnings("NullAway.Init") // Picocli sets the fields.
+final class CertificateOption {
+  @Option(
+      names = "--certificates",
+      paramLabel = "DIR",
+      description =
+          "Use ca.pem, nK.pem and nK.key from DIR, instead of the cluster's own authority.")
+  private Optional<Path> own;
+
+  Certificates source(Path clusterDirectory) throws IOException {
+    return own.isPresent() ? Certificates.in(own.get()) : Certificates.ofCluster(clusterDirectory);
+  }
+}

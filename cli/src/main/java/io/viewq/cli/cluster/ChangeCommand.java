@@ -1,0 +1,50 @@
+package io.viewq.cli.cluster;
+
+import io.viewq.fleet.cluster.DirectoryClient;
+import io.viewq.server.config.ClusterDirectory;
+import io.viewq.server.topology.Change;
+import io.viewq.server.topology.MapPage;
+import io.viewq.server.topology.Member;
+import io.viewq.server.topology.Proposal;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+import picocli.CommandLine.Option;
+
+/** A command that proposes one change of the cluster's nodes. */
+abstract class ChangeCommand extends DirectoryCommand {
+  @Option(names = "--dry-run", description = "Only show what would move.")
+  private boolean dryRun;
+
+  @Option(
+      names = "--force",
+      description = "Go ahead even if the failure of one rack could then stop a group.")
+  private boolean force;
+
+  abstract Change change();
+
+  /** Throws unless {@link #follow} could do its part for that plan. */
+  void rehearse(MapPage plan) throws IOException {}
+
+  /** Does what is left once the directory has made the change. */
+  abstract void follow(DirectoryClient directory, MapPage made)
+      throws IOException, InterruptedException;
+
+  @Override
+  final void run(DirectoryClient directory) throws IOException, InterruptedException {
+    MapPage plan = directory.propose(new Proposal(change(), /* dryRun= */ true, force));
+    if (dryRun) {
+      MapText.nodes(out(), plan.map());
+      out().printf("%n%d replicas would move. Nothing was changed.%n", plan.map().movesLeft());
+      return;
+    }
+    rehearse(plan);
+    MapPage made = commit(directory, new Proposal(change(), /* dryRun= */ false, force));
+    Optional<Path> files = cluster.directory();
+    if (files.isPresent()) {
+      ClusterDirectory.listNodes(
+          files.get(), made.staying().stream().map(Member::address).toList());
+    }
+    follow(directory, made);
+  }
+}

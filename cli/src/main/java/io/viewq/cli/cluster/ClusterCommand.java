@@ -1,0 +1,20 @@
+package io.viewq.cli.cluster;
+
+import picocli.CommandLine.Command;
+
+/** {@code viewq cluster}. */
+@Command(
+    name = "cluster",
+    description = "Adds, drains, removes and replaces nodes, with no downtime.",
+    subcommands = {
+      MapCommands.ShowCommand.class,
+      ArrivalCommands.AddCommand.class,
+      ArrivalCommands.ReplaceCommand.class,
+      MoveCommands.DrainCommand.class,
+      MoveCommands.UndrainCommand.class,
+      MoveCommands.RemoveCommand.class,
+      MoveCommands.RebalanceCommand.class,
+      MapCommands.WaitCommand.class,
+      MapCommands.RecoverCommand.class,
+    })
+public final class ClusterCommand {}

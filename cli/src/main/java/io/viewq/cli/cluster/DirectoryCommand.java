@@ -1,0 +1,100 @@
+package io.viewq.cli.cluster;
+
+import io.viewq.cli.ClusterOptions;
+import io.viewq.cli.CommandException;
+import io.viewq.cli.ExitCode;
+import io.viewq.client.ViewqClient;
+import io.viewq.fleet.FleetException;
+import io.viewq.fleet.cluster.DirectoryClient;
+import io.viewq.protocol.wire.ClusterMap;
+import io.viewq.server.config.Address;
+import io.viewq.server.topology.MapPage;
+import io.viewq.server.topology.Proposal;
+import io.viewq.server.topology.Topology;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+/** A command that deals with a cluster's directory. */
+@SuppressWarnings("NullAway.Init") // Picocli sets the fields.
+abstract class DirectoryCommand implements Callable<Integer> {
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+  private static final Duration POLL = Duration.ofMillis(500);
+
+  /** Progress is shown at most this often, and at least ten times less often. */
+  private static final Duration LINE_INTERVAL = Duration.ofSeconds(2);
+
+  @Spec private CommandSpec spec;
+  @Mixin ClusterOptions cluster;
+
+  abstract void run(DirectoryClient directory) throws IOException, InterruptedException;
+
+  @Override
+  public final Integer call() throws IOException, InterruptedException {
+    try (DirectoryClient directory =
+        new DirectoryClient(addresses(), cluster.credentials(), PATIENCE)) {
+      run(directory);
+      return ExitCode.OK.number();
+    } catch (DirectoryClient.Refusal e) {
+      throw new CommandException(
+          e.isDenial() ? ExitCode.DENIED : ExitCode.REFUSED, String.valueOf(e.getMessage()));
+    } catch (FleetException e) {
+      throw new CommandException(
+          ExitCode.UNAVAILABLE, e.getMessage() + "; see 'viewq cluster show'");
+    }
+  }
+
+  PrintWriter out() {
+    return spec.commandLine().getOut();
+  }
+
+  static MapPage commit(DirectoryClient directory, Proposal proposal)
+      throws IOException, InterruptedException {
+    try {
+      return directory.propose(proposal);
+    } catch (FleetException e) {
+      throw new CommandException(
+          ExitCode.OUTCOME_UNKNOWN,
+          e.getMessage()
+              + ", and may yet make the change. See 'viewq cluster show'; it is safe to run this again");
+    }
+  }
+
+  /** Shows the moves' progress, from that version of the map on, until all are over. */
+  void awaitSettled(DirectoryClient directory, long version)
+      throws IOException, InterruptedException {
+    Topology map = directory.map(version).map();
+    String shown = "";
+    Instant shownAt = Instant.MIN;
+    while (!map.isSettled()) {
+      String line = MapText.progress(map);
+      Duration due = line.equals(shown) ? LINE_INTERVAL.multipliedBy(10) : LINE_INTERVAL;
+      if (Instant.now().isAfter(shownAt.plus(due))) {
+        out().println(line);
+        shown = line;
+        shownAt = Instant.now();
+      }
+      Thread.sleep(POLL);
+      map = directory.map(map.version()).map();
+    }
+    out().println(MapText.progress(map));
+  }
+
+  /** Returns the node that answers first, and then all others, since that one may be leaving. */
+  private List<Address> addresses() {
+    try (ViewqClient client = cluster.client()) {
+      ClusterMap map = ClusterOptions.reach(client);
+      return map.getNodesList().stream()
+          .sorted(Comparator.comparing(node -> node.getNumber() != map.getNode()))
+          .map(node -> new Address(node.getHost(), node.getPort()))
+          .toList();
+    }
+  }
+}

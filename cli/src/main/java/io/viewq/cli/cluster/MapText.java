@@ -1,0 +1,91 @@
+package io.viewq.cli.cluster;
+
+import static java.util.stream.Collectors.joining;
+
+import io.viewq.cli.text.Table;
+import io.viewq.group.Lineup;
+import io.viewq.group.NodeId;
+import io.viewq.server.topology.Member;
+import io.viewq.server.topology.Placement;
+import io.viewq.server.topology.Topology;
+import java.io.PrintWriter;
+import java.util.List;
+
+/** Prints the cluster's map for people. */
+final class MapText {
+  private static final int NAMES_LISTED = 5;
+
+  private MapText() {}
+
+  static String progress(Topology map) {
+    if (map.isSettled()) {
+      return "All replicas are in place.";
+    }
+    long underWay = map.groups().stream().filter(group -> !group.assignment().isSettled()).count();
+    List<NodeId> absent =
+        map.nodes().stream()
+            .filter(member -> member.state() == Member.State.JOINING)
+            .map(Member::node)
+            .toList();
+    return "%d replicas are left to move; %d groups are moving."
+            .formatted(map.movesLeft(), underWay)
+        + (absent.isEmpty() ? "" : " Waiting for %s to start.".formatted(list(absent)));
+  }
+
+  static void nodes(PrintWriter out, Topology map) {
+    List<Placement> groups = map.groups().subList(0, map.groups().size() - 1);
+    Table table =
+        new Table("NODE", "ADDRESS", "RACK", "STATE", "REPLICAS", "TARGET", "TO-SEQUENCE");
+    for (Member member : map.nodes()) {
+      NodeId node = member.node();
+      boolean isDrained = member.state() == Member.State.DRAINING && map.groupsOf(node).isEmpty();
+      table.row(
+          node,
+          member.address(),
+          member.rack(),
+          isDrained ? "drained" : member.state(),
+          groups.stream().filter(group -> group.replicas().contains(node)).count(),
+          groups.stream().filter(group -> group.target().contains(node)).count(),
+          groups.stream().filter(group -> group.target().getFirst().equals(node)).count());
+    }
+    table.print(out);
+  }
+
+  static void moves(PrintWriter out, Topology map) {
+    Table table = new Table("GROUP", "FROM", "TO", "STEP");
+    boolean isAnyMoving = false;
+    for (int number = 0; number < map.groups().size(); number++) {
+      Placement group = map.group(number);
+      if (!group.assignment().isSettled()) {
+        isAnyMoving = true;
+        table.row(
+            number == map.groups().size() - 1 ? "directory" : number,
+            list(group.departing()),
+            list(group.arriving()),
+            step(group));
+      }
+    }
+    if (isAnyMoving) {
+      out.println();
+      table.print(out);
+    }
+  }
+
+  private static String step(Placement group) {
+    Lineup lineup = group.assignment().lineup();
+    if (!lineup.wish().equals(group.assignment().wish())) {
+      return "waiting for the group";
+    }
+    if (group.arriving().isEmpty()) {
+      return "giving up the old seat";
+    }
+    return lineup.recruit() == null ? "copying" : "taking a seat";
+  }
+
+  private static String list(List<NodeId> nodes) {
+    return nodes.stream().limit(NAMES_LISTED).map(NodeId::toString).collect(joining(", "))
+        + (nodes.size() > NAMES_LISTED
+            ? " and %d more".formatted(nodes.size() - NAMES_LISTED)
+            : "");
+  }
+}

@@ -1,0 +1,65 @@
+package io.viewq.cli.cluster;
+
+import static io.viewq.cli.CommandException.usage;
+
+import io.viewq.cli.ExitCode;
+import io.viewq.server.config.NodeConfig;
+import io.viewq.server.config.NodeFile;
+import io.viewq.server.security.Certificates;
+import io.viewq.server.security.SecureDirectory;
+import io.viewq.server.topology.TopologyJson;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code viewq renew}. */
+@Command(
+    name = "renew",
+    description = "Gives nodes new certificates and keys, which they take up without a restart.")
+@SuppressWarnings("NullAway.Init") // Picocli sets the fields.
+public final class RenewCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+  @Mixin private CertificateOption certificates;
+
+  @Parameters(
+      index = "0",
+      paramLabel = "DIR",
+      description = "The directory from init, with its keys.")
+  private Path directory;
+
+  @Parameters(
+      index = "1..*",
+      arity = "1..*",
+      paramLabel = "NODE",
+      description = "A name such as n3.")
+  private List<String> nodes;
+
+  @Override
+  public Integer call() throws IOException {
+    Map<Path, Certificates.Issued> issued = new LinkedHashMap<>();
+    for (String name : nodes) {
+      Path home = directory.resolve(TopologyJson.node(name).toString());
+      NodeConfig node = NodeFile.read(home);
+      if (!node.cluster().isSecure()) {
+        throw usage("this cluster has no certificates");
+      }
+      issued.put(home, certificates.source(directory).issue(node));
+    }
+    PrintWriter out = spec.commandLine().getOut();
+    for (Map.Entry<Path, Certificates.Issued> each : issued.entrySet()) {
+      SecureDirectory.renew(each.getKey(), each.getValue());
+      out.printf("Wrote node.pem and node.key in %s.%n", each.getKey());
+    }
+    out.println("Copy them into each node's directory on its host. It uses them within seconds.");
+    return ExitCode.OK.number();
+  }
+}

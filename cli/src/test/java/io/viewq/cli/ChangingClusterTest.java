@@ -1,0 +1,224 @@
+package io.viewq.cli;
+
+import static io.viewq.cli.CommandTest.run;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.viewq.cli.CommandTest.Outcome;
+import io.viewq.client.AccessException;
+import io.viewq.client.Session;
+import io.viewq.client.ViewqClient;
+import io.viewq.client.Zone;
+import io.viewq.fleet.link.Credentials;
+import io.viewq.group.NodeId;
+import io.viewq.protocol.Zones;
+import io.viewq.server.Node;
+import io.viewq.server.config.Address;
+import io.viewq.server.config.ClusterDirectory;
+import io.viewq.server.config.NodeConfig;
+import io.viewq.server.config.NodeFile;
+import io.viewq.server.config.Sizing;
+import io.viewq.server.security.NodeSecurity;
+import io.viewq.server.topology.Change;
+import io.viewq.server.topology.Proposal;
+import io.viewq.server.topology.Topology;
+import io.viewq.server.topology.Verdict;
+import io.viewq.storage.identity.MappedWitness;
+import io.viewq.storage.identity.Owner;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Secure nodes in one process, which an operator changes from the command line. */
+@Timeout(120)
+class ChangingClusterTest {
+  private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+  private final Map<Integer, Node> nodes = new TreeMap<>();
+  private final String subnet =
+      "127.%d.%d.".formatted(1 + new SecureRandom().nextInt(250), new SecureRandom().nextInt(250));
+
+  @TempDir private Path scratch;
+
+  @AfterEach
+  void noNodeFailed() throws IOException {
+    nodes.values().forEach(Node::close);
+    for (NodeId node : ClusterDirectory.nodesIn(site())) {
+      MappedWitness.delete(new Owner(NodeFile.read(home(node.number())).cluster().name(), node));
+    }
+    assertThat(failures).isEmpty();
+  }
+
+  @Test
+  void aClientAndItsWaitingClaimOutliveEveryNodeThatItKnew() throws Exception {
+    found(3, "--groups=2", "--racks=a,b,c");
+    try (ViewqClient client =
+        Credentials.ofOperator(site()).javaClient(List.of(address(1))).build()) {
+      Zone zone = client.zone("bay");
+      Session session = zone.openSession("w").run();
+      enqueue(session, "old");
+      var waiting = zone.openSession("robot").run().claim(Duration.ofSeconds(60), "new").start();
+
+      assertThat(cluster("remove", "n1").err()).contains("2 nodes would be left");
+      assertThat(cluster("add", address(4), "--racks=a", "--dry-run").out())
+          .contains("Nothing was changed");
+      assertThat(home(4)).doesNotExist();
+      nodes.remove(3).close();
+      succeed(cluster("add", address(4), address(5), "--racks=a,b"));
+      succeed(cluster("replace", "n3", address(3)));
+      start(4, 5, 6);
+      succeed(cluster("remove", "n1", "n2"));
+      await(
+          () ->
+              nodes.get(1).backend().replicas().join().isEmpty()
+                  && !nodes.get(1).backend().isReady());
+      enqueue(session, "new");
+      assertThat(waiting.get()).hasSize(1);
+      nodes.remove(1).stop();
+      nodes.remove(2).stop();
+
+      assertThat(zone.queue("old").run().getReady()).isOne();
+      assertThat(cluster("show").out())
+          .contains("All replicas are in place", "sequencer")
+          .doesNotContain("n1");
+      assertThatThrownBy(() -> start(1)).hasMessageContaining("has been removed");
+    }
+  }
+
+  @Test
+  void nodesRestartAndServeWhileTheDirectoryIsDown() throws Exception {
+    found(1, "--groups=2");
+    succeed(cluster("add", address(2)));
+    start(2);
+    succeed(cluster("wait"));
+    Topology map = nodes.get(2).backend().administration().map().map();
+    int keeper = map.groups().getLast().replicas().getFirst().number();
+    int other = 3 - keeper;
+    String zone =
+        IntStream.range(0, 100)
+            .mapToObj(n -> "zone" + n)
+            .filter(name -> map.replicasOf(Zones.groupOf(name, 2)).contains(new NodeId(other)))
+            .findFirst()
+            .orElseThrow();
+    await(() -> Files.exists(home(other).resolve("data/map")));
+
+    nodes.remove(keeper).close();
+    nodes.remove(other).stop();
+    start(other);
+
+    succeed(run("enqueue", zone, "q", "1", "--cluster=" + site()));
+    assertThat(
+            nodes
+                .get(other)
+                .backend()
+                .administration()
+                .propose(Proposal.of(new Change.Rebalance()))
+                .join())
+        .isEqualTo(new Verdict.Unavailable());
+  }
+
+  @Test
+  void aRevokedTokenAndAnOldCertificateGoWithoutARestart() throws Exception {
+    found(1, "--groups=1");
+    Outcome issued = run("token", site().toString(), "--role=device", "--name=w");
+    Credentials robot = Credentials.of(site().resolve("ca.pem"), issued.out());
+    try (ViewqClient client = robot.javaClient(List.of(address(1))).build()) {
+      Session session = client.zone("bay").openSession("w").run();
+      Object before = certificate(robot);
+
+      succeed(run("renew", site().toString(), "n1"));
+      while (certificate(robot).equals(before)) {
+        Thread.sleep(100);
+      }
+      assertThat(session.claim("q").run()).isEmpty();
+      Path token = Files.writeString(scratch.resolve("token"), issued.out());
+      assertThat(cluster("rebalance", "--token-file=" + token).exitCode())
+          .isEqualTo(ExitCode.DENIED.number());
+
+      succeed(run("revoke", issued.err().split(" ", -1)[2], "--cluster=" + site()));
+      assertThatThrownBy(session.claim("q")::run)
+          .isInstanceOf(AccessException.class)
+          .hasMessageContaining("revoked");
+    }
+  }
+
+  private Object certificate(Credentials credentials) throws Exception {
+    try (HttpClient http = credentials.httpClient()) {
+      HttpRequest request = credentials.request(Address.parse(address(1)), "/live").build();
+      return http.send(request, HttpResponse.BodyHandlers.discarding())
+          .sslSession()
+          .orElseThrow()
+          .getPeerCertificates()[0];
+    }
+  }
+
+  private static void enqueue(Session session, String queue) {
+    session.enqueue(queue, "1").run();
+  }
+
+  private void found(int count, String... options) throws Exception {
+    String addresses =
+        IntStream.rangeClosed(1, count).mapToObj(this::address).collect(joining(","));
+    Stream<String> init = Stream.of("init", site().toString(), "--secure", "--nodes=" + addresses);
+    succeed(run(Stream.concat(init, Stream.of(options)).toArray(String[]::new)));
+    start(IntStream.rangeClosed(1, count).toArray());
+    await(() -> nodes.values().stream().allMatch(node -> node.backend().isReady()));
+  }
+
+  private void start(int... numbers) throws IOException {
+    for (int number : numbers) {
+      Path home = home(number);
+      NodeConfig config = NodeFile.read(home);
+      Sizing small = new Sizing(1, 1, 1, 4 << 20);
+      nodes.put(
+          number,
+          Node.start(
+              config, NodeSecurity.read(home, config), home.resolve("data"), small, failures::add));
+    }
+  }
+
+  private Outcome cluster(String... words) {
+    return run(
+        Stream.of(List.of("cluster"), List.of(words), List.of("--cluster=" + site()))
+            .flatMap(List::stream)
+            .toArray(String[]::new));
+  }
+
+  private static void succeed(Outcome outcome) {
+    assertThat(outcome.exitCode()).as("%s", outcome).isZero();
+  }
+
+  private static void await(BooleanSupplier condition) throws InterruptedException {
+    while (!condition.getAsBoolean()) {
+      Thread.sleep(10);
+    }
+  }
+
+  private String address(int host) {
+    return subnet + host + ":17400";
+  }
+
+  private Path site() {
+    return scratch.resolve("site");
+  }
+
+  private Path home(int number) {
+    return site().resolve("n" + number);
+  }
+}

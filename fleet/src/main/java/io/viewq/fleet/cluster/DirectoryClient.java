@@ -1,0 +1,148 @@
+package io.viewq.fleet.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.viewq.fleet.FleetException;
+import io.viewq.fleet.link.Credentials;
+import io.viewq.server.config.Address;
+import io.viewq.server.topology.MapPage;
+import io.viewq.server.topology.Proposal;
+import io.viewq.server.topology.TopologyJson;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import tools.jackson.databind.JsonNode;
+
+/** Reads and changes a cluster's map, through whichever of some nodes answers. */
+public final class DirectoryClient implements AutoCloseable {
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration PAUSE = Duration.ofMillis(200);
+
+  /** The cluster's final word against a request. */
+  public static final class Refusal extends IOException {
+    private static final long serialVersionUID = 1;
+
+    private final int status;
+
+    Refusal(int status, String message) {
+      super(message);
+      this.status = status;
+    }
+
+    /** Whether it was the token that was refused. */
+    public boolean isDenial() {
+      return status == 401 || status == 403;
+    }
+  }
+
+  private final List<Address> nodes;
+  private final Credentials credentials;
+  private final Duration patience;
+  private final HttpClient http;
+  private int current;
+
+  /**
+   * Each call goes on trying for as long as the patience lasts, and then throws {@link
+   * FleetException}.
+   */
+  public DirectoryClient(List<Address> nodes, Credentials credentials, Duration patience) {
+    this.nodes = List.copyOf(nodes);
+    this.credentials = credentials;
+    this.patience = patience;
+    this.http = credentials.httpClient();
+  }
+
+  /**
+   * Returns a node's copy of the map, which is that version or a newer one. Nodes take turns, since
+   * one that is cut off or removed would give the same for ever.
+   */
+  public MapPage map(long leastVersion) throws IOException, InterruptedException {
+    MapPage page =
+        persist(node -> credentials.request(node, "/v1/cluster/map"), Math.max(1, leastVersion));
+    current = (current + 1) % nodes.size();
+    return page;
+  }
+
+  /** Returns the map with the change in it. */
+  public MapPage propose(Proposal proposal) throws IOException, InterruptedException {
+    byte[] body = TopologyJson.MAPPER.writeValueAsBytes(proposal);
+    return persist(node -> post(node, "/v1/cluster/changes", body), 0);
+  }
+
+  /** Vouches for the directory's disks at a node, and returns whether it was waiting there. */
+  public boolean recoverAt(Address node) throws Refusal, InterruptedException {
+    return send(post(node, "/v1/node/directory/recover", "{}".getBytes(UTF_8)))
+        .map(page -> page.required("recovering").asBoolean())
+        .orElse(false);
+  }
+
+  /** Returns a node's role in the directory group, or what it waits for. */
+  public String roleAt(Address node) throws Refusal, InterruptedException {
+    return send(credentials.request(node, "/v1/node/directory"))
+        .map(
+            page ->
+                page.has("waiting_for")
+                    ? "waiting for " + page.required("waiting_for").asString()
+                    : page.required("role").asString())
+        .orElse("no answer");
+  }
+
+  @Override
+  public void close() {
+    http.shutdownNow();
+  }
+
+  private HttpRequest.Builder post(Address node, String path, byte[] body) {
+    return credentials
+        .request(node, path)
+        .header("Content-Type", "application/json")
+        .POST(HttpRequest.BodyPublishers.ofByteArray(body));
+  }
+
+  private MapPage persist(Function<Address, HttpRequest.Builder> request, long leastVersion)
+      throws IOException, InterruptedException {
+    Instant deadline = Instant.now().plus(patience);
+    while (true) {
+      Optional<MapPage> page =
+          send(request.apply(nodes.get(current)))
+              .map(json -> TopologyJson.MAPPER.treeToValue(json, MapPage.class))
+              .filter(found -> found.map().version() >= leastVersion);
+      if (page.isPresent()) {
+        return page.get();
+      }
+      if (Instant.now().isAfter(deadline)) {
+        throw new FleetException(
+            "the directory gave no answer in %d s".formatted(patience.toSeconds()));
+      }
+      current = (current + 1) % nodes.size();
+      Thread.sleep(PAUSE);
+    }
+  }
+
+  /** Returns nothing if another node, or another moment, might do better. */
+  private Optional<JsonNode> send(HttpRequest.Builder request)
+      throws Refusal, InterruptedException {
+    HttpResponse<byte[]> response;
+    try {
+      response =
+          http.send(request.timeout(TIMEOUT).build(), HttpResponse.BodyHandlers.ofByteArray());
+    } catch (IOException _) {
+      return Optional.empty();
+    }
+    int status = response.statusCode();
+    if (status >= 500 || status == 404) {
+      return Optional.empty();
+    }
+    JsonNode page = TopologyJson.MAPPER.readTree(response.body());
+    if (status != 200) {
+      throw new Refusal(status, page.at("/error/message").asString());
+    }
+    return Optional.of(page);
+  }
+}

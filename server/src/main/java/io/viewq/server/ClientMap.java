@@ -1,0 +1,69 @@
+package io.viewq.server;
+
+import io.viewq.group.NodeId;
+import io.viewq.protocol.wire.ClusterMap;
+import io.viewq.protocol.wire.GroupPlacement;
+import io.viewq.protocol.wire.NodeAddress;
+import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.config.NodeConfig;
+import io.viewq.server.topology.Member;
+import io.viewq.server.topology.Topology;
+import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
+
+/** The cluster's map as clients get it. It is rebuilt only where something has changed. */
+final class ClientMap {
+  private final NodeConfig config;
+  private final Supplier<Topology> topology;
+  private final IntUnaryOperator sequencerOf;
+  private volatile ClusterMap last;
+
+  ClientMap(NodeConfig config, Supplier<Topology> topology, IntUnaryOperator sequencerOf) {
+    this.config = config;
+    this.topology = topology;
+    this.sequencerOf = sequencerOf;
+    this.last = build(topology.get());
+  }
+
+  /** For any thread. */
+  ClusterMap get() {
+    ClusterMap before = last;
+    Topology newest = topology.get();
+    ClusterMap known = before.getVersion() == newest.version() ? before : build(newest);
+    ClusterMap.Builder changed = null;
+    for (int group = 0; group < known.getGroupsCount(); group++) {
+      int sequencer = sequencerOf.applyAsInt(group);
+      if (known.getGroups(group).getSequencer() != sequencer) {
+        changed = changed == null ? known.toBuilder() : changed;
+        changed.setGroups(group, known.getGroups(group).toBuilder().setSequencer(sequencer));
+      }
+    }
+    ClusterMap current = changed == null ? known : changed.build();
+    last = current;
+    return current;
+  }
+
+  private ClusterMap build(Topology source) {
+    ClusterConfig cluster = config.cluster();
+    ClusterMap.Builder map =
+        ClusterMap.newBuilder()
+            .setClusterId(cluster.name())
+            .setNode(config.self().number())
+            .setRetryWindowMs(cluster.retryWindow().toMillis())
+            .setKeepFinishedMs(cluster.keepFinished().toMillis())
+            .setVersion(source.version());
+    for (Member member : source.nodes()) {
+      map.addNodes(
+          NodeAddress.newBuilder()
+              .setNumber(member.node().number())
+              .setHost(member.address().host())
+              .setPort(member.address().port()));
+    }
+    for (int group = 0; group < cluster.groups(); group++) {
+      map.addGroups(
+          GroupPlacement.newBuilder()
+              .addAllReplicas(source.replicasOf(group).stream().map(NodeId::number).toList()));
+    }
+    return map.build();
+  }
+}

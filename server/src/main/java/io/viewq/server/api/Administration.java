@@ -1,0 +1,22 @@
+package io.viewq.server.api;
+
+import io.viewq.server.topology.MapPage;
+import io.viewq.server.topology.Proposal;
+import io.viewq.server.topology.Verdict;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** The cluster's map and its directory, as the client ports see them. No call blocks. */
+public interface Administration {
+  /** Returns the newest map that this node knows, with the cluster's settings. */
+  MapPage map();
+
+  /** Returns the verdict, within a few seconds. */
+  CompletableFuture<Verdict> propose(Proposal proposal);
+
+  /** Returns this node's replica of the directory, if it has one. */
+  CompletableFuture<Optional<Backend.ReplicaState>> replica();
+
+  /** Vouches for the directory's disks if it is waiting here, and returns whether it was. */
+  CompletableFuture<Boolean> recover();
+}

@@ -1,0 +1,108 @@
+package io.viewq.server.api.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.viewq.dispatch.validation.InvalidRequestException;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.server.api.Backend;
+import io.viewq.server.config.ConfigException;
+import io.viewq.server.topology.Change;
+import io.viewq.server.topology.MapPage;
+import io.viewq.server.topology.Proposal;
+import io.viewq.server.topology.Topology;
+import io.viewq.server.topology.TopologyJson;
+import io.viewq.server.topology.Verdict;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.exc.UnrecognizedPropertyException;
+
+/** The paths with which operators read and change the cluster's map. */
+final class DirectoryPages {
+  private static final String CHANGES =
+      "Send {change: {action, ...}, dry_run?, force?}, where `action` is add, drain, undrain, remove, replace, rebalance or revoke.";
+
+  private final Backend backend;
+
+  DirectoryPages(Backend backend) {
+    this.backend = backend;
+  }
+
+  CompletableFuture<Response> map() {
+    return NodePages.inTime(
+        CompletableFuture.completedFuture(backend.administration().map()), DirectoryPages::page);
+  }
+
+  Route change(Received received, Target target) throws InvalidRequestException {
+    target.allowOnly(List.of());
+    return new Route.Pending(
+        NodePages.inTime(
+            backend.administration().propose(read(received.body())), this::responseTo));
+  }
+
+  CompletableFuture<Response> replica() {
+    return NodePages.inTime(
+        backend.administration().replica(),
+        found ->
+            found
+                .map(replica -> Response.ok(json -> NodePages.replicaWithViews(json, replica)))
+                .orElseGet(
+                    () ->
+                        Errors.notFound(
+                            "This node has no replica of the directory. GET /v1/cluster/map says which nodes have.")));
+  }
+
+  CompletableFuture<Response> recover() {
+    return NodePages.inTime(
+        backend.administration().recover(),
+        isDone -> Response.ok(json -> json.put("recovering", isDone)));
+  }
+
+  private Response responseTo(Verdict verdict) {
+    return switch (verdict) {
+      case Verdict.Accepted(Topology map) ->
+          page(new MapPage(backend.administration().map().settings(), map));
+      case Verdict.Refused(String reason) -> Errors.changeRefused(reason);
+      case Verdict.Unavailable() ->
+          Errors.of(
+              ErrorCode.OUTCOME_UNKNOWN,
+              "The directory did not answer, and may yet make the change. It is safe to ask again.");
+    };
+  }
+
+  private static Response page(MapPage page) {
+    return Response.json(
+        HttpResponseStatus.OK,
+        (TopologyJson.MAPPER.writeValueAsString(page) + "\n").getBytes(UTF_8));
+  }
+
+  private static Proposal read(byte[] body) throws InvalidRequestException {
+    try {
+      Proposal proposal = TopologyJson.MAPPER.readValue(body, Proposal.class);
+      if (proposal == null || proposal.change() instanceof Change.Report) {
+        throw InvalidRequestException.invalid(CHANGES);
+      }
+      return proposal;
+    } catch (ConfigException | JacksonException e) {
+      throw InvalidRequestException.invalid(describe(e) + " " + CHANGES);
+    }
+  }
+
+  private static String describe(Throwable problem) {
+    return switch (problem) {
+      case JacksonException e when e.getCause() instanceof ConfigException cause -> describe(cause);
+      case UnrecognizedPropertyException e ->
+          "`%s` is not a field.".formatted(Errors.excerpt(e.getPropertyName()));
+      case JacksonException e ->
+          e.getPath().reversed().stream()
+              .map(JacksonException.Reference::getPropertyName)
+              .filter(Objects::nonNull)
+              .findFirst()
+              .map(field -> "`%s` is missing or wrong.".formatted(Errors.excerpt(field)))
+              .orElse("The body is not a change.");
+      default -> Errors.excerpt(problem.getMessage()) + ".";
+    };
+  }
+}

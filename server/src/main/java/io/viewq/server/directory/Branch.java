@@ -1,0 +1,120 @@
+package io.viewq.server.directory;
+
+import io.viewq.group.NodeId;
+import io.viewq.server.peer.BadFrameException;
+import io.viewq.server.peer.Connection;
+import io.viewq.server.peer.Link;
+import io.viewq.server.topology.Proposal;
+import io.viewq.server.topology.Verdict;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One link of the {@link Tree}, at either end. Whichever end has the newer map gives it to the
+ * other, and proposals pass along it to the directory.
+ */
+final class Branch implements Link.Listener {
+  /** The node at this end. */
+  interface End {
+    /** Returns the newest map here. */
+    Register.Content newest();
+
+    /** Notes that the other end has spoken. */
+    void heard();
+
+    /** Takes a map, which may be no newer than the newest. */
+    void learn(Register.Content map) throws IOException;
+
+    /** Returns the verdict, which is completed on this thread. */
+    CompletableFuture<Verdict> pass(Proposal proposal, int hops);
+
+    void closed(Branch branch);
+  }
+
+  private static final long UNKNOWN = Long.MAX_VALUE;
+
+  private final End end;
+  private final Link link;
+  // Bounded by the directory, which gives up on each after a few seconds.
+  private final Map<Long, CompletableFuture<Verdict>> asked = new HashMap<>();
+  private long theirVersion = UNKNOWN;
+  private long lastId;
+
+  Branch(Connection connection, End end) {
+    this.end = end;
+    this.link = connection.open(this);
+    new DirectoryFrame.Has(end.newest().version()).sendOn(link);
+  }
+
+  NodeId peer() {
+    return link.peer();
+  }
+
+  /** Sends the newest map if the other end lacks it. A slow link skips versions. */
+  void update() {
+    Register.Content newest = end.newest();
+    if (theirVersion < newest.version() && link.hasRoom()) {
+      theirVersion = newest.version();
+      new DirectoryFrame.Gives(newest.version(), newest.map()).sendOn(link);
+    }
+  }
+
+  void ask(Proposal proposal, int hops, CompletableFuture<Verdict> verdict) {
+    long id = ++lastId;
+    asked.put(id, verdict);
+    var _ = verdict.whenComplete((_, _) -> asked.remove(id));
+    new DirectoryFrame.Asks(id, hops, proposal).sendOn(link);
+  }
+
+  void close() {
+    link.close();
+  }
+
+  @Override
+  public void received(Link from, ByteBuffer frame) {
+    switch (DirectoryFrame.decode(frame)) {
+      case DirectoryFrame.Has(long version) -> {
+        theirVersion = version;
+        update();
+        if (version > 0 && version <= end.newest().version()) {
+          end.heard();
+        }
+      }
+      case DirectoryFrame.Gives(long version, byte[] map) ->
+          take(new Register.Content(version, map));
+      case DirectoryFrame.Asks(long id, int hops, Proposal proposal) -> {
+        var _ =
+            end.pass(proposal, hops + 1)
+                .thenAccept(verdict -> new DirectoryFrame.Answers(id, verdict).sendOn(link));
+      }
+      case DirectoryFrame.Answers(long id, Verdict verdict) ->
+          Optional.ofNullable(asked.get(id)).ifPresent(waiting -> waiting.complete(verdict));
+    }
+  }
+
+  @Override
+  public void hasRoomAgain(Link from) {
+    update();
+  }
+
+  @Override
+  public void closed(Link ended) {
+    end.closed(this);
+    List.copyOf(asked.values()).forEach(verdict -> verdict.complete(new Verdict.Unavailable()));
+  }
+
+  private void take(Register.Content map) {
+    theirVersion = Math.max(theirVersion, map.version());
+    try {
+      end.learn(map);
+    } catch (IOException e) {
+      throw new BadFrameException("it sent a malformed map: " + e.getMessage(), e);
+    }
+    end.heard();
+  }
+}

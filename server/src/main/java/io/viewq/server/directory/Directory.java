@@ -1,0 +1,267 @@
+package io.viewq.server.directory;
+
+import io.viewq.group.Clock;
+import io.viewq.group.NodeId;
+import io.viewq.group.Status;
+import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.loop.IoLoop;
+import io.viewq.server.peer.Connection;
+import io.viewq.server.peer.Identity;
+import io.viewq.server.peer.PeerPort;
+import io.viewq.server.topology.Change;
+import io.viewq.server.topology.Editor;
+import io.viewq.server.topology.Member;
+import io.viewq.server.topology.Proposal;
+import io.viewq.server.topology.Topology;
+import io.viewq.server.topology.Verdict;
+import io.viewq.storage.NodeStorage;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's dealings with the directory group, on a thread of their own: it keeps the map
+ * current, passes it on, and gets proposals to a replica. No request for a zone waits for any of
+ * that. Any thread may use the public methods.
+ */
+public final class Directory implements AutoCloseable {
+  private static final int TICK_MILLIS = 50;
+  private static final int REPORT_MILLIS = 500;
+  private static final int PATIENCE_MILLIS = 3_000;
+
+  /** Proposals under way at this node. More are answered as unavailable. */
+  private static final int MAX_PROPOSALS = 512;
+
+  /** Twice the height of the largest tree. It ends a proposal that is going round in a circle. */
+  private static final int MAX_HOPS = 10;
+
+  private final NodeId self;
+  private final ClusterConfig cluster;
+  private final MapCache cache;
+  private final NodeStorage storage;
+  private final Clock clock;
+  private final IoLoop loop;
+  private final Uplink uplink;
+  private final Branch.End end = new ThisEnd();
+  private final Set<Branch> branches = new LinkedHashSet<>();
+  private final Set<Change> reporting = new HashSet<>();
+  private final List<Consumer<Topology>> watchers = new ArrayList<>();
+  private @Nullable Office office;
+  private Tree tree;
+  private int proposals;
+  private volatile boolean isInTouch;
+
+  public Directory(
+      Identity identity,
+      MapCache cache,
+      NodeStorage storage,
+      Clock clock,
+      Consumer<Throwable> failed) {
+    this.self = identity.self();
+    this.cluster = identity.config().cluster();
+    this.cache = cache;
+    this.storage = storage;
+    this.clock = clock;
+    this.loop = new IoLoop("directory", failed);
+    this.uplink = new Uplink(identity, loop, clock, this::open);
+    this.tree = Tree.of(cache.get(), cluster.directory());
+  }
+
+  /** Tells the watcher of the map now, and of each newer one at once. Call it before the start. */
+  public void watch(Consumer<Topology> watcher) {
+    watchers.add(watcher);
+    watcher.accept(map());
+  }
+
+  /** Repeats a chore that may block for a moment. */
+  public void every(long periodMillis, Runnable chore) {
+    loop.every(periodMillis, chore);
+  }
+
+  /** {@code saved} is told of a newer map once the node cannot start again with an older one. */
+  public void start(Consumer<Topology> saved) {
+    loop.every(TICK_MILLIS, () -> tick(saved));
+    loop.every(REPORT_MILLIS, this::reportStart);
+    loop.start();
+  }
+
+  public PeerPort.Acceptor acceptor() {
+    return new PeerPort.Acceptor(loop, this::open);
+  }
+
+  public Topology map() {
+    return cache.get();
+  }
+
+  /** Whether the map has been compared with another node's since this one started. */
+  public boolean isInTouch() {
+    return isInTouch;
+  }
+
+  /** Returns the verdict, within a few seconds. */
+  public CompletableFuture<Verdict> propose(Proposal proposal) {
+    CompletableFuture<Verdict> verdict = new CompletableFuture<>();
+    loop.execute(
+        () -> {
+          var _ = end.pass(proposal, 0).thenAccept(verdict::complete);
+        });
+    return verdict;
+  }
+
+  /** Tries once to get a report into the map, unless that is under way. */
+  public void report(Change.Report report) {
+    loop.execute(
+        () -> {
+          if (reporting.add(report)) {
+            var _ = end.pass(Proposal.of(report), 0).thenRun(() -> reporting.remove(report));
+          }
+        });
+  }
+
+  /** Returns the application for a replica of the directory group that starts on this node. */
+  public Register seat(Register.Seat seat) {
+    StoredRegister stored = new StoredRegister(storage, cluster.directory(), loop);
+    Register.Content content = stored.content();
+    Office opened = new Office(seat);
+    loop.execute(() -> office = opened);
+    opened.changed(content);
+    return new Register(seat, stored, opened, stored.checkpoint(), content);
+  }
+
+  /** Says that that replica has left, and runs the task once its store is no longer in use. */
+  public void unseat(Runnable then) {
+    loop.execute(
+        () -> {
+          office = null;
+          then.run();
+        });
+  }
+
+  @Override
+  public void close() {
+    loop.close();
+  }
+
+  private Branch open(Connection connection) {
+    Branch branch = new Branch(connection, end);
+    branches.add(branch);
+    return branch;
+  }
+
+  private void tick(Consumer<Topology> saved) {
+    uplink.tick(tree);
+    if (office != null) {
+      office.step();
+    }
+    try {
+      if (cache.save()) {
+        saved.accept(map());
+        // Not sooner, so that a node that is removed has been told.
+        List.copyOf(branches).stream()
+            .filter(branch -> map().find(branch.peer()).isEmpty())
+            .forEach(Branch::close);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot save the cluster's map", e);
+    }
+  }
+
+  private void reportStart() {
+    if (map().find(self).filter(member -> member.state() == Member.State.JOINING).isPresent()) {
+      report(new Change.Started(self));
+    }
+  }
+
+  private final class ThisEnd implements Branch.End {
+    @Override
+    public Register.Content newest() {
+      return cache.packed();
+    }
+
+    @Override
+    public void heard() {
+      isInTouch = true;
+    }
+
+    @Override
+    public void learn(Register.Content content) throws IOException {
+      Topology before = map();
+      if (cache.offer(content)) {
+        MapLog.changed(self, before, map());
+        tree = Tree.of(map(), cluster.directory());
+        branches.forEach(Branch::update);
+        watchers.forEach(watcher -> watcher.accept(map()));
+      }
+    }
+
+    @Override
+    public CompletableFuture<Verdict> pass(Proposal proposal, int hops) {
+      if (proposals >= MAX_PROPOSALS || hops > MAX_HOPS) {
+        return CompletableFuture.completedFuture(new Verdict.Unavailable());
+      }
+      CompletableFuture<Verdict> verdict = new CompletableFuture<>();
+      proposals++;
+      loop.after(PATIENCE_MILLIS, () -> verdict.complete(new Verdict.Unavailable()));
+      if (office != null && office.isServing) {
+        office.steward.take(proposal, verdict);
+      } else {
+        uplink.ask(proposal, hops, verdict);
+      }
+      return verdict.whenComplete((_, _) -> proposals--);
+    }
+
+    @Override
+    public void closed(Branch branch) {
+      branches.remove(branch);
+      uplink.closed(branch);
+    }
+  }
+
+  /**
+   * What goes with a replica of the directory here. It hears the register on the replica's thread.
+   */
+  private final class Office implements Register.Listener {
+    private final Steward steward;
+    private volatile boolean isServing;
+
+    Office(Register.Seat seat) {
+      steward =
+          new Steward(
+              new Editor(cluster), clock, call -> seat.execute(() -> call.accept(seat.group())));
+    }
+
+    void step() {
+      steward.step(map());
+    }
+
+    @Override
+    public void changed(Register.Content content) {
+      loop.execute(
+          () -> {
+            try {
+              end.learn(content);
+            } catch (IOException e) {
+              throw new UncheckedIOException("cannot read the map that the directory holds", e);
+            }
+            step();
+          });
+    }
+
+    @Override
+    public void barrierPassed(long barrier) {
+      loop.execute(() -> steward.barrierPassed(barrier));
+    }
+
+    @Override
+    public void statusChanged(Status status) {
+      isServing = status.serving();
+    }
+  }
+}

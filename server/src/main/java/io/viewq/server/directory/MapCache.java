@@ -1,0 +1,88 @@
+package io.viewq.server.directory;
+
+import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.topology.Topology;
+import io.viewq.server.topology.TopologyJson;
+import io.viewq.storage.MapFile;
+import io.viewq.storage.disk.DiskFullException;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The newest map that this node has heard of, and its copy in the data directory, from which the
+ * node starts whether or not the directory group is up. Any thread may {@link #get} it.
+ */
+public final class MapCache implements Supplier<Topology> {
+  private static final Logger LOG = LoggerFactory.getLogger(MapCache.class);
+
+  private final MapFile file;
+  private volatile Topology map;
+  private Register.Content packed;
+  private long savedVersion;
+  private boolean hasComplained;
+
+  /** Reads the copy. Without one, the node begins with what its configuration says. */
+  public MapCache(ClusterConfig cluster, MapFile file) throws IOException {
+    this.file = file;
+    this.map = read(file).orElseGet(() -> Topology.of(cluster));
+    this.packed = new Register.Content(map.version(), TopologyJson.pack(map));
+    this.savedVersion = map.version();
+  }
+
+  @Override
+  public Topology get() {
+    return map;
+  }
+
+  Register.Content packed() {
+    return packed;
+  }
+
+  /** Takes a map if it is newer, and returns whether it was. */
+  boolean offer(Register.Content content) throws IOException {
+    if (content.version() <= map.version()) {
+      return false;
+    }
+    map = TopologyJson.unpack(content.map(), Topology.class);
+    packed = content;
+    return true;
+  }
+
+  /**
+   * Makes the map durable, blocking, and returns whether that is news. A full disk only delays it.
+   */
+  boolean save() throws IOException {
+    if (savedVersion == map.version()) {
+      return false;
+    }
+    try {
+      file.write(packed.map());
+      savedVersion = map.version();
+      hasComplained = false;
+      return true;
+    } catch (DiskFullException _) {
+      if (!hasComplained) {
+        LOG.warn("no replica can move here or away: the disk has no room for the cluster's map");
+      }
+      hasComplained = true;
+      return false;
+    }
+  }
+
+  private static Optional<Topology> read(MapFile file) throws IOException {
+    Optional<byte[]> packed = file.read();
+    try {
+      return packed.isEmpty()
+          ? Optional.empty()
+          : Optional.of(TopologyJson.unpack(packed.get(), Topology.class));
+    } catch (IOException e) {
+      LOG.warn(
+          "will ask other nodes for the cluster's map, since the copy here is unreadable: {}",
+          e.getMessage());
+      return Optional.empty();
+    }
+  }
+}

@@ -1,0 +1,176 @@
+package io.viewq.server.directory;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.viewq.group.Application;
+import io.viewq.group.Checkpoint;
+import io.viewq.group.Decoder;
+import io.viewq.group.Delivery;
+import io.viewq.group.Encoder;
+import io.viewq.group.Group;
+import io.viewq.group.Restore;
+import io.viewq.group.Snapshot;
+import io.viewq.group.Status;
+import io.viewq.group.View;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+
+/**
+ * The directory group's application: a register that takes a map only if its version is higher than
+ * the last. Of two that were made from one version, every replica so keeps the same.
+ *
+ * <p>How a map comes about is no part of the replicated state, so nodes that would plan
+ * differently, as during an upgrade, cannot diverge. And a directory that has lost its state
+ * catches up with its first change, since that is made from the newest map that the nodes have
+ * cached.
+ */
+public final class Register implements Application {
+  /** A map's version, and the map, packed. At first there is none, and the version is 0. */
+  record Content(long version, byte[] map) {
+    static final Content NONE = new Content(0, new byte[0]);
+
+    byte[] encode() {
+      return new Encoder(map.length + Long.BYTES).number(version).bytes(map).toArray();
+    }
+
+    static Content decode(ByteBuffer bytes) {
+      Decoder in = new Decoder(bytes);
+      return in.end(new Content(in.natural(), in.bytes()));
+    }
+  }
+
+  /** Hears what becomes of the register, in order. */
+  interface Listener {
+    void changed(Content content);
+
+    void barrierPassed(long barrier);
+
+    void statusChanged(Status status);
+  }
+
+  /** Makes a state durable, in the order of the calls. */
+  interface Vault {
+    CompletableFuture<Void> save(Checkpoint checkpoint, Content content);
+  }
+
+  /** The replica whose application this is. */
+  public interface Seat extends Executor {
+    /** Returns the replica, to a task that {@link #execute} runs or that the replica has called. */
+    Group group();
+  }
+
+  private final Seat seat;
+  private final Vault vault;
+  private final Listener listener;
+  private Checkpoint checkpoint;
+  private Content content;
+  private long savedIndex;
+
+  Register(Seat seat, Vault vault, Listener listener, Checkpoint saved, Content content) {
+    this.seat = seat;
+    this.vault = vault;
+    this.listener = listener;
+    this.checkpoint = saved;
+    this.content = content;
+    this.savedIndex = saved.index();
+  }
+
+  /** Saves the state if it has changed, so that the log can be trimmed. */
+  public void save() {
+    Checkpoint reached = checkpoint;
+    if (reached.index() != savedIndex) {
+      savedIndex = reached.index();
+      var _ = vault.save(reached, content).thenRunAsync(() -> seat.group().saved(reached), seat);
+    }
+  }
+
+  @Override
+  public void deliver(Delivery delivery) {
+    for (ByteBuffer message : delivery.messages()) {
+      Content offered = Content.decode(message);
+      if (offered.version() > content.version()) {
+        content = offered;
+        listener.changed(content);
+      }
+    }
+    reached(delivery.after());
+  }
+
+  @Override
+  public void viewChanged(View view, Checkpoint after) {
+    reached(after);
+  }
+
+  @Override
+  public void barrierPassed(long barrier) {
+    listener.barrierPassed(barrier);
+  }
+
+  @Override
+  public void statusChanged(Status status) {
+    listener.statusChanged(status);
+  }
+
+  @Override
+  public CompletableFuture<Snapshot> snapshot() {
+    return completedFuture(
+        new Frozen(checkpoint, new ConcurrentLinkedQueue<>(List.of(content.encode()))));
+  }
+
+  @Override
+  public CompletableFuture<Restore> restore(Checkpoint at) {
+    return completedFuture(new Incoming(at));
+  }
+
+  private void reached(Checkpoint after) {
+    checkpoint = after;
+    seat.group().applied(after);
+    seat.group().attest(after, content.version());
+  }
+
+  private record Frozen(Checkpoint checkpoint, Queue<byte[]> chunks) implements Snapshot {
+    @Override
+    public CompletableFuture<Optional<byte[]>> next() {
+      return completedFuture(Optional.ofNullable(chunks.poll()));
+    }
+
+    @Override
+    public void close() {}
+  }
+
+  private final class Incoming implements Restore {
+    private final Checkpoint at;
+    private volatile Content received = Content.NONE;
+
+    Incoming(Checkpoint at) {
+      this.at = at;
+    }
+
+    @Override
+    public CompletableFuture<Void> write(byte[] chunk) {
+      return completedFuture(ByteBuffer.wrap(chunk))
+          .thenAccept(bytes -> received = Content.decode(bytes));
+    }
+
+    @Override
+    public CompletableFuture<Void> commit() {
+      return completedFuture(received).thenComposeAsync(this::install, seat);
+    }
+
+    @Override
+    public void abandon() {}
+
+    private CompletableFuture<Void> install(Content restored) {
+      checkpoint = at;
+      content = restored;
+      savedIndex = at.index();
+      listener.changed(content);
+      return vault.save(at, content);
+    }
+  }
+}

@@ -1,0 +1,107 @@
+package io.viewq.server.directory;
+
+import io.viewq.group.Clock;
+import io.viewq.group.Group;
+import io.viewq.server.config.ConfigException;
+import io.viewq.server.topology.Editor;
+import io.viewq.server.topology.Proposal;
+import io.viewq.server.topology.Topology;
+import io.viewq.server.topology.TopologyJson;
+import io.viewq.server.topology.Verdict;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Turns proposals into versions of the map, at a replica of the directory. It offers the {@link
+ * Register} one version at a time, with all that is waiting, and answers a proposal once making it
+ * again would change nothing. So it need not know whose version was taken, or what a view change
+ * lost.
+ */
+final class Steward {
+  /** Each version goes to every node, so they are spaced out, and changes share one. */
+  private static final int SPACING_MILLIS = 100;
+
+  /** A version that has not come by now was given up with a snapshot, or waits for a majority. */
+  private static final int REOFFER_MILLIS = 2_000;
+
+  /** A proposal is judged only on a map as new as the directory's was when it arrived. */
+  private record Waiting(Proposal proposal, long barrier, CompletableFuture<Verdict> verdict) {}
+
+  private final Editor editor;
+  private final Clock clock;
+  private final Consumer<Consumer<Group>> group;
+  // Bounded by the directory, which gives up on each after a few seconds.
+  private final List<Waiting> waiting = new ArrayList<>();
+  private long lastBarrier;
+  private long passedBarrier;
+  private long offeredVersion;
+  private long offeredMillis = Long.MIN_VALUE / 2;
+
+  /** {@code group} passes a call to the replica. */
+  Steward(Editor editor, Clock clock, Consumer<Consumer<Group>> group) {
+    this.editor = editor;
+    this.clock = clock;
+    this.group = group;
+  }
+
+  /** Takes a proposal, until its verdict is complete, whoever completes it. */
+  void take(Proposal proposal, CompletableFuture<Verdict> verdict) {
+    long barrier = ++lastBarrier;
+    waiting.add(new Waiting(proposal, barrier, verdict));
+    group.accept(to -> to.barrier(barrier));
+  }
+
+  void barrierPassed(long barrier) {
+    passedBarrier = barrier;
+  }
+
+  /** Answers what the map settles, and offers a version with the rest if it is time for one. */
+  void step(Topology map) {
+    waiting.removeIf(each -> each.verdict().isDone());
+    long sinceMillis = clock.monotonicMillis() - offeredMillis;
+    boolean isOffering = map.version() < offeredVersion;
+    if (isOffering && sinceMillis < REOFFER_MILLIS) {
+      return;
+    }
+    List<Waiting> open =
+        waiting.stream()
+            .filter(each -> each.barrier() <= passedBarrier && !settle(each, map))
+            .toList();
+    if (!open.isEmpty() && sinceMillis >= SPACING_MILLIS) {
+      offer(Editor.publish(applyAll(open, map)));
+    }
+  }
+
+  private boolean settle(Waiting each, Topology map) {
+    try {
+      Topology edited = editor.apply(map, each.proposal());
+      if (edited.equals(map) || each.proposal().dryRun()) {
+        each.verdict().complete(new Verdict.Accepted(edited));
+      }
+    } catch (ConfigException e) {
+      each.verdict().complete(new Verdict.Refused(String.valueOf(e.getMessage())));
+    }
+    return each.verdict().isDone();
+  }
+
+  private Topology applyAll(List<Waiting> open, Topology map) {
+    Topology edited = map;
+    for (Waiting each : open) {
+      try {
+        edited = editor.apply(edited, each.proposal());
+      } catch (ConfigException _) {
+        // It conflicts with one before it, and is refused once that one has been made.
+      }
+    }
+    return edited;
+  }
+
+  private void offer(Topology next) {
+    offeredVersion = next.version();
+    offeredMillis = clock.monotonicMillis();
+    byte[] message = new Register.Content(next.version(), TopologyJson.pack(next)).encode();
+    group.accept(to -> to.multicast(message));
+  }
+}

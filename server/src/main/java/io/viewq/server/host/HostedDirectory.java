@@ -1,0 +1,41 @@
+package io.viewq.server.host;
+
+import io.viewq.group.Assignment;
+import io.viewq.group.Group;
+import io.viewq.server.api.Backend.ReplicaState;
+import io.viewq.server.directory.Register;
+import java.util.List;
+
+/** This node's replica of the directory group. Its application is small, and shares its thread. */
+final class HostedDirectory implements Register.Seat {
+  private final Register register;
+  private final ReplicaHost replica;
+
+  HostedDirectory(Surroundings node, OrderingThread thread, Assignment assignment) {
+    register = node.directory().seat(this);
+    replica = new ReplicaHost(node.cluster().directory(), assignment, node, thread, register);
+  }
+
+  ReplicaHost replica() {
+    return replica;
+  }
+
+  ReplicaState state() {
+    return new ReplicaState(
+        replica.group(), replica.peek().status(), replica.peek().delivered(), List.of());
+  }
+
+  void save() {
+    register.save();
+  }
+
+  @Override
+  public Group group() {
+    return replica.touch();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    replica.execute(_ -> task.run());
+  }
+}

@@ -1,0 +1,98 @@
+package io.viewq.server.host;
+
+import io.viewq.group.Lineup;
+import io.viewq.group.NodeId;
+import io.viewq.group.RosterStatus;
+import io.viewq.group.Status;
+import io.viewq.server.topology.Change;
+import io.viewq.server.topology.Topology;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/**
+ * This node's part in moving groups. It tells the replicas what the map says, tells the directory
+ * what they have done, and keeps the node linked to just those with whom they need to talk. All
+ * methods are for the ordering thread.
+ */
+final class Mover {
+  /** How often the host calls {@link #check}. */
+  static final int PERIOD_MILLIS = 200;
+
+  /** A link outlasts its use by this much, so that the other end has stopped needing it too. */
+  private static final int PARTING_MILLIS = 3_000;
+
+  private final Surroundings node;
+  private final OrderingThread ordering;
+  private final DetectorThread detector;
+  private final Tenants tenants;
+  // What the disk held at start-up. Each runs, named by the map or not, until it has departed.
+  private final Set<Integer> recovered;
+  private final Map<NodeId, Long> lastNeededMillis = new TreeMap<>();
+  private Topology map;
+  private List<Integer> assigned = List.of();
+  private Set<NodeId> needed = Set.of();
+
+  /** Starts the replicas that the map names, and any others that the disk holds. */
+  Mover(Surroundings node, OrderingThread ordering, DetectorThread detector, Tenants tenants) {
+    this.node = node;
+    this.ordering = ordering;
+    this.detector = detector;
+    this.tenants = tenants;
+    this.recovered = node.storage().recoveredGroups();
+    this.map = node.directory().map();
+    follow(map);
+  }
+
+  /** Takes a map that is on this node's disk. */
+  void follow(Topology saved) {
+    map = saved;
+    assigned = map.groupsOf(node.self());
+    if (!map.groups().isEmpty()) {
+      tenants.start(Stream.concat(assigned.stream(), recovered.stream()).distinct().toList(), map);
+      recovered.clear();
+    }
+    ordering.replicas().forEach(host -> host.assign(map.group(host.group()).assignment()));
+    check();
+  }
+
+  void check() {
+    tenants.start(assigned, map);
+    Set<NodeId> peers = new TreeSet<>();
+    for (ReplicaHost host : List.copyOf(ordering.replicas())) {
+      RosterStatus status = host.peek().rosterStatus();
+      if (status.departed()) {
+        tenants.evict(host);
+      } else {
+        peers.addAll(status.peers());
+        report(host, status.lineup());
+      }
+    }
+    link(peers);
+  }
+
+  private void link(Set<NodeId> peers) {
+    long nowMillis = node.clock().monotonicMillis();
+    peers.forEach(peer -> lastNeededMillis.put(peer, nowMillis));
+    boolean hasParted =
+        lastNeededMillis.values().removeIf(millis -> nowMillis - millis > PARTING_MILLIS);
+    if (hasParted || !peers.equals(needed)) {
+      needed = peers;
+      Set<NodeId> neighbours = new TreeSet<>(lastNeededMillis.keySet());
+      ordering.setNeighbours(neighbours, needed);
+      detector.setNeighbours(neighbours);
+    }
+  }
+
+  /** The sequencer speaks for its group, again and again until the map shows that it was heard. */
+  private void report(ReplicaHost host, Lineup lineup) {
+    Lineup recorded = node.directory().map().group(host.group()).assignment().lineup();
+    if (lineup.generation() > recorded.generation()
+        && host.peek().status().role() == Status.Role.SEQUENCER) {
+      node.directory().report(new Change.Moved(host.group(), lineup));
+    }
+  }
+}

@@ -1,0 +1,148 @@
+package io.viewq.server.host;
+
+import static java.util.Objects.requireNonNull;
+
+import io.viewq.dispatch.DispatchConfig;
+import io.viewq.group.Assignment;
+import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.topology.Topology;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The replicas that this node runs, which come and go as the cluster's map says. Unless it says
+ * otherwise, a method is for the ordering thread.
+ */
+final class Tenants {
+  private static final Logger LOG = LoggerFactory.getLogger(Tenants.class);
+
+  /** A dispatcher whose replica has left answers all that it still holds within this time. */
+  private static final int FAREWELL_MILLIS = 2_500;
+
+  private final Surroundings node;
+  private final OrderingThread ordering;
+  private final Applying applying;
+  private final long cacheBytes;
+  private final List<HostedGroup> groups = new CopyOnWriteArrayList<>();
+  private final AtomicReferenceArray<@Nullable HostedGroup> byNumber;
+  private final List<HostedGroup> departed = new ArrayList<>();
+  // The groups that run here, and those whose data is still being deleted.
+  private final BitSet occupied = new BitSet();
+  private @Nullable HostedDirectory directory;
+  private CacheShares shares;
+
+  Tenants(Surroundings node, OrderingThread ordering, Applying applying, long cacheBytes) {
+    this.node = node;
+    this.ordering = ordering;
+    this.applying = applying;
+    this.cacheBytes = cacheBytes;
+    this.byNumber = new AtomicReferenceArray<>(node.cluster().groups());
+    this.shares = new CacheShares(cacheBytes, new long[0]);
+  }
+
+  /** Returns a live view of the data groups, in ascending order. For any thread. */
+  List<HostedGroup> groups() {
+    return Collections.unmodifiableList(groups);
+  }
+
+  /** For any thread. */
+  @Nullable HostedGroup group(int number) {
+    return byNumber.get(number);
+  }
+
+  Optional<HostedDirectory> directory() {
+    return Optional.ofNullable(directory);
+  }
+
+  /** Starts a replica of each of those groups, unless one is running or being deleted. */
+  void start(List<Integer> numbers, Topology map) {
+    for (int number : numbers) {
+      if (!occupied.get(number)) {
+        occupied.set(number);
+        ordering.add(open(number, map.group(number).assignment(), cacheBytes / numbers.size()));
+      }
+    }
+  }
+
+  /** Stops a replica that has departed, and deletes its data. */
+  void evict(ReplicaHost replica) {
+    int number = replica.group();
+    ordering.remove(replica);
+    if (number == node.cluster().directory()) {
+      directory = null;
+      node.directory().unseat(() -> ordering.loop().execute(() -> delete(number)));
+      return;
+    }
+    HostedGroup group = requireNonNull(byNumber.getAndSet(number, null));
+    groups.remove(group);
+    reshare();
+    departed.add(group);
+    ordering
+        .loop()
+        .after(
+            FAREWELL_MILLIS,
+            () -> {
+              departed.remove(group);
+              group.execute(_ -> ordering.loop().execute(() -> delete(number)));
+            });
+  }
+
+  void tickDispatchers() {
+    groups.forEach(HostedGroup::tick);
+    departed.forEach(HostedGroup::tick);
+  }
+
+  void shareCache() {
+    shares.rebalance(groups);
+  }
+
+  private ReplicaHost open(int number, Assignment assignment, long firstCacheBytes) {
+    ClusterConfig cluster = node.cluster();
+    if (number == cluster.directory()) {
+      directory = new HostedDirectory(node, ordering, assignment);
+      return directory.replica();
+    }
+    DispatchConfig config =
+        new DispatchConfig(
+            cluster.id(),
+            number,
+            cluster.retryWindow().toMillis(),
+            cluster.keepFinished().toMillis(),
+            firstCacheBytes);
+    HostedGroup group = new HostedGroup(config, assignment, node, ordering, applying);
+    groups.add((int) groups.stream().filter(other -> other.number() < number).count(), group);
+    byNumber.set(number, group);
+    reshare();
+    return group.replica();
+  }
+
+  private void reshare() {
+    shares = new CacheShares(cacheBytes, CacheShares.positionsOf(groups));
+  }
+
+  private void delete(int number) {
+    var _ =
+        node.storage()
+            .drop(number)
+            .whenCompleteAsync((_, failure) -> deleted(number, failure), ordering.loop());
+  }
+
+  private void deleted(int number, @Nullable Throwable failure) {
+    if (failure != null) {
+      node.failed().accept(failure);
+      return;
+    }
+    occupied.clear(number);
+    LOG.info(
+        "{} has moved away, and its data here is deleted",
+        number == node.cluster().directory() ? "the directory" : "group " + number);
+  }
+}

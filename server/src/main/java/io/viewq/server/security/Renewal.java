@@ -1,0 +1,93 @@
+package io.viewq.server.security;
+
+import io.viewq.server.config.ClusterDirectory;
+import io.viewq.server.config.ConfigException;
+import io.viewq.server.config.NodeConfig;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Watches a node's certificate, key and authority, and takes up new ones without a restart. */
+public final class Renewal {
+  public static final int PERIOD_MILLIS = 1_000;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Renewal.class);
+
+  private final NodeConfig node;
+  private final Path authority;
+  private final Path chain;
+  private final Path key;
+  private final Tls tls;
+  private List<String> judged;
+  private List<String> lastSeen;
+  private volatile Instant expiry;
+
+  /**
+   * Loads the files in the node's directory.
+   *
+   * @throws ConfigException unless its peers would accept it with them
+   */
+  Renewal(Path home, NodeConfig node) throws IOException {
+    this.node = node;
+    authority = home.resolve(ClusterDirectory.AUTHORITY_FILE);
+    chain = home.resolve(NodeSecurity.CHAIN_FILE);
+    key = home.resolve(NodeSecurity.KEY_FILE);
+    judged = digests();
+    lastSeen = judged;
+    tls = Tls.load(node, authority, chain, key);
+    expiry = readExpiry();
+  }
+
+  Tls tls() {
+    return tls;
+  }
+
+  /** Returns when the certificate in use ends. For any thread. */
+  public Instant expiry() {
+    return expiry;
+  }
+
+  /**
+   * Takes up files that have changed and then stayed the same since the last call, as they are not
+   * replaced in one step. Unfit ones are passed over. It blocks.
+   */
+  public void check() {
+    List<String> seen = digests();
+    if (seen.equals(lastSeen) && !seen.equals(judged)) {
+      judged = seen;
+      try {
+        Instant renewedExpiry = readExpiry();
+        tls.replaceWith(Tls.load(node, authority, chain, key));
+        expiry = renewedExpiry;
+        LOG.info("new connections use the renewed certificate, which lasts until {}", expiry);
+      } catch (ConfigException | IOException e) {
+        LOG.error("keeping the old certificate, but a restart would fail: {}", e.getMessage());
+      }
+    }
+    lastSeen = seen;
+  }
+
+  private Instant readExpiry() throws IOException {
+    return Pem.readCertificate(chain).getNotAfter().toInstant();
+  }
+
+  private List<String> digests() {
+    return Stream.of(authority, chain, key).map(Renewal::digest).toList();
+  }
+
+  private static String digest(Path file) {
+    try {
+      return HexFormat.of()
+          .formatHex(Sha256.of(Files.readString(file, StandardCharsets.ISO_8859_1)));
+    } catch (IOException _) {
+      return ""; // Loading it says what is wrong.
+    }
+  }
+}

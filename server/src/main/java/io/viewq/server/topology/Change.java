@@ -1,0 +1,56 @@
+package io.viewq.server.topology;
+
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeName;
+import com.fasterxml.jackson.annotation.Nulls;
+import io.viewq.group.Lineup;
+import io.viewq.group.NodeId;
+import io.viewq.server.config.Address;
+import java.util.List;
+
+/** What may be asked of the directory. Repeating one does no more than asking once. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "action")
+public sealed interface Change {
+  /** A node that is to be added, whose rack is empty if the cluster has none. */
+  record Newcomer(Address address, @JsonSetter(nulls = Nulls.AS_EMPTY) String rack) {}
+
+  /** Gives new nodes their share of the replicas. */
+  @JsonTypeName("add")
+  record Add(List<Newcomer> nodes) implements Change {}
+
+  /** Moves all replicas off the nodes, which stay in the cluster. */
+  @JsonTypeName("drain")
+  record Drain(List<NodeId> nodes) implements Change {}
+
+  /** Undoes a drain, or a removal that has not finished. */
+  @JsonTypeName("undrain")
+  record Undrain(List<NodeId> nodes) implements Change {}
+
+  /** Moves all replicas off the nodes, and then forgets them. */
+  @JsonTypeName("remove")
+  record Remove(List<NodeId> nodes) implements Change {}
+
+  /** Removes a node, and gives its place and its replicas to a new one in the same rack. */
+  @JsonTypeName("replace")
+  record Replace(NodeId node, Address address) implements Change {}
+
+  /** Spreads the replicas as evenly as the racks allow, however many must move. */
+  @JsonTypeName("rebalance")
+  record Rebalance() implements Change {}
+
+  /** Has every node refuse the tokens with these ids. */
+  @JsonTypeName("revoke")
+  record Revoke(List<String> tokens) implements Change {}
+
+  /** What only nodes may say. */
+  sealed interface Report extends Change {}
+
+  /** A node that was added is running. */
+  @JsonTypeName("started")
+  record Started(NodeId node) implements Report {}
+
+  /** A group's roster has changed. */
+  @JsonTypeName("moved")
+  record Moved(int group, Lineup lineup) implements Report {}
+}

@@ -1,0 +1,225 @@
+package io.viewq.server.topology;
+
+import io.viewq.group.Lineup;
+import io.viewq.group.NodeId;
+import io.viewq.server.config.Address;
+import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.config.ConfigException;
+import io.viewq.server.config.Origin;
+import io.viewq.server.topology.Member.State;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Works out what a change does to the map. */
+public final class Editor {
+  /** Every node keeps the list in memory, and gets it with each version of the map. */
+  static final int MAX_REVOKED = 20_000;
+
+  /** A more even ring is worth this many times the moves of the one that changes least. */
+  private static final double EVENNESS_PRICE = 1.25;
+
+  private static final Pattern TOKEN_ID = Pattern.compile("[0-9a-f]{16}");
+
+  private final ClusterConfig cluster;
+
+  public Editor(ClusterConfig cluster) {
+    this.cluster = cluster;
+  }
+
+  /**
+   * Returns the map after the change, which is an equal one if that has been made already.
+   *
+   * @throws ConfigException if the change is mistaken or unsafe
+   */
+  public Topology apply(Topology map, Proposal proposal) {
+    Topology next =
+        switch (proposal.change()) {
+          case Change.Add(var nodes) -> adapt(map, each(map, nodes, this::add));
+          case Change.Drain(var nodes) ->
+              adapt(map, each(map, nodes, (m, n) -> retire(m, n, State.DRAINING)));
+          case Change.Remove(var nodes) ->
+              adapt(map, each(map, nodes, (m, n) -> retire(m, n, State.LEAVING)));
+          case Change.Undrain(var nodes) -> adapt(map, each(map, nodes, this::undrain));
+          case Change.Replace(var node, var address) -> replace(map, node, address);
+          case Change.Rebalance() -> replan(map, Double.POSITIVE_INFINITY);
+          case Change.Revoke(var tokens) -> revoke(map, tokens);
+          case Change.Started(var node) -> start(map, node);
+          case Change.Moved(int group, Lineup lineup) -> record(map, group, lineup);
+        };
+    if (!proposal.force() && !next.ring().equals(map.ring())) {
+      requireRacksAsSafe(map, next);
+    }
+    return next;
+  }
+
+  /** Returns the next version of the map, in which the moves that there is room for have begun. */
+  public static Topology publish(Topology edited) {
+    return Moves.advance(edited).withVersion(edited.version() + 1);
+  }
+
+  private static <T> Topology each(
+      Topology map, List<T> items, BiFunction<Topology, T, Topology> edit) {
+    Topology next = map;
+    for (T item : items) {
+      next = edit.apply(next, item);
+    }
+    return next;
+  }
+
+  private Topology add(Topology map, Change.Newcomer newcomer) {
+    String rack = newcomer.rack();
+    if (map.nodes().stream()
+        .anyMatch(
+            m ->
+                m.takesReplicas()
+                    && m.address().equals(newcomer.address())
+                    && m.rack().equals(rack))) {
+      return map;
+    }
+    Member member = admit(map, newcomer.address(), rack);
+    return map.with(member).withRing(ringOf(map).with(member).names());
+  }
+
+  private Topology replace(Topology map, NodeId node, Address address) {
+    if (isReplaced(map, node, address)) {
+      return map;
+    }
+    Member old = map.member(node);
+    if (!old.takesReplicas()) {
+      throw new ConfigException(
+          "%s has no place to pass on, since it is being emptied; add the new node instead"
+              .formatted(node));
+    }
+    Topology without = map.with(old.in(State.LEAVING));
+    Member heir = admit(without, address, old.rack());
+    UnaryOperator<List<NodeId>> inherit =
+        nodes -> nodes.stream().map(each -> each.equals(node) ? heir.node() : each).toList();
+    return without
+        .with(heir)
+        .withRing(inherit.apply(map.ring()))
+        .withGroups(map.groups().stream().map(g -> g.towards(inherit.apply(g.target()))).toList());
+  }
+
+  private static boolean isReplaced(Topology map, NodeId node, Address address) {
+    return map.find(node).filter(old -> old.state() != State.LEAVING).isEmpty()
+        && map.nodes().stream()
+            .anyMatch(m -> m.address().equals(address) && m.node().compareTo(node) > 0);
+  }
+
+  /** A node that is leaving may have the same address: its machine has often been rebuilt. */
+  private Member admit(Topology map, Address address, String rack) {
+    address.requireUsable(cluster.protection());
+    for (Member other : map.nodes()) {
+      if (other.state() != State.LEAVING && other.address().overlaps(address)) {
+        throw new ConfigException(
+            "%s overlaps %s at %s: a node uses its port and the next two"
+                .formatted(address, other.node(), other.address()));
+      }
+    }
+    if (rack.isEmpty() != map.nodes().getFirst().rack().isEmpty()) {
+      throw new ConfigException(
+          rack.isEmpty()
+              ? "this cluster has racks, so %s needs one".formatted(address)
+              : "this cluster was created without racks, so %s cannot have one".formatted(address));
+    }
+    if (!rack.isEmpty()) {
+      Origin.requireRack(rack);
+    }
+    if (map.nodes().size() >= ClusterConfig.MAX_NODES) {
+      throw new ConfigException(
+          "a cluster has at most %d nodes".formatted(ClusterConfig.MAX_NODES));
+    }
+    return new Member(new NodeId(map.lastNumber() + 1), address, rack, State.JOINING);
+  }
+
+  private Topology retire(Topology map, NodeId node, State state) {
+    if (state == State.LEAVING && node.number() <= map.lastNumber() && map.find(node).isEmpty()) {
+      return map;
+    }
+    List<NodeId> ring = map.ring().stream().filter(other -> !other.equals(node)).toList();
+    if (ring.size() < cluster.replicas()) {
+      throw new ConfigException(
+          "without %s, %d nodes would be left for each group's %d replicas; add a node first, or replace %1$s"
+              .formatted(node, ring.size(), cluster.replicas()));
+    }
+    return map.with(map.member(node).in(state)).withRing(ring);
+  }
+
+  private Topology undrain(Topology map, NodeId node) {
+    Member member = map.member(node);
+    if (member.takesReplicas()) {
+      return map;
+    }
+    admit(map.with(member.in(State.LEAVING)), member.address(), member.rack());
+    return map.with(member.in(State.JOINING)).withRing(ringOf(map).with(member).names());
+  }
+
+  private static Topology start(Topology map, NodeId node) {
+    return map.find(node)
+        .filter(member -> member.state() == State.JOINING)
+        .map(member -> map.with(member.in(State.ACTIVE)))
+        .orElse(map);
+  }
+
+  private static Topology record(Topology map, int group, Lineup lineup) {
+    List<Placement> groups = new ArrayList<>(map.groups());
+    groups.set(group, map.group(group).recording(lineup));
+    return map.withGroups(groups);
+  }
+
+  private Topology revoke(Topology map, List<String> tokens) {
+    if (!cluster.isSecure()) {
+      throw new ConfigException("this cluster has no tokens");
+    }
+    if (!tokens.stream().allMatch(TOKEN_ID.asMatchPredicate())) {
+      // Not quoted, since it may be the token itself.
+      throw new ConfigException(
+          "a token's id is the 16 hexadecimal digits that 'viewq token' printed with it");
+    }
+    Topology next =
+        map.withRevoked(Stream.concat(map.revoked().stream(), tokens.stream()).toList());
+    if (next.revoked().size() > MAX_REVOKED) {
+      throw new ConfigException(
+          "at most %d tokens can be revoked; replace the key that signs them"
+              .formatted(MAX_REVOKED));
+    }
+    return next;
+  }
+
+  private Topology adapt(Topology before, Topology edited) {
+    return edited.ring().equals(before.ring())
+        ? edited
+        : replan(edited.withRing(ringOf(edited).smoothed().names()), EVENNESS_PRICE);
+  }
+
+  /**
+   * Plans on the map's ring, or on a more even one if that takes so many times the moves at most.
+   */
+  private Topology replan(Topology map, double price) {
+    Ring ring = ringOf(map);
+    Planner asItIs = new Planner(ring, map.groups());
+    Topology cheap = map.withGroups(asItIs.plan());
+    Planner reordered = new Planner(ring.interleaved(), map.groups());
+    if (reordered.unevenness() >= asItIs.unevenness()) {
+      return cheap;
+    }
+    Topology even = map.withRing(ring.interleaved().names()).withGroups(reordered.plan());
+    return even.movesLeft() / price <= cheap.movesLeft() ? even : cheap;
+  }
+
+  private void requireRacksAsSafe(Topology before, Topology after) {
+    if (ringOf(before).outlivesARack() && !ringOf(after).outlivesARack()) {
+      throw new ConfigException(
+          "one rack would then hold a majority of some groups, which would stop if it failed;"
+              + " add nodes in other racks first, or force the change");
+    }
+  }
+
+  private Ring ringOf(Topology map) {
+    return map.ringFor(cluster.replicas());
+  }
+}

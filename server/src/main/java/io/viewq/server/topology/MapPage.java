@@ -1,0 +1,59 @@
+package io.viewq.server.topology;
+
+import io.viewq.server.config.Address;
+import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.config.NodeConfig;
+import io.viewq.server.config.Origin;
+import io.viewq.server.config.Protection;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+
+/** A map as operators get it: with the settings that a node needs in order to join. */
+public record MapPage(Settings settings, Topology map) {
+  /** What was fixed when the cluster was created. */
+  public record Settings(
+      String clusterId,
+      int groups,
+      int replicas,
+      long retryWindowMs,
+      long keepFinishedMs,
+      Protection protection) {}
+
+  public static MapPage of(ClusterConfig cluster, Topology map) {
+    return new MapPage(
+        new Settings(
+            cluster.name(),
+            cluster.groups(),
+            cluster.replicas(),
+            cluster.retryWindow().toMillis(),
+            cluster.keepFinished().toMillis(),
+            cluster.protection()),
+        map);
+  }
+
+  /** Returns the nodes that are not on their way out. */
+  public List<Member> staying() {
+    return map.nodes().stream().filter(member -> member.state() != Member.State.LEAVING).toList();
+  }
+
+  /** Returns the configuration of the node that has been added at that address. */
+  public NodeConfig configAt(Address address) {
+    List<Member> nodes = staying();
+    return new NodeConfig(
+        nodes.stream()
+            .filter(member -> member.address().equals(address))
+            .findFirst()
+            .orElseThrow()
+            .node(),
+        new ClusterConfig(
+            HexFormat.fromHexDigitsToLong(settings.clusterId()),
+            nodes.stream().map(Member::address).toList(),
+            settings.groups(),
+            settings.replicas(),
+            Duration.ofMillis(settings.retryWindowMs()),
+            Duration.ofMillis(settings.keepFinishedMs()),
+            settings.protection(),
+            new Origin.Added(nodes.stream().map(Member::node).toList())));
+  }
+}

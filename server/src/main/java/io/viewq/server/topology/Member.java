@@ -1,0 +1,31 @@
+package io.viewq.server.topology;
+
+import io.viewq.group.NodeId;
+import io.viewq.server.config.Address;
+
+/**
+ * A node of the cluster.
+ *
+ * @param rack names what fails together; empty in a cluster without racks
+ */
+public record Member(NodeId node, Address address, String rack, State state) {
+  /** What is to become of a node. */
+  public enum State {
+    /** It has been added, and gets replicas once it has started. */
+    JOINING,
+    ACTIVE,
+    /** It gives up its replicas, but stays in the cluster. */
+    DRAINING,
+    /** It gives up its replicas, and is then forgotten. */
+    LEAVING
+  }
+
+  /** Whether replicas are to be placed on it. */
+  public boolean takesReplicas() {
+    return state == State.JOINING || state == State.ACTIVE;
+  }
+
+  Member in(State next) {
+    return new Member(node, address, rack, next);
+  }
+}

@@ -1,0 +1,68 @@
+package io.viewq.server.topology;
+
+import io.viewq.group.Assignment;
+import io.viewq.group.Lineup;
+import io.viewq.group.NodeId;
+import java.util.List;
+
+/**
+ * Where one group is, and where it is going.
+ *
+ * @param assignment its roster as last reported, and the one step that it has been asked to take
+ * @param target its replicas once all steps are taken, in the order in which they prefer to be the
+ *     sequencer
+ */
+public record Placement(Assignment assignment, List<NodeId> target) {
+  public Placement {
+    target = List.copyOf(target);
+  }
+
+  static Placement at(List<NodeId> replicas) {
+    return new Placement(Assignment.founding(replicas), replicas);
+  }
+
+  /** Returns the nodes that have a seat, in the order in which they prefer to be the sequencer. */
+  public List<NodeId> replicas() {
+    return assignment.lineup().replicas();
+  }
+
+  /** Returns the replicas as they will be once the step under way is over. */
+  public List<NodeId> wish() {
+    return assignment.wish().replicas();
+  }
+
+  /** Returns the nodes to which the step under way is copying the group. */
+  public List<NodeId> arriving() {
+    return without(wish(), replicas());
+  }
+
+  /** Returns the nodes from which the step under way takes the group. */
+  public List<NodeId> departing() {
+    return without(replicas(), wish());
+  }
+
+  /** Counts the replicas that have yet to move, including one that is on its way. */
+  public int movesLeft() {
+    return departing().size() + without(target, wish()).size();
+  }
+
+  public boolean hasArrived() {
+    return assignment.isSettled() && wish().equals(target);
+  }
+
+  Placement towards(List<NodeId> newTarget) {
+    return new Placement(assignment, newTarget);
+  }
+
+  Placement wishing(List<NodeId> replicas) {
+    return new Placement(assignment.wishing(replicas), target);
+  }
+
+  Placement recording(Lineup lineup) {
+    return new Placement(assignment.merge(new Assignment(lineup.wish(), lineup)), target);
+  }
+
+  static List<NodeId> without(List<NodeId> nodes, List<NodeId> others) {
+    return nodes.stream().filter(node -> !others.contains(node)).toList();
+  }
+}

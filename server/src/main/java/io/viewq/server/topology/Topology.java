@@ -1,0 +1,148 @@
+package io.viewq.server.topology;
+
+import static java.util.Comparator.comparing;
+import static java.util.stream.Collectors.toMap;
+
+import io.viewq.group.NodeId;
+import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.config.ConfigException;
+import io.viewq.server.config.Origin;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * One version of the cluster's map.
+ *
+ * @param version 1 for a new cluster. It is 0, with no groups, at a node that has been added and
+ *     has not yet heard from the cluster
+ * @param nodes in ascending order
+ * @param lastNumber the highest that a node has ever had. None is used twice
+ * @param ring the nodes that take replicas, in the order that {@link Ring} explains
+ * @param groups by number. The last is the directory, the group that keeps this map
+ * @param revoked the ids of the tokens that are no longer accepted, in ascending order
+ */
+public record Topology(
+    long version,
+    List<Member> nodes,
+    int lastNumber,
+    List<NodeId> ring,
+    List<Placement> groups,
+    List<String> revoked) {
+  public Topology {
+    nodes = nodes.stream().sorted(comparing(Member::node)).toList();
+    ring = List.copyOf(ring);
+    groups = List.copyOf(groups);
+    revoked = revoked.stream().distinct().sorted().toList();
+  }
+
+  /** Returns the map that a node's configuration amounts to. Stored data depends on this. */
+  public static Topology of(ClusterConfig cluster) {
+    List<Member> nodes = new ArrayList<>();
+    for (NodeId node : cluster.names()) {
+      nodes.add(
+          new Member(node, cluster.addressOf(node), cluster.rackOf(node), Member.State.ACTIVE));
+    }
+    if (!(cluster.origin() instanceof Origin.Founding)) {
+
+      return new Topology(0, nodes, 0, List.of(), List.of(), List.of());
+    }
+    Ring ring = new Ring(nodes, cluster.replicas()).interleaved();
+    return new Topology(
+        1, nodes, nodes.size(), ring.names(), Planner.found(ring, cluster.groups()), List.of());
+  }
+
+  public Optional<Member> find(NodeId node) {
+    return nodes.stream().filter(member -> member.node().equals(node)).findFirst();
+  }
+
+  /** Returns the group's replicas, or none if the map has not been heard yet. */
+  public List<NodeId> replicasOf(int group) {
+    return groups.isEmpty() ? List.of() : group(group).replicas();
+  }
+
+  public Placement group(int number) {
+    return groups.get(number);
+  }
+
+  /** Returns the groups, the directory included, of which the node has or is getting a replica. */
+  public List<Integer> groupsOf(NodeId node) {
+    return IntStream.range(0, groups.size())
+        .filter(number -> group(number).assignment().names(node))
+        .boxed()
+        .toList();
+  }
+
+  /** Returns the data groups in which the node has a seat that it is not giving up. */
+  public List<Integer> dataGroupsSeating(NodeId node) {
+    return IntStream.range(0, groups.size() - 1)
+        .filter(
+            number ->
+                group(number).replicas().contains(node) && group(number).wish().contains(node))
+        .boxed()
+        .toList();
+  }
+
+  /** Returns the other nodes with which the node shares a group, in ascending order. */
+  public List<NodeId> neighboursOf(NodeId node) {
+    return groupsOf(node).stream()
+        .flatMap(number -> group(number).assignment().nodes().stream())
+        .filter(other -> !other.equals(node))
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  public int movesLeft() {
+    return groups.stream().mapToInt(Placement::movesLeft).sum();
+  }
+
+  /** Whether every group is where it should be. */
+  public boolean isSettled() {
+    return groups.stream().allMatch(Placement::hasArrived);
+  }
+
+  /** Whether, once all moves are over, every group keeps a majority when a whole rack fails. */
+  public boolean outlivesARack(int replicas) {
+    return ringFor(replicas).outlivesARack();
+  }
+
+  Ring ringFor(int replicas) {
+    Map<NodeId, Member> byName = nodes.stream().collect(toMap(Member::node, member -> member));
+    return new Ring(ring.stream().map(byName::get).toList(), replicas);
+  }
+
+  Topology withVersion(long newVersion) {
+    return new Topology(newVersion, nodes, lastNumber, ring, groups, revoked);
+  }
+
+  Topology withNodes(List<Member> newNodes) {
+    int highest = newNodes.stream().mapToInt(member -> member.node().number()).max().orElse(0);
+    return new Topology(version, newNodes, Math.max(lastNumber, highest), ring, groups, revoked);
+  }
+
+  /** Adds the member, or replaces the one of that name. */
+  Topology with(Member member) {
+    Stream<Member> others = nodes.stream().filter(other -> !other.node().equals(member.node()));
+    return withNodes(Stream.concat(others, Stream.of(member)).toList());
+  }
+
+  Topology withRing(List<NodeId> newRing) {
+    return new Topology(version, nodes, lastNumber, newRing, groups, revoked);
+  }
+
+  Topology withGroups(List<Placement> newGroups) {
+    return new Topology(version, nodes, lastNumber, ring, newGroups, revoked);
+  }
+
+  Topology withRevoked(List<String> ids) {
+    return new Topology(version, nodes, lastNumber, ring, groups, ids);
+  }
+
+  Member member(NodeId node) {
+    return find(node).orElseThrow(() -> new ConfigException("the cluster has no node " + node));
+  }
+}

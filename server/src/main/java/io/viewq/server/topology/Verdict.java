@@ -1,0 +1,20 @@
+package io.viewq.server.topology;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeName;
+
+/** The directory's answer to a {@link Proposal}. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "verdict")
+public sealed interface Verdict {
+  /** The change is in this map, or after a dry run would be. */
+  @JsonTypeName("accepted")
+  record Accepted(Topology map) implements Verdict {}
+
+  /** The change is mistaken or unsafe. */
+  @JsonTypeName("refused")
+  record Refused(String reason) implements Verdict {}
+
+  /** The directory gave no answer in time. It may yet make the change. */
+  @JsonTypeName("unavailable")
+  record Unavailable() implements Verdict {}
+}

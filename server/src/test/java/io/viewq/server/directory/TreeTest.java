@@ -1,0 +1,48 @@
+package io.viewq.server.directory;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toSet;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.group.NodeId;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class TreeTest {
+  private final List<NodeId> order = IntStream.rangeClosed(1, 1_000).mapToObj(NodeId::new).toList();
+  private final Tree tree = new Tree(order, 5);
+
+  @Test
+  void aThousandNodesAreThreeHopsFromTheDirectoryAndNoneHasManyChildren() {
+    List<NodeId> others = order.subList(5, order.size());
+
+    assertThat(others.stream().collect(groupingBy(tree::parentOf, counting())).values())
+        .allMatch(children -> children <= Tree.FAN_OUT);
+    assertThat(others).allMatch(node -> hopsToARoot(node) <= 3);
+  }
+
+  @Test
+  void aNodeWhoseParentFailsLooksUpwardsAndThenEverywhere() {
+    SplittableRandom random = new SplittableRandom(1);
+    NodeId node = new NodeId(8);
+    Function<Integer, Set<NodeId>> tried =
+        failures ->
+            Stream.generate(() -> tree.sourceFor(node, failures, random).orElseThrow())
+                .limit(20_000)
+                .collect(toSet());
+
+    assertThat(tried.apply(0)).containsExactly(new NodeId(1));
+    assertThat(tried.apply(1)).containsExactlyInAnyOrderElementsOf(order.subList(0, 7));
+    assertThat(tried.apply(20)).hasSize(999).doesNotContain(node);
+  }
+
+  private int hopsToARoot(NodeId node) {
+    return node.number() <= 5 ? 0 : 1 + hopsToARoot(tree.parentOf(node).orElseThrow());
+  }
+}

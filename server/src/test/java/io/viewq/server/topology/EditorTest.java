@@ -1,0 +1,119 @@
+package io.viewq.server.topology;
+
+import static io.viewq.server.topology.Rehearsal.nodes;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.viewq.group.NodeId;
+import io.viewq.server.config.Address;
+import io.viewq.server.config.ConfigException;
+import java.io.IOException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class EditorTest {
+  @Test
+  void movesAreOneToAGroupAndFewToANode() {
+    Rehearsal cluster = new Rehearsal(".....", 64, 5).add(".".repeat(20));
+    assertThat(cluster.map.groups())
+        .as("before the new nodes have started")
+        .allMatch(group -> group.arriving().isEmpty());
+
+    cluster.settle(
+        map -> {
+          List<Placement> moving =
+              map.groups().stream().filter(group -> !group.arriving().isEmpty()).toList();
+          assertThat(moving).allMatch(group -> group.arriving().size() == 1);
+          assertThat(moving.stream().collect(groupingBy(Placement::arriving, counting())).values())
+              .allMatch(count -> count <= Moves.ARRIVALS_PER_NODE);
+          assertThat(
+                  moving.stream()
+                      .flatMap(group -> group.replicas().stream())
+                      .collect(groupingBy(node -> node, counting()))
+                      .values())
+              .allMatch(count -> count <= Moves.MOVING_GROUPS_PER_NODE);
+        });
+  }
+
+  @Test
+  void removingANodeCallsOffTheMovesToIt() {
+    Rehearsal cluster = new Rehearsal(".....", 64, 5).add(".");
+    cluster.startNodes();
+    assertThat(cluster.map.groupsOf(new NodeId(6))).isNotEmpty();
+
+    cluster.make(new Change.Remove(nodes(6))).settle();
+
+    assertThat(cluster.moved).isZero();
+    assertThat(cluster.add(".").map.nodes().getLast().node())
+        .as("a name is never used twice")
+        .hasToString("n7");
+  }
+
+  @Test
+  void aDrainedNodeStaysAndCanTakeReplicasAgain() {
+    Rehearsal cluster = new Rehearsal("....", 8, 3).make(new Change.Drain(nodes(1))).settle();
+    assertThat(cluster.map.groupsOf(new NodeId(1))).isEmpty();
+
+    cluster.make(new Change.Undrain(nodes(1))).settle();
+
+    assertThat(cluster.perNode(all -> all).getMin()).isEqualTo(6);
+  }
+
+  @Test
+  void aDeadNodesAddressMayGoToItsReplacementOnly() {
+    Rehearsal cluster = new Rehearsal("...", 8, 3);
+    Address address = cluster.map.member(new NodeId(2)).address();
+    assertRefused(cluster, new Change.Replace(new NodeId(1), address), "overlaps n2");
+
+    cluster.make(new Change.Replace(new NodeId(2), address));
+
+    assertRefused(cluster, new Change.Undrain(nodes(2)), "overlaps n4");
+    assertThat(cluster.settle().map.ring()).isEqualTo(nodes(1, 4, 3));
+  }
+
+  @Test
+  void whatIsUnsafeOrMistakenIsRefused() {
+    Rehearsal cluster = new Rehearsal("aabbcc", 8, 5);
+
+    assertRefused(cluster, new Change.Drain(nodes(1, 3)), "4 nodes would be left");
+    assertRefused(cluster, new Change.Drain(nodes(9)), "no node n9");
+    assertRefused(cluster, new Change.Add(cluster.newcomers(".")), "has racks");
+    assertRefused(cluster, new Change.Add(cluster.newcomers("\"")), "cannot name a rack");
+    assertRefused(cluster, new Change.Revoke(List.of("eyJhbGciOi")), "16 hexadecimal digits");
+    List<String> tooMany =
+        LongStream.rangeClosed(0, Editor.MAX_REVOKED)
+            .mapToObj(HexFormat.of()::toHexDigits)
+            .toList();
+    assertRefused(cluster, new Change.Revoke(tooMany), "at most");
+
+    cluster.add("ab").settle();
+    Change lastOfARack = new Change.Remove(nodes(5, 6));
+    assertRefused(cluster, lastOfARack, "one rack would then hold a majority");
+    cluster.make(new Proposal(lastOfARack, /* dryRun= */ false, /* force= */ true)).settle();
+    assertThat(Rehearsal.crowding(cluster.map)).isEqualTo(3);
+  }
+
+  @Test
+  void aMapSurvivesPackingAndDamageIsNoticed() throws IOException {
+    Rehearsal cluster =
+        new Rehearsal("abcde", 8, 5).add("a").make(new Change.Revoke(List.of("0123456789abcdef")));
+    cluster.startNodes();
+    byte[] packed = TopologyJson.pack(cluster.map);
+    assertThat(TopologyJson.unpack(packed, Topology.class)).isEqualTo(cluster.map);
+
+    packed[packed.length - 6] ^= 1;
+
+    assertThatThrownBy(() -> TopologyJson.unpack(packed, Topology.class))
+        .isInstanceOf(IOException.class);
+  }
+
+  private static void assertRefused(Rehearsal cluster, Change change, String why) {
+    assertThatThrownBy(() -> cluster.make(change))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining(why);
+  }
+}
