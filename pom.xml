@@ -27,6 +27,7 @@
     <module>fleet</module>
     <module>cli</module>
     <module>simulator</module>
+    <module>bench</module>
     <module>dist</module>
   </modules>
 

@@ -6,13 +6,13 @@ import java.lang.ProcessBuilder.Redirect;
 import java.time.Duration;
 
 /** A process that never outlives this one, even if this one is killed. */
-final class Child {
+public final class Child {
   // A shutdown hook does not run after SIGKILL, but the kernel still closes the watchdog's input.
   private static final String WATCHDOG = "trap '' HUP INT TERM; read -r _ || kill -KILL \"$0\"";
 
   private final Process process;
 
-  Child(ProcessBuilder command) throws IOException {
+  public Child(ProcessBuilder command) throws IOException {
     process = command.start();
     try {
       Process watchdog = shell(WATCHDOG);
@@ -28,11 +28,11 @@ final class Child {
     return process.pid();
   }
 
-  boolean isAlive() {
+  public boolean isAlive() {
     return process.isAlive();
   }
 
-  void kill() {
+  public void kill() {
     process.destroyForcibly().onExit().join();
   }
 
@@ -63,7 +63,7 @@ final class Child {
     }
   }
 
-  Usage usage() throws IOException {
+  public Usage usage() throws IOException {
     return Usage.of(process.toHandle());
   }
 

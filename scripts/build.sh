@@ -1,0 +1,36 @@
+# shellcheck shell=bash
+# Builds a module of this checkout for a script that runs it.
+
+# shellcheck source=scripts/find-jdk.sh
+source "${BASH_SOURCE[0]%/*}/find-jdk.sh"
+
+# ensure_built ROOT MODULE: leaves its jars in MODULE/target/lib, building only if a source has changed.
+ensure_built() {
+  local root=$1 module=$2
+  if ! is_current "$root" "$module"; then
+    mkdir -p "$root/$module/target"
+    (flock 9 && { is_current "$root" "$module" || build "$root" "$module"; }) \
+      9>"$root/$module/target/built.lock"
+  fi
+}
+
+is_current() {
+  local root=$1 stamp=$1/$2/target/built
+  [[ -f $stamp && -z $(find "$root"/pom.xml "$root"/*/pom.xml "$root"/*/src/main -newer "$stamp" -print -quit) ]]
+}
+
+build() {
+  local root=$1 module=$2 target=$1/$2/target jdk
+  if ! command -v mvn >/dev/null; then
+    echo "viewq: building needs Maven 3.8.7 or later. Install it, such as with 'apt install maven'." >&2
+    exit 1
+  fi
+  jdk=$(find_jdk)
+  echo "viewq: building; the first time takes a minute or two" >&2
+  rm -rf "$target/lib"
+  touch "$target/built.started"
+  MAVEN_OPTS="${MAVEN_OPTS:-} --sun-misc-unsafe-memory-access=allow" JAVA_HOME=$jdk \
+    mvn --quiet --batch-mode --file "$root/pom.xml" --projects "$module" --also-make \
+    -Dquick -Dmaven.test.skip package </dev/null >&2
+  mv "$target/built.started" "$target/built"
+}
