@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.viewq.bench.load.Payloads;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -49,7 +50,7 @@ final class JGroupsQueues extends OtherQueues<FrameLink> {
   @Override
   FrameLink connect(int node) throws IOException {
     return new FrameLink(
-        new Socket(Servers.HOST, JGroupsServer.FIRST_CLIENT_PORT + node),
+        new Socket(InetAddress.getLoopbackAddress(), JGroupsServer.FIRST_CLIENT_PORT + node),
         reply -> {
           CompletableFuture<byte[]> waiter = pending.remove(ByteBuffer.wrap(reply).getLong());
           if (waiter != null) {

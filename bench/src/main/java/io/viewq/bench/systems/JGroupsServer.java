@@ -102,7 +102,7 @@ public final class JGroupsServer {
   }
 
   private void serve() throws Exception {
-    InetAddress host = InetAddress.getByName(Servers.HOST);
+    InetAddress host = InetAddress.getLoopbackAddress();
     try (ServerSocket listener = new ServerSocket(FIRST_CLIENT_PORT + node, 0, host)) {
       System.out.println(READY);
       while (true) {

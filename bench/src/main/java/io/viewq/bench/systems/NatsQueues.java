@@ -37,21 +37,6 @@ final class NatsQueues extends OtherQueues<Connection> {
   private static final int SETUP_ATTEMPTS = 40;
   private static final Duration SETUP_PAUSE = Duration.ofMillis(250);
 
-  private static final String CONFIGURATION =
-      """
-      server_name: %s
-      listen: %s:%d
-      jetstream {
-        store_dir: "%s"
-        %s
-      }
-      cluster {
-        name: compare
-        listen: %2$s:%d
-        routes: [%s]
-      }
-      """;
-
   private final boolean syncs;
 
   NatsQueues(Path parent, boolean syncs) throws IOException {
@@ -70,7 +55,19 @@ final class NatsQueues extends OtherQueues<Connection> {
       Path file = servers.file(name + ".conf");
       Files.writeString(
           file,
-          CONFIGURATION.formatted(
+          """
+      server_name: %s
+      listen: %s:%d
+      jetstream {
+        store_dir: "%s"
+        %s
+      }
+      cluster {
+        name: compare
+        listen: %2$s:%d
+        routes: [%s]
+      }
+      """.formatted(
               name,
               Servers.HOST,
               FIRST_CLIENT_PORT + node,

@@ -7,11 +7,13 @@ import com.rabbitmq.client.Connection;
 import com.rabbitmq.client.ConnectionFactory;
 import com.rabbitmq.client.GetResponse;
 import com.rabbitmq.client.MessageProperties;
+import com.rabbitmq.client.impl.ForgivingExceptionHandler;
 import io.viewq.bench.load.Payloads;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.UUID;
@@ -23,21 +25,14 @@ final class RabbitQueues extends OtherQueues<Connection> {
   private static final int FIRST_CLIENT_PORT = 15670;
   private static final int FIRST_PEER_PORT = 25670;
 
+  /** So that the others join the first node's cluster, and found none of their own. */
+  private static final Duration HEAD_START = Duration.ofSeconds(2);
+
   private static final Map<String, String> ERLANG =
       Map.of(
           "ERL_EPMD_ADDRESS", Servers.HOST,
           "ERL_EPMD_PORT", "14369",
           "ERL_AFLAGS", "-kernel inet_dist_use_interface {127,0,0,1} -start_epmd false");
-
-  private static final String CONFIGURATION =
-      """
-      listeners.tcp.default = %s:%d
-      distribution.listener.interface = %1$s
-      log.console = true
-      log.file = false
-      cluster_formation.peer_discovery_backend = classic_config
-      %s
-      """;
 
   RabbitQueues(Path parent) throws IOException {
     super(parent);
@@ -55,14 +50,25 @@ final class RabbitQueues extends OtherQueues<Connection> {
                 n ->
                     "cluster_formation.classic_config.nodes.%d = n%d@localhost".formatted(n + 1, n))
             .collect(joining("\n"));
-    // One at a time, so that each joins the cluster of the first.
     for (int node = 0; node < NODES; node++) {
       String name = "n" + node;
       Files.writeString(
           servers.file(name + ".conf"),
-          CONFIGURATION.formatted(Servers.HOST, FIRST_CLIENT_PORT + node, members));
+          """
+      listeners.tcp.default = %s:%d
+      distribution.listener.interface = %1$s
+      log.console = true
+      log.file = false
+      cluster_formation.peer_discovery_backend = classic_config
+      %s
+      """.formatted(Servers.HOST, FIRST_CLIENT_PORT + node, members));
       servers.start(name, environmentOf(name, FIRST_PEER_PORT + node), "rabbitmq-server");
-      servers.await(name, "Server startup complete");
+      if (node == 0) {
+        Thread.sleep(HEAD_START);
+      }
+    }
+    for (int node = 0; node < NODES; node++) {
+      servers.await("n" + node, "Server startup complete");
     }
   }
 
@@ -92,6 +98,13 @@ final class RabbitQueues extends OtherQueues<Connection> {
     factory.setPort(FIRST_CLIENT_PORT + node);
     factory.setAutomaticRecoveryEnabled(false);
     factory.setChannelRpcTimeout((int) TIMEOUT.toMillis());
+    factory.setExceptionHandler(
+        new ForgivingExceptionHandler() {
+          @Override
+          protected void log(String message, Throwable cause) {
+            // Every run ends by killing the servers, and failed requests are counted.
+          }
+        });
     return factory.newConnection();
   }
 
