@@ -67,14 +67,15 @@ final class NatsQueues extends OtherQueues<Connection> {
         listen: %2$s:%d
         routes: [%s]
       }
-      """.formatted(
-              name,
-              Servers.HOST,
-              FIRST_CLIENT_PORT + node,
-              servers.file(name),
-              syncs ? "sync_interval: always" : "",
-              FIRST_ROUTE_PORT + node,
-              routes));
+      """
+              .formatted(
+                  name,
+                  Servers.HOST,
+                  FIRST_CLIENT_PORT + node,
+                  servers.file(name),
+                  syncs ? "sync_interval: always" : "",
+                  FIRST_ROUTE_PORT + node,
+                  routes));
       Map<String, String> threads = Map.of("GOMAXPROCS", Integer.toString(Servers.THREADS));
       servers.start(name, threads, "nats-server", "-c", file.toString());
     }

@@ -61,7 +61,8 @@ final class RabbitQueues extends OtherQueues<Connection> {
       log.file = false
       cluster_formation.peer_discovery_backend = classic_config
       %s
-      """.formatted(Servers.HOST, FIRST_CLIENT_PORT + node, members));
+      """
+              .formatted(Servers.HOST, FIRST_CLIENT_PORT + node, members));
       servers.start(name, environmentOf(name, FIRST_PEER_PORT + node), "rabbitmq-server");
       if (node == 0) {
         Thread.sleep(HEAD_START);
