@@ -67,11 +67,6 @@ public final class Key implements Comparable<Key> {
     return length;
   }
 
-  /** Whether the key has been used to reach a row that is still cached. */
-  public boolean remembersItsRow() {
-    return slot != null && slot.isCached();
-  }
-
   /** Returns a reader of the fields after the tag. */
   public Reader fields() {
     return new Reader(bytes);

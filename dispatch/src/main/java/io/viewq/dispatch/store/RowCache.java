@@ -63,6 +63,10 @@ public final class RowCache {
         || packedBytes > MAX_PACKED_BYTES;
   }
 
+  public long capacityBytes() {
+    return capacityBytes;
+  }
+
   public long unwrittenBytes() {
     return dirty.bytes + packedBytes;
   }
@@ -99,10 +103,6 @@ public final class RowCache {
       }
     }
     trim();
-  }
-
-  long capacityBytes() {
-    return capacityBytes;
   }
 
   private <V> Rows<V> add(Table table, RowCodec<V> codec, @Nullable Key census) {

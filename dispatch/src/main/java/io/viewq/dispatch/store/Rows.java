@@ -96,6 +96,15 @@ public final class Rows<V> {
     }
   }
 
+  public boolean isCached(Key key) {
+    return find(key) != null;
+  }
+
+  /** Returns how many there are, if they are {@linkplain RowCache#countedRows counted}. */
+  public long count() {
+    return census.cached + census.uncached;
+  }
+
   /** Whether that many rows like this one would be more than the cache can hold. */
   public boolean wouldOverflow(long count, Key key, V row) {
     return count * weightOf(key, row) > cache.capacityBytes();

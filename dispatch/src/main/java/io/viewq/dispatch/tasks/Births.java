@@ -12,17 +12,23 @@ import io.viewq.dispatch.store.Key;
  */
 final class Births {
   /** Enough that few ids share a cell with another that was created while they were in flight. */
-  private static final int CELLS = 1 << 14;
+  private static final int MOST_CELLS = 1 << 14;
+
+  /** A node with many groups gives each less. */
+  private static final int CACHE_BYTES_PER_CELL = 128;
 
   private final Ledger ledger;
 
   /** By the hash of a task's key, the first ticket of the newest such task. */
-  private final long[] tickets = new long[CELLS];
+  private final long[] tickets;
 
   /** Nothing is known of the tasks that were created up to this ticket. */
   private long horizon;
 
-  Births(Ledger ledger) {
+  Births(Ledger ledger, long cacheBytes) {
+    this.tickets =
+        new long
+            [Integer.highestOneBit(Math.clamp(cacheBytes / CACHE_BYTES_PER_CELL, 1, MOST_CELLS))];
     this.ledger = ledger;
     forgetAll();
   }
@@ -42,7 +48,7 @@ final class Births {
     horizon = ledger.lastTicket();
   }
 
-  private static int cellOf(Key task) {
-    return task.hashCode() & (CELLS - 1);
+  private int cellOf(Key task) {
+    return task.hashCode() & (tickets.length - 1);
   }
 }

@@ -106,14 +106,10 @@ final class Indexes {
       Invariant.check(!page.has(slot, entry.rank()), "an index has a rank twice");
       page.insert(slot, entry);
     } else {
-      Key child = page.target(slot);
-      IndexPage childPage = page(child);
-      IndexEntry newChild = addBelow(child, childPage, entry);
+
+      IndexEntry newChild = addToChild(page, slot, entry);
       if (newChild == null) {
         return null;
-      }
-      if (isLeftBehind(childPage)) {
-        pages.pack(child, childPage);
       }
       page.insert(++slot, newChild);
     }
@@ -123,11 +119,20 @@ final class Indexes {
     return upperHalf;
   }
 
-  /** Whether a page that has just been split lies in the middle of a deep backlog. */
-  private static boolean isLeftBehind(IndexPage page) {
-    return page.isLeaf()
-        && page.size() > PAGE_ENTRIES / 2 + 1
-        && !page.target(page.size() - 1).remembersItsRow();
+  /**
+   * In a deep backlog, a leaf in the middle will not be wanted again for long: one that a run of
+   * additions has just left behind, or one that had to be fetched for a task's random priority.
+   */
+  private @Nullable IndexEntry addToChild(IndexPage branch, int slot, IndexEntry entry) {
+    Key key = branch.target(slot);
+    boolean isFetched = !pages.isCached(key);
+    IndexPage child = page(key);
+    IndexEntry upperHalf = addBelow(key, child, entry);
+    boolean isCold = slot > 0 && (upperHalf != null || (isFetched && slot < branch.size() - 1));
+    if (isCold && child.isLeaf() && pages.wouldOverflow(pages.count(), key, child)) {
+      pages.pack(key, child);
+    }
+    return upperHalf;
   }
 
   private void removeBelow(Key key, IndexPage page, Rank rank) {

@@ -20,7 +20,7 @@ record Tables(
     Offers offers = new Offers(indexes, queues, listener);
     return new Tables(
         ledger,
-        new Births(ledger),
+        new Births(ledger, cache.capacityBytes()),
         indexes,
         new LiveTasks(cache),
         new FinishedTasks(cache, ledger),

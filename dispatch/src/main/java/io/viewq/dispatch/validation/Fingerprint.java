@@ -1,7 +1,5 @@
 package io.viewq.dispatch.validation;
 
-import java.nio.CharBuffer;
-
 /**
  * A 64-bit hash of a sequence of values. It is stored with each result, so it can never change.
  *
@@ -22,22 +20,22 @@ final class Fingerprint {
     return this;
   }
 
+  Fingerprint add(String text) {
+    return add(text.toCharArray(), 0, text.length());
+  }
+
   /** Adds the length first, so that text cannot move from one value into the next. */
-  Fingerprint add(CharSequence text) {
-    int length = text.length();
+  Fingerprint add(char[] chars, int offset, int length) {
     add(length);
-    for (int start = 0; start < length; start += CHARS_PER_WORD) {
+    int end = offset + length;
+    for (int start = offset; start < end; start += CHARS_PER_WORD) {
       long word = 0;
-      for (int i = start; i < Math.min(start + CHARS_PER_WORD, length); i++) {
-        word = (word << Character.SIZE) | text.charAt(i);
+      for (int i = start; i < Math.min(start + CHARS_PER_WORD, end); i++) {
+        word = (word << Character.SIZE) | chars[i];
       }
       add(word);
     }
     return this;
-  }
-
-  Fingerprint add(char[] chars, int offset, int length) {
-    return add(CharBuffer.wrap(chars, offset, length));
   }
 
   /** Adds a flag and returns it, for use as the condition that adds an optional value. */

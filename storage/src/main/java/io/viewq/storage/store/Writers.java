@@ -9,7 +9,7 @@ final class Writers {
   static final int THREADS = 2;
 
   /** A write that is larger than this goes alone. */
-  private static final int MAX_PENDING_BYTES = 64 << 20;
+  private static final int MAX_PENDING_BYTES = 32 << 20;
 
   private final Executor threads;
   private final Semaphore room = new Semaphore(MAX_PENDING_BYTES, true);

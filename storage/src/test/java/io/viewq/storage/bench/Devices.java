@@ -22,8 +22,6 @@ final class Devices {
   /** A request with the group that it is for, and who waits for it. */
   record Turn(int group, ValidRequest request, Caller caller) {}
 
-  private static final int TASKS_PER_BATCH = 1_000;
-
   private final Workload workload;
   private final SplittableRandom random = new SplittableRandom(2);
   private final List<Device> idle = new ArrayList<>();
@@ -143,7 +141,7 @@ final class Devices {
     @Override
     Write.Builder nextCommand() {
       if (script.isEmpty()) {
-        planBatch((int) Math.min(tasksLeft, TASKS_PER_BATCH));
+        planBatch((int) Math.min(tasksLeft, workload.tasksPerBatch()));
       }
       return script.remove();
     }

@@ -51,6 +51,11 @@ final class Workload {
   private final Ids ids = choice(Ids.class, "ids", Ids.COUNTED);
   private final SplittableRandom random = new SplittableRandom(1);
 
+  /** Fills a request, but reaches every queue. */
+  int tasksPerBatch() {
+    return Math.clamp(Math.min((1 << 20) / payloadBytes, backlog / zones / queues), 1, 1_000);
+  }
+
   String anyQueue() {
     return "pick-" + random.nextInt(queues);
   }
