@@ -11,7 +11,7 @@ public interface Group {
   /**
    * Sends a message to every member, this one included. All deliver it at most once, at the same
    * position, after this sender's earlier messages. It waits out view changes for as long as they
-   * take, and is given up only if this replica installs a snapshot first.
+   * take, and is given up only if this replica installs a snapshot first, or leaves the group.
    *
    * <p>The replica keeps the array until then, so the caller must bound what it has in flight.
    */

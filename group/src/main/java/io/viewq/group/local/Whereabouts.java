@@ -66,17 +66,14 @@ public final class Whereabouts {
    * <p>It takes the host's record, not just the view that released the replica. So whatever replica
    * the host starts here later knows that the old rosters are over, and helps none of them.
    *
-   * <p>A record that is behind this log may not know that the node is wanted again. One that has
-   * taken up a later wish is not behind: this log then ends in a view that was cut.
+   * <p>A record that is behind this log may not know that the node is wanted again. It catches up
+   * even with a step that was cut, since another then takes that step's generation.
    */
   public boolean hasLeft() {
     if (assignment.names(self)) {
       return false;
     }
     View last = log.lastView();
-    Lineup recorded = assignment.lineup();
-    return last == null
-        || recorded.generation() >= last.lineup().generation()
-        || recorded.wish().version() > last.lineup().wish().version();
+    return last == null || assignment.lineup().generation() >= last.lineup().generation();
   }
 }
