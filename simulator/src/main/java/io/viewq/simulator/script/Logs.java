@@ -2,6 +2,7 @@ package io.viewq.simulator.script;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.viewq.dispatch.store.RowWriter;
 import io.viewq.group.NodeId;
 import io.viewq.group.View;
 import io.viewq.group.log.Entry;
@@ -50,7 +51,9 @@ public final class Logs {
 
   /** Returns the nodes that hold the enqueue of that task, in ascending order. */
   public List<NodeId> holdersOf(String task) {
-    String encoded = Session.newTask(task).toByteString().toString(ISO_8859_1);
+    byte[] idAndPayload =
+        new RowWriter().text(task).bytes(Session.newTask(task).getPayload()).finish();
+    String encoded = new String(idAndPayload, ISO_8859_1);
     return holders(entry -> new String(entry.bytes(), ISO_8859_1).contains(encoded));
   }
 
