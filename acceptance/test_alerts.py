@@ -7,7 +7,6 @@ import yaml
 
 from cluster import ROOT, Cluster
 from contract import Contract
-from viewq import Client
 
 RULES = yaml.safe_load((ROOT / "monitoring/alerts.yml").read_text())["groups"][0]["rules"]
 ADDED_BY_PROMETHEUS = {"job", "instance"}
@@ -15,8 +14,8 @@ ADDED_BY_PROMETHEUS = {"job", "instance"}
 
 class AlertsTest(unittest.TestCase):
     def test_rules_use_only_metrics_and_labels_that_a_node_exports(self) -> None:
-        with Cluster(1) as cluster, Client(cluster.nodes) as client:
-            client.zone("z").open_session().claim("q")
+        with Cluster(1, "--secure") as cluster:
+            cluster.get("/v1/zones/z/queues")  # The histogram appears with the first request.
             samples = re.findall(r"^(\w+)(\{.*\})? ", cluster.text("/metrics"), re.MULTILINE)
         exported = {name: set(re.findall(r'(\w+)="', labels)) for name, labels in samples}
         exported["up"] = set()

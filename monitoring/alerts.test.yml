@@ -220,3 +220,17 @@ tests:
           - exp_labels: { job: viewq, severity: warning }
             exp_annotations:
               summary: "One in a hundred of the devices' requests takes over 250 ms."
+
+  - name: a certificate comes within 30 days of its end after ten minutes
+    interval: 1m
+    input_series:
+      - series: 'viewq_certificate_expiry_seconds{job="viewq", instance="n1"}'
+        values: 2592600x15
+    alert_rule_test:
+      - { alertname: ViewqCertificateExpiring, eval_time: 9m }
+      - alertname: ViewqCertificateExpiring
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: { job: viewq, instance: n1, severity: warning }
+            exp_annotations:
+              summary: "The certificate of n1 ends within 30 days."

@@ -106,3 +106,9 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "One in a hundred of the devices' requests takes over 250 ms."
+
+      - alert: ViewqCertificateExpiring
+        expr: viewq_certificate_expiry_seconds - time() < 30 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} ends within 30 days."

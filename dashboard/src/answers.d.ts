@@ -13,6 +13,7 @@ interface Overview {
   rates?: Rates;
   nodes: NodeHealth[];
   groups: GroupHealth[];
+  directory: GroupHealth;
   events: ViewEvent[];
 }
 

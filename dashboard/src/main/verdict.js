@@ -9,8 +9,8 @@ import { conditionOfGroup, conditionOfNode, RANK } from "./health.js";
 const MAX_NODES_NAMED = 5;
 
 /** @param {Overview} overview @returns {Verdict} */
-export function verdictOn({ groups, nodes }) {
-  const troubles = troublesOf(nodes);
+export function verdictOn({ groups, directory, nodes }) {
+  const troubles = [...troublesOf(nodes), ...troubleOfDirectory(directory)];
   const { tone, headline } = verdictOnGroups(groups);
   const ready = nodes.filter((node) => node.vitals?.ready).length;
   const isAlone =
@@ -27,6 +27,15 @@ export function verdictOn({ groups, nodes }) {
       ...doubt,
     ].join(" "),
   };
+}
+
+/** @param {GroupHealth} directory */
+function troubleOfDirectory(directory) {
+  const { tone, text } = conditionOfGroup(directory);
+  if (tone === "bad") {
+    return ["The directory is not serving, so nodes cannot be changed nor tokens revoked."];
+  }
+  return tone === "poor" ? [`The directory ${text}.`] : [];
 }
 
 /** Returns a sentence for each kind of trouble, the worst first. @param {NodeHealth[]} nodes */
@@ -47,6 +56,9 @@ function troublesOf(nodes) {
 function verdictOnGroups(groups) {
   const all = counted(groups.length, "group");
   const waiting = groups.filter((group) => group.state === "waiting").length;
+  if (groups.length === 0) {
+    return { tone: "fair", headline: "This node has yet to hear from its cluster" };
+  }
   if (waiting > 0) {
     return { tone: "bad", headline: `${number(waiting)} of ${all} not serving` };
   }

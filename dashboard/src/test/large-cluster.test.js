@@ -23,6 +23,7 @@ const OVERVIEW = {
   node: "n1",
   rates: { ...RATES, requests: 300_000 },
   events: [],
+  directory: { group: GROUPS, state: "serving", can_lose: 2, view: 2, ready: [], not_ready: [] },
   nodes: Array.from({ length: NODES }, (_, index) => {
     const node = { node: `n${index + 1}`, address: `host-${index + 1}:7400` };
     return DOWN.includes(node.node)

@@ -148,7 +148,7 @@ test("failures count down to a lost quorum, which the page survives", async (t) 
   await photograph(page, "two-down");
 
   await cluster.kill(3);
-  await sees(page, "#verdict", "16 of 16 groups not serving");
+  await sees(page, "#verdict", /16 of 16 groups not serving.*The directory is not serving/);
   await page.reload();
   await sees(page, "#group", /Group 0: not serving.*waiting for/);
   await sees(page, "#stranded", "could not answer");

@@ -1147,13 +1147,16 @@ components:
             revoked: { type: array, items: { type: string } }
     Overview:
       allOf: [$ref: "#/components/schemas/Speaker"]
-      required: [nodes, groups, events]
+      required: [nodes, groups, directory, events]
       properties:
         rates:
           $ref: "#/components/schemas/Rates"
           description: Absent until each node that answers has given two reports.
         nodes: { type: array, items: { $ref: "#/components/schemas/NodeHealth" } }
         groups: { type: array, items: { $ref: "#/components/schemas/GroupHealth" } }
+        directory:
+          $ref: "#/components/schemas/GroupHealth"
+          description: The group that keeps the cluster's map.
         events:
           description: View changes with one reason within 5 seconds; the last 100, newest first.
           type: array

@@ -16,6 +16,7 @@ record Overview(
     @Nullable Rates rates,
     List<Node> nodes,
     List<GroupHealth> groups,
+    GroupHealth directory,
     List<Timeline.Event> events) {
 
   /** Requests and refusals a second, and how long the requests took. */
@@ -41,7 +42,7 @@ record Overview(
       @Nullable Rates rates,
       @Nullable String problem) {}
 
-  static Overview of(ClusterMap map, Map<String, Finding> known) {
+  static Overview of(ClusterMap map, List<NodeId> directory, Map<String, Finding> known) {
     Function<String, Finding> findings = node -> known.getOrDefault(node, new Finding.Unasked());
     List<Finding.Reported> reported =
         known.values().stream()
@@ -56,6 +57,10 @@ record Overview(
         IntStream.range(0, map.getGroupsCount())
             .mapToObj(group -> GroupHealth.of(group, rosterOf(map, group), findings))
             .toList(),
+        GroupHealth.of(
+            map.getGroupsCount(),
+            directory.stream().sorted().map(NodeId::toString).toList(),
+            findings),
         Timeline.of(reported.stream().flatMap(found -> found.report().changes().stream())));
   }
 

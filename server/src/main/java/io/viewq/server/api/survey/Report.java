@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  * What one node says of itself to a survey.
  *
  * @param clockMs the node's monotonic clock, for turning two reports' totals into rates
+ * @param replicas with the directory's, whose number follows the last group's
  * @param changes the newest view changes that it has seen since it started
  */
 record Report(

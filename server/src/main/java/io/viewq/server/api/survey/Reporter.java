@@ -41,7 +41,12 @@ final class Reporter {
   }
 
   CompletableFuture<Report> report() {
-    return backend.replicas().thenApplyAsync(this::reportOn);
+    return backend
+        .replicas()
+        .thenCombineAsync(
+            backend.administration().replica(),
+            (groups, directory) ->
+                reportOn(Stream.concat(groups.stream(), directory.stream()).toList()));
   }
 
   private Report reportOn(List<ReplicaState> replicas) {

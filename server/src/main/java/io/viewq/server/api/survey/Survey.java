@@ -2,6 +2,7 @@ package io.viewq.server.api.survey;
 
 import static java.util.stream.Collectors.toSet;
 
+import io.viewq.group.NodeId;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.NodeAddress;
 import java.util.List;
@@ -41,14 +42,15 @@ final class Survey {
   }
 
   /** Returns an {@link Overview} as JSON. The caller has checked that the token may monitor. */
-  synchronized CompletableFuture<byte[]> overview(ClusterMap map, String token) {
+  synchronized CompletableFuture<byte[]> overview(
+      ClusterMap map, List<NodeId> directory, String token) {
     long ageMillis = monotonicMillis.getAsLong() - begunMillis;
     if (latest == null || (latest.isDone() && ageMillis >= ROUND_MILLIS)) {
       if (ageMillis >= FORGET_MILLIS) {
         findings.clear();
       }
       begunMillis += ageMillis;
-      latest = round(map, token).thenApplyAsync(_ -> render(map));
+      latest = round(map, token).thenApplyAsync(_ -> render(map, directory));
     }
     return latest.copy();
   }
@@ -82,13 +84,13 @@ final class Survey {
         : new Finding.Failed("another node has its address");
   }
 
-  private byte[] render(ClusterMap map) {
+  private byte[] render(ClusterMap map, List<NodeId> directory) {
     findings
         .keySet()
         .retainAll(
             map.getNodesList().stream()
                 .map(node -> Overview.nameOf(node.getNumber()))
                 .collect(toSet()));
-    return Json.MAPPER.writeValueAsBytes(Overview.of(map, findings));
+    return Json.MAPPER.writeValueAsBytes(Overview.of(map, directory, findings));
   }
 }

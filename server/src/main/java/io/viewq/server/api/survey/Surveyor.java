@@ -8,8 +8,11 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.viewq.group.NodeId;
 import io.viewq.server.api.Backend;
 import io.viewq.server.security.Tls;
+import io.viewq.server.topology.Topology;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -39,8 +42,13 @@ public final class Surveyor implements AutoCloseable {
 
   /** Returns the cluster's overview as JSON, asking the other nodes with a token that may. */
   public CompletableFuture<byte[]> overview(String token) {
-    return CompletableFuture.completedFuture(token)
-        .thenComposeAsync(_ -> survey.overview(backend.clusterMap(), token));
+    return CompletableFuture.completedFuture(token).thenComposeAsync(this::join);
+  }
+
+  private CompletableFuture<byte[]> join(String token) {
+    Topology topology = backend.administration().map().map();
+    List<NodeId> directory = topology.replicasOf(topology.groups().size() - 1);
+    return survey.overview(backend.clusterMap(), directory, token);
   }
 
   @Override

@@ -50,7 +50,7 @@ class SurveyTest {
     nextRound();
     nowMillis += Survey.ROUND_MILLIS - 1;
 
-    survey.overview(map, "").join();
+    survey.overview(map, List.of(), "").join();
 
     assertThat(asked).containsExactly(1, 2, 3, 4, 5);
   }
@@ -110,7 +110,7 @@ class SurveyTest {
 
   private Overview nextRound() {
     nowMillis += Survey.ROUND_MILLIS;
-    return Json.MAPPER.readValue(survey.overview(map, "").join(), Overview.class);
+    return Json.MAPPER.readValue(survey.overview(map, List.of(), "").join(), Overview.class);
   }
 
   private CompletableFuture<Report> ask(NodeAddress node, String token) {
