@@ -116,6 +116,11 @@ public final class FaultsCommand implements Callable<Integer> {
 
     @Option(names = "--secure", description = "Give it TLS and tokens.")
     boolean secure;
+
+    @Option(
+        names = "--moves",
+        description = "Add, drain, remove and replace nodes just before the faults.")
+    boolean moves;
   }
 
   @Override
@@ -125,7 +130,7 @@ public final class FaultsCommand implements Callable<Integer> {
     }
     if (temporary != null && running != null) {
       throw usage(
-          "--groups, --retry-window, --no-partitions and --secure do not apply to a running cluster");
+          "--groups, --retry-window, --no-partitions, --moves and --secure do not apply to a running cluster");
     }
     if (!Files.isDirectory(parent)) {
       throw usage(parent + " is not a directory; name one with --data");
@@ -154,7 +159,9 @@ public final class FaultsCommand implements Callable<Integer> {
     }
     Protection protection = options.secure ? Protection.SECURE : Protection.LOOPBACK;
     return execute(
-        plan, run -> run.locally(options.groups, options.retryWindow, protection, network));
+        plan,
+        run ->
+            run.locally(options.groups, options.retryWindow, protection, network, options.moves));
   }
 
   private FaultRun.Plan plan() {

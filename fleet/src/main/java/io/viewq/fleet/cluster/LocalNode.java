@@ -3,6 +3,7 @@ package io.viewq.fleet.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.viewq.fleet.FleetException;
+import io.viewq.group.NodeId;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.NodeConfig;
 import io.viewq.server.config.NodeFile;
@@ -32,6 +33,10 @@ public final class LocalNode {
     this.launcher = launcher;
     this.home = home;
     config = NodeFile.read(home);
+  }
+
+  public NodeId id() {
+    return config.self();
   }
 
   public String name() {

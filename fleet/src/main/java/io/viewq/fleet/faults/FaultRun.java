@@ -30,6 +30,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +39,7 @@ public final class FaultRun {
   /** The record's name in the run's directory. */
   public static final String RECORD = "record.bin";
 
-  private static final int NODES = 5;
+  static final int REPLICAS = 5;
 
   /** The log holds only the last few seconds, so that most absences end in a state transfer. */
   private static final String SHORT_LOG = "-Dviewq.logKiB=512";
@@ -80,17 +81,27 @@ public final class FaultRun {
     }
   }
 
-  /** Runs against five new processes, which are partitioned too if there is a network to cut. */
+  /**
+   * Runs against new processes, which are partitioned too if there is a network to cut.
+   *
+   * @param moves whether nodes also come and go, for which there are two more than replicas
+   */
   public void locally(
-      int groups, Duration retryWindow, Protection protection, @Nullable PrivateNetwork network)
+      int groups,
+      Duration retryWindow,
+      Protection protection,
+      @Nullable PrivateNetwork network,
+      boolean moves)
       throws IOException, InterruptedException {
-    List<Address> nodes = network == null ? Ports.free(NODES) : network.addresses(NODES);
+    int count = moves ? Shuffler.NODES : REPLICAS;
+    List<Address> nodes = network == null ? Ports.free(count) : network.addresses(count);
     Path home = directory.resolve("cluster");
     long id = new SecureRandom().nextLong();
     LocalCluster.create(
         home,
-        new ClusterConfig(id, nodes, groups, NODES, retryWindow, Duration.ofDays(1), protection));
-    Setup setup = new Setup(groups, NODES, retryWindow.toMillis());
+        new ClusterConfig(
+            id, nodes, groups, REPLICAS, retryWindow, Duration.ofDays(1), protection));
+    Setup setup = new Setup(groups, REPLICAS, retryWindow.toMillis());
     Path images = Files.createDirectory(directory.resolve("images"));
     Launcher launcher = Launcher.current().shortLived().withJavaOptions(SHORT_LOG);
     try (LocalCluster cluster = LocalCluster.open(launcher, home);
@@ -98,18 +109,12 @@ public final class FaultRun {
       Saboteur saboteur = new Saboteur(cluster.nodes(), network, images, recorder);
       try {
         cluster.start();
-        Schedule schedule = new Schedule(saboteur, dice.split(), what -> announce(recorder, what));
         record(
             nodes,
             cluster.credentials(),
             setup,
             recorder,
-            (untilNanos, watcher) -> {
-              while (recorder.nowNanos() < untilNanos) {
-                schedule.playRound(
-                    () -> watcher.awaitReady(RECOVERY_LIMIT, saboteur::requireNoneFailed));
-              }
-            });
+            storm(cluster, saboteur, recorder, moves));
         say(recorder, "the nodes installed " + countSnapshots(cluster) + " snapshots");
       } finally {
         for (LocalNode node : cluster.nodes()) {
@@ -121,6 +126,27 @@ public final class FaultRun {
         Directories.delete(images);
       }
     }
+  }
+
+  private Weather storm(LocalCluster cluster, Saboteur saboteur, Recorder recorder, boolean moves) {
+    Consumer<String> announce = what -> announce(recorder, what);
+    Schedule schedule = new Schedule(saboteur, dice.split(), announce);
+    Shuffler shuffler = moves ? new Shuffler(cluster, saboteur, dice.split(), announce) : null;
+    return (untilNanos, watcher) -> {
+      Schedule.Recovery recovery =
+          () -> {
+            if (shuffler != null) {
+              shuffler.finish(RECOVERY_LIMIT);
+            }
+            watcher.awaitReady(cluster.addresses(), RECOVERY_LIMIT, saboteur::requireNoneFailed);
+          };
+      while (recorder.nowNanos() < untilNanos) {
+        schedule.playRound(coming -> shuffler != null && shuffler.begin(coming), recovery);
+      }
+      if (shuffler != null && shuffler.refill()) {
+        recovery.await();
+      }
+    };
   }
 
   private static long countSnapshots(LocalCluster cluster) throws IOException {
@@ -146,7 +172,7 @@ public final class FaultRun {
       weather.last(recorder.nowNanos() + plan.duration().toNanos(), watcher);
       say(recorder, "deciding all operations, and reading the final state");
       require(traffic.finish(RECOVERY_LIMIT), "some requests were never answered");
-      watcher.awaitReady(RECOVERY_LIMIT, () -> {});
+      watcher.awaitReady(nodes, RECOVERY_LIMIT, () -> {});
       Thread.sleep(Traffic.DELAYS_END);
       recorder.add(new Settled(recorder.nowNanos()));
       require(traffic.readEverything(RECOVERY_LIMIT), "some node did not answer the final reads");

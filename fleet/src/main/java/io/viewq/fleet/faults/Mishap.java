@@ -5,13 +5,13 @@ enum Mishap {
   KILL(Harm.PROCESS, 1, 3),
   TERMINATE(Harm.PROCESS, 1, 2),
   PAUSE(Harm.PROCESS, 1, 3),
-  KILL_ALL(Harm.PROCESS, 5, 5),
+  KILL_ALL(Harm.PROCESS, Mishap.ALL, Mishap.ALL),
   WIPE(Harm.DISK, 1, 2),
   ROLL_BACK(Harm.DISK, 1, 2),
   ROLL_BACK_AND_REBOOT(Harm.DISK, 1, 1),
   REBOOT(Harm.DISK, 1, 3),
-  REBOOT_ALL(Harm.DISK, 5, 5),
-  REBOOT_ALL_WITH_ONE_OLD_DISK(Harm.DISK, 5, 5),
+  REBOOT_ALL(Harm.DISK, Mishap.ALL, Mishap.ALL),
+  REBOOT_ALL_WITH_ONE_OLD_DISK(Harm.DISK, Mishap.ALL, Mishap.ALL),
   PARTITION(Harm.NETWORK, 1, 2),
   ONE_WAY_PARTITION(Harm.NETWORK, 1, 4),
   PARTIAL_PARTITION(Harm.NETWORK, 2, 4);
@@ -22,6 +22,8 @@ enum Mishap {
     DISK,
     NETWORK
   }
+
+  private static final int ALL = 1_000;
 
   final Harm harm;
   final int fewestVictims;

@@ -19,8 +19,8 @@ public final class PrivateNetwork {
   /** The command that runs the rest of its line in a new namespace. It needs no privileges. */
   public static final List<String> UNSHARE = List.of("unshare", "--map-root-user", "--net");
 
-  /** The way from one node to another, by their indexes. */
-  record Hop(int from, int to) {}
+  /** The way from one node to another, by their hosts. */
+  record Hop(String from, String to) {}
 
   private PrivateNetwork() {}
 
@@ -66,8 +66,7 @@ public final class PrivateNetwork {
     StringBuilder rules = new StringBuilder("flush chain ip viewq cuts");
     for (Hop hop : hops) {
       rules.append(
-          "; add rule ip viewq cuts ip saddr %s ip daddr %s drop"
-              .formatted(host(hop.from()), host(hop.to())));
+          "; add rule ip viewq cuts ip saddr %s ip daddr %s drop".formatted(hop.from(), hop.to()));
     }
     run("nft", rules.toString());
   }

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -29,6 +30,7 @@ final class Saboteur {
   private final Recorder recorder;
   private final Set<LocalNode> stopped = new LinkedHashSet<>();
   private final Set<LocalNode> paused = new LinkedHashSet<>();
+  private final Set<LocalNode> excused = new HashSet<>();
   private long blackoutFromNanos = Long.MAX_VALUE;
 
   Saboteur(
@@ -60,7 +62,7 @@ final class Saboteur {
         tamper(mishap, victims);
       }
     }
-    if (2 * (stopped.size() + paused.size()) > nodes.size()) {
+    if (nodes.size() - stopped.size() - paused.size() <= FaultRun.REPLICAS / 2) {
       blackoutFromNanos = Math.min(blackoutFromNanos, recorder.nowNanos() + FREEZING.toNanos());
     }
   }
@@ -82,9 +84,14 @@ final class Saboteur {
     stopped.clear();
   }
 
+  /** Lets a node stop by itself, as one does that is restarted after its removal. */
+  void excuse(LocalNode node) {
+    excused.add(node);
+  }
+
   void requireNoneFailed() throws FleetException {
     for (LocalNode node : nodes) {
-      if (!stopped.contains(node) && !node.isRunning()) {
+      if (!stopped.contains(node) && !excused.contains(node) && !node.isRunning()) {
         throw new FleetException(node.name() + " stopped by itself; see " + node.log());
       }
     }
@@ -145,7 +152,9 @@ final class Saboteur {
   }
 
   private List<LocalNode> awake(List<LocalNode> victims) {
-    return victims.stream().filter(v -> !stopped.contains(v) && !paused.contains(v)).toList();
+    return victims.stream()
+        .filter(v -> !stopped.contains(v) && !paused.contains(v) && !excused.contains(v))
+        .toList();
   }
 
   private void cut(BiPredicate<LocalNode, LocalNode> isCut)
@@ -154,10 +163,10 @@ final class Saboteur {
       return;
     }
     List<Hop> hops = new ArrayList<>();
-    for (int from = 0; from < nodes.size(); from++) {
-      for (int to = 0; to < nodes.size(); to++) {
-        if (from != to && isCut.test(nodes.get(from), nodes.get(to))) {
-          hops.add(new Hop(from, to));
+    for (LocalNode from : nodes) {
+      for (LocalNode to : nodes) {
+        if (!from.equals(to) && isCut.test(from, to)) {
+          hops.add(new Hop(from.address().host(), to.address().host()));
         }
       }
     }

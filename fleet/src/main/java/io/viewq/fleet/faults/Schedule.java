@@ -25,6 +25,11 @@ final class Schedule {
     void await() throws IOException, InterruptedException;
   }
 
+  /** Happens just before a round's first fault, and returns whether a node came or went. */
+  interface Prelude {
+    boolean play(Mishap coming) throws IOException, InterruptedException;
+  }
+
   private final Saboteur saboteur;
   private final SplittableRandom dice;
   private final Consumer<String> announce;
@@ -40,7 +45,7 @@ final class Schedule {
   }
 
   /** Plays a round on a cluster whose nodes are all ready. */
-  void playRound(Recovery recovery) throws IOException, InterruptedException {
+  void playRound(Prelude prelude, Recovery recovery) throws IOException, InterruptedException {
     if (deck.isEmpty()) {
       deck.addAll(kinds);
       Collections.shuffle(deck, dice);
@@ -54,8 +59,9 @@ final class Schedule {
         recovery.await();
       }
     }
+    boolean hasOtherNodes = prelude.play(mishap) && mishap.rolledBack(victims.size()) == 0;
     Thread.sleep(dice.nextInt(500, MAX_GAP_MILLIS));
-    strike(mishap, victims);
+    strike(mishap, hasOtherNodes ? victims(mishap) : victims);
     if (dice.nextInt(3) == 0) {
       Thread.sleep(dice.nextInt(600));
       strikeSparingDisks();
@@ -78,7 +84,8 @@ final class Schedule {
   private List<LocalNode> victims(Mishap mishap) {
     List<LocalNode> nodes = new ArrayList<>(saboteur.nodes());
     Collections.shuffle(nodes, dice);
-    return nodes.subList(0, dice.nextInt(mishap.fewestVictims, mishap.mostVictims + 1));
+    return nodes.subList(
+        0, Math.min(nodes.size(), dice.nextInt(mishap.fewestVictims, mishap.mostVictims + 1)));
   }
 
   private void strike(Mishap mishap, List<LocalNode> victims)

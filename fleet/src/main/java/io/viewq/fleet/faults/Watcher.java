@@ -61,10 +61,11 @@ final class Watcher {
     }
   }
 
-  /** Waits until every node is ready. */
-  void awaitReady(Duration limit, Guard guard) throws InterruptedException, FleetException {
+  /** Waits until each of those nodes is ready. */
+  void awaitReady(List<Address> awaited, Duration limit, Guard guard)
+      throws InterruptedException, FleetException {
     long deadlineNanos = recorder.nowNanos() + limit.toNanos();
-    for (Address node : nodes) {
+    for (Address node : awaited) {
       while (get(node, "/ready").isEmpty()) {
         guard.check();
         if (recorder.nowNanos() > deadlineNanos) {

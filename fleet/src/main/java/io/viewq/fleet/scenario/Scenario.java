@@ -30,6 +30,7 @@ public enum Scenario {
   FLUSH_BACKLOG(new FlushBacklog(), 5, "2s"),
   DEDUP_GROWTH(new DedupGrowth(), 1, "30m"),
   REBUILD(new Rebuild(), 1, "10m"),
+  GROW(new Grow(), 1, "30m"),
   OVERLOAD(new Overload(), 1, "1m"),
   WAVE(new Wave(), 3, "1s"),
   COMING_DUE(new ComingDue(), 3, "30s"),

@@ -204,7 +204,7 @@ public final class Stage {
     }
   }
 
-  void awaitSettled() throws IOException, InterruptedException {
+  public void awaitSettled() throws IOException, InterruptedException {
     await(
         "the groups to go back to their preferred sequencers",
         SETTLE_LIMIT,

@@ -1,0 +1,130 @@
+package io.viewq.fleet.faults;
+
+import io.viewq.fleet.cluster.LocalCluster;
+import io.viewq.fleet.cluster.LocalNode;
+import io.viewq.fleet.stage.Stage;
+import io.viewq.group.NodeId;
+import io.viewq.server.config.Address;
+import io.viewq.server.topology.Change;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+
+/**
+ * Changes a local cluster's nodes just before each fault, so that the fault strikes moving
+ * replicas. A new node gets the address of one that has gone, so the fleet's list of addresses
+ * stays true.
+ */
+final class Shuffler {
+  /** Two more than a group has replicas. */
+  static final int NODES = 7;
+
+  private final LocalCluster cluster;
+  private final Saboteur saboteur;
+  private final SplittableRandom dice;
+  private final Consumer<String> announce;
+  private List<LocalNode> drained = List.of();
+  private List<LocalNode> leaving = List.of();
+  private List<Address> vacant = List.of();
+
+  Shuffler(
+      LocalCluster cluster, Saboteur saboteur, SplittableRandom dice, Consumer<String> announce) {
+    this.cluster = cluster;
+    this.saboteur = saboteur;
+    this.dice = dice;
+    this.announce = announce;
+  }
+
+  /**
+   * Begins a change that goes with the fault: it empties nodes, or fills those that the last
+   * emptied.
+   *
+   * @return whether a node has come or gone
+   */
+  boolean begin(Mishap coming) throws IOException, InterruptedException {
+    List<LocalNode> before = List.copyOf(cluster.nodes());
+    if (!refill()) {
+      List<LocalNode> nodes = new ArrayList<>(before);
+      Collections.shuffle(nodes, dice);
+      List<LocalNode> chosen = List.copyOf(nodes.subList(0, dice.nextInt(1, 3)));
+      // A dead node is one lost disk already.
+      switch (dice.nextInt(coming.harm == Mishap.Harm.DISK ? 2 : 3)) {
+        case 0 -> drain(chosen);
+        case 1 -> remove(chosen);
+        default -> replaceDead(chosen.getFirst());
+      }
+    }
+    return !before.equals(cluster.nodes());
+  }
+
+  /** Waits for the moves to end, and stops the nodes that have been removed. */
+  void finish(Duration limit) throws IOException, InterruptedException {
+    Stage.await(
+        "the replicas to move",
+        limit,
+        () -> {
+          saboteur.requireNoneFailed();
+          return cluster.isSettled();
+        });
+    for (LocalNode node : leaving) {
+      cluster.discard(node);
+    }
+    leaving = List.of();
+  }
+
+  /** Undoes the last drain or removal, and returns whether there was one. */
+  boolean refill() throws IOException, InterruptedException {
+    if (!drained.isEmpty()) {
+      announce.accept("undrain: " + ids(drained));
+      cluster.change(new Change.Undrain(ids(drained)));
+      drained = List.of();
+    } else if (!vacant.isEmpty()) {
+      announce.accept("add: " + vacant);
+      welcome(
+          new Change.Add(
+              vacant.stream().map(address -> new Change.Newcomer(address, "")).toList()));
+      vacant = List.of();
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  private void drain(List<LocalNode> nodes) throws IOException, InterruptedException {
+    announce.accept("drain: " + ids(nodes));
+    cluster.change(new Change.Drain(ids(nodes)));
+    drained = nodes;
+  }
+
+  private void remove(List<LocalNode> nodes) throws IOException, InterruptedException {
+    announce.accept("remove: " + ids(nodes));
+    nodes.forEach(saboteur::excuse);
+    cluster.change(new Change.Remove(ids(nodes)));
+    leaving = nodes;
+    vacant = nodes.stream().map(LocalNode::address).toList();
+  }
+
+  private void replaceDead(LocalNode node) throws IOException, InterruptedException {
+    announce.accept("kill and replace: " + node.id());
+    cluster.discard(node);
+    welcome(new Change.Replace(node.id(), node.address()));
+  }
+
+  private void welcome(Change change) throws IOException, InterruptedException {
+    List<LocalNode> before = List.copyOf(cluster.nodes());
+    cluster.change(change);
+    for (LocalNode node : cluster.nodes()) {
+      if (!before.contains(node)) {
+        node.start();
+      }
+    }
+  }
+
+  private static List<NodeId> ids(List<LocalNode> nodes) {
+    return nodes.stream().map(LocalNode::id).toList();
+  }
+}

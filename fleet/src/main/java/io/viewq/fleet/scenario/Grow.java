@@ -1,0 +1,73 @@
+package io.viewq.fleet.scenario;
+
+import io.viewq.fleet.cluster.Inspector;
+import io.viewq.fleet.cluster.LocalCluster;
+import io.viewq.fleet.cluster.LocalNode;
+import io.viewq.fleet.cluster.Ports;
+import io.viewq.fleet.measure.Figures.Waits;
+import io.viewq.fleet.stage.Script;
+import io.viewq.fleet.stage.Stage;
+import io.viewq.server.topology.Change;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+
+/** The cluster doubles under load. Between trials it shrinks again, which is measured too. */
+final class Grow implements Script {
+  private static final int LONGEST_WAIT_MILLIS = 500;
+
+  @Override
+  public void play(Stage stage) throws IOException, InterruptedException {
+    stage.startFleet();
+    List<LocalNode> founders = List.copyOf(stage.cluster().nodes());
+    for (int trial = 1; trial <= stage.setup().trials(); trial++) {
+      stage.markTrial(System.currentTimeMillis());
+      List<Change.Newcomer> newcomers =
+          Ports.free(founders.size()).stream()
+              .map(address -> new Change.Newcomer(address, ""))
+              .toList();
+      measure(stage, "growing", new Change.Add(newcomers));
+      if (trial < stage.setup().trials()) {
+        List<LocalNode> added =
+            stage.cluster().nodes().stream().filter(node -> !founders.contains(node)).toList();
+        measure(stage, "shrinking", new Change.Remove(added.stream().map(LocalNode::id).toList()));
+        for (LocalNode node : added) {
+          stage.cluster().discard(node);
+        }
+      }
+    }
+  }
+
+  private static void measure(Stage stage, String doing, Change change)
+      throws IOException, InterruptedException {
+    LocalCluster cluster = stage.cluster();
+    Map<Integer, Inspector.View> before = cluster.inspector().views();
+    Waits waits =
+        stage.waitsDuring(
+            () -> {
+              long startNanos = System.nanoTime();
+              cluster.change(change);
+              stage.gauge("replicas moved while " + doing).count(cluster.map().movesLeft());
+              if (change instanceof Change.Add) {
+                cluster.start();
+              }
+              Stage.await("the replicas to move", stage.setup().duration(), cluster::isSettled);
+              stage
+                  .gauge("time spent " + doing + ", s")
+                  .record((System.nanoTime() - startNanos) / 1e9);
+              stage.awaitSettled();
+            });
+    stage
+        .gauge("longest wait while " + doing + ", ms")
+        .atMost(LONGEST_WAIT_MILLIS)
+        .record(waits.longestMillis());
+    stage
+        .gauge("failovers while " + doing)
+        .atMost(0)
+        .count(
+            cluster.inspector().changesSince(before).values().stream()
+                .flatMap(List::stream)
+                .filter(Inspector.ViewChange::isFailover)
+                .count());
+  }
+}
