@@ -65,7 +65,7 @@ final class ArchitectureTest {
   void replicatedCodeOwnsNoThreadSocketFileClockOrRandomSource() {
     noClasses()
         .that()
-        .resideInAnyPackage("io.viewq.group..", "io.viewq.dispatch..")
+        .resideInAnyPackage("io.viewq.group..", "io.viewq.dispatch..", "io.viewq.server.topology..")
         .should()
         .dependOnClassesThat()
         .haveNameMatching(

@@ -10,6 +10,7 @@ import io.viewq.client.AccessException;
 import io.viewq.client.Session;
 import io.viewq.client.ViewqClient;
 import io.viewq.client.Zone;
+import io.viewq.fleet.cluster.Directories;
 import io.viewq.fleet.link.Credentials;
 import io.viewq.group.NodeId;
 import io.viewq.protocol.Zones;
@@ -131,6 +132,25 @@ class ChangingClusterTest {
                 .propose(Proposal.of(new Change.Rebalance()))
                 .join())
         .isEqualTo(new Verdict.Unavailable());
+  }
+
+  @Test
+  void aNodeThatLostItsDiskIsFoundByNodesThatItNeverKnew() throws Exception {
+    found(3, "--groups=1");
+    succeed(cluster("replace", "n2", address(4)));
+    succeed(cluster("replace", "n3", address(5)));
+    start(4, 5);
+    succeed(cluster("wait"));
+    for (int number = 1; number <= 3; number++) {
+      nodes.remove(number).close();
+    }
+    Directories.delete(home(1).resolve("data"));
+
+    start(1);
+
+    await(nodes.get(1).backend()::isReady);
+    assertThat(nodes.get(1).backend().administration().map().map().ring())
+        .hasToString("[n1, n4, n5]");
   }
 
   @Test

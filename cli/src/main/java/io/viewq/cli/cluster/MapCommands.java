@@ -52,10 +52,8 @@ final class MapCommands {
   static final class WaitCommand extends DirectoryCommand {
     @Override
     void run(DirectoryClient directory) throws IOException, InterruptedException {
-      // A node's own copy might not yet have the change that was made a moment ago.
-      MapPage newest =
-          directory.propose(
-              new Proposal(new Change.Rebalance(), /* dryRun= */ true, /* force= */ true));
+      // A node's own copy might lack the last change, but the answer to an empty one cannot.
+      MapPage newest = directory.propose(Proposal.of(new Change.Drain(List.of())));
       awaitSettled(directory, newest.map().version());
     }
   }

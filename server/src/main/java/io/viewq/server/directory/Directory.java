@@ -72,6 +72,8 @@ public final class Directory implements AutoCloseable {
     this.loop = new IoLoop("directory", failed);
     this.uplink = new Uplink(identity, loop, clock, this::open);
     this.tree = Tree.of(cache.get(), cluster.directory());
+    Visitor visitor = new Visitor(identity, loop, this::open);
+    loop.every(Visitor.PERIOD_MILLIS, () -> visitor.visitAbsent(tree.childrenOf(self), branches));
   }
 
   /** Tells the watcher of the map now, and of each newer one at once. Call it before the start. */

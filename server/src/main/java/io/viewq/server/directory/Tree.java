@@ -6,6 +6,7 @@ import io.viewq.server.topology.Topology;
 import java.util.List;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -32,8 +33,7 @@ record Tree(List<NodeId> order, int roots) {
     if (place < 0 || order.size() == 1) {
       return Optional.empty();
     }
-    return Optional.of(
-        order.get(place < roots ? (place + 1) % Math.max(2, roots) : (place - roots) / FAN_OUT));
+    return Optional.of(order.get(parentPlace(place)));
   }
 
   /**
@@ -47,5 +47,16 @@ record Tree(List<NodeId> order, int roots) {
     int reach = failures < TRIES_UPWARDS ? Math.max(2, Math.max(roots, place + 1)) : order.size();
     int drawn = random.nextInt(reach - 1);
     return Optional.of(order.get(drawn < place ? drawn : drawn + 1));
+  }
+
+  List<NodeId> childrenOf(NodeId node) {
+    return IntStream.range(0, order.size())
+        .filter(place -> order.size() > 1 && order.get(parentPlace(place)).equals(node))
+        .mapToObj(order::get)
+        .toList();
+  }
+
+  private int parentPlace(int place) {
+    return place < roots ? (place + 1) % Math.max(2, roots) : (place - roots) / FAN_OUT;
   }
 }

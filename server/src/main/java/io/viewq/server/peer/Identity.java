@@ -4,12 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.channel.Channel;
 import io.viewq.group.NodeId;
+import io.viewq.server.config.Address;
 import io.viewq.server.config.NodeConfig;
 import io.viewq.server.config.Origin;
 import io.viewq.server.security.Tls;
 import io.viewq.server.topology.Member;
 import io.viewq.server.topology.Topology;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -45,12 +47,12 @@ public record Identity(NodeConfig config, long process, @Nullable Tls tls, Suppl
   /** Throws unless the hello is acceptable, and the channel's certificate is its sender's. */
   void check(Channel channel, Hello hello) {
     check(hello);
-    Member sender =
-        map.get()
-            .find(hello.from())
-            .orElseThrow(() -> new BadFrameException(unknown(hello.from())));
+    Optional<Address> address = map.get().find(hello.from()).map(Member::address);
+    if (address.isEmpty()) {
+      requireNewcomer(hello);
+    }
     String objection =
-        tls == null ? null : tls.objectionTo(channel, sender.node(), sender.address());
+        tls == null ? null : tls.objectionTo(channel, hello.from(), address.orElse(null));
     if (objection != null) {
       throw new BadFrameException(objection);
     }
@@ -80,9 +82,15 @@ public record Identity(NodeConfig config, long process, @Nullable Tls tls, Suppl
     }
   }
 
-  private String unknown(NodeId node) {
-    boolean hasLeft = node.number() >= 1 && node.number() <= map.get().lastNumber();
-    return hasLeft ? node + " has been removed from the cluster" : "it calls itself " + node;
+  /** A node that this map is too old to list may bring a newer one, and nothing else. */
+  private void requireNewcomer(Hello hello) {
+    int number = hello.from().number();
+    if (number >= 1 && number <= map.get().lastNumber()) {
+      throw new BadFrameException(hello.from() + " has been removed from the cluster");
+    }
+    if (number < 1 || hello.purpose() != Purpose.DIRECTORY) {
+      throw new BadFrameException("it calls itself " + hello.from());
+    }
   }
 
   private long settings() {

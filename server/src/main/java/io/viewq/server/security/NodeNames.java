@@ -30,11 +30,19 @@ final class NodeNames {
     return SCHEME + "//" + cluster.name() + "/" + node;
   }
 
-  /** Returns why the certificate is not the node's, or null if it is. */
+  /**
+   * Returns why the certificate is not the node's, or null if it is. Where the node's address is
+   * not known, only its URI will do.
+   */
   static @Nullable String objectionTo(
-      X509Certificate certificate, ClusterConfig cluster, NodeId node, Address address)
+      X509Certificate certificate, ClusterConfig cluster, NodeId node, @Nullable Address address)
       throws CertificateParsingException {
 
+    if (address == null) {
+      return names(certificate, URI_NAME).anyMatch(uriOf(cluster, node)::equals)
+          ? null
+          : "the map here lacks %s, and the certificate does not name it".formatted(node);
+    }
     boolean namesHost =
         names(certificate, DNS_NAME).anyMatch(address.host()::equalsIgnoreCase)
             || names(certificate, IP_ADDRESS)

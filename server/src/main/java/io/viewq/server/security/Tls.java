@@ -127,7 +127,7 @@ public final class Tls implements AutoCloseable {
   }
 
   /** Returns why the other end of a peer connection is not that node, or null if it is. */
-  public @Nullable String objectionTo(Channel channel, NodeId claimed, Address address) {
+  public @Nullable String objectionTo(Channel channel, NodeId claimed, @Nullable Address address) {
     try {
       Certificate[] chain =
           channel.pipeline().get(SslHandler.class).engine().getSession().getPeerCertificates();

@@ -166,6 +166,9 @@ public final class Editor {
   }
 
   private static Topology record(Topology map, int group, Lineup lineup) {
+    if (group < 0 || group >= map.groups().size()) {
+      throw new ConfigException("the cluster has no group " + group);
+    }
     List<Placement> groups = new ArrayList<>(map.groups());
     groups.set(group, map.group(group).recording(lineup));
     return map.withGroups(groups);

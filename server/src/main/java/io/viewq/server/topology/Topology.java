@@ -8,6 +8,7 @@ import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.ConfigException;
 import io.viewq.server.config.Origin;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -48,7 +49,8 @@ public record Topology(
     }
     if (!(cluster.origin() instanceof Origin.Founding)) {
 
-      return new Topology(0, nodes, 0, List.of(), List.of(), List.of());
+      return new Topology(
+          0, nodes, Collections.max(cluster.names()).number(), List.of(), List.of(), List.of());
     }
     Ring ring = new Ring(nodes, cluster.replicas()).interleaved();
     return new Topology(

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.viewq.dispatch.validation.InvalidRequestException;
+import io.viewq.group.NodeId;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.server.api.Backend;
 import io.viewq.server.config.ConfigException;
@@ -30,9 +31,15 @@ final class DirectoryPages {
     this.backend = backend;
   }
 
+  /** A node that has been removed hears of no later change, so its map would mislead. */
   CompletableFuture<Response> map() {
+    NodeId self = new NodeId(backend.clusterMap().getNode());
     return NodePages.inTime(
-        CompletableFuture.completedFuture(backend.administration().map()), DirectoryPages::page);
+        CompletableFuture.completedFuture(backend.administration().map()),
+        page ->
+            page.map().find(self).isPresent()
+                ? page(page)
+                : Errors.notReady("This node has been removed from the cluster. Ask another."));
   }
 
   Route change(Received received, Target target) throws InvalidRequestException {

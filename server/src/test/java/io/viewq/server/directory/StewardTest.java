@@ -1,0 +1,161 @@
+package io.viewq.server.directory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.group.Checkpoint;
+import io.viewq.group.Clock;
+import io.viewq.group.Delivery;
+import io.viewq.group.Group;
+import io.viewq.group.NodeId;
+import io.viewq.group.Status;
+import io.viewq.server.TestClusters;
+import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.topology.Change;
+import io.viewq.server.topology.Editor;
+import io.viewq.server.topology.Proposal;
+import io.viewq.server.topology.Topology;
+import io.viewq.server.topology.TopologyJson;
+import io.viewq.server.topology.Verdict;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Two stewards and the register that they share, with the group's order made by hand. */
+class StewardTest implements Clock, Group, Register.Seat, Register.Listener {
+  private final ClusterConfig cluster = TestClusters.cluster(4, 2, 3);
+  private final Queue<byte[]> multicasts = new ArrayDeque<>();
+  private final Register register =
+      new Register(
+          this,
+          (_, _) -> new CompletableFuture<>(),
+          this,
+          Checkpoint.ORIGIN,
+          Register.Content.NONE);
+  private final Steward first = new Steward(new Editor(cluster), this, call -> call.accept(this));
+  private final Steward second = new Steward(new Editor(cluster), this, call -> call.accept(this));
+  private Topology map = Topology.of(cluster);
+  private long nowMillis;
+
+  @Test
+  void ofTwoChangesThatAreSafeOnlyAloneOneIsRefused() {
+    CompletableFuture<Verdict> one = drain(first, 1);
+    CompletableFuture<Verdict> other = drain(second, 2);
+    step();
+    assertThat(multicasts).hasSize(2);
+    assertThat(one).isNotDone();
+
+    deliverAll();
+    step();
+
+    assertThat(map.version()).isEqualTo(2);
+    assertThat(one.join()).isEqualTo(new Verdict.Accepted(map));
+    assertThat(other.join()).isInstanceOf(Verdict.Refused.class);
+  }
+
+  @Test
+  void aVersionThatWasLostIsOfferedAgain() {
+    CompletableFuture<Verdict> verdict = drain(first, 1);
+    step();
+    multicasts.clear();
+    step();
+    assertThat(multicasts).isEmpty();
+
+    nowMillis += 2_000;
+    step();
+    deliverAll();
+    step();
+
+    assertThat(verdict.join()).isEqualTo(new Verdict.Accepted(map));
+  }
+
+  @Test
+  void nothingIsJudgedOnAMapThatMayBeOld() {
+    CompletableFuture<Verdict> verdict = new CompletableFuture<>();
+    first.take(Proposal.of(new Change.Undrain(List.of(new NodeId(1)))), verdict);
+
+    step();
+    assertThat(verdict).isNotDone();
+    first.barrierPassed(1);
+    step();
+    assertThat(verdict).isDone();
+  }
+
+  private static CompletableFuture<Verdict> drain(Steward steward, int node) {
+    CompletableFuture<Verdict> verdict = new CompletableFuture<>();
+    steward.take(Proposal.of(new Change.Drain(List.of(new NodeId(node)))), verdict);
+    steward.barrierPassed(1);
+    return verdict;
+  }
+
+  private void step() {
+    first.step(map);
+    second.step(map);
+  }
+
+  private void deliverAll() {
+    register.deliver(
+        new Delivery(
+            new NodeId(1),
+            false,
+            multicasts.stream().map(ByteBuffer::wrap).toList(),
+            Checkpoint.ORIGIN));
+    multicasts.clear();
+  }
+
+  @Override
+  public void changed(Register.Content content) {
+    try {
+      map = TopologyJson.unpack(content.map(), Topology.class);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public void multicast(byte[] message) {
+    multicasts.add(message);
+  }
+
+  @Override
+  public long monotonicMillis() {
+    return nowMillis;
+  }
+
+  @Override
+  public long wallMillis() {
+    return nowMillis;
+  }
+
+  @Override
+  public Group group() {
+    return this;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    task.run();
+  }
+
+  @Override
+  public void barrier(long barrier) {}
+
+  @Override
+  public void barrierPassed(long barrier) {}
+
+  @Override
+  public void statusChanged(Status status) {}
+
+  @Override
+  public void applied(Checkpoint checkpoint) {}
+
+  @Override
+  public void saved(Checkpoint checkpoint) {}
+
+  @Override
+  public void attest(Checkpoint checkpoint, long resultDigest) {}
+}
