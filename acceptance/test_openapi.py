@@ -231,7 +231,8 @@ def _blank(path: str) -> str:
 
 
 def _offered(answer: Json) -> set[str]:
-    return set(re.findall(r"\w+", answer["error"]["message"].partition("Use only:")[2]))
+    listed = answer["error"]["message"].partition("Use only:")[2].partition(".")[0]
+    return set(re.findall(r"\w+", listed))
 
 
 def _edges(contract: Contract, rule: Json) -> Iterator[tuple[object, bool]]:

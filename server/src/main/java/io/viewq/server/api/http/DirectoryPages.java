@@ -1,6 +1,7 @@
 package io.viewq.server.api.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.viewq.dispatch.validation.InvalidRequestException;
@@ -101,7 +102,10 @@ final class DirectoryPages {
     return switch (problem) {
       case JacksonException e when e.getCause() instanceof ConfigException cause -> describe(cause);
       case UnrecognizedPropertyException e ->
-          "`%s` is not a field.".formatted(Errors.excerpt(e.getPropertyName()));
+          "`%s` is not a field. Use only: %s."
+              .formatted(
+                  Errors.excerpt(e.getPropertyName()),
+                  e.getKnownPropertyIds().stream().map(String::valueOf).collect(joining(", ")));
       case JacksonException e ->
           e.getPath().reversed().stream()
               .map(JacksonException.Reference::getPropertyName)
