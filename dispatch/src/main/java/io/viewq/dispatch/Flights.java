@@ -117,6 +117,10 @@ final class Flights {
         || clock.monotonicMillis() - inOrder.getLast().sentMillis() >= PERSIST_MILLIS;
   }
 
+  boolean letsPass(Call call) {
+    return window.letsPass(call.work());
+  }
+
   /** Notes the end of a break in service, whose delay to those in flight is not congestion. */
   void resume() {
     resumedTag = sentTag;

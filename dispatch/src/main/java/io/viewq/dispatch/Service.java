@@ -69,7 +69,6 @@ final class Service {
   }
 
   void submit(ValidRequest request, Caller caller) {
-
     if (standing.isOut()) {
       caller.reply(Refusals.NO_QUORUM);
     } else if (!hasRoomFor(request.request())) {
@@ -157,13 +156,12 @@ final class Service {
       long nowMillis = clock.monotonicMillis();
       // Parked claims go first, as they have waited longer than any that is pending.
       waiters.wake(state::claimable, call -> queue.add(call, nowMillis));
+      sendQueued(nowMillis);
       waiters.moveUnparkedTo(pending);
       while (!pending.isEmpty()) {
         route(pending.remove(), nowMillis);
       }
-      while (!queue.isEmpty() && maySend()) {
-        send(queue.remove(nowMillis, resumedMillis));
-      }
+      sendQueued(nowMillis);
       reads.requestBarrier();
       // One timer message does bounded work, so a backlog takes many, which must not wait for
       // ticks.
@@ -189,10 +187,16 @@ final class Service {
     Request request = call.request();
     if (Call.isRead(request)) {
       reads.add(call, () -> state.read(request, groupMillis()));
-    } else if (queue.isEmpty() && maySend()) {
+    } else if (queue.isEmpty() ? maySend() : mayPass(call)) {
       send(call);
     } else {
       queue.add(call, nowMillis);
+    }
+  }
+
+  private void sendQueued(long nowMillis) {
+    while (!queue.isEmpty() && maySend()) {
+      send(queue.remove(nowMillis, resumedMillis));
     }
   }
 
@@ -202,6 +206,11 @@ final class Service {
    */
   private boolean maySend() {
     return flights.hasRoom(queue.sessions() + allotment.work());
+  }
+
+  /** Spares a claim the wait for a batch of enqueues to land. */
+  private boolean mayPass(Call call) {
+    return flights.letsPass(call) && queue.laneOf(call.request()) == null;
   }
 
   private void send(Call call) {

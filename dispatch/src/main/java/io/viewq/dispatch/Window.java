@@ -19,7 +19,7 @@ final class Window {
   static final int LEAST_WORK = 4;
 
   /** The queueing that is tolerated, for the sake of large batches. */
-  private static final long SLACK_MILLIS = 15;
+  private static final long SLACK_MILLIS = 10;
 
   /** The quickest round trip is forgotten after one to two of these, as a disk may slow down. */
   private static final long ERA_MILLIS = 2_000;
@@ -29,8 +29,12 @@ final class Window {
    */
   private static final long LONGEST_QUICKEST_MILLIS = 100;
 
+  private static final int SMALL_WORK = 16;
+  private static final int PASSING_WORK = 128;
+
   private double size = RESTING_WORK;
   private long inFlight;
+  private long smallInFlight;
 
   /**
    * What was in flight when the last message left. Deliveries come in runs, and empty the window.
@@ -50,13 +54,20 @@ final class Window {
     return inFlight < size + Math.min(assuredWork, RESTING_WORK);
   }
 
+  /** Whether a message is small and there are few such, so that it need not wait for room. */
+  boolean letsPass(int work) {
+    return work <= SMALL_WORK && smallInFlight < PASSING_WORK;
+  }
+
   void take(int work) {
     inFlight += work;
+    smallInFlight += work <= SMALL_WORK ? work : 0;
     inUse = inFlight;
   }
 
   void giveBack(int work) {
     inFlight -= work;
+    smallInFlight -= work <= SMALL_WORK ? work : 0;
   }
 
   /** Learns from a message that has been delivered. */

@@ -33,12 +33,16 @@ final class OverloadTest extends GroupScenario {
   }
 
   @Test
-  void aClaimPassesManyProducersBatches() {
+  void aClaimPassesBatchesWithoutWaitingForOneToLand() {
     List<Device> producers = IntStream.range(0, 20).mapToObj(i -> group.open("p" + i)).toList();
     String[] ids = IntStream.range(0, 1_000).mapToObj(i -> "t" + i).toArray(String[]::new);
     List<Client> batches = producers.stream().map(p -> b.submit(p.enqueue(ids))).toList();
+    b.sending = false;
     Client claim = b.send(robot.claim());
 
+    assertThat(b.outbox).hasSize(3);
+    b.sending = true;
+    group.settle();
     assertThat(positionOf(claim)).isLessThan(positionOf(batches.get(2)));
   }
 

@@ -94,7 +94,9 @@ enum Stampede implements Script {
             .mapToObj(device -> List.of(victim.address(), refuges.get(device % refuges.size())))
             .toList();
     Duration wait = Duration.ofMillis(this == WAITING ? Limits.WAIT_MILLIS : 0);
-    return new HttpConnector(routes, stage.credentials(), wait, stage.setup().access().threads());
+    // A real herd makes its handshakes on thousands of processors, and must not be the limit here.
+    int threads = 2 * stage.setup().access().threads();
+    return new HttpConnector(routes, stage.credentials(), wait, threads);
   }
 
   private Map<String, Integer> zones(Stage stage) {

@@ -50,10 +50,20 @@ record Target(List<String> path, Map<String, String> query) {
     List<String> segments = new ArrayList<>();
     if (rawPath.startsWith("/")) {
       for (String raw : rawPath.substring(1).split("/", -1)) {
-        segments.add(utf8(new QueryStringDecoder(raw, ISO_8859_1).path()));
+        segments.add(isPlain(raw) ? raw : utf8(new QueryStringDecoder(raw, ISO_8859_1).path()));
       }
     }
     return segments;
+  }
+
+  /** Whether decoding would change nothing, as with nearly every segment. */
+  private static boolean isPlain(String raw) {
+    for (int i = 0; i < raw.length(); i++) {
+      if (raw.charAt(i) == '%' || raw.charAt(i) > Byte.MAX_VALUE) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static Map<String, String> parameters(QueryStringDecoder decoder)
