@@ -52,11 +52,11 @@ The server seeded each replica's randomness from the process and the group's num
 ## Evidence, and wrong guesses
 
 Eight bugs were planted. Six fall to a checker within five seeds. Departing on late news and reviving an old roster
-fall only to their scenarios, not to 200 seeds.
+fall only to their scenarios, not to 100 seeds.
 
-- Swapping the seat in one view was expected to lose data at once. With its own check switched off, no checker objected in 300
+- Swapping the seat in one view was expected to lose data at once. With its own check switched off, no checker objected in 100
   seeds or any scenario. The likely reason is that the majority of the previous view's members makes the two sides overlap too.
   That rule counts by name, whatever the disks hold, so safety must not rest on it.
-- A reused tenure did no visible harm in 300 seeds either, so `RosterChecker` watches for it directly.
+- A reused tenure did no visible harm in 100 seeds either, so `RosterChecker` watches for it directly.
 - Departure also compared wish versions, for a newcomer whose enlistment was cut. Removing that changed nothing: the wish
   that cancels the move takes the cut step's generation. It is gone.
