@@ -93,6 +93,7 @@ class BackupTest {
     try (LocalCluster restored = open(site);
         ViewqClient client = restored.client()) {
       restored.start();
+      assertThat(succeed("views --cluster", site)).contains("restored from a backup");
       restored.node("n1").kill();
       Zone dock = client.zone("dock");
       assertThat(dock.task("finished").run().getState()).isEqualTo(TaskState.COMPLETED);

@@ -227,6 +227,10 @@ public final class Flush {
   }
 
   private String reason(Cut cut) {
+    View last = log.lastView();
+    if (last != null && last.cause() == Cause.RESTORED) {
+      return last.reason();
+    }
     return switch (cut.cause()) {
       case COLD_START -> "a cold start from the disks of " + cut.counted();
       case FULL_ROSTER -> "too few voters were left, and every replica answered";

@@ -1,5 +1,6 @@
 package io.viewq.storage.store;
 
+import java.util.regex.Pattern;
 import org.rocksdb.InfoLogLevel;
 import org.slf4j.LoggerFactory;
 
@@ -7,13 +8,17 @@ import org.slf4j.LoggerFactory;
 final class RocksLogger extends org.rocksdb.Logger {
   private static final org.slf4j.Logger LOG = LoggerFactory.getLogger(RocksLogger.class);
 
+  /** RocksDB says these of every file that it ingests, and nothing is wrong. */
+  private static final Pattern ROUTINE =
+      Pattern.compile("Tail prefetch size \\d+ is calculated|SST file opened without unique ID");
+
   RocksLogger() {
     super(InfoLogLevel.WARN_LEVEL);
   }
 
   @Override
   protected void log(InfoLogLevel level, String message) {
-    if (level != InfoLogLevel.HEADER_LEVEL) {
+    if (level != InfoLogLevel.HEADER_LEVEL && !ROUTINE.matcher(message).find()) {
       LOG.warn("RocksDB: {}", message);
     }
   }
