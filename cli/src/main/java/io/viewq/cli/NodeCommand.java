@@ -24,6 +24,8 @@ import picocli.CommandLine.Parameters;
     description = "Runs one node in the foreground. SIGTERM hands its work over, then exits.")
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 final class NodeCommand implements Callable<Integer> {
+  private static final double HEAP_SHARE = 0.75;
+
   @Parameters(paramLabel = "DIR", description = "A node's directory from init, such as cluster/n1.")
   private Path directory;
 
@@ -36,6 +38,7 @@ final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     Thread.setDefaultUncaughtExceptionHandler((_, thrown) -> crash(thrown));
+    Heap.aimFor(HEAP_SHARE);
     Node node = start();
     Thread stopper =
         new Thread(

@@ -157,9 +157,9 @@ public final class BenchCommand implements Callable<Integer> {
       throw usage(
           "the scenario 'external' needs a running cluster, and the others start their own");
     }
-    if (victim != null && (temporary != null || !chosen.harmsOnlyTheSequencer())) {
+    if (victim != null && (temporary != null || !chosen.harmsOneNode())) {
       throw usage(
-          "--node takes no options of a temporary cluster, and needs a scenario that harms only a sequencer");
+          "--node takes no options of a temporary cluster, and needs a scenario that harms only one node");
     }
     Setup setup = checked(() -> setup(chosen));
     Job job =

@@ -23,9 +23,9 @@ enum FollowerFault implements Script {
     Gauge slowdown = stage.gauge("the group's p99, times normal").atMost(1.5);
     stage.startFleet();
     Duration length = stage.setup().duration();
-    int group = stage.groups().busiest();
+    int group = stage.groups().busiestFollowed();
     // The group's Java clients all talk to its sequencer, so none of them is on the follower.
-    LocalNode follower = stage.groups().replicasOf(group).getLast();
+    LocalNode follower = stage.groups().ownFollowersOf(group).getLast();
     Predicate<Sample> inGroup = sample -> sample.group() == group;
     stage.trials(
         trial -> {

@@ -77,8 +77,9 @@ public enum Scenario {
   }
 
   /** Whether the other nodes may run on other machines. */
-  public boolean harmsOnlyTheSequencer() {
+  public boolean harmsOneNode() {
     return script instanceof SequencerFault
+        || script instanceof FollowerFault
         || script instanceof Stampede
         || this == SIGTERM
         || this == FLUSH_BACKLOG;

@@ -63,6 +63,19 @@ public final class Groups {
         .getKey();
   }
 
+  /** Returns the busiest group that has a follower on this machine. */
+  public int busiestFollowed() {
+    return devicesByGroup.entrySet().stream()
+        .filter(group -> !ownFollowersOf(group.getKey()).isEmpty())
+        .max(Map.Entry.comparingByValue())
+        .orElseThrow()
+        .getKey();
+  }
+
+  public List<LocalNode> ownFollowersOf(int group) {
+    return replicasOf(group).stream().skip(1).filter(cluster.ownNodes()::contains).toList();
+  }
+
   public List<LocalNode> allBut(LocalNode node) {
     return cluster.nodes().stream().filter(other -> !other.equals(node)).toList();
   }

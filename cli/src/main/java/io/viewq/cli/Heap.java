@@ -1,0 +1,25 @@
+package io.viewq.cli;
+
+import com.sun.management.HotSpotDiagnosticMXBean;
+import com.sun.management.VMOption;
+import java.lang.management.ManagementFactory;
+
+/** Tunes the collector where the launcher cannot, since that does not know the heap's size. */
+public final class Heap {
+  private static final String SOFT_LIMIT = "SoftMaxHeapSize";
+
+  private Heap() {}
+
+  /**
+   * Has ZGC aim to stay within a share of the heap, unless the user has given a size. Left alone,
+   * it collects just in time for the usual rate of allocation, and a failover's burst then stalls
+   * every thread until it has finished.
+   */
+  public static void aimFor(double share) {
+    var jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+    if (jvm.getVMOption(SOFT_LIMIT).getOrigin() != VMOption.Origin.VM_CREATION) {
+      long bytes = (long) (share * (double) Runtime.getRuntime().maxMemory());
+      jvm.setVMOption(SOFT_LIMIT, Long.toString(bytes));
+    }
+  }
+}
