@@ -32,6 +32,7 @@ public final class Driver {
   /** How long an answer may take before it counts as missing. */
   public static final Duration PATIENCE = Duration.ofSeconds(30);
 
+  private static final Duration BATCH = Duration.ofMillis(1);
   private static final Duration REPORT_EVERY = Duration.ofMillis(20);
   // Beyond it the devices wait for the parent, which then shows in their waits.
   private static final int UNREPORTED_ANSWERS = 1 << 20;
@@ -64,7 +65,7 @@ public final class Driver {
     try (Connector connector =
         order.access().connect(nodes, order.credentials().load(), workload.devices())) {
       Fleet fleet = new Fleet(workload, connector, PATIENCE);
-      Fleet.Load load = fleet.offer(order.rate(), this::note);
+      Fleet.Load load = fleet.offer(order.rate(), BATCH, this::note);
       while (!dismissal.join(REPORT_EVERY)) {
         report();
       }

@@ -47,9 +47,14 @@ public final class Fleet {
 
   /** Starts an open loop. The observer is called on I/O threads, several at once. */
   public Load offer(double operationsPerSecond, Consumer<Exchange> observer) {
+    return offer(operationsPerSecond, Duration.ZERO, observer);
+  }
+
+  /** The same in batches, which spares most wake-ups, and adds up to that much to each wait. */
+  public Load offer(double operationsPerSecond, Duration batch, Consumer<Exchange> observer) {
     long periodNanos = (long) (site.devices().size() * 1e9 / operationsPerSecond);
     Shift shift = new Shift(Pace.SCHEDULED, periodNanos, observer);
-    Pacer pacer = new Pacer(site.devices(), shift, operationsPerSecond);
+    Pacer pacer = new Pacer(site.devices(), shift, operationsPerSecond, batch);
     pacer.start();
     return () -> {
       pacer.stop();

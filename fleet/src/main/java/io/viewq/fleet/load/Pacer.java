@@ -1,5 +1,6 @@
 package io.viewq.fleet.load;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
@@ -11,11 +12,13 @@ final class Pacer {
   private final List<Device> devices;
   private final Shift shift;
   private final double gapNanos;
+  private final long shortestSleepNanos;
   private final long startNanos = System.nanoTime();
   private final List<Thread> threads;
   private volatile long endAfterNanos = Long.MAX_VALUE;
 
-  Pacer(List<Device> devices, Shift shift, double operationsPerSecond) {
+  Pacer(List<Device> devices, Shift shift, double operationsPerSecond, Duration shortestSleep) {
+    shortestSleepNanos = shortestSleep.toNanos();
     this.devices = devices;
     this.shift = shift;
     gapNanos = 1e9 / operationsPerSecond;
@@ -62,7 +65,7 @@ final class Pacer {
       if (earlyNanos <= 0) {
         return true;
       }
-      LockSupport.parkNanos(earlyNanos);
+      LockSupport.parkNanos(Math.max(earlyNanos, shortestSleepNanos));
     }
     return false;
   }
