@@ -10,6 +10,8 @@ import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.SessionOpened;
 import io.viewq.protocol.wire.TaskState;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -28,6 +30,18 @@ class FailoverTest extends ScriptedTest {
     assertThat(second.write()).isEqualTo(first.write());
     second.answer(cancelled());
     assertThat(cancel.get().getState()).isEqualTo(TaskState.CANCELLED);
+  }
+
+  @Test
+  void aCrowdOfSessionsIsDealtOverTheReplicas() throws Exception {
+    ViewqClient client = cluster.client().build();
+    Set<Integer> used = new HashSet<>();
+    for (int sessions = 0; used.size() < 3; sessions++) {
+      var _ = client.zone("z").openSession("robot-" + sessions).run().cancel("t").start();
+      used.add(cluster.next().node().number);
+      assertThat(sessions >= 256 || used.equals(Set.of(1))).isTrue();
+      assertThat(sessions).isLessThan(4_000);
+    }
   }
 
   @Test

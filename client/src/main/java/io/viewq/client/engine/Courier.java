@@ -155,6 +155,7 @@ final class Courier implements Link.Listener {
 
   private void finish(Exchange exchange) {
     pending.remove(exchange.number());
+    exchange.countOn(null);
     onFinished.run();
     Exchange successor = order.remove(exchange);
     if (successor != null && successor.state == State.HELD) {

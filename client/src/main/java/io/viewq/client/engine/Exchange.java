@@ -39,6 +39,7 @@ public final class Exchange {
   private long startedAt;
   private int copies;
   private boolean earlierCopyMayArrive;
+  private @Nullable Route countedOn;
 
   State state = State.HELD;
   long deadline = EventLoop.NEVER;
@@ -87,6 +88,11 @@ public final class Exchange {
     return request.getWrite().getWaitMs() != 0;
   }
 
+  /** Whether it has a place in its session's order. */
+  boolean isOrdered() {
+    return request.hasWrite() && !isWaitingClaim();
+  }
+
   /** Returns the next copy's request, with what is left of the wait and the present predecessor. */
   Request nextCopy() {
     long copyNumber = copies++ & ((1 << COPY_BITS) - 1);
@@ -106,6 +112,18 @@ public final class Exchange {
   void setCopy(Copy latest) {
     earlierCopyMayArrive = mayArrive();
     copy = latest;
+    countOn(isOrdered() ? latest.route : null);
+  }
+
+  /** Has it count as under way on that route, and on no other. */
+  void countOn(@Nullable Route route) {
+    if (countedOn != null) {
+      countedOn.countUnderWay(-1);
+    }
+    countedOn = route;
+    if (route != null) {
+      route.countUnderWay(1);
+    }
   }
 
   /** Whether some node may have taken a copy, or may yet. */

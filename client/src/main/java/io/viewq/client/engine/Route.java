@@ -13,6 +13,12 @@ import org.jspecify.annotations.Nullable;
 final class Route {
   private static final long AVOID_MILLIS = 2_000;
 
+  /** With this many requests under way, the sequencer's work per request counts more than a hop. */
+  private static final int CROWD = 256;
+
+  /** A session that changes node may have its pipelined operations refused, so that stays rare. */
+  private static final long CROWDED_MILLIS = 2_000;
+
   private final List<Link> seeds;
   private final boolean keepsStandby;
   // A node can fail one group, by being out of its view, and serve the others well.
@@ -20,6 +26,8 @@ final class Route {
   private List<Link> replicas = Collections.emptyList();
   private @Nullable Link sequencer;
   private int sequencerNumber;
+  private int underWay;
+  private long crowdedUntil = Long.MIN_VALUE;
 
   long usedAt;
   int mapVersion;
@@ -44,6 +52,30 @@ final class Route {
   void setSequencer(int number, @Nullable Link link) {
     sequencerNumber = number;
     sequencer = link;
+  }
+
+  void countUnderWay(int change) {
+    underWay += change;
+  }
+
+  /**
+   * Like {@link #choose}, but deals a crowd of sessions over all the replicas. Each replica applies
+   * every operation, but only one admits and answers it, and that is half of a busy group's work.
+   */
+  @Nullable Link chooseFor(String session, long now) {
+    if (underWay >= CROWD) {
+      crowdedUntil = now + CROWDED_MILLIS;
+    }
+    if (now < crowdedUntil && !replicas.isEmpty()) {
+      Link dealt = replicas.get(Math.floorMod(session.hashCode(), replicas.size()));
+      if (isPromising(dealt)) {
+        dealt.want();
+      }
+      if (isReady(dealt)) {
+        return dealt;
+      }
+    }
+    return choose();
   }
 
   /** Returns the best node, however poor, or null if all have just refused a connection. */

@@ -5,6 +5,7 @@ import io.viewq.client.io.EventLoop;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Failure;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when and where an exchange's next copy goes. Copies are harmless, since the cluster
@@ -102,7 +103,7 @@ final class Sender {
       return false;
     }
     Route route = router.routeTo(exchange.request().getZone());
-    Link link = order.isEarlyResolve(exchange) ? null : route.choose();
+    Link link = order.isEarlyResolve(exchange) ? null : choose(route, exchange);
     if (link == null) {
       rest(exchange, Backoff.millis(1, BLOCKED_PAUSE_MILLIS));
       return false;
@@ -117,6 +118,12 @@ final class Sender {
     exchange.state = State.SENT;
     alarm.ringBy(copy.sentAt + hedgeDelay.millis());
     return true;
+  }
+
+  private @Nullable Link choose(Route route, Exchange exchange) {
+    return exchange.isOrdered()
+        ? route.chooseFor(exchange.request().getWrite().getSession(), loop.polledAt())
+        : route.choose();
   }
 
   private void hedgeIfLate(Exchange exchange, Copy copy) {

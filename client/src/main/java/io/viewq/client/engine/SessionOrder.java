@@ -28,7 +28,7 @@ final class SessionOrder {
   private final Map<String, Line> lines = new HashMap<>();
 
   void add(Exchange exchange) {
-    if (!exchange.request().hasWrite() || exchange.isWaitingClaim()) {
+    if (!exchange.isOrdered()) {
       return;
     }
     String session = exchange.request().getWrite().getSession();

@@ -35,7 +35,7 @@ public final class LogRecovery {
     setup.disk().createDirectory(SharedLog.DIRECTORY);
     LogRecovery empty = new LogRecovery(setup);
     empty.segments.add(
-        empty.files.prepare(1, setup.random().nextLong(), setup.limits().firstSegmentBytes()));
+        empty.files.prepare(1, setup.random().nextLong(), setup.limits().firstSegmentBytes(), /* sparse= */ false));
     return empty.begin();
   }
 

@@ -14,6 +14,9 @@ final class SegmentChain {
   /** Offsets are ints, so a segment that is still waiting for a spare stops growing here. */
   private static final int MAX_SEGMENT_BYTES = 1 << 30;
 
+  /** A segment that fills in so few syncs gains less from its zeros than they cost. */
+  private static final int FEW_BATCHES = 1_024;
+
   private final SegmentFiles files;
   private final LogLimits limits;
   private final LogHost host;
@@ -24,6 +27,8 @@ final class SegmentChain {
   private boolean janitorBusy;
   private boolean noRoomForSpare;
   private long sealedBytes;
+  private long batchesInNewest;
+  private boolean fillsQuickly;
 
   SegmentChain(List<Segment> recovered, SegmentFiles files, LogSetup setup) {
     this.files = files;
@@ -62,7 +67,10 @@ final class SegmentChain {
 
   void batchSynced(Segment segment, int batchBytes) {
     segment.addBatch(batchBytes);
+    batchesInNewest++;
     if (segment.equals(spare)) {
+      fillsQuickly = batchesInNewest < FEW_BATCHES && newest().sizeBytes() >= limits.segmentBytes();
+      batchesInNewest = 0;
       sealedBytes += newest().sizeBytes();
       segments.add(segment);
       spare = null;
@@ -93,7 +101,8 @@ final class SegmentChain {
       int sizeBytes =
           Math.clamp(2 * newest().sizeBytes(), limits.firstSegmentBytes(), limits.segmentBytes());
       janitorBusy = true;
-      host.janitor().execute(() -> prepare(number, salt, sizeBytes));
+      boolean sparse = fillsQuickly;
+      host.janitor().execute(() -> prepare(number, salt, sizeBytes, sparse));
     } else if (!trimmed.isEmpty()) {
       Segment oldest = trimmed.getFirst();
       janitorBusy = true;
@@ -101,9 +110,9 @@ final class SegmentChain {
     }
   }
 
-  private void prepare(long number, long salt, int sizeBytes) {
+  private void prepare(long number, long salt, int sizeBytes, boolean sparse) {
     try {
-      Segment prepared = files.prepare(number, salt, sizeBytes);
+      Segment prepared = files.prepare(number, salt, sizeBytes, sparse);
       janitorDone(() -> spare = prepared);
     } catch (DiskFullException _) {
       janitorDone(() -> noRoomForSpare = true);

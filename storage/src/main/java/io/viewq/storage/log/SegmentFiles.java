@@ -56,17 +56,21 @@ final class SegmentFiles {
   }
 
   /**
-   * Makes an empty segment, all of whose blocks have been written before. Syncing a batch in it
-   * then changes no metadata, which takes less than half the time.
+   * Makes an empty segment. If all its blocks have been written before, syncing a batch changes no
+   * metadata, which for a small one takes less than half the time.
+   *
+   * @param sparse whether to give that up in a new file, rather than write every byte twice
    */
-  Segment prepare(long number, long salt, int sizeBytes) throws IOException {
+  Segment prepare(long number, long salt, int sizeBytes, boolean sparse) throws IOException {
     boolean recycling = disk.exists(UNUSED);
     if (!recycling && disk.freeBytes() < sizeBytes) {
       throw new DiskFullException(pathOf(number));
     }
     DiskFile file = recycling ? disk.open(UNUSED) : disk.create(UNUSED);
     try {
-      if (!recycling) {
+      if (!recycling && sparse) {
+        file.write(ByteBuffer.allocate(1), sizeBytes - 1);
+      } else if (!recycling) {
         fillWithZeros(file, sizeBytes);
       }
       Segment segment = Segment.format(number, salt, file);
