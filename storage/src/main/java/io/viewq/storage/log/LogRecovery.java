@@ -35,7 +35,8 @@ public final class LogRecovery {
     setup.disk().createDirectory(SharedLog.DIRECTORY);
     LogRecovery empty = new LogRecovery(setup);
     empty.segments.add(
-        empty.files.prepare(1, setup.random().nextLong(), setup.limits().firstSegmentBytes(), /* sparse= */ false));
+        empty.files.prepare(
+            1, setup.random().nextLong(), setup.limits().firstSegmentBytes(), /* sparse= */ false));
     return empty.begin();
   }
 
