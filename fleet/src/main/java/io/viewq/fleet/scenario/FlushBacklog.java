@@ -84,7 +84,9 @@ final class FlushBacklog implements Script {
         List<ViewChange> views = stage.inspector().changesSince(group, before);
         stage.gauge("flushes").atMost(1).count(views.stream().filter(ViewChange::isFlush).count());
       }
-      return stage.inspector().lastFlushMillis(group);
+      double millis = stage.inspector().lastFlushMillis(group);
+      stage.check(millis > 0, "no survivor has timed the flush");
+      return millis;
     }
   }
 }

@@ -10,16 +10,17 @@ final class FlushTimer {
   private final Clock clock;
   private Epoch epoch = Epoch.NONE;
   private boolean wasServing;
+  private boolean isTiming;
   private long lostMillis;
   private volatile long lastMillis;
 
   FlushTimer(Clock clock) {
     this.clock = clock;
-    lostMillis = clock.monotonicMillis();
   }
 
   void statusChanged(Status status) {
     if (wasServing && !status.serving()) {
+      isTiming = true;
       lostMillis = clock.monotonicMillis();
     }
     wasServing = status.serving();
@@ -29,7 +30,8 @@ final class FlushTimer {
     if (!view.epoch().equals(epoch)) {
       epoch = view.epoch();
       // A follower may hear of a flush only when it is over.
-      lastMillis = wasServing ? 0 : clock.monotonicMillis() - lostMillis;
+      lastMillis = isTiming ? clock.monotonicMillis() - lostMillis : 0;
+      isTiming = false;
     }
   }
 
