@@ -12,6 +12,7 @@ import io.viewq.server.config.ClusterDirectory;
 import io.viewq.server.config.ConfigException;
 import io.viewq.server.config.NodeConfig;
 import io.viewq.server.config.NodeFile;
+import io.viewq.server.config.Origin;
 import io.viewq.storage.Staging;
 import io.viewq.storage.identity.RefusedException;
 import java.io.IOException;
@@ -121,6 +122,11 @@ public final class RestoreCommand implements Callable<Integer> {
     if (cluster.name().equals(manifest.clusterId())) {
       throw usage(
           "%s belongs to the cluster that was backed up, whose sessions and tokens must not work again. %s"
+              .formatted(directory, remedy));
+    }
+    if (cluster.origin() instanceof Origin.Added) {
+      throw usage(
+          "%s was added to a running cluster, and gets its groups from that. %s"
               .formatted(directory, remedy));
     }
     if (cluster.groups() != manifest.groups().size()

@@ -1,0 +1,56 @@
+# State transfer: finishing, and finishing soon
+
+## A copy that never ends
+
+The others keep their log from a snapshot's point on, but only up to the hard cap. The log is shared, so any
+group's traffic counts. In `CrowdedLogScenariosTest`, a bulk load overran the cap during a copy, and the replica
+did not catch up while the load lasted.
+
+With bounded disks and a slow enough link, something must give way: the load, or the replica.
+
+| option | verdict |
+|---|---|
+| The receiver logs the live stream while it copies | Its own log is shared and capped too, and entries that it cannot apply yet pin all of it. A spool outside the log would work, but is a second log with its own recovery. Not built. |
+| Lift the throttle near the cap | It helps only a group of tens of gigabytes, and not on a slow link. Not built. |
+| Refuse enqueues until the copy ends | One sick node would stop every producer for good. Not built. |
+| Hand out the cap's second half over ten minutes | Chosen (`Reprieve`). |
+
+The allowance depends only on the age of the oldest segment. A timer for each episode would not do: a node
+copies four groups at once, their pins overlap, and the episode would never end. A group without a sequencer
+also wants its whole log, on the mere chance, so that kind of pin slows nothing.
+
+What remains: a copy that takes over ten minutes while the cap fills starts again, and so does one during which
+claims and completions alone fill half the cap. Devices are never made to wait for a rebuild.
+
+## The receiver's cost
+
+Rows went through the memtable on one thread, and were then flushed and compacted, although they arrive sorted.
+They now go straight into table files, on up to four threads, and the next chunk travels meanwhile.
+
+A node of three, with 16 groups and 3.2 million tasks of 200 bytes (779 MiB of chunks), was wiped three times for
+each design. Other work kept the 12 cores several times oversubscribed, and unevenly, so only the CPU time compares.
+
+| | CPU-s of the receiving, flushing and compacting threads | store once ready, MiB | seconds to ready | load average |
+|---|---|---|---|---|
+| through the memtable | 11.3, 13.8, 10.0 | 883, 1,018, 1,088 | 9.4, 7.3, 7.9 | 40 to 45 |
+| ingested | 4.2, 3.9, 4.2 | 746 | 15.2, 11.2, 11.6 | 88 to 100 |
+
+The donors' reading took 3.2 to 3.6 CPU-s a copy either way. Redoing the same tasks from the log took the
+receiver about 18 CPU-s of applying and storing; a blank replica still does that if its group has under 5,000 entries.
+
+Chunks of 256 KiB took 7.3, 4.5 and 6.6 s for 486 MiB, alternating with chunks of 1 MiB at 4.1, 5.6 and 4.7 s, on
+the same crowded cores. The small ones stayed, since the ordering thread copies each and log entries queue behind it.
+That benefit was not measured.
+
+An ingested file is durable at once, while the catalog's mark of an unfinished generation was only in the memtable.
+A crash between the two would leave rows for the next snapshot to inherit, so the mark is flushed first.
+
+## Two late or bad messages
+
+A donor kept one donation for each receiver, so a late first request of an abandoned transfer closed the present
+one, which then stalled for 5 s. Transfers have no order across restarts, so the donor cannot tell which is the
+newer. It now keeps up to three.
+
+An operation that could not be read stopped every replica. Skipping all such would be wrong: one in a newer format
+may be readable elsewhere. So the sequencer refuses an unknown format, which costs a look at one byte, and delivery
+skips what is malformed in the known one.
