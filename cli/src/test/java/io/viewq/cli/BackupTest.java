@@ -114,7 +114,10 @@ class BackupTest {
       assertThat(succeed("resume --cluster", site)).contains("resumed: 3.");
       ClaimedTask again = robot.claim("pick").run().getFirst();
       assertThat(again.getId()).isEqualTo(claimedLater.getId());
-      assertThat(again.getToken()).isGreaterThan(claimedLater.getToken() + 1_000_000);
+      // Each leap is an era: past the old cluster, and past any earlier restore of this backup.
+      long renewed = robot.held().getFirst().getToken();
+      assertThat(renewed).isGreaterThan(claimedLater.getToken() + 1_000_000);
+      assertThat(again.getToken()).isGreaterThan(renewed + 1_000_000);
       assertRefused(robot.complete(claimedLater), ErrorCode.STALE_TOKEN);
       assertThat(dock.queue("stopped").run().getSettings().getPaused()).isTrue();
       assertThat(ZONES.stream().map(zone -> client.zone(zone).queue("pick").run().getReady()))
