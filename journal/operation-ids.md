@@ -61,6 +61,9 @@ What 3 costs is the retry, which every replica pays for:
 The first version cached no block, and read one from the store at each step of a search. A newest result
 took 6 to 8 microseconds and a random one 420 to 750. Blocks now have a small cache of their own.
 
+Later, only every eighth result kept its jump ([why](apply-path.md#what-was-kept)). The times above are from
+before that.
+
 ## SEQs out of order
 
 A *straggler* is decided after a higher SEQ. We first meant to put stragglers in the chain, with the

@@ -4,7 +4,7 @@
 
 A node holds 200 million tasks in a fixed memory budget, and has a few microseconds for each
 operation. No claim may cost more because the backlog is deep, locked, delayed or cancelled.
-Replicas cache and write back at different moments, yet must answer alike and store the same rows.
+Replicas cache and write back at different moments, yet must answer alike.
 
 Times below are one thread's CPU time on RocksDB, from a throwaway harness: one queue, 200-byte
 random payloads, an 8 MiB row cache, a Bloom filter on index pages. The machine (32 AMD EPYC cores)
@@ -14,8 +14,9 @@ was shared, at load averages of 25 to 48, so compare rows rather than trust thei
 
 Rows are kept decoded in one write-back cache (`RowCache`), which knows whether the store has
 it. A task that is enqueued, claimed and completed between two write-backs costs the store one put
-of under 64 bytes: no look-up if its id was made up, and no tombstone (`CostTest`). Writing each
-change through was not built. Payloads over 1 KiB have their own row and are written once.
+of under 64 bytes: no look-up if its id was made up, and no tombstone (`CostTest`). Payloads over 1 KiB
+have their own row and are written once. [The apply path](apply-path.md#trade-offs) compares both choices with
+their opposites.
 
 ## Ordered indexes
 
@@ -25,7 +26,7 @@ change through was not built. Payloads over 1 KiB have their own row and are wri
 | The same, with an overlay of unwritten entries, a prefetched head and a low-water mark | Not built. The mark hides only tombstones in front of the first entry. One urgent task, or cancellations behind a live one, puts them back in the way of the next prefetch. |
 | **A B+ tree whose pages are cached rows** | Only look-ups by key, so no tombstone is ever walked. The cached pages are the head and the overlay, with no code for either. |
 
-The tree's shape follows from the commands alone, so replicas store identical bytes. These are all
+These are all
 store accesses (gets, puts, deletes) of a claim and a completion with `next`, from an empty cache,
 as `CostTest` counts them with `-Dviewq.backlog=100000`:
 
@@ -75,7 +76,7 @@ every offer that claims withdrew meanwhile, in one step, and one claim may meet 
 
 Rows are keyed by generation, half of the keep-finished time, and a generation is dropped with one
 range deletion. Each row has its own deadline, so the boundary is exact whenever that happens. The
-price is up to three look-ups for a new id that a client chose, and up to half as much disk again.
+price is up to three look-ups, on one replica, for a new id that a client chose, and up to half as much disk again.
 
 ## Ids
 

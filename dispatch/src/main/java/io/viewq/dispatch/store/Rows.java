@@ -27,12 +27,15 @@ public final class Rows<V> {
     this.census = census;
   }
 
-  /** Returns the row, and caches it or its absence. */
+  /** Returns the row, and caches it, or its absence if that took a look-up. */
   public @Nullable V get(Key key) {
     Slot<V> slot = find(key);
     if (slot != null) {
       slot.wasRead = true;
       return slot.row;
+    }
+    if (census.isAllCached()) {
+      return null;
     }
     V row = load(key);
     if (row != null) {
@@ -79,10 +82,14 @@ public final class Rows<V> {
     cache.packedBytes += packed.add(key, cache.out);
   }
 
-  /** Deletes the row and remembers its absence. */
+  /** Deletes the row, and remembers its absence if finding that out would take a look-up. */
   public void delete(Key key) {
     Slot<V> slot = slot(key, true);
-    set(slot, null, slot.stored ? cache.dirty : cache.clean);
+    if (slot.stored || !census.isAllCached()) {
+      set(slot, null, slot.stored ? cache.dirty : cache.clean);
+    } else {
+      drop(slot);
+    }
   }
 
   /** Like {@link #delete}, for a key that is unlikely to be asked for again. */

@@ -116,7 +116,9 @@ final class RocksTuning implements AutoCloseable {
         .setTableFormatConfig(blocks)
         .setCompressionType(CompressionType.LZ4_COMPRESSION)
         .setWriteBufferSize(Math.min(memoryBytes / 4, 256 * MIB))
-        .setMaxWriteBufferNumber(4)
+        // With more, RocksDB slows writes to 16 MB/s before the last fills, far below a flush's
+        // pace.
+        .setMaxWriteBufferNumber(3)
         .setMemtableMaxRangeDeletions(MAX_MEMTABLE_RANGE_DELETES)
         .setTtl(MAX_FILE_AGE_SECONDS);
   }

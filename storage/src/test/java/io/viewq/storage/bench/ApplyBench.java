@@ -114,7 +114,7 @@ final class ApplyBench {
           "following, a task loaded: %s, %d on disk%n", load, bytesIn(store) / workload.backlog);
       node.longestWriteBackNanos = 0;
       System.out.printf("following, an operation: %s%n", replay(node, log, workload.operations));
-      System.out.printf("longest write-back: %.1f ms%n", node.longestWriteBackNanos / 1e6);
+      System.out.printf("longest write-back: %.1f ms of CPU%n", node.longestWriteBackNanos / 1e6);
       return node.digests();
     }
   }

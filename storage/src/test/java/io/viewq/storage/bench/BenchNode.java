@@ -115,9 +115,9 @@ final class BenchNode implements Clock, AutoCloseable {
   private void checkpoint() {
     flushed.join();
     for (Replica replica : replicas) {
-      long startNanos = System.nanoTime();
+      long startNanos = Meter.threadNanos();
       replica.dispatcher.writeBack();
-      longestWriteBackNanos = Math.max(longestWriteBackNanos, System.nanoTime() - startNanos);
+      longestWriteBackNanos = Math.max(longestWriteBackNanos, Meter.threadNanos() - startNanos);
     }
     flushed = stores.flush();
   }
