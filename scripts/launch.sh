@@ -24,7 +24,7 @@ launch() {
     # A driver's pauses would count as its devices' waits.
     drive) tuning=("${lasting[@]}" -XX:+UseZGC -XX:ErgoHeapSizeLimit=3g -XX:+PerfDisableSharedMem) ;;
     backup | restore) tuning=(-XX:+UseParallelGC -XX:-UsePerfData -Xmx384m -Dviewq.log=warn) ;;
-    import) tuning=(-XX:-UsePerfData) ;;
+    import) tuning=(-XX:+UseParallelGC -XX:-UsePerfData -XX:MaxNewSize=768m) ;;
     warm-up) tuning=("${brief[@]}" -XX:AOTCacheOutput="$cache.new") ;;
     *)
       tuning=("${brief[@]}")

@@ -2,12 +2,13 @@ package io.viewq.cli.bulk;
 
 import io.viewq.protocol.wire.NewTask;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
 /** The rows of one enqueue, in the file's order, as {@link Row#encode} wrote them. */
-record Batch(Destination destination, byte[] encodedRows) {
+record Batch(Destination destination, int count, byte[] encodedRows) {
   /**
    * A valid task.
    *
@@ -28,16 +29,23 @@ record Batch(Destination destination, byte[] encodedRows) {
     }
   }
 
-  List<Row> rows() throws IOException {
-    List<Row> rows = new ArrayList<>();
+  List<Row> rows() {
+    List<Row> rows = new ArrayList<>(count);
     for (ByteBuffer in = ByteBuffer.wrap(encodedRows); in.hasRemaining(); ) {
       long line = in.getLong();
       long number = in.getLong();
       int length = in.getInt();
-      rows.add(
-          new Row(line, number, NewTask.parser().parseFrom(encodedRows, in.position(), length)));
+      rows.add(new Row(line, number, taskAt(in.position(), length)));
       in.position(in.position() + length);
     }
     return rows;
+  }
+
+  private NewTask taskAt(int offset, int length) {
+    try {
+      return NewTask.parser().parseFrom(encodedRows, offset, length);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

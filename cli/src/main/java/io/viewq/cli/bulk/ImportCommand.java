@@ -18,9 +18,11 @@ import java.io.InputStream;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -34,6 +36,9 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 public final class ImportCommand implements Callable<Integer> {
   private static final String RERUN = "Run the same command again: it adds only what is missing.";
+
+  /** Each has one thread, and is served by one thread of each node. */
+  private static final int CLIENTS = 4;
 
   @Spec private CommandSpec spec;
 
@@ -78,11 +83,14 @@ public final class ImportCommand implements Callable<Integer> {
         print(Map.of("valid", rows), "%s valid. Nothing was sent.".formatted(tasks(rows)));
         return ExitCode.OK.number();
       }
-      try (ViewqClient client = cluster.client()) {
-        ClusterOptions.reach(client);
-        Upload.Tally tally = send(client, spool, check(bytes, spool));
+      List<ViewqClient> clients = Stream.generate(cluster::client).limit(CLIENTS).toList();
+      try {
+        ClusterOptions.reach(clients.getFirst());
+        Upload.Tally tally = send(clients, spool, check(bytes, spool));
         print(tally, describe(tally));
         return ExitCode.OK.number();
+      } finally {
+        clients.forEach(ViewqClient::close);
       }
     }
   }
@@ -117,13 +125,13 @@ public final class ImportCommand implements Callable<Integer> {
     return contents;
   }
 
-  private Upload.Tally send(ViewqClient client, Spool spool, Intake.Contents contents)
+  private Upload.Tally send(List<ViewqClient> clients, Spool spool, Intake.Contents contents)
       throws IOException, InterruptedException {
     try (ProgressBar bar = new ProgressBar(err(), "Sending");
         Parting _ = new Parting(() -> onInterrupt(bar))) {
       Upload upload =
           new Upload(
-              client,
+              clients,
               contents.digest(),
               timeout,
               tasks -> bar.show(tasks, (double) tasks / (double) contents.rows()));

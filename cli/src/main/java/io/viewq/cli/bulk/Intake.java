@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.dispatch.validation.ValidRequest;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayDeque;
@@ -14,12 +15,12 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.LongConsumer;
-import java.util.stream.IntStream;
 
 /**
- * Checks every row and spools the good ones. Runs of rows are parsed on all cores, and taken back
- * in the file's order.
+ * Checks every row and spools the good ones. While this thread reads, runs of rows are parsed on
+ * all cores, and taken one at a time in the file's order.
  */
 final class Intake {
   private static final int RUN_CHARS = 1 << 18;
@@ -56,23 +57,38 @@ final class Intake {
   /** Reads to the end. The label is part of the digest. */
   Contents readAll(String label, LongConsumer onRows) throws IOException, InterruptedException {
     digest.update(sha256().digest(label.getBytes(UTF_8)));
-    Deque<CompletableFuture<List<Checked>>> parsing = new ArrayDeque<>();
+    Deque<CompletableFuture<Void>> underWay = new ArrayDeque<>();
+    CompletableFuture<Void> taken = CompletableFuture.completedFuture(null);
     boolean hasMore = true;
-    while (hasMore || !parsing.isEmpty()) {
-      if (hasMore && parsing.size() < RUNS_AT_ONCE) {
+    while (hasMore || !underWay.isEmpty()) {
+      if (hasMore && underWay.size() < RUNS_AT_ONCE) {
         List<Source.Unparsed> run = new ArrayList<>();
         hasMore = fill(run);
         long first = rows + 1;
         rows += run.size();
-        parsing.add(CompletableFuture.supplyAsync(() -> checkAll(run, first)));
+        taken =
+            CompletableFuture.supplyAsync(() -> checkAll(run, first))
+                .thenAcceptBothAsync(taken, (checked, _) -> take(checked));
+        underWay.add(taken);
       } else {
-        take(parsing.removeFirst().join());
+        await(underWay.removeFirst());
         onRows.accept(rows);
       }
     }
     spool.finish();
     ids.report(spool, bad);
     return new Contents(rows, HexFormat.of().formatHex(digest.digest(), 0, DIGEST_BYTES), bad);
+  }
+
+  private static void await(CompletableFuture<Void> taken) throws IOException {
+    try {
+      taken.join();
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof UncheckedIOException spooling) {
+        throw spooling.getCause();
+      }
+      throw e;
+    }
   }
 
   /** Returns false at the file's end. */
@@ -92,10 +108,12 @@ final class Intake {
   }
 
   private List<Checked> checkAll(List<Source.Unparsed> run, long firstNumber) {
+    List<Checked> checked = new ArrayList<>(run.size());
     MessageDigest hasher = sha256();
-    return IntStream.range(0, run.size())
-        .mapToObj(i -> check(run.get(i), firstNumber + i, hasher))
-        .toList();
+    for (Source.Unparsed row : run) {
+      checked.add(check(row, firstNumber + checked.size(), hasher));
+    }
+    return checked;
   }
 
   private Checked check(Source.Unparsed row, long number, MessageDigest hasher) {
@@ -121,14 +139,18 @@ final class Intake {
     return new Good(to, encoded, hasher.digest(), idHash);
   }
 
-  private void take(List<Checked> run) throws IOException {
+  private void take(List<Checked> run) {
     for (Checked row : run) {
       switch (row) {
         case Bad(long line, String problem) -> bad.add(line, problem);
         case Good good -> {
           digest.update(good.digest());
           good.idHash().ifPresent(ids::add);
-          spool.add(good.destination(), good.row());
+          try {
+            spool.add(good.destination(), good.row());
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
         }
       }
     }

@@ -4,7 +4,6 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import io.viewq.protocol.Limits;
 import java.io.BufferedInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.Channels;
@@ -12,7 +11,9 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -37,8 +38,8 @@ final class Spool implements Closeable {
   }
 
   private static final class Gathering {
-    final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    int rows;
+    final List<byte[]> rows = new ArrayList<>();
+    int bytes;
   }
 
   private final FileChannel file;
@@ -58,10 +59,10 @@ final class Spool implements Closeable {
 
   void add(Destination destination, byte[] encodedRow) throws IOException {
     Gathering batch = gathering.computeIfAbsent(destination, _ -> new Gathering());
-    batch.bytes.writeBytes(encodedRow);
-    batch.rows++;
+    batch.rows.add(encodedRow);
+    batch.bytes += encodedRow.length;
     gatheredBytes += encodedRow.length;
-    if (batch.rows == Limits.TASKS_PER_REQUEST || batch.bytes.size() >= BATCH_BYTES) {
+    if (batch.rows.size() == Limits.TASKS_PER_REQUEST || batch.bytes >= BATCH_BYTES) {
       gathering.remove(destination);
       write(destination, batch);
     } else if (gatheredBytes + (long) gathering.size() * BATCH_HEAP_BYTES >= GATHERED_BYTES) {
@@ -84,7 +85,7 @@ final class Spool implements Closeable {
             new BufferedInputStream(Channels.newInputStream(file.position(0)), BUFFER_BYTES));
     while (!in.isAtEnd()) {
       Destination destination = new Destination(in.readString(), in.readString());
-      visitor.visit(new Batch(destination, in.readByteArray()));
+      visitor.visit(new Batch(destination, in.readUInt32(), in.readByteArray()));
       in.resetSizeCounter(); // Or reading would end at 2 GiB.
     }
   }
@@ -97,7 +98,11 @@ final class Spool implements Closeable {
   private void write(Destination destination, Gathering batch) throws IOException {
     out.writeStringNoTag(destination.zone());
     out.writeStringNoTag(destination.queue());
-    out.writeByteArrayNoTag(batch.bytes.toByteArray());
-    gatheredBytes -= batch.bytes.size();
+    out.writeUInt32NoTag(batch.rows.size());
+    out.writeUInt32NoTag(batch.bytes);
+    for (byte[] row : batch.rows) {
+      out.writeRawBytes(row);
+    }
+    gatheredBytes -= batch.bytes;
   }
 }

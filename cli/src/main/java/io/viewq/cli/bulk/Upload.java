@@ -5,10 +5,11 @@ import io.viewq.cli.ExitCode;
 import io.viewq.client.Session;
 import io.viewq.client.ViewqClient;
 import io.viewq.client.ViewqException;
+import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.EnqueuedTask;
 import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.Write;
 import io.viewq.server.config.Durations;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -45,7 +46,10 @@ final class Upload {
     }
   }
 
-  private final ViewqClient client;
+  /** A batch as it is sent, and the rows that it was made from. */
+  private record Prepared(Write enqueue, List<Batch.Row> rows) {}
+
+  private final List<ViewqClient> clients;
   private final String digest;
   private final Duration patience;
   private final LongConsumer onTasks;
@@ -58,8 +62,8 @@ final class Upload {
   private volatile long lastAnswerNanos = System.nanoTime();
   private volatile @Nullable Throwable failure;
 
-  Upload(ViewqClient client, String digest, Duration patience, LongConsumer onTasks) {
-    this.client = client;
+  Upload(List<ViewqClient> clients, String digest, Duration patience, LongConsumer onTasks) {
+    this.clients = clients;
     this.digest = digest;
     this.patience = patience;
     this.onTasks = onTasks;
@@ -70,35 +74,46 @@ final class Upload {
   }
 
   /** Waits for room, then starts the batch. */
-  void send(Batch batch) throws IOException, InterruptedException {
-    List<Batch.Row> rows = batch.rows();
-    List<NewTask> tasks = rows.stream().map(this::named).toList();
-    int bytes = BATCH_WEIGHT_BYTES + rows.size() * TASK_WEIGHT_BYTES + batch.encodedRows().length;
-    reserve(bytes);
-    Destination to = batch.destination();
+  void send(Batch batch) throws InterruptedException {
+    int weight =
+        BATCH_WEIGHT_BYTES + batch.count() * TASK_WEIGHT_BYTES + batch.encodedRows().length;
+    reserve(weight);
+    String zone = batch.destination().zone();
     CompletableFuture<Session> turn =
-        turns.computeIfAbsent(to.zone(), zone -> client.zone(zone).openSession().start());
-    CompletableFuture<Session> next =
-        turn.whenComplete(
-            (session, refusal) -> {
-              if (refusal != null) {
-                fail(refusal);
-                return;
-              }
-              var _ =
-                  session
-                      .enqueue(to.queue(), tasks)
-                      .start()
-                      .thenAccept(answers -> count(rows, answers))
-                      .thenRun(() -> window.release(bytes))
-                      .exceptionally(this::fail);
-            });
-    turns.put(to.zone(), next);
+        turns
+            .computeIfAbsent(zone, this::open)
+            .thenCombine(
+                CompletableFuture.supplyAsync(() -> prepare(batch)),
+                (session, prepared) -> start(session, prepared, weight));
+    var _ = turn.exceptionally(this::fail);
+    turns.put(zone, turn);
   }
 
   /** Waits for every answer. */
   void finish() throws InterruptedException {
     reserve(WINDOW_BYTES);
+  }
+
+  private CompletableFuture<Session> open(String zone) {
+    return clients.get(turns.size() % clients.size()).zone(zone).openSession().start();
+  }
+
+  private Prepared prepare(Batch batch) {
+    List<Batch.Row> rows = batch.rows();
+    Enqueue.Builder enqueue = Enqueue.newBuilder().setQueue(batch.destination().queue());
+    rows.forEach(row -> enqueue.addTasks(named(row)));
+    return new Prepared(Write.newBuilder().setEnqueue(enqueue).build(), rows);
+  }
+
+  private Session start(Session session, Prepared batch, int weight) {
+    var _ =
+        session
+            .write(batch.enqueue())
+            .start()
+            .thenAccept(reply -> count(batch.rows(), reply.getEnqueued().getTasksList()))
+            .thenRun(() -> window.release(weight))
+            .exceptionally(this::fail);
+    return session;
   }
 
   /** A rerun makes up the same ids, and no other file or row does. */
@@ -140,7 +155,7 @@ final class Upload {
     lastAnswerNanos = System.nanoTime();
   }
 
-  private @Nullable Void fail(Throwable cause) {
+  private <T> @Nullable T fail(Throwable cause) {
     failure = cause instanceof CompletionException ? cause.getCause() : cause;
     return null;
   }

@@ -137,6 +137,10 @@ public final class LocalCluster implements AutoCloseable {
         shape.secure() ? Protection.SECURE : Protection.LOOPBACK);
   }
 
+  public Path directory() {
+    return directory;
+  }
+
   public ClusterConfig config() {
     return nodes.getFirst().config().cluster();
   }

@@ -12,6 +12,7 @@ import io.viewq.protocol.wire.Enqueued;
 import io.viewq.protocol.wire.EnqueuedTask;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Failure;
+import io.viewq.protocol.wire.LockInfo;
 import io.viewq.protocol.wire.OnOverdue;
 import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.QueueList;
@@ -32,14 +33,14 @@ import tools.jackson.databind.cfg.JsonNodeFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Reads HTTP answers into the native protocol's messages, so that one checker serves for both. */
-final class HttpReplies {
+public final class HttpReplies {
   /** Writes a compact payload back as it was read, digits and all. */
   static final JsonMapper JSON =
       JsonMapper.builder().enable(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS).build();
 
   private HttpReplies() {}
 
-  static Reply of(Request request, int status, String text) {
+  public static Reply of(Request request, int status, String text) {
     JsonNode body = JSON.readTree(text);
     Reply.Builder reply = envelope(status, body);
     if (reply.hasFailure()) {
@@ -55,6 +56,11 @@ final class HttpReplies {
                   .setWorker(string(body, "worker"))
                   .addAllHeld(list(body, "held", HttpReplies::claim)));
       case GET_TASK -> reply.setTask(task(body));
+      case GET_LOCK -> {
+        LockInfo.Builder lock = LockInfo.newBuilder().setLock(string(body, "lock"));
+        body.optional("task").ifPresent(task -> lock.setTask(task(task)));
+        reply.setLock(lock);
+      }
       case GET_QUEUE -> reply.setQueue(queue(body));
       case LIST_QUEUES ->
           reply.setQueues(

@@ -26,10 +26,10 @@ import java.util.Map;
 import tools.jackson.databind.util.RawValue;
 
 /** Spells requests as the HTTP API's manual does. */
-final class HttpRequests {
+public final class HttpRequests {
   private HttpRequests() {}
 
-  static HttpRequest.Builder of(Request request, String scheme, Address node) {
+  public static HttpRequest.Builder of(Request request, String scheme, Address node) {
     String zone = scheme + "://" + node + "/v1/zones/" + escape(request.getZone()) + "/";
     return switch (request.getKindCase()) {
       case WRITE -> {
@@ -50,6 +50,7 @@ final class HttpRequests {
       case LIST_QUEUES -> at(zone + "queues");
       case LIST_TASKS -> at(zone + listing(request.getListTasks()));
       case GET_WORKER -> at(zone + "workers/" + escape(request.getGetWorker().getWorker()));
+      case GET_LOCK -> at(zone + "locks/" + escape(request.getGetLock().getLock()));
       default -> throw new IllegalArgumentException(request.getKindCase() + " has no zone's path");
     };
   }

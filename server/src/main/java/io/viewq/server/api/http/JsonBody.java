@@ -93,8 +93,11 @@ final class JsonBody {
   /** Returns the current value's text exactly as it was sent. */
   ByteString verbatim() {
     int start = (int) parser.currentTokenLocation().getCharOffset();
-    parser.skipChildren();
+    // Jackson reads a string several times as fast as it skips one.
     parser.finishToken();
+    for (int depth = depthChange(parser.currentToken()); depth > 0; parser.finishToken()) {
+      depth += depthChange(parser.nextToken());
+    }
     int end = (int) parser.currentLocation().getCharOffset();
     return ByteString.copyFromUtf8(new String(text, start, end - start));
   }
@@ -138,6 +141,10 @@ final class JsonBody {
       }
     }
     shape.checkComplete(seen);
+  }
+
+  private static int depthChange(JsonToken token) {
+    return token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
   }
 
   private void expect(boolean holds, String type) throws InvalidRequestException {
