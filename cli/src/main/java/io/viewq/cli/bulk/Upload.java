@@ -85,7 +85,7 @@ final class Upload {
             .thenCombine(
                 CompletableFuture.supplyAsync(() -> prepare(batch)),
                 (session, prepared) -> start(session, prepared, weight));
-    var _ = turn.exceptionally(this::fail);
+    var _ = turn.whenComplete((_, refusal) -> noteFailure(refusal));
     turns.put(zone, turn);
   }
 
@@ -112,7 +112,7 @@ final class Upload {
             .start()
             .thenAccept(reply -> count(batch.rows(), reply.getEnqueued().getTasksList()))
             .thenRun(() -> window.release(weight))
-            .exceptionally(this::fail);
+            .whenComplete((_, refusal) -> noteFailure(refusal));
     return session;
   }
 
@@ -155,8 +155,9 @@ final class Upload {
     lastAnswerNanos = System.nanoTime();
   }
 
-  private <T> @Nullable T fail(Throwable cause) {
-    failure = cause instanceof CompletionException ? cause.getCause() : cause;
-    return null;
+  private void noteFailure(@Nullable Throwable cause) {
+    if (cause != null) {
+      failure = cause instanceof CompletionException ? cause.getCause() : cause;
+    }
   }
 }
