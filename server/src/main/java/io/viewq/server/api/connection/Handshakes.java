@@ -118,8 +118,9 @@ public final class Handshakes implements AutoCloseable {
       if (hasSpoken) {
         early.add(bytes);
       } else if (bytes.getByte(bytes.readerIndex()) == HANDSHAKE_RECORD) {
-        hasSpoken = true; // Until now it has cost no TLS state.
-        channel.pipeline().addFirst(tls.acceptClient(channel.alloc())).fireChannelRead(bytes);
+        hasSpoken = true;
+        early.add(bytes);
+        channel.eventLoop().execute(this::begin);
       } else {
         bytes.release();
         var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(plainRefusal));
@@ -149,6 +150,25 @@ public final class Handshakes implements AutoCloseable {
       early.forEach(ReferenceCountUtil::release);
     }
 
+    /**
+     * Runs once all that has arrived is read, a hang-up included. Shaking hands with clients that
+     * gave up in the backlog would keep the next ones waiting until they gave up too, for ever.
+     */
+    private void begin() {
+      if (channel.isActive()) {
+        List<Object> hello = takeEarly();
+        channel.pipeline().addFirst(tls.acceptClient(channel.alloc()));
+        hello.forEach(channel.pipeline()::fireChannelRead);
+        channel.pipeline().fireChannelReadComplete();
+      }
+    }
+
+    private List<Object> takeEarly() {
+      List<Object> taken = List.copyOf(early);
+      early.clear();
+      return taken;
+    }
+
     private void move() {
       if (channel.isOpen()) {
         EventLoop target = connections.threads.next();
@@ -163,8 +183,7 @@ public final class Handshakes implements AutoCloseable {
 
     private void arrive() {
       if (channel.isActive()) {
-        List<Object> requests = List.copyOf(early);
-        early.clear();
+        List<Object> requests = takeEarly();
         ChannelHandlerContext decrypted = channel.pipeline().remove(this).context(SslHandler.class);
         connections.admit(channel, protocol);
         requests.forEach(decrypted::fireChannelRead);
