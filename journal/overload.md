@@ -1,31 +1,68 @@
-# Overload and handshake stampedes
+# Overload
 
-## Refusing by delay
+## The problem
 
-Admission was bounded by size alone: 65,536 requests a group. A slow group's queue could so outlast the
-4 seconds after which a request is answered `outcome_unknown`, and each retry then joined the queue again.
+At three times its capacity a cluster went on serving, but refusals took 4 s or more, tens of thousands of
+requests ended as `outcome_unknown`, and devices waited as long as the overload lasted. From the client's thread
+to the delivery, every queue was first come, first served and bounded by size alone: megabytes for each of 64
+groups, which is seconds. A first attempt refused new requests once a replica's messages had been slow for half a
+second, as CoDel does. It changed little (p99 of a refusal 3.9 s, from 4.1), since it left all those queues long and
+could not tell a device from a flood.
 
-A replica now also refuses while its own messages have been taking over 200 ms for half a second
-(`Congestion`). `./viewq bench --scenario overload --duration 12s --devices 2000 --rate 3000`, one run
-each on an otherwise idle 32-core machine:
+## The design
 
-| | capacity found | served, % of it | `outcome_unknown` | p99 of a refusal, s |
-|---|---|---|---|---|
-| by size | 93,306 | 109 | 56,326 | 4.1 |
-| by size and delay | 143,631 | 89 | 26,471 | 3.9 |
+A queue can be fair only where it can be reordered, which is before the multicast. So that is where it must form.
 
-That showed no clear gain, and the change was dropped. Then simulator seed 3081520 failed without it: a
-group with a 272-byte window and 10 ms syncs had 205 operations undecided two minutes after the last
-fault. With it the seed passes, so it is back in. At first it refused every verb alike, which let a bulk load
-get claims refused; those now go on until the queue is 2 s long. It does not cure overload. Refusals are still slow, and
-devices that back off lose to producers that do not. Where refusals wait has not been profiled.
+| part | does |
+|---|---|
+| `Window` | Limits what a replica has in flight, so that a round trip takes twice the quickest, plus 10 ms |
+| `FairQueue` | Holds the rest. Zones take turns, then sessions, by the work that a request is |
+| `Lane` | Refuses a session's new requests when they would wait over a second |
+| `Throttles` | Holds a refused session to 100 ms of its own service, on the connection's thread |
 
-## Handshakes after a failover
+A second is long on purpose. Until then nothing tells a flood from a burst, or from a client that waits for its
+answers, and those should only be delayed. Only a session that sends on after a refusal gets the short queue.
 
-After a failover each Java client at once opened connections to the new sequencer and a new standby,
-although it had a working one. With TLS and 17,000 clients that is thousands of handshakes on both ends,
-at the worst moment. Such connections now open at a random time in the next 25 seconds.
+## Measured
 
-`./viewq bench --scenario killed --trials 2 --duration 2s` gave longest waits of 5.8 and 2.3 s before, and
-3.9 and 3.1 s after, on a machine that was short of CPU in both runs. So the gain is reasoned, not shown,
-and the handshakes were not the main cause of those waits.
+`./viewq bench --scenario overload --servers 3 --devices 2000 --rate 2000 --duration 30s --warmup 15s --connections 8`,
+with two cores for each node, two for the load, and the data in memory. One run each; the capacity found varied
+from 110,000 to 171,000 operations a second. The load's two cores could not keep up with three times that, and
+waits count from when a request was due, so those of refusals are partly the generator's.
+
+| | served, % | devices' p50, ms | devices' p99 | p50 of a refusal | view changes |
+|---|---|---|---|---|---|
+| No window and no throttles | 75 | 13,132 | 31,638 | 3,277 | 0 |
+| No throttles | 62 | 531 | 7,897 | 3,897 | 0 |
+| A fixed window of 1,024, and throttles | 72 | 307 | 4,440 | 1,192 | 0 |
+| **As chosen** | 78 | 56 | 476 | 267 | 42 |
+
+The cause of those view changes was not found. Earlier, when the same cluster's capacity was 58,000 and the
+generator kept up, it served 97% and changed no view; refusals had a p50 of 7 ms and a p99 of 74 ms.
+
+The window costs nothing at saturation. With 8,192 devices on that cluster, it served 85,690 operations a second
+against 82,860 without it, and 63,827 against 60,818 in one zone.
+
+## What failed
+
+- **Refusing only in the dispatcher.** Refusals then wait in the same queue as deliveries. On busy cores requests
+  waited there for up to 3 s before anything looked at them.
+- **A window and nothing else.** A node whose collector or compaction takes one of its two cores falls behind the
+  others, whose windows do not see that. Its own closed to a few messages, and its devices' p99 was 2.7 s. Each queued
+  session now widens the window by one, and a node may always have 256 small operations in flight (`Allotment`).
+  Making a group wait for its slowest replica would also cure it, and would let one slow node slow them all.
+- **Lifting a throttle after a pause of 100 ms.** Any hiccup lifted it, and the flood built its long queue again.
+- **Refusing once a call had waited a second.** At three times the load, three seconds' worth is queued by then.
+  The lane now predicts the wait from its pace.
+- **Shrinking the window to what is in flight.** Deliveries come in runs, at whose end nothing is. In a model with a
+  round trip of 40 ms that cost 37% of the throughput.
+
+Not reading from a flooding connection was weighed, not built: one connection carries many sessions, and pings.
+
+## Waves
+
+One producer with 32 batches of 1,000 tasks under way put all of them ahead of each claim. On five nodes that shared
+six cores, the group's claims had a p99 of 530 to 790 ms. With the fair queue it was 61 to 133 ms on three nodes
+there. Small requests now also pass a full window. On one node with six cores, five waves gave 13 to 74 ms; with 15 ms
+of slack and no passing, 23 to 81 ms. That is within the noise, because the tail has another cause: single write-backs
+of 30 to 120 ms, most likely waiting for the store's writer. Nothing yet slows enqueues when that writer is behind.

@@ -1,0 +1,46 @@
+# Stampedes
+
+## What each defence buys
+
+Three nodes, with 12,000 HTTP devices at 2,000 operations a second. Another 3,000 connect to one node at the same
+moment, each with a new token and a claim. That node has three cores and three handshake threads, and the devices
+have three other cores. This is `stampede-one-node` with the kill left out, so that no failover is in the figures.
+Each row is seven trials.
+
+| | all answered, ms: median (range) | other devices' p99, ms: median (range) |
+|---|---|---|
+| No defence: handshakes on the serving loops, accepted at once | 1,260 (1,171 to 1,717) | 565 (289 to 738) |
+| Handshakes on their own threads, and paced accepts | 962 (815 to 1,260) | 122 (55 to 262) |
+| **The same, and arrivals get 0.5 ms of each pass of a loop** | 912 (786 to 1,093) | **17** (10 to 31) |
+| That, without paced accepts | 881 (774 to 1,296) | 18 (12 to 40) |
+| That, with paced accepts and the handshake threads at nice 10 | 793 (692 to 1,274) | 26 (9 to 59) |
+| Without TLS, accepted at once | 193 (136 to 333) | 44 (28 to 130) |
+| **Without TLS, paced accepts** | 204 (173 to 398) | 39 (27 to 89) |
+
+Threads of their own were not enough. Each finished connection became a task for a serving loop, with its token's
+first check and its first request, and Netty runs all tasks before it reads a socket again. Replies waited in the
+same line. Pacing accepts buys little that shows here; it is what keeps a bigger herd in the kernel's backlog. A lower
+priority gained nothing, and was not kept.
+
+## The handshake's cost
+
+In a profile of the handshake threads, 11% was zlib: Netty compressed the certificate anew for each client. That is off.
+Half is BoringSSL's arithmetic. It includes the post-quantum key exchange that Netty prefers, which stays on.
+The first requests, with their tokens' checks, cost the serving loops about a fifth of what the handshakes cost.
+The bench's side of a connection costs more than the node's, so on one machine the bench is a large part of the figure.
+
+## A herd that never gets through
+
+With 8,000 devices on one node of five, and all 32 cores busy, one trial took 4.3 s, and another had not ended when
+its run was stopped. The devices give up after 2 s and connect again, so once a round takes longer, its work is wasted.
+A node now looks for a hang-up before it begins a handshake. Whether the node or the bench was the limit is not known.
+
+## The Java client
+
+After a failover each Java client at once opened connections to the new sequencer and a new standby,
+although it had a working one. With TLS and 17,000 clients that is thousands of handshakes on both ends,
+at the worst moment. Such connections now open at a random time in the next 25 seconds.
+
+`./viewq bench --scenario killed --trials 2 --duration 2s` gave longest waits of 5.8 and 2.3 s before, and
+3.9 and 3.1 s after, on a machine that was short of CPU in both runs. So the gain is reasoned, not shown,
+and the handshakes were not the main cause of those waits.
