@@ -109,6 +109,14 @@ public final class Dispatcher implements Application {
     service.passWaitsTo(other);
   }
 
+  /**
+   * Says that the replica has left its group for good. Every request is answered at once, from now
+   * on too, and the store is no longer used.
+   */
+  public void depart() {
+    service.depart();
+  }
+
   /** Sets whether enqueues are refused for lack of disk space. */
   public void setDiskLow(boolean diskLow) {
     service.setDiskLow(diskLow);
@@ -196,6 +204,9 @@ public final class Dispatcher implements Application {
   }
 
   private CompletableFuture<Snapshot> freeze(Supplier<Snapshot> frozen) {
+    if (standing.hasDeparted()) {
+      return CompletableFuture.failedFuture(new IllegalStateException("The group has moved away."));
+    }
     return restored.thenApply(
         _ -> {
           state.writeBack();

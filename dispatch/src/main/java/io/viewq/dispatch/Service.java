@@ -129,6 +129,14 @@ final class Service {
     calls.forEach(call -> call.passTo(other, clock.monotonicMillis()));
   }
 
+  /** Nothing more will be delivered, so what is in flight must give back its share of the node. */
+  void depart() {
+    standing.depart();
+    flights.loseAll();
+    allotment.setClaimed(false);
+    tick();
+  }
+
   void tick() {
     long nowMillis = clock.monotonicMillis();
     waiters.expire(nowMillis);

@@ -12,6 +12,7 @@ final class Standing {
 
   private Status status = Status.STARTING;
   private boolean restoring;
+  private boolean departed;
   private long servedUntilMillis;
   private long clockOffsetMillis;
 
@@ -33,13 +34,22 @@ final class Standing {
     this.restoring = restoring;
   }
 
+  void depart() {
+    departed = true;
+  }
+
+  /** Whether the group has moved away, so that the store is being deleted. */
+  boolean hasDeparted() {
+    return departed;
+  }
+
   /** Whether a snapshot is being committed, so that the state and its store are out of bounds. */
   boolean isRestoring() {
     return restoring;
   }
 
   boolean isServing() {
-    return status.serving() && !restoring;
+    return status.serving() && !restoring && !departed;
   }
 
   boolean isSequencer() {
@@ -48,7 +58,8 @@ final class Standing {
 
   /** Whether it has not served for so long that callers had better try elsewhere. */
   boolean isOut() {
-    return !isServing() && clock.monotonicMillis() - servedUntilMillis >= OUTAGE_MILLIS;
+    return departed
+        || (!isServing() && clock.monotonicMillis() - servedUntilMillis >= OUTAGE_MILLIS);
   }
 
   /** Estimates group time, which an idle group's last delivery can trail by any amount. */

@@ -124,6 +124,7 @@ final class FakeGroup implements Clock {
   final class Node implements Group {
     final WatchedStore store = new WatchedStore();
     final Queue<byte[]> outbox = new ArrayDeque<>();
+    final RequestMemory memory = new RequestMemory(1L << 40);
     Dispatcher dispatcher;
 
     /** While false, its multicasts wait in the outbox. */
@@ -168,7 +169,11 @@ final class FakeGroup implements Clock {
     }
 
     void sendOutbox() {
-      while (!outbox.isEmpty()) {
+      sendAllBut(0);
+    }
+
+    void sendAllBut(int newest) {
+      while (outbox.size() > newest) {
         order(this, ByteBuffer.wrap(outbox.remove()));
       }
     }
@@ -230,7 +235,7 @@ final class FakeGroup implements Clock {
 
     private void start() {
       era++;
-      dispatcher = new Dispatcher(config, store, this, FakeGroup.this, tasks::add);
+      dispatcher = new Dispatcher(config, store, this, FakeGroup.this, tasks::add, memory);
       resumeFrom(store.checkpoint());
       setServing(true);
     }

@@ -17,9 +17,13 @@ import io.viewq.protocol.wire.OpenSession;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
+import io.viewq.server.api.Administration;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.NodeConfig;
 import io.viewq.server.config.Sizing;
+import io.viewq.server.topology.Change;
+import io.viewq.server.topology.Proposal;
+import io.viewq.server.topology.Verdict;
 import io.viewq.storage.identity.MappedWitness;
 import io.viewq.storage.identity.Owner;
 import java.io.IOException;
@@ -117,6 +121,26 @@ class NodeTest {
   }
 
   @Test
+  void aDrainedNodeDropsItsReplicasAndGetsThemBack() throws Exception {
+    for (int number = 1; number <= 4; number++) {
+      start(number, "first");
+    }
+    awaitReady();
+    String session = openSession(1);
+    decide(1, enqueue(session, 1));
+
+    change(new Change.Drain(List.of(new NodeId(1))));
+    await("n1 to be empty", () -> nodes.get(1).backend().replicas().join().isEmpty());
+    decide(1, enqueue(session, 2));
+    change(new Change.Undrain(List.of(new NodeId(1))));
+    change(new Change.Drain(List.of(new NodeId(2))));
+    await("n2 to be empty", () -> nodes.get(2).backend().replicas().join().isEmpty());
+    awaitReady();
+
+    assertThat(decide(1, countTasks()).getQueue().getReady()).isEqualTo(2);
+  }
+
+  @Test
   void aNodeThatCannotHaveItsPortSaysSoAndLetsGoOfTheRest() throws Exception {
     NodeConfig config = new NodeConfig(new NodeId(1), cluster);
     try (ServerSocket squatter = new ServerSocket()) {
@@ -132,6 +156,13 @@ class NodeTest {
     NodeConfig config = new NodeConfig(new NodeId(number), cluster);
     Path data = disks.resolve(disk + number);
     nodes.put(number, Node.start(config, null, data, new Sizing(2, 1, 1, 4 << 20), failures::add));
+  }
+
+  private void change(Change change) throws InterruptedException {
+    Administration administration = nodes.get(4).backend().administration();
+    await(
+        "the change",
+        () -> administration.propose(Proposal.of(change)).join() instanceof Verdict.Accepted);
   }
 
   private void awaitReady() throws InterruptedException {

@@ -1,7 +1,8 @@
 package io.viewq.server.host;
 
-import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -14,7 +15,7 @@ final class LogGuard {
   private final BooleanSupplier isOwnCrowded;
   private final Suspicions suspicions;
   private final List<HostedGroup> groups;
-  private final BitSet holding = new BitSet();
+  private final Set<HostedGroup> holding = new HashSet<>();
 
   LogGuard(BooleanSupplier isOwnCrowded, Suspicions suspicions, List<HostedGroup> groups) {
     this.isOwnCrowded = isOwnCrowded;
@@ -24,12 +25,12 @@ final class LogGuard {
 
   /** For the ordering thread. */
   void check() {
+    holding.retainAll(groups);
     for (HostedGroup group : groups) {
       boolean hold =
           isOwnCrowded.getAsBoolean()
               || group.replica().roster().stream().anyMatch(suspicions::isLogCrowded);
-      if (hold != holding.get(group.number())) {
-        holding.flip(group.number());
+      if (hold ? holding.add(group) : holding.remove(group)) {
         group.execute(dispatcher -> dispatcher.setLogCrowded(hold));
       }
     }

@@ -6,7 +6,6 @@ import io.viewq.dispatch.DispatchConfig;
 import io.viewq.group.Assignment;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.topology.Topology;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
@@ -24,16 +23,12 @@ import org.slf4j.LoggerFactory;
 final class Tenants {
   private static final Logger LOG = LoggerFactory.getLogger(Tenants.class);
 
-  /** A dispatcher whose replica has left answers all that it still holds within this time. */
-  private static final int FAREWELL_MILLIS = 2_500;
-
   private final Surroundings node;
   private final OrderingThread ordering;
   private final Applying applying;
   private final long cacheBytes;
   private final List<HostedGroup> groups = new CopyOnWriteArrayList<>();
   private final AtomicReferenceArray<@Nullable HostedGroup> byNumber;
-  private final List<HostedGroup> departed = new ArrayList<>();
   // The groups that run here, and those whose data is still being deleted.
   private final BitSet occupied = new BitSet();
   private @Nullable HostedDirectory directory;
@@ -84,20 +79,15 @@ final class Tenants {
     HostedGroup group = requireNonNull(byNumber.getAndSet(number, null));
     groups.remove(group);
     reshare();
-    departed.add(group);
-    ordering
-        .loop()
-        .after(
-            FAREWELL_MILLIS,
-            () -> {
-              departed.remove(group);
-              group.execute(_ -> ordering.loop().execute(() -> delete(number)));
-            });
+    group.execute(
+        dispatcher -> {
+          dispatcher.depart();
+          ordering.loop().execute(() -> delete(number));
+        });
   }
 
   void tickDispatchers() {
     groups.forEach(HostedGroup::tick);
-    departed.forEach(HostedGroup::tick);
   }
 
   void shareCache() {
