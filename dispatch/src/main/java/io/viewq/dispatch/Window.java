@@ -54,9 +54,12 @@ final class Window {
     return inFlight < size + Math.min(assuredWork, RESTING_WORK);
   }
 
-  /** Whether a message is small and there are few such, so that it need not wait for room. */
+  /**
+   * Whether a message is small and there are few such, so that it need not wait for a large one.
+   * Were it to pass at other times too, a stream of them could keep the window full for ever.
+   */
   boolean letsPass(int work) {
-    return work <= SMALL_WORK && smallInFlight < PASSING_WORK;
+    return work <= SMALL_WORK && smallInFlight < PASSING_WORK && smallInFlight < inFlight;
   }
 
   void take(int work) {

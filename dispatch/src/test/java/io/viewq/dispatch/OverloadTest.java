@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Request;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -44,6 +45,26 @@ final class OverloadTest extends GroupScenario {
     b.sending = true;
     group.settle();
     assertThat(positionOf(claim)).isLessThan(positionOf(batches.get(2)));
+  }
+
+  @Test
+  void aSteadyStreamOfSmallRequestsCannotKeepPassingOneThatIsQueued() {
+    b.memory.busyReplicas.addAndGet(63);
+    b.sending = false;
+    List<Client> devices = new ArrayList<>();
+    for (int step = 0; step < 30; step++) {
+      int older = b.outbox.size();
+      for (int i = 0; i < 30; i++) {
+        devices.add(b.submit(Device.open("w" + devices.size())));
+      }
+      group.leap(400);
+      b.sendAllBut(b.outbox.size() - older);
+      group.settle();
+    }
+    b.sending = true;
+    group.settle();
+
+    assertThat(devices).allMatch(client -> positionOf(client) > 0);
   }
 
   @Test
