@@ -53,6 +53,7 @@ final class Errand implements Caller {
 
   void offerTo(List<NodeId> nodes) {
     candidates = nodes;
+    tried = 0;
   }
 
   /** Returns the next node to try in this round, if there is one. */

@@ -77,6 +77,8 @@ public final class Router implements AutoCloseable {
     int group = Zones.groupOf(request.request(), groups);
     if (replicas.serves(group)) {
       replicas.submit(group, request, caller);
+    } else if (caller instanceof Errand returned) {
+      loop.execute(() -> beginAgain(returned));
     } else if (budget.tryTake(Errand.bytesOf(request))) {
       Errand errand = new Errand(group, request, caller, budget, clock.monotonicMillis());
       loop.execute(() -> begin(errand));
@@ -110,6 +112,16 @@ public final class Router implements AutoCloseable {
     errand.offerTo(candidates);
     passedOn.increment();
     advance(errand);
+  }
+
+  /**
+   * Takes a claim that came back to a leaving replica here, and that this passes on once more. A
+   * new errand around it each time would use up the budget.
+   */
+  private void beginAgain(Errand errand) {
+    if (returnedHere.remove(errand)) {
+      begin(errand);
+    }
   }
 
   private void advance(Errand errand) {

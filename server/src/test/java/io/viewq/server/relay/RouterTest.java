@@ -223,6 +223,23 @@ class RouterTest {
     await("the claim to be cancelled", arrival.caller::isGone);
   }
 
+  /** A replica that is leaving passes its waiting claims on several times a second. */
+  @Test
+  void aWaitingClaimThatKeepsComingBackTakesNoMoreRoom() throws Exception {
+    nodes.forEach(node -> node.isServing = false);
+    RecordingCaller caller = node(2).ask(claim(60_000));
+    Arrival first = arrivalAt(2);
+
+    node(2).router.submit(first.request, first.caller);
+    Arrival second = arrivalAt(2);
+    assertThat(second.caller).isSameAs(first.caller);
+
+    node(3).isServing = true;
+    node(2).router.submit(second.request, second.caller);
+    arrivalAt(3).caller.reply(RESULT);
+    assertThat(caller.await()).isEqualTo(RESULT);
+  }
+
   private FakeNode node(int number) {
     return nodes.get(number - 1);
   }
