@@ -112,7 +112,7 @@ public final class Node implements AutoCloseable {
         storage.directory().standing(),
         storage.directory().reason());
 
-    MapCache cache = new MapCache(config.cluster(), storage.mapFile());
+    MapCache cache = new MapCache(config, storage.mapFile());
     if (cache.get().find(config.self()).isEmpty()) {
       throw new IOException(
           config.self() + " has been removed from the cluster; delete its directory");

@@ -1,6 +1,7 @@
 package io.viewq.server.directory;
 
-import io.viewq.server.config.ClusterConfig;
+import io.viewq.group.NodeId;
+import io.viewq.server.config.NodeConfig;
 import io.viewq.server.topology.Topology;
 import io.viewq.server.topology.TopologyJson;
 import io.viewq.storage.MapFile;
@@ -18,6 +19,7 @@ import org.slf4j.LoggerFactory;
 public final class MapCache implements Supplier<Topology> {
   private static final Logger LOG = LoggerFactory.getLogger(MapCache.class);
 
+  private final NodeId self;
   private final MapFile file;
   private volatile Topology map;
   private Register.Content packed;
@@ -25,9 +27,10 @@ public final class MapCache implements Supplier<Topology> {
   private boolean hasComplained;
 
   /** Reads the copy. Without one, the node begins with what its configuration says. */
-  public MapCache(ClusterConfig cluster, MapFile file) throws IOException {
+  public MapCache(NodeConfig node, MapFile file) throws IOException {
+    this.self = node.self();
     this.file = file;
-    this.map = read(file).orElseGet(() -> Topology.of(cluster));
+    this.map = read(file).orElseGet(() -> Topology.of(node.cluster()));
     this.packed = new Register.Content(map.version(), TopologyJson.pack(map));
     this.savedVersion = map.version();
   }
@@ -41,12 +44,19 @@ public final class MapCache implements Supplier<Topology> {
     return packed;
   }
 
-  /** Takes a map if it is newer, and returns whether it was. */
+  /**
+   * Takes a map if it is newer, and returns whether it did. One from before this node was added is
+   * passed over, since the node would take itself for removed.
+   */
   boolean offer(Register.Content content) throws IOException {
     if (content.version() <= map.version()) {
       return false;
     }
-    map = TopologyJson.unpack(content.map(), Topology.class);
+    Topology offered = TopologyJson.unpack(content.map(), Topology.class);
+    if (offered.lastNumber() < self.number()) {
+      return false;
+    }
+    map = offered;
     packed = content;
     return true;
   }

@@ -1,0 +1,61 @@
+package io.viewq.server.directory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.group.NodeId;
+import io.viewq.server.SystemClock;
+import io.viewq.server.TestClusters;
+import io.viewq.server.config.Address;
+import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.config.NodeConfig;
+import io.viewq.server.topology.Change;
+import io.viewq.server.topology.Editor;
+import io.viewq.server.topology.MapPage;
+import io.viewq.server.topology.Proposal;
+import io.viewq.server.topology.Topology;
+import io.viewq.server.topology.TopologyJson;
+import io.viewq.storage.NodeStorage;
+import io.viewq.storage.StorageConfig;
+import io.viewq.storage.identity.MappedWitness;
+import io.viewq.storage.identity.Owner;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MapCacheTest {
+  private static final Address NEWCOMER = new Address("127.0.0.9", 17_400);
+
+  private final ClusterConfig cluster = TestClusters.cluster(3, 1, 3);
+
+  /** It would take itself for removed, stop asking, and refuse to start again. */
+  @Test
+  void anAddedNodeTakesNoMapFromBeforeItWasAdded(@TempDir Path disk) throws IOException {
+    Topology before = Topology.of(cluster);
+    Topology added = after(before, new Change.Add(List.of(new Change.Newcomer(NEWCOMER, ""))));
+    Topology removed = after(added, new Change.Remove(List.of(new NodeId(4))));
+    NodeConfig node = MapPage.of(cluster, added).configAt(NEWCOMER);
+    Owner owner = new Owner(cluster.name(), node.self());
+
+    try (NodeStorage storage =
+        NodeStorage.open(new StorageConfig(disk, owner), new SystemClock(), _ -> {}, _ -> {})) {
+      MapCache cache = new MapCache(node, storage.mapFile());
+
+      assertThat(cache.offer(packed(before))).isFalse();
+      assertThat(cache.offer(packed(added))).isTrue();
+      assertThat(cache.offer(packed(removed))).isTrue();
+      assertThat(cache.get().find(node.self())).isEmpty();
+    } finally {
+      MappedWitness.delete(owner);
+    }
+  }
+
+  private Topology after(Topology map, Change change) {
+    return Editor.publish(new Editor(cluster).apply(map, Proposal.of(change)));
+  }
+
+  private static Register.Content packed(Topology map) {
+    return new Register.Content(map.version(), TopologyJson.pack(map));
+  }
+}
