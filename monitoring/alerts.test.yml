@@ -234,3 +234,68 @@ tests:
           - exp_labels: { job: viewq, instance: n1, severity: warning }
             exp_annotations:
               summary: "The certificate of n1 ends within 30 days."
+
+  - name: the directory loses one replica of three, then another
+    interval: 1m
+    input_series:
+      - series: 'viewq_directory_ready{job="viewq", instance="n1"}'
+        values: 1x20
+      - series: 'viewq_directory_ready{job="viewq", instance="n2"}'
+        values: 1x9 0x10
+      - series: 'viewq_directory_replicas{job="viewq", instance="n1"}'
+        values: 3x20
+    alert_rule_test:
+      - { alertname: ViewqDirectoryDown, eval_time: 9m }
+      - alertname: ViewqDirectoryDown
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: { job: viewq, severity: warning }
+            exp_annotations:
+              summary: "The directory has no majority, so no node can be changed and no token revoked."
+
+  - name: replicas move for an hour, and then no more
+    interval: 1m
+    input_series:
+      - series: 'viewq_moves_left{job="viewq", instance="n1"}'
+        values: 64-1x60 4x70
+      - series: 'viewq_map_version{job="viewq", instance="n1"}'
+        values: 1+1x60 61x70
+    alert_rule_test:
+      - { alertname: ViewqMovesStuck, eval_time: 110m }
+      - alertname: ViewqMovesStuck
+        eval_time: 125m
+        exp_alerts:
+          - exp_labels: { job: viewq, severity: warning }
+            exp_annotations:
+              summary: "4 replica(s) have yet to move, and none has in an hour."
+
+  - name: tasks are stranded, and a replica that is behind has stale counts
+    interval: 1m
+    input_series:
+      - series: 'viewq_group_ready{job="viewq", instance="n1", group="0"}'
+        values: 1x40
+      - series: 'viewq_group_ready{job="viewq", instance="n2", group="0"}'
+        values: 0x40
+      - series: 'viewq_group_overdue_tasks{job="viewq", instance="n1", group="0"}'
+        values: 1x9 0 2x30
+      - series: 'viewq_group_overdue_tasks{job="viewq", instance="n2", group="0"}'
+        values: 7x40
+      - series: 'viewq_group_dead_tasks{job="viewq", instance="n1", group="0"}'
+        values: 0x9 1x30
+      - series: 'viewq_group_dead_tasks{job="viewq", instance="n2", group="0"}'
+        values: 7x40
+    alert_rule_test:
+      - { alertname: ViewqTasksOverdue, eval_time: 20m }
+      - alertname: ViewqTasksOverdue
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { job: viewq, severity: info }
+            exp_annotations:
+              summary: "2 task(s) are overdue, and keep their locks."
+      - { alertname: ViewqTasksDead, eval_time: 9m }
+      - alertname: ViewqTasksDead
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { job: viewq, severity: info }
+            exp_annotations:
+              summary: "1 task(s) have used up their attempts."

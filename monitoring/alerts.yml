@@ -112,3 +112,36 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The certificate of {{ $labels.instance }} ends within 30 days."
+
+      - alert: ViewqDirectoryDown
+        expr: sum by (job) (viewq_directory_ready) <= max by (job) (viewq_directory_replicas) / 2
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The directory has no majority, so no node can be changed and no token revoked."
+
+      - alert: ViewqMovesStuck
+        expr: |
+          min by (job) (viewq_moves_left) > 0
+          and max by (job) (changes(viewq_map_version[30m])) == 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} replica(s) have yet to move, and none has in an hour."
+
+      - alert: ViewqTasksOverdue
+        # A replica that is catching up has old counts.
+        expr: |
+          sum by (job) (max by (job, group) (viewq_group_overdue_tasks and viewq_group_ready == 1)) > 0
+        for: 15m
+        labels: { severity: info }
+        annotations:
+          summary: "{{ $value }} task(s) are overdue, and keep their locks."
+
+      - alert: ViewqTasksDead
+        expr: |
+          sum by (job) (max by (job, group) (viewq_group_dead_tasks and viewq_group_ready == 1)) > 0
+        for: 1m
+        labels: { severity: info }
+        annotations:
+          summary: "{{ $value }} task(s) have used up their attempts."

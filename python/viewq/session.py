@@ -3,7 +3,7 @@
 from collections.abc import Mapping, Sequence
 from typing import Any
 
-from viewq.records import Change, Claim, Enqueued, NewTask, OnOverdue, Settings
+from viewq.records import Change, Claim, Enqueued, NewTask, OnOverdue, Settings, Task
 from viewq.writer import Writer
 
 _MAX_WAIT_MS = 60_000
@@ -70,9 +70,15 @@ class Session:
         """Cancels a task that nobody holds, or asks its holder to stop."""
         return self._change("cancel", task=task_id)
 
-    def release(self, task_id: str, *, reason: str | None = None) -> Change:
-        """Takes a task from its holder, or revives a dead one."""
-        return self._change("release", task=task_id, reason=reason)
+    def release(self, task: Task | str, *, reason: str | None = None) -> Change:
+        """Takes a task from its holder, or revives a dead one.
+
+        Given a `Task` and not just its id, this is refused if the task has changed since that read.
+        """
+        if isinstance(task, str):
+            return self._change("release", task=task, reason=reason)
+        seen = _given(state=task.state, holder=task.holder, attempt=task.attempt)
+        return self._change("release", task=task.id, reason=reason, expect=seen)
 
     def update(
         self, task_id: str, *, priority: int | None = None, queue: str | None = None

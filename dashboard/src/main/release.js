@@ -1,6 +1,6 @@
 // The dashboard's only write. Like any client's, it keeps one operation ID through all its tries.
 
-import { ApiError, get, messageOf, post, zonePath } from "./api.js";
+import { ApiError, messageOf, post, zonePath } from "./api.js";
 import { byId, el, fill, note, userText } from "./dom.js";
 
 const RELEASABLE = ["claimed", "overdue", "dead"];
@@ -40,9 +40,10 @@ function confirm(task) {
       dialog.close();
     } catch (error) {
       const isPassing = error instanceof ApiError && error.isPassing;
+      const hasChanged = error instanceof ApiError && error.status === 409;
       fill(
         problem,
-        messageOf(error),
+        hasChanged ? "The task has changed since it was shown. It was not released." : messageOf(error),
         isPassing && " It may have been released. Trying again is safe.",
       );
       fill(go, "Try again");
@@ -80,31 +81,24 @@ function consequence({ holder, attempt }) {
       );
 }
 
-/** Returns a function that releases the task at most once, however often it is called.
+/** Returns a function that releases the task at most once, however often it is called, and only if
+ * it is still what the supervisor saw.
  * @param {Task} task */
-function releaser(task) {
+function releaser({ zone, id, state, holder, attempt }) {
+  // A claim that has turned overdue meanwhile is still the one that was meant.
+  const expect = { holder, attempt, state: state === "claimed" ? undefined : state };
   /** @type {string | undefined} */
   let operationId;
   return async (/** @type {string} */ reason) => {
-    operationId ??= await prepare(task);
-    await post(zonePath(task.zone, "release"), operationId, {
-      task: task.id,
-      reason: reason || null,
-    });
+    operationId ??= await newOperationId(zone);
+    await post(zonePath(zone, "release"), operationId, { task: id, reason: reason || null, expect });
   };
 }
 
-/** Returns an operation ID, unless the task is no longer what the supervisor saw.
- * @param {Task} task */
-async function prepare(task) {
+/** @param {string} zone */
+async function newOperationId(zone) {
   const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
   /** @type {{session: string}} */
-  const { session } = await post(zonePath(task.zone, "sessions"), key, {});
-  /** @type {Task} */
-  const now = await get(zonePath(task.zone, "tasks", task.id));
-  const wasExtended = task.state === "overdue" && now.state !== "overdue";
-  if (wasExtended || now.holder !== task.holder || now.attempt !== task.attempt) {
-    throw new Error(`The task has changed, and is ${now.state} now. It was not released.`);
-  }
+  const { session } = await post(zonePath(zone, "sessions"), key, {});
   return `${session}:1`;
 }

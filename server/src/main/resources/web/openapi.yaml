@@ -287,6 +287,14 @@ paths:
               properties:
                 task: { $ref: "#/components/schemas/TaskId" }
                 reason: { $ref: "#/components/schemas/Reason" }
+                expect:
+                  description: What was seen of the task. If it differs now, the release is refused.
+                  type: object
+                  additionalProperties: false
+                  properties:
+                    state: { enum: [claimed, overdue, dead] }
+                    holder: { $ref: "#/components/schemas/Name" }
+                    attempt: { type: integer, minimum: 1, maximum: 2147483647 }
             example: { task: order-1, reason: robot towed away }
       responses:
         "200": { $ref: "#/components/responses/Changed" }

@@ -1,6 +1,7 @@
 package io.viewq.dispatch;
 
 import io.viewq.dispatch.store.Store;
+import io.viewq.dispatch.tasks.Stranded;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Application;
 import io.viewq.group.Checkpoint;
@@ -145,6 +146,11 @@ public final class Dispatcher implements Application {
       state.writeBack();
     }
     return state.writtenBack();
+  }
+
+  /** Returns the group's overdue and dead tasks, as far as this replica has applied. */
+  public Stranded stranded() {
+    return state.stranded();
   }
 
   /** Returns a hash of the results computed so far, for comparing with other replicas. */

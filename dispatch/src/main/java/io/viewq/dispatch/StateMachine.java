@@ -8,6 +8,7 @@ import io.viewq.dispatch.store.RowWriter;
 import io.viewq.dispatch.store.Store;
 import io.viewq.dispatch.tasks.Result;
 import io.viewq.dispatch.tasks.StoredResult;
+import io.viewq.dispatch.tasks.Stranded;
 import io.viewq.dispatch.tasks.TaskBoard;
 import io.viewq.dispatch.tasks.Wording;
 import io.viewq.group.Checkpoint;
@@ -150,6 +151,10 @@ final class StateMachine {
     return write.hasEnqueue()
         ? board.checkIds(request.getZone(), write.getEnqueue(), checkpoint.timeMillis())
         : 0;
+  }
+
+  Stranded stranded() {
+    return board.stranded();
   }
 
   long claimable(String zone, String queue) {

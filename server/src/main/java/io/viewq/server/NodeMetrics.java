@@ -63,6 +63,14 @@ final class NodeMetrics {
         "viewq_moves_left",
         "Replicas that have yet to move, in the whole cluster.",
         () -> directory.map().movesLeft());
+    gauge(
+        "viewq_directory_ready",
+        "1 while this node has a replica of the directory that is a caught-up voter.",
+        () -> flag(directory.isReady()));
+    gauge(
+        "viewq_directory_replicas",
+        "Replicas of the directory, in the whole cluster.",
+        () -> directory.map().directoryReplicas().size());
   }
 
   private void addGroups() {
@@ -74,6 +82,14 @@ final class NodeMetrics {
         "viewq_group_sequencer",
         "1 while this node sequences the group.",
         group -> flag(group.status().role() == Status.Role.SEQUENCER));
+    perGroup(
+        "viewq_group_overdue_tasks",
+        "Tasks whose lease has run out, and that are still held.",
+        group -> group.stranded().overdue());
+    perGroup(
+        "viewq_group_dead_tasks",
+        "Tasks that have used up their attempts.",
+        group -> group.stranded().dead());
     perGroup(
         "viewq_group_position",
         "Messages and views delivered.",

@@ -7,6 +7,7 @@ import io.viewq.protocol.wire.Changed;
 import io.viewq.protocol.wire.ClaimTask;
 import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.Configured;
+import io.viewq.protocol.wire.Expected;
 import io.viewq.protocol.wire.Extend;
 import io.viewq.protocol.wire.QueueSettings;
 import io.viewq.protocol.wire.Release;
@@ -157,11 +158,18 @@ record Command(Tables tables, Lifecycle lifecycle, String zone, String worker, l
   private Changed.Builder release(Release release) throws Refusal {
 
     Task task = unfinished(release.getTask());
-    if (!task.isHeld() && task.state != TaskState.DEAD) {
+    boolean isReleasable = task.isHeld() || task.state == TaskState.DEAD;
+    if (!isReleasable || !meets(task, release.getExpect())) {
       throw unavailable(task);
     }
     lifecycle.release(task, release.hasReason() ? release.getReason() : null, nowMillis);
     return stateOf(task);
+  }
+
+  private static boolean meets(Task task, Expected expected) {
+    return (!expected.hasState() || expected.getState() == task.state)
+        && (!expected.hasHolder() || expected.getHolder().equals(task.holder))
+        && (!expected.hasAttempt() || expected.getAttempt() == task.attempt);
   }
 
   private Changed.Builder update(Update update) throws Refusal {

@@ -71,11 +71,13 @@ final class Filing {
   }
 
   private void index(Task task) {
+    tables.ledger().stranded = tables.ledger().stranded.plus(task.state, 1);
     forEachPlace(task, (index, rank) -> tables.indexes().add(index, rank, task.key));
   }
 
   private void unindex(Task task) {
     if (!freshClaims.remove(task)) {
+      tables.ledger().stranded = tables.ledger().stranded.plus(task.state, -1);
       forEachPlace(task, tables.indexes()::remove);
     }
   }

@@ -9,7 +9,7 @@ import java.util.Arrays;
 
 /** The board's one row of counters and marks, which also names the format of all its rows. */
 final class Ledger {
-  private static final int FORMAT = 4;
+  private static final int FORMAT = 5;
 
   final long keepFinishedMillis;
 
@@ -23,6 +23,8 @@ final class Ledger {
   long oldestGeneration;
 
   long newestGeneration = -1;
+
+  Stranded stranded = Stranded.NONE;
 
   private long lastTicket;
   private long lastQueueNumber;
@@ -78,6 +80,8 @@ final class Ledger {
         .unsigned(lastTicket)
         .unsigned(lastQueueNumber)
         .unsigned(lastPageNumber)
+        .unsigned(stranded.overdue())
+        .unsigned(stranded.dead())
         .finish();
   }
 
@@ -92,6 +96,7 @@ final class Ledger {
     lastTicket = in.unsigned();
     lastQueueNumber = in.unsigned();
     lastPageNumber = in.unsigned();
+    stranded = new Stranded(in.unsigned(), in.unsigned());
   }
 
   private static void expect(String what, long ours, long stored) {

@@ -110,6 +110,10 @@ public final class TaskBoard {
     return found == null ? 0 : tables.offers().claimable(found);
   }
 
+  public Stranded stranded() {
+    return tables.ledger().stranded;
+  }
+
   /** Returns a time before which {@link #runTimers} has no work, or {@link Long#MAX_VALUE}. */
   public long nextTimerMillis() {
     cache.trim();

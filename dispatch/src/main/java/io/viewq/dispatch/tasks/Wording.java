@@ -9,6 +9,9 @@ import io.viewq.protocol.wire.Reply;
  * words, so replicas whose versions word a refusal differently still agree.
  */
 public final class Wording {
+  private static final String UNLESS_UNEXPECTED =
+      " A release is refused only if the task is not as it expects.";
+
   private Wording() {}
 
   /** Returns the board's reply with a message, if it is a refusal that lacks one. */
@@ -39,8 +42,9 @@ public final class Wording {
               ? "It cannot be claimed while its lock is held, and there is no claim to release."
               : "It cannot be claimed while its queue is paused, and there is no claim to release.";
       case DELAYED -> "Until its delay ends, it can only be updated or cancelled.";
-      case CLAIMED, OVERDUE -> "To claim or update it, release it from its holder first.";
-      case DEAD -> "To claim or update it, revive it with `release` first.";
+      case CLAIMED, OVERDUE ->
+          "To claim or update it, release it from its holder first." + UNLESS_UNEXPECTED;
+      case DEAD -> "To claim or update it, revive it with `release` first." + UNLESS_UNEXPECTED;
       case COMPLETED, CANCELLED -> "A finished task cannot be changed.";
       case TASK_STATE_UNSPECIFIED, UNRECOGNIZED ->
           throw new Invariant.Violation("an unavailable task has no state");

@@ -10,6 +10,7 @@ import io.viewq.protocol.wire.ClaimTask;
 import io.viewq.protocol.wire.Complete;
 import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.Enqueue;
+import io.viewq.protocol.wire.Expected;
 import io.viewq.protocol.wire.Extend;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.OnOverdue;
@@ -139,6 +140,28 @@ final class CommandCheck {
     Fields.allKnown(release);
     task(release.getTask());
     optionalReason(release.hasReason(), release.getReason());
+    // An empty expectation means the same as none.
+    if (!release.getExpect().equals(Expected.getDefaultInstance())) {
+      try {
+        expected(release.getExpect());
+      } catch (InvalidRequestException e) {
+        throw e.within("expect");
+      }
+    }
+  }
+
+  private void expected(Expected expected) throws InvalidRequestException {
+    Fields.allKnown(expected);
+    if (fingerprint.flag(expected.hasState())) {
+      switch (expected.getState()) {
+        case CLAIMED, OVERDUE, DEAD -> fingerprint.add(expected.getStateValue());
+        default -> throw invalid("`state` must be claimed, overdue or dead.");
+      }
+    }
+    optionalName("holder", expected.hasHolder(), expected.getHolder());
+    if (fingerprint.flag(expected.hasAttempt())) {
+      fingerprint.add(Fields.range("attempt", expected.getAttempt(), 1, Integer.MAX_VALUE));
+    }
   }
 
   private void update(Update update) throws InvalidRequestException {

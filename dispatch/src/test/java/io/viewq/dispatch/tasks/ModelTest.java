@@ -85,12 +85,18 @@ class ModelTest {
         apply(command);
       }
     }
+    assertThat(harried.board.stranded())
+        .isEqualTo(new Stranded(countOf(TaskState.OVERDUE), countOf(TaskState.DEAD)));
     if (reference.next(queue).isPresent()) {
       assertThat(claimable(queue)).isPositive();
     }
     if (wasEmpty && claimable(queue) > 0) {
       assertThat(harried.announced).contains(harried.zone + "/" + queue);
     }
+  }
+
+  private long countOf(TaskState state) {
+    return reference.all().filter(item -> item.is(state)).count();
   }
 
   private void apply(MessageLite.Builder command) {

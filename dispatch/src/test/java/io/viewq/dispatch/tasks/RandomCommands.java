@@ -13,6 +13,7 @@ import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.OnOverdue;
 import io.viewq.protocol.wire.Release;
 import io.viewq.protocol.wire.Requeue;
+import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Update;
 import java.util.List;
 import java.util.Random;
@@ -86,7 +87,14 @@ final class RandomCommands {
       case 13 ->
           maybe(
               Release.newBuilder().setTask(chance(30) ? heldId : anyId()),
-              it -> it.setReason("flat battery"));
+              it -> it.setReason("flat battery"),
+              it ->
+                  it.setExpect(
+                      maybe(
+                          ReferenceZone.sight(held),
+                          seen -> seen.setHolder(worker()),
+                          seen -> seen.setAttempt(oneOf(1, 2)),
+                          seen -> seen.setState(TaskState.OVERDUE))));
       case 14 ->
           maybe(
               Update.newBuilder().setTask(anyId()),

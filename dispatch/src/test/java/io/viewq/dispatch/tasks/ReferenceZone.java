@@ -24,6 +24,7 @@ import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.Enqueued;
 import io.viewq.protocol.wire.EnqueuedTask;
 import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Expected;
 import io.viewq.protocol.wire.Extend;
 import io.viewq.protocol.wire.Failure;
 import io.viewq.protocol.wire.NewTask;
@@ -208,8 +209,19 @@ final class ReferenceZone {
     return changed(item).setCancelRequested(true);
   }
 
+  /** Returns all that a release could expect of the item as it is. */
+  static Expected.Builder sight(Item item) {
+    Expected.Builder sight =
+        Expected.newBuilder().setState(item.info.getState()).setAttempt(item.info.getAttempt());
+    return item.info.hasHolder() ? sight.setHolder(item.info.getHolder()) : sight;
+  }
+
   private Changed.Builder release(Release release) {
-    Item item = available(release.getTask(), it -> it.info.hasHolder() || it.is(DEAD));
+    available(release.getTask(), it -> it.info.hasHolder() || it.is(DEAD));
+    Expected seen = release.getExpect();
+    Item item =
+        available(
+            release.getTask(), it -> sight(it).mergeFrom(seen).build().equals(sight(it).build()));
     setIf(release.hasReason(), item.info.clearReason()::setReason, release.getReason());
     if (item.info.getCancelRequested()) {
       end(item, CANCELLED);

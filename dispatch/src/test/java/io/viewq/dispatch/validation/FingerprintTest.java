@@ -12,10 +12,12 @@ import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.ClaimTask;
 import io.viewq.protocol.wire.Complete;
 import io.viewq.protocol.wire.Configure;
+import io.viewq.protocol.wire.Expected;
 import io.viewq.protocol.wire.Extend;
 import io.viewq.protocol.wire.OnOverdue;
 import io.viewq.protocol.wire.Release;
 import io.viewq.protocol.wire.Requeue;
+import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Update;
 import io.viewq.protocol.wire.Write;
 import java.util.ArrayList;
@@ -100,6 +102,10 @@ class FingerprintTest {
             write().setRequeue(requeue().setPriority(0)),
             write().setCancel(Cancel.newBuilder().setTask("a")),
             write().setRelease(Release.newBuilder().setTask("a")),
+            release(Expected.newBuilder().setHolder("a")),
+            release(Expected.newBuilder().setAttempt(1)),
+            release(Expected.newBuilder().setState(TaskState.DEAD)),
+            release(Expected.newBuilder().setState(TaskState.OVERDUE)),
             write().setClaimTask(ClaimTask.newBuilder().setTask("a")),
             write().setConfigure(configure()),
             write().setConfigure(configure().setPaused(false)),
@@ -127,6 +133,10 @@ class FingerprintTest {
     assertThat(distinct.stream().map(json -> fingerprint(enqueue(task(json)))).distinct().count())
         .isGreaterThan(40_000)
         .isEqualTo(distinct.size());
+  }
+
+  private static Write.Builder release(Expected.Builder expected) {
+    return write().setRelease(Release.newBuilder().setTask("a").setExpect(expected));
   }
 
   private static Complete.Builder complete() {

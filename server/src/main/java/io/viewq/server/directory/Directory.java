@@ -57,6 +57,7 @@ public final class Directory implements AutoCloseable {
   private Tree tree;
   private int proposals;
   private volatile boolean isInTouch;
+  private volatile boolean isReady;
 
   public Directory(
       Identity identity,
@@ -107,6 +108,11 @@ public final class Directory implements AutoCloseable {
     return isInTouch;
   }
 
+  /** Whether this node has a replica of the directory group that is a caught-up voter. */
+  public boolean isReady() {
+    return isReady;
+  }
+
   /** Returns the verdict, within a few seconds. */
   public CompletableFuture<Verdict> propose(Proposal proposal) {
     CompletableFuture<Verdict> verdict = new CompletableFuture<>();
@@ -142,6 +148,7 @@ public final class Directory implements AutoCloseable {
     loop.execute(
         () -> {
           office = null;
+          isReady = false;
           then.run();
         });
   }
@@ -264,6 +271,7 @@ public final class Directory implements AutoCloseable {
     @Override
     public void statusChanged(Status status) {
       isServing = status.serving();
+      isReady = status.ready();
     }
   }
 }

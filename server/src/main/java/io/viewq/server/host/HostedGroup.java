@@ -3,6 +3,7 @@ package io.viewq.server.host;
 import io.viewq.dispatch.Caller;
 import io.viewq.dispatch.DispatchConfig;
 import io.viewq.dispatch.Dispatcher;
+import io.viewq.dispatch.tasks.Stranded;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Application;
 import io.viewq.group.Assignment;
@@ -57,6 +58,7 @@ public final class HostedGroup {
 
   private volatile Standing standing = new Standing(Status.STARTING, Long.MIN_VALUE);
   private volatile Checkpoint delivered = Checkpoint.ORIGIN;
+  private volatile Stranded stranded = Stranded.NONE;
   private volatile boolean hasWaitingClaims;
 
   HostedGroup(
@@ -99,6 +101,11 @@ public final class HostedGroup {
   /** Returns how far the replica had delivered a moment ago. */
   public Checkpoint delivered() {
     return delivered;
+  }
+
+  /** Returns the overdue and dead tasks as of the last tick. */
+  public Stranded stranded() {
+    return stranded;
   }
 
   /** Returns how long the last flush took here, from the loss of the sequencer to the new view. */
@@ -149,7 +156,11 @@ public final class HostedGroup {
 
   /** Runs the dispatcher's timers, and all that has gathered. For the ordering thread. */
   void tick() {
-    strand.addEvent(dispatcher::tick);
+    strand.addEvent(
+        () -> {
+          dispatcher.tick();
+          stranded = dispatcher.stranded();
+        });
     toDispatcher.askForTurn(Haste.LEISURELY);
   }
 

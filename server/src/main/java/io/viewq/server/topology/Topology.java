@@ -66,6 +66,10 @@ public record Topology(
     return groups.isEmpty() ? List.of() : group(group).replicas();
   }
 
+  public List<NodeId> directoryReplicas() {
+    return replicasOf(groups.size() - 1);
+  }
+
   public Placement group(int number) {
     return groups.get(number);
   }

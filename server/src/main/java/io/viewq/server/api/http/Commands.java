@@ -11,6 +11,7 @@ import io.viewq.protocol.wire.ClaimTask;
 import io.viewq.protocol.wire.Complete;
 import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.Enqueue;
+import io.viewq.protocol.wire.Expected;
 import io.viewq.protocol.wire.Extend;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.OnOverdue;
@@ -88,10 +89,18 @@ final class Commands {
   private static final Shape<Cancel.Builder> CANCEL =
       Shape.<Cancel.Builder>empty().required("task", (to, json) -> to.setTask(json.string()));
 
+  private static final Shape<Expected.Builder> EXPECTED =
+      Shape.<Expected.Builder>empty()
+          .optional("state", (to, json) -> to.setState(ZoneRoutes.state(json.string())))
+          .optional("holder", (to, json) -> to.setHolder(json.string()))
+          .optional("attempt", (to, json) -> to.setAttempt(json.int32()));
+
   private static final Shape<Release.Builder> RELEASE =
       Shape.<Release.Builder>empty()
           .required("task", (to, json) -> to.setTask(json.string()))
-          .optional("reason", (to, json) -> to.setReason(json.string()));
+          .optional("reason", (to, json) -> to.setReason(json.string()))
+          .optional(
+              "expect", (to, json) -> to.setExpect(json.object(EXPECTED, Expected.newBuilder())));
 
   private static final Shape<Update.Builder> UPDATE =
       Shape.<Update.Builder>empty()

@@ -146,7 +146,7 @@ final class ZoneRoutes {
     };
   }
 
-  private static TaskState state(String word) {
+  static TaskState state(String word) {
     return switch (word) {
       case "ready" -> TaskState.READY;
       case "delayed" -> TaskState.DELAYED;
