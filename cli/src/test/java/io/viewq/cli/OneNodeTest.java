@@ -112,6 +112,14 @@ class OneNodeTest {
   }
 
   @Test
+  void joiningFilesWithByteOrderMarksAddsNoTask() throws IOException {
+    String joined = "\uFEFF\"id\",bin\r\na,1\r\n\uFEFF\"id\",bin\r\nb,2\r\n";
+
+    assertThat(load("joined.csv", joined, "--zone joined --queue q").out())
+        .contains("2 tasks were added");
+  }
+
+  @Test
   void aSpreadsheetsTableBecomesTasksWithItsDigits() throws IOException {
     String table =
         "\uFEFFZone;ID;Reply To;Weight;Bin;\r\nsheet ;007;done;1.10;\"A;\"\"é\"\"\";\r\n;;;;;\r\n";

@@ -15,7 +15,7 @@ import java.nio.charset.Charset;
 import java.nio.charset.CodingErrorAction;
 import java.util.List;
 
-/** A file's characters, without its byte-order mark, and with a bound on the length of a line. */
+/** A file's characters, without byte-order marks, and with a bound on the length of a line. */
 final class Text extends FilterReader {
   private static final char BYTE_ORDER_MARK = '\uFEFF';
 
@@ -37,12 +37,7 @@ final class Text extends FilterReader {
                 .onMalformedInput(CodingErrorAction.REPLACE)
                 .onUnmappableCharacter(CodingErrorAction.REPLACE)
                 .replaceWith(UNDECODABLE));
-    BufferedReader text = new BufferedReader(new Text(decoded), 1 << 16);
-    text.mark(1);
-    if (text.read() != BYTE_ORDER_MARK) {
-      text.reset();
-    }
-    return text;
+    return new BufferedReader(new Text(decoded), 1 << 16);
   }
 
   /** UTF-16 without its mark is valid UTF-8, but for the zeros. */
@@ -55,20 +50,23 @@ final class Text extends FilterReader {
     }
   }
 
+  /** Joined files have a mark each, which would turn a repeated header into a task. */
   @Override
   public int read(char[] buffer, int offset, int length) throws IOException {
     int count = super.read(buffer, offset, length);
-    int end = offset + Math.max(0, count);
-    int start = end;
-    while (start > offset && buffer[start - 1] != '\n' && buffer[start - 1] != '\r') {
-      start--;
+    int end = offset;
+    for (int at = offset; at < offset + count; at++) {
+      char next = buffer[at];
+      if (next != BYTE_ORDER_MARK || lineLength > 0) {
+        buffer[end++] = next;
+        lineLength = next == '\n' || next == '\r' ? 0 : lineLength + 1;
+      }
     }
-    lineLength = (start == offset ? lineLength : 0) + end - start;
     if (lineLength > Limits.REQUEST_BYTES) {
       throw usage(
           "a line has over %d characters; give each task a line of its own"
               .formatted(Limits.REQUEST_BYTES));
     }
-    return count;
+    return count < 0 ? count : end - offset;
   }
 }
