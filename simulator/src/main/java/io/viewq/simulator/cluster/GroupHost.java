@@ -130,6 +130,7 @@ final class GroupHost {
 
   void depart() {
     departed = true;
+    process.applying.execute(dispatcher::depart);
     process.node.world.report(new Departed(id));
     process.node.world.report(new Stopped(id));
   }
