@@ -13,7 +13,7 @@ launch() {
 
   local cache=$lib/viewq.aot
   local lasting=(-XX:+UseCompactObjectHeaders -Dio.netty.leakDetection.level=disabled)
-  local brief=(-XX:TieredStopAtLevel=1 -XX:-UsePerfData)
+  local brief=(-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -XX:-UsePerfData)
   case ${1:-} in
     # A pause of 200 ms makes a node's peers suspect it, hence ZGC. The heap is modest because the
     # store's memory is outside it, and five nodes may share a machine. The JVM's statistics file
@@ -58,7 +58,7 @@ warm_up() {
     echo "viewq: cannot write to ${cache%/*}. Run this as the user who installed viewq." >&2
     return 1
   fi
-  output=$(env --unset VIEWQ_CA "${@:2}" 2>&1) || { echo "$output" >&2 && return 1; }
+  output=$(env --unset VIEWQ_TOKEN "${@:2}" 2>&1) || { echo "$output" >&2 && return 1; }
   mv "$cache.new" "$cache"
   echo "Wrote $cache. Run this again after upgrading viewq or Java."
 }

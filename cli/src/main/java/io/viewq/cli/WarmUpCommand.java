@@ -6,8 +6,10 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 
 /**
@@ -34,12 +36,17 @@ final class WarmUpCommand implements Callable<Integer> {
     Path scratch = Path.of(System.getProperty("java.io.tmpdir"));
     try (LocalCluster cluster =
         LocalCluster.temporary(
-            Launcher.current().shortLived(), scratch, new LocalCluster.Shape(1, 1))) {
+            Launcher.current().shortLived(),
+            scratch,
+            new LocalCluster.Shape(1, 1, /* secure= */ true, Duration.ofMinutes(10)))) {
       cluster.start();
       PrintWriter discarded = new PrintWriter(Writer.nullWriter());
       for (String line : REHEARSAL) {
         String[] arguments =
-            (line + " --nodes " + cluster.nodes().getFirst().address()).split(" ", -1);
+            Stream.concat(
+                    Stream.of(line.split(" ", -1)),
+                    Stream.of("--cluster", cluster.directory().toString()))
+                .toArray(String[]::new);
         if (Viewq.run(discarded, discarded, arguments) != ExitCode.OK.number()) {
           throw new CommandException(
               ExitCode.FAILED, "'viewq " + line + "' failed on a temporary node");

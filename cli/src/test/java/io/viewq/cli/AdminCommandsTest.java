@@ -55,6 +55,17 @@ class AdminCommandsTest extends CommandTest {
   }
 
   @Test
+  void aNodeCannotStopIfTheDirectoryNeedsIt() {
+    serve();
+    nodes.getLast().isDirectoryBehind = true;
+    assertThat(viewq("can-stop n3").exitCode()).isZero();
+    Outcome refusal = viewq("can-stop n2");
+    assertThat(refusal.exitCode()).isEqualTo(3);
+    assertThat(refusal.out())
+        .containsPattern("directory +waiting +0 +n3: waiting for .* n2: stopped");
+  }
+
+  @Test
   void statusSaysWhatAGroupWaitsFor() {
     Outcome outcome = viewq("status");
     assertThat(outcome.exitCode()).isEqualTo(4);

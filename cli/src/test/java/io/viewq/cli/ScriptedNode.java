@@ -18,10 +18,19 @@ import io.viewq.server.api.Administration;
 import io.viewq.server.api.Backend;
 import io.viewq.server.api.Backend.ReplicaState;
 import io.viewq.server.api.ClientPorts;
+import io.viewq.server.config.Address;
+import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.config.Protection;
+import io.viewq.server.topology.MapPage;
+import io.viewq.server.topology.Proposal;
+import io.viewq.server.topology.Topology;
+import io.viewq.server.topology.Verdict;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -34,6 +43,7 @@ final class ScriptedNode implements Backend, AutoCloseable {
   int port;
   volatile ClusterMap map;
   volatile Status status = Status.STARTING;
+  volatile boolean isDirectoryBehind;
   volatile Runnable onRecover = () -> {};
   volatile Request lastRequest;
 
@@ -106,6 +116,39 @@ final class ScriptedNode implements Backend, AutoCloseable {
 
   @Override
   public Administration administration() {
-    throw new UnsupportedOperationException("it has no directory");
+    return new ScriptedDirectory();
+  }
+
+  private final class ScriptedDirectory implements Administration {
+    @Override
+    public MapPage map() {
+      // Ports that the system chose may be too close together for a cluster's.
+      List<Address> addresses =
+          map.getNodesList().stream()
+              .map(node -> new Address("127.0.0." + node.getNumber(), 7400))
+              .toList();
+      Duration any = Duration.ofMinutes(10);
+      ClusterConfig cluster =
+          new ClusterConfig(1, addresses, 1, addresses.size(), any, any, Protection.LOOPBACK);
+      return MapPage.of(cluster, Topology.of(cluster));
+    }
+
+    @Override
+    public CompletableFuture<Optional<ReplicaState>> replica() {
+      return CompletableFuture.completedFuture(
+          Optional.of(
+              new ReplicaState(
+                  1, isDirectoryBehind ? Status.STARTING : status, Checkpoint.ORIGIN, List.of())));
+    }
+
+    @Override
+    public CompletableFuture<Verdict> propose(Proposal proposal) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Boolean> recover() {
+      throw new UnsupportedOperationException();
+    }
   }
 }

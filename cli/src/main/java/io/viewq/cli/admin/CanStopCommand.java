@@ -8,6 +8,8 @@ import io.viewq.cli.text.Json;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -22,7 +24,11 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 public final class CanStopCommand implements Callable<Integer> {
   /** The answer, with the groups that stand in the way as they would be afterwards. */
-  private record Verdict(boolean safe, List<String> nodes, List<Health.Group> endangered) {}
+  private record Verdict(
+      boolean safe,
+      List<String> nodes,
+      List<Health.Group> endangered,
+      Health.@Nullable Group endangeredDirectory) {}
 
   @Spec private CommandSpec spec;
 
@@ -49,15 +55,20 @@ public final class CanStopCommand implements Callable<Integer> {
       Health health = nodes.survey();
       List<String> stopping =
           names.stream().flatMap(name -> find(health, name).stream()).distinct().toList();
-      List<Health.Group> endangered =
-          health.groups().stream()
-              .filter(group -> stopping.stream().anyMatch(group::isOn))
-              .map(group -> group.without(stopping))
-              .filter(group -> !group.serves() || group.canLose() < spare)
-              .toList();
-      print(spec.commandLine().getOut(), new Verdict(endangered.isEmpty(), stopping, endangered));
-      return (endangered.isEmpty() ? ExitCode.OK : ExitCode.REFUSED).number();
+      List<Health.Group> endangered = endangered(health.groups(), stopping).toList();
+      Health.Group directory =
+          endangered(List.of(nodes.surveyDirectory()), stopping).findAny().orElse(null);
+      boolean isSafe = endangered.isEmpty() && directory == null;
+      print(spec.commandLine().getOut(), new Verdict(isSafe, stopping, endangered, directory));
+      return (isSafe ? ExitCode.OK : ExitCode.REFUSED).number();
     }
+  }
+
+  private Stream<Health.Group> endangered(List<Health.Group> groups, List<String> stopping) {
+    return groups.stream()
+        .filter(group -> stopping.stream().anyMatch(group::isOn))
+        .map(group -> group.without(stopping))
+        .filter(group -> !group.serves() || group.canLose() < spare);
   }
 
   private static List<String> find(Health health, String name) {
@@ -86,7 +97,7 @@ public final class CanStopCommand implements Callable<Integer> {
       out.printf("Yes: every group on %s serves, and would go on serving.%n", nodes);
     } else {
       out.printf("No: without %s, these groups would be left like this.%n%n", nodes);
-      HealthText.likeGroups(out, verdict.endangered());
+      HealthText.likeGroups(out, verdict.endangered(), verdict.endangeredDirectory());
     }
   }
 }

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toMap;
 import io.viewq.cli.admin.NodeReport.Replica;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.NodeAddress;
+import io.viewq.server.topology.Majority;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -49,7 +50,7 @@ record Health(String clusterId, List<Node> nodes, List<Group> groups) {
       ready.stream()
           .filter(stopped::contains)
           .forEach(node -> unready.add(new Unready(node, "stopped")));
-      int spare = spare(left.size(), left.size() + unready.size());
+      int spare = Majority.spare(left.size(), left.size() + unready.size());
       return serves() && spare >= 0
           ? new Group(group, left.getFirst(), left, unready, spare)
           : new Group(group, null, left, unready, 0);
@@ -98,7 +99,7 @@ record Health(String clusterId, List<Node> nodes, List<Group> groups) {
         report.replicas().stream().filter(Replica::sequences).count());
   }
 
-  private static Group group(int group, List<NodeReport> roster) {
+  static Group group(int group, List<NodeReport> roster) {
     String sequencer = null;
     List<String> ready = new ArrayList<>();
     List<Unready> notReady = new ArrayList<>();
@@ -114,13 +115,7 @@ record Health(String clusterId, List<Node> nodes, List<Group> groups) {
         sequencer = replica.sequences() ? node.name() : sequencer;
       }
     }
-    int spare = spare(ready.size(), roster.size());
+    int spare = Majority.spare(ready.size(), roster.size());
     return new Group(group, sequencer, ready, notReady, sequencer == null ? 0 : Math.max(0, spare));
-  }
-
-  private static int spare(int ready, int roster) {
-    // Ready replicas are members of the view, which is part of the roster, so a majority of the
-    // roster among them is one of the view as well.
-    return ready - (roster / 2 + 1);
   }
 }

@@ -13,9 +13,20 @@ import java.io.PrintWriter;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Prints a cluster's condition for people. */
 final class HealthText {
+  private record Condition(boolean serves, int canLose, String reasons) {
+    Condition(Group group) {
+      this(group.serves(), group.canLose(), HealthText.reasons(group));
+    }
+
+    void addTo(Table table, String groups) {
+      table.row(groups, serves ? "serving" : "waiting", canLose, reasons);
+    }
+  }
+
   private HealthText() {}
 
   static void summary(PrintWriter out, Health health) {
@@ -57,21 +68,17 @@ final class HealthText {
 
   /** Prints one row for all the groups that are in the same condition. */
   static void likeGroups(PrintWriter out, List<Group> groups) {
-    record Condition(boolean serves, int canLose, String reasons) {}
+    likeGroups(out, groups, null);
+  }
+
+  static void likeGroups(PrintWriter out, List<Group> groups, @Nullable Group directory) {
     Table table = new Table("GROUPS", "STATE", "CAN-LOSE", "NOT-READY");
     groups.stream()
-        .collect(
-            groupingBy(
-                group -> new Condition(group.serves(), group.canLose(), reasons(group)),
-                LinkedHashMap::new,
-                mapping(Group::group, toList())))
-        .forEach(
-            (condition, numbers) ->
-                table.row(
-                    Terminal.ranges(numbers),
-                    condition.serves() ? "serving" : "waiting",
-                    condition.canLose(),
-                    condition.reasons()));
+        .collect(groupingBy(Condition::new, LinkedHashMap::new, mapping(Group::group, toList())))
+        .forEach((condition, numbers) -> condition.addTo(table, Terminal.ranges(numbers)));
+    if (directory != null) {
+      new Condition(directory).addTo(table, "directory");
+    }
     table.print(out);
   }
 

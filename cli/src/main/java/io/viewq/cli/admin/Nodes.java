@@ -6,9 +6,12 @@ import io.viewq.cli.ExitCode;
 import io.viewq.cli.text.Json;
 import io.viewq.client.ViewqClient;
 import io.viewq.fleet.link.Credentials;
+import io.viewq.group.NodeId;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.NodeAddress;
 import io.viewq.server.config.Address;
+import io.viewq.server.topology.MapPage;
+import io.viewq.server.topology.TopologyJson;
 import java.net.ConnectException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -20,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import tools.jackson.databind.JsonNode;
 
 /** Asks a cluster's nodes, over HTTP, what each of them knows by itself. */
 final class Nodes implements AutoCloseable {
@@ -53,10 +57,30 @@ final class Nodes implements AutoCloseable {
     return Health.of(map, reports());
   }
 
+  /** Returns the condition of the directory, whose number follows the last group's. */
+  Health.Group surveyDirectory() {
+    JsonNode page = ask(List.of(map.getNode()), "/v1/cluster/map", JsonNode.class).getFirst();
+    List<NodeId> roster =
+        TopologyJson.MAPPER.treeToValue(page, MapPage.class).map().replicasOf(map.getGroupsCount());
+    List<CompletableFuture<NodeReport>> reports =
+        map.getNodesList().stream()
+            .filter(node -> roster.contains(new NodeId(node.getNumber())))
+            .map(
+                node ->
+                    report(
+                        node,
+                        fetch(request(node, "/v1/node/directory"), NodeReport.Replica.class)
+                            .thenApply(replica -> new NodePage(List.of(replica)))))
+            .toList();
+    return Health.group(map.getGroupsCount(), reports.stream().map(Nodes::await).toList());
+  }
+
   /** Asks all nodes at once about their replicas. */
   List<NodeReport> reports() {
     List<CompletableFuture<NodeReport>> reports =
-        map.getNodesList().stream().map(this::report).toList();
+        map.getNodesList().stream()
+            .map(node -> report(node, fetch(request(node, "/v1/node"), NodePage.class)))
+            .toList();
     return reports.stream().map(Nodes::await).toList();
   }
 
@@ -109,8 +133,9 @@ final class Nodes implements AutoCloseable {
     http.shutdownNow();
   }
 
-  private CompletableFuture<NodeReport> report(NodeAddress node) {
-    return fetch(request(node, "/v1/node"), NodePage.class)
+  private static CompletableFuture<NodeReport> report(
+      NodeAddress node, CompletableFuture<NodePage> asked) {
+    return asked
         .thenApply(page -> new NodeReport(node, "", page.groups()))
         .exceptionally(
             failure -> {

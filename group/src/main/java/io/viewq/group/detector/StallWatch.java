@@ -11,6 +11,7 @@ public final class StallWatch {
 
   public static final int STALL_TICKS = 1_000 / FailureDetector.TICK_MILLIS;
 
+  private final int stallTicks;
   private final LongSupplier progress;
   private final BooleanSupplier hasWork;
   private final Runnable onStall;
@@ -19,6 +20,13 @@ public final class StallWatch {
 
   /** {@code onStall} runs as each stall is found. */
   public StallWatch(LongSupplier progress, BooleanSupplier hasWork, Runnable onStall) {
+    this(STALL_TICKS, progress, hasWork, onStall);
+  }
+
+  /** For a subject whose steps may take longer than {@link #STALL_TICKS}. */
+  public StallWatch(
+      int stallTicks, LongSupplier progress, BooleanSupplier hasWork, Runnable onStall) {
+    this.stallTicks = stallTicks;
     this.progress = progress;
     this.hasWork = hasWork;
     this.onStall = onStall;
@@ -30,9 +38,9 @@ public final class StallWatch {
     if (now != lastProgress || !hasWork.getAsBoolean()) {
       lastProgress = now;
       stillTicks = 0;
-    } else if (stillTicks < STALL_TICKS && ++stillTicks == STALL_TICKS) {
+    } else if (stillTicks < stallTicks && ++stillTicks == stallTicks) {
       onStall.run();
     }
-    return stillTicks == STALL_TICKS;
+    return stillTicks == stallTicks;
   }
 }

@@ -69,9 +69,13 @@ final class DetectorThread implements AutoCloseable {
     return lifelines.acceptor();
   }
 
-  static StallWatch watch(String subject, LongSupplier progress, BooleanSupplier hasWork) {
+  static StallWatch watch(
+      String subject, int seconds, LongSupplier progress, BooleanSupplier hasWork) {
     return new StallWatch(
-        progress, hasWork, () -> LOG.warn("{} has made no progress for a second", subject));
+        seconds * StallWatch.STALL_TICKS,
+        progress,
+        hasWork,
+        () -> LOG.warn("{} has made no progress for {} s", subject, seconds));
   }
 
   boolean isStuck() {

@@ -27,6 +27,12 @@ public final class Host implements AutoCloseable {
   private static final int SAMPLE_MILLIS = 100;
   private static final int DIRECTORY_SAVE_MILLIS = 10_000;
 
+  /**
+   * Under a bulk load one step can take over a second: it may apply thousands of tasks, and then
+   * wait for the store to take them. A stuck disk is noticed sooner, by the log.
+   */
+  private static final int APPLY_STALL_SECONDS = 5;
+
   private final Surroundings node;
   private final OrderingThread ordering;
   private final Applying applying;
@@ -196,11 +202,14 @@ public final class Host implements AutoCloseable {
   private List<StallWatch> stallWatches(SharedLog log) {
     List<StallWatch> watches = new ArrayList<>();
     watches.add(
-        DetectorThread.watch("the log's disk", log::syncs, () -> log.oldestWaitMillis() > 0));
+        DetectorThread.watch("the log's disk", 1, log::syncs, () -> log.oldestWaitMillis() > 0));
     // It always has work, since it ticks.
-    watches.add(DetectorThread.watch("the ordering thread", ordering.loop()::progress, () -> true));
+    watches.add(
+        DetectorThread.watch("the ordering thread", 1, ordering.loop()::progress, () -> true));
     for (Workers.Activity apply : applying.workers().activities()) {
-      watches.add(DetectorThread.watch("an apply thread", apply::progress, apply::isBusy));
+      watches.add(
+          DetectorThread.watch(
+              "an apply thread", APPLY_STALL_SECONDS, apply::progress, apply::isBusy));
     }
     return watches;
   }

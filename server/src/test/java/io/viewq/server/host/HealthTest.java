@@ -17,7 +17,7 @@ class HealthTest {
   void onlyWorkWithoutProgressIsAStall() {
     AtomicLong progress = new AtomicLong();
     AtomicBoolean hasWork = new AtomicBoolean();
-    StallWatch watch = DetectorThread.watch("it", progress::get, hasWork::get);
+    StallWatch watch = DetectorThread.watch("it", 1, progress::get, hasWork::get);
     assertThat(isStuckAfter(3 * StallWatch.STALL_TICKS, watch)).isFalse();
 
     hasWork.set(true);

@@ -1,5 +1,6 @@
 package io.viewq.server.api.survey;
 
+import io.viewq.server.topology.Majority;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -48,7 +49,7 @@ record GroupHealth(
     return new GroupHealth(
         group,
         isKnown ? state : State.UNKNOWN,
-        Math.max(0, ready.size() - (roster.size() / 2 + 1)),
+        Math.max(0, Majority.spare(ready.size(), roster.size())),
         newest == null ? 0 : newest.view(),
         newest == null ? null : newest.sequencer(),
         ready,
