@@ -8,15 +8,10 @@ import io.viewq.protocol.Zones;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.ClusterDirectory;
-import io.viewq.server.config.NodeConfig;
 import io.viewq.server.config.NodeFile;
 import io.viewq.server.config.Protection;
 import io.viewq.server.security.Certificates;
 import io.viewq.server.security.SecureDirectory;
-import io.viewq.server.topology.Change;
-import io.viewq.server.topology.MapPage;
-import io.viewq.server.topology.Member;
-import io.viewq.server.topology.Proposal;
 import io.viewq.server.topology.Topology;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -26,7 +21,6 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.AbstractList;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -69,7 +63,7 @@ public final class LocalCluster implements AutoCloseable {
   private final List<LocalNode> nodes = new CopyOnWriteArrayList<>();
   private final Credentials credentials;
   private final Inspector inspector;
-  private volatile Topology map;
+  private final Reshaper reshaper;
   private boolean closed;
 
   private LocalCluster(Launcher launcher, Path directory, boolean temporary) throws IOException {
@@ -77,10 +71,10 @@ public final class LocalCluster implements AutoCloseable {
     this.directory = directory;
     this.temporary = temporary;
     for (NodeId node : ClusterDirectory.nodesIn(directory)) {
-      nodes.add(new LocalNode(launcher, directory.resolve(node.toString())));
+      adopt(directory.resolve(node.toString()));
     }
-    own.addAll(nodes);
-    map = Topology.of(config());
+
+    reshaper = new Reshaper(this, directory, Topology.of(config()));
     credentials = config().isSecure() ? Credentials.ofOperator(directory) : Credentials.NONE;
     inspector = new Inspector(addresses(), credentials);
     Runtime.getRuntime().addShutdownHook(new Thread(this::close, "cluster-cleanup"));
@@ -169,57 +163,19 @@ public final class LocalCluster implements AutoCloseable {
     };
   }
 
-  /** Returns the map as it was when this object last changed it or waited for its moves. */
-  public Topology map() {
-    return map;
+  public Reshaper reshaper() {
+    return reshaper;
   }
 
-  /**
-   * Has the directory make a change, and writes the directories of new nodes, without starting
-   * them.
-   */
-  public void change(Change change) throws IOException, InterruptedException {
-    try (DirectoryClient client = directoryClient()) {
-      MapPage page = client.propose(Proposal.of(change));
-      map = page.map();
-      for (Member member : page.staying()) {
-        if (Files.notExists(directory.resolve(member.node().toString()))) {
-          NodeConfig node = page.configAt(member.address());
-          Path home =
-              config().isSecure()
-                  ? SecureDirectory.add(directory, node, Certificates.ofCluster(directory))
-                  : ClusterDirectory.add(directory, node);
-          nodes.add(new LocalNode(launcher, home));
-          own.add(nodes.getLast());
-        }
-      }
-    }
+  void adopt(Path home) {
+    LocalNode node = new LocalNode(launcher, home);
+    nodes.add(node);
+    own.add(node);
   }
 
-  /** Whether all the moves that {@link #change} has caused are over. */
-  public boolean isSettled() throws IOException, InterruptedException {
-    try (DirectoryClient client = directoryClient()) {
-      map = client.map(map.version()).map();
-      return map.isSettled();
-    }
-  }
-
-  /** Kills a node that the cluster has removed, and deletes its data. Its log is kept. */
-  public void discard(LocalNode node) throws IOException {
+  void disown(LocalNode node) {
     nodes.remove(node);
     own.remove(node);
-    if (node.isRunning()) {
-      node.kill();
-    }
-    node.wipe();
-    node.forgetWitness();
-    Files.move(directory.resolve(node.name()), directory.resolve(node.name() + ".removed"));
-  }
-
-  private DirectoryClient directoryClient() {
-    List<Address> shuffled = new ArrayList<>(addresses());
-    Collections.shuffle(shuffled);
-    return new DirectoryClient(shuffled, credentials, START_LIMIT);
   }
 
   public LocalNode node(String name) {

@@ -68,10 +68,10 @@ final class Shuffler {
         limit,
         () -> {
           saboteur.requireNoneFailed();
-          return cluster.isSettled();
+          return cluster.reshaper().isSettled();
         });
     for (LocalNode node : leaving) {
-      cluster.discard(node);
+      cluster.reshaper().discard(node);
     }
     leaving = List.of();
   }
@@ -80,7 +80,7 @@ final class Shuffler {
   boolean refill() throws IOException, InterruptedException {
     if (!drained.isEmpty()) {
       announce.accept("undrain: " + ids(drained));
-      cluster.change(new Change.Undrain(ids(drained)));
+      cluster.reshaper().change(new Change.Undrain(ids(drained)));
       drained = List.of();
     } else if (!vacant.isEmpty()) {
       announce.accept("add: " + vacant);
@@ -96,27 +96,27 @@ final class Shuffler {
 
   private void drain(List<LocalNode> nodes) throws IOException, InterruptedException {
     announce.accept("drain: " + ids(nodes));
-    cluster.change(new Change.Drain(ids(nodes)));
+    cluster.reshaper().change(new Change.Drain(ids(nodes)));
     drained = nodes;
   }
 
   private void remove(List<LocalNode> nodes) throws IOException, InterruptedException {
     announce.accept("remove: " + ids(nodes));
     nodes.forEach(saboteur::excuse);
-    cluster.change(new Change.Remove(ids(nodes)));
+    cluster.reshaper().change(new Change.Remove(ids(nodes)));
     leaving = nodes;
     vacant = nodes.stream().map(LocalNode::address).toList();
   }
 
   private void replaceDead(LocalNode node) throws IOException, InterruptedException {
     announce.accept("kill and replace: " + node.id());
-    cluster.discard(node);
+    cluster.reshaper().discard(node);
     welcome(new Change.Replace(node.id(), node.address()));
   }
 
   private void welcome(Change change) throws IOException, InterruptedException {
     List<LocalNode> before = List.copyOf(cluster.nodes());
-    cluster.change(change);
+    cluster.reshaper().change(change);
     for (LocalNode node : cluster.nodes()) {
       if (!before.contains(node)) {
         node.start();

@@ -32,7 +32,7 @@ final class Grow implements Script {
             stage.cluster().nodes().stream().filter(node -> !founders.contains(node)).toList();
         measure(stage, "shrinking", new Change.Remove(added.stream().map(LocalNode::id).toList()));
         for (LocalNode node : added) {
-          stage.cluster().discard(node);
+          stage.cluster().reshaper().discard(node);
         }
       }
     }
@@ -46,12 +46,15 @@ final class Grow implements Script {
         stage.waitsDuring(
             () -> {
               long startNanos = System.nanoTime();
-              cluster.change(change);
-              stage.gauge("replicas moved while " + doing).count(cluster.map().movesLeft());
+              cluster.reshaper().change(change);
+              stage
+                  .gauge("replicas moved while " + doing)
+                  .count(cluster.reshaper().map().movesLeft());
               if (change instanceof Change.Add) {
                 cluster.start();
               }
-              Stage.await("the replicas to move", stage.setup().duration(), cluster::isSettled);
+              Stage.await(
+                  "the replicas to move", stage.setup().duration(), cluster.reshaper()::isSettled);
               stage
                   .gauge("time spent " + doing + ", s")
                   .record((System.nanoTime() - startNanos) / 1e9);

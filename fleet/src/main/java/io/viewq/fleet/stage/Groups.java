@@ -25,7 +25,7 @@ public final class Groups {
 
   Groups(LocalCluster cluster, Workload workload) {
     this.cluster = cluster;
-    map = cluster.map();
+    map = cluster.reshaper().map();
     workload
         .devicesByZone()
         .forEach(

@@ -91,14 +91,7 @@ public final class Host implements AutoCloseable {
 
   /** Has replicas that are moving away keep giving their waiting claims to others. Call it once. */
   public void passWaitsTo(BiConsumer<ValidRequest, Caller> router) {
-    ordering
-        .loop()
-        .every(
-            Mover.PERIOD_MILLIS,
-            () ->
-                groups.stream()
-                    .filter(HostedGroup::isLeaving)
-                    .forEach(group -> group.execute(dispatcher -> dispatcher.passWaitsTo(router))));
+    ordering.loop().every(Mover.PERIOD_MILLIS, () -> tenants.passWaitsTo(router));
   }
 
   public Suspicions suspicions() {

@@ -2,7 +2,9 @@ package io.viewq.server.host;
 
 import static java.util.Objects.requireNonNull;
 
+import io.viewq.dispatch.Caller;
 import io.viewq.dispatch.DispatchConfig;
+import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Assignment;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.topology.Topology;
@@ -12,6 +14,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -88,6 +92,14 @@ final class Tenants {
 
   void tickDispatchers() {
     groups.forEach(HostedGroup::tick);
+  }
+
+  /** A group's only replica keeps its waiting claims until there is another to take them. */
+  void passWaitsTo(BiConsumer<ValidRequest, Caller> router) {
+    Stream<HostedGroup> leaving =
+        groups.stream().filter(group -> group.isLeaving() && group.replica().roster().size() > 1);
+    Stream.concat(leaving, departed.stream())
+        .forEach(group -> group.execute(dispatcher -> dispatcher.passWaitsTo(router)));
   }
 
   void shareCache() {
