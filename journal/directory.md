@@ -49,6 +49,20 @@ These were weighed by counting, not measured.
 Clients use the map request as their ping, which would have sent tens of kilobytes each time in a large cluster.
 They now name the version that they have.
 
+## Growing under load
+
+`viewq bench --scenario grow` ran all ten nodes and the driver on twelve cores that other work kept five to eight
+times oversubscribed. The waits therefore show mostly that no fixed timeout lies on the path. No run had a failover.
+
+| groups | operations a second | compiler | longest wait while growing, ms | while shrinking, ms |
+|---|---|---|---|---|
+| 64 | 1,000 | both tiers | 2,159 | |
+| 64 | 500 | both tiers | 956 | |
+| 32 | 500 | both tiers | 1,771 and 2,204 | 565 |
+| 16 | 500 | the first tier only | 265 and 424 | 156 |
+
+The likely cause of the long waits is five new JVMs compiling on cores that were already short, but that was not isolated.
+
 ## What went wrong
 
 - A timer that waited for a lost data link outlived the neighbour's entry. When the same node became a neighbour

@@ -15,7 +15,6 @@ import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BiConsumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -96,9 +95,8 @@ final class Tenants {
 
   /** A group's only replica keeps its waiting claims until there is another to take them. */
   void passWaitsTo(BiConsumer<ValidRequest, Caller> router) {
-    Stream<HostedGroup> leaving =
-        groups.stream().filter(group -> group.isLeaving() && group.replica().roster().size() > 1);
-    Stream.concat(leaving, departed.stream())
+    groups.stream()
+        .filter(group -> group.isLeaving() && group.replica().roster().size() > 1)
         .forEach(group -> group.execute(dispatcher -> dispatcher.passWaitsTo(router)));
   }
 
