@@ -39,8 +39,12 @@ The donors' reading took 3.2 to 3.6 CPU-s a copy either way. Redoing the same ta
 receiver about 18 CPU-s of applying and storing; a blank replica still does that if its group has under 5,000 entries.
 
 Chunks of 256 KiB took 7.3, 4.5 and 6.6 s for 486 MiB, alternating with chunks of 1 MiB at 4.1, 5.6 and 4.7 s, on
-the same crowded cores. The small ones stayed, since the ordering thread copies each and log entries queue behind it.
-That benefit was not measured.
+the same crowded cores. Small ones would hold up the ordering thread less, but each costs a round trip through four
+threads, and on busy cores a stream of them made only about 15 MiB/s. So chunks are 1 MiB.
+
+`viewq bench --scenario rebuild` with 4,000 devices, 16 groups, a 64 MiB log and the small chunks had the node voting after
+34, 34 and 32 s, of which the last run spent about 10 s starting the JVM. The others' p99 was 7.1, 6.6 and 4.3 times normal.
+With load averages of 40 to 117, and a normal p99 of 41 to 135 ms, that says little about a machine with cores to spare.
 
 An ingested file is durable at once, while the catalog's mark of an unfinished generation was only in the memtable.
 A crash between the two would leave rows for the next snapshot to inherit, so the mark is flushed first.

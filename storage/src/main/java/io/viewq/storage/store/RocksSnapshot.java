@@ -18,8 +18,7 @@ import org.rocksdb.ReadOptions;
  * for the whole transfer.
  */
 final class RocksSnapshot implements Snapshot {
-  /** Log entries for the same node wait behind a chunk, so it is small. */
-  private static final int CHUNK_BYTES = 256 << 10;
+  private static final int CHUNK_BYTES = 1 << 20;
 
   private static final byte[] FIRST_KEY = new byte[0];
 

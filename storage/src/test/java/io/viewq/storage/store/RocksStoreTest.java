@@ -206,7 +206,7 @@ class RocksStoreTest {
 
     Restore restore = stores.store(1).restore(snapshot.checkpoint());
     for (byte[] chunk : chunks(snapshot)) {
-      assertThat(chunk.length).isLessThan((256 << 10) + 100);
+      assertThat(chunk.length).isLessThan((1 << 20) + 100);
       restore.write(chunk).join();
     }
     assertThat(rows(stores.store(1))).isEqualTo(before);
