@@ -11,6 +11,7 @@ import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterDirectory;
 import io.viewq.server.config.TomlFile;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -114,7 +115,7 @@ public final class ClusterOptions {
     try {
       return Credentials.of(trusted.get(), token());
     } catch (IOException e) {
-      throw usage("cannot read the authority in " + trusted.get() + ": " + e);
+      throw usage("cannot read the authority: " + FileErrors.describe(e));
     }
   }
 
@@ -138,9 +139,9 @@ public final class ClusterOptions {
       throw new CommandException(
           ExitCode.UNAVAILABLE,
           e.getMessage()
-              + ". Start a cluster with 'viewq up', or name one with --nodes, --cluster or "
+              + ". Check that these nodes run, with HTTP on these ports. Name others with --nodes, --cluster or "
               + VARIABLE
-              + ".");
+              + ", or start a cluster with 'viewq up'.");
     }
   }
 
@@ -168,7 +169,7 @@ public final class ClusterOptions {
     try {
       return TomlFile.textOf(file);
     } catch (IOException e) {
-      throw usage("cannot read the token in " + file + ": " + e);
+      throw usage("cannot read the token: " + FileErrors.describe(e));
     }
   }
 
@@ -176,6 +177,8 @@ public final class ClusterOptions {
     Path file = directory.resolve(ClusterDirectory.CLIENT_FILE);
     try {
       return TomlFile.read(file, ClusterOptions::parse);
+    } catch (NoSuchFileException _) {
+      throw usage("cannot read " + file + "; give --cluster the directory that 'viewq init' wrote");
     } catch (IOException e) {
       throw usage("cannot read " + FileErrors.describe(e));
     }

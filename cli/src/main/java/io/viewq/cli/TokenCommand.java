@@ -73,6 +73,7 @@ final class TokenCommand implements Callable<Integer> {
     List<Grant> grants = names.stream().map(this::grantFor).toList();
     String tokens =
         grants.parallelStream().map(issuer::issue).collect(Collectors.joining("\n", "", "\n"));
+    IssuedTokens.add(directory, grants); // First, so that no token exists without its line.
     if (file.isPresent()) {
       write(file.get(), tokens);
     } else {

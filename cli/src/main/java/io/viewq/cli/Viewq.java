@@ -25,6 +25,7 @@ import io.viewq.cli.faults.FaultsCommand;
 import io.viewq.cli.text.Terminal;
 import io.viewq.cli.zone.DeviceCommands;
 import io.viewq.cli.zone.EnqueueCommand;
+import io.viewq.cli.zone.HolderCommand;
 import io.viewq.cli.zone.QueryCommands;
 import io.viewq.cli.zone.SearchCommand;
 import io.viewq.cli.zone.SupervisorCommands;
@@ -98,6 +99,7 @@ public final class Viewq {
     QueryCommands.QueuesCommand.class,
     QueryCommands.WorkerCommand.class,
     QueryCommands.LockCommand.class,
+    HolderCommand.class,
     SearchCommand.ZonesCommand.class,
     SearchCommand.OverdueCommand.class,
     SearchCommand.DeadCommand.class,

@@ -171,7 +171,12 @@ class ChangingClusterTest {
       assertThat(cluster("rebalance", "--token-file=" + token).exitCode())
           .isEqualTo(ExitCode.DENIED.number());
 
-      succeed(run("revoke", issued.err().split(" ", -1)[2], "--cluster=" + site()));
+      assertThat(run("revoke", "0123456789abcdef", "--cluster=" + site()).out())
+          .contains("not on record");
+      assertThat(run("revoke", "--name=nobody", "--cluster=" + site()).exitCode())
+          .isEqualTo(ExitCode.USAGE.number());
+      assertThat(run("revoke", "--name=w", "--cluster=" + site()).out())
+          .contains(issued.err().split(" ", -1)[2] + ", a token of w.");
       assertThatThrownBy(session.claim("q")::run)
           .isInstanceOf(AccessException.class)
           .hasMessageContaining("revoked");

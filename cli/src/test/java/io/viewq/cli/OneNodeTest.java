@@ -160,6 +160,14 @@ class OneNodeTest {
 
     assertThat(viewq("lock site-0 pallet").out()).contains("pallet is held by robot.");
     assertThat(viewq("lock site-1 pallet").out()).contains("Nobody holds");
+    assertThat(viewq("holder pallet site-").out())
+        .hasLineCount(2)
+        .containsPattern("site-0 .* robot ");
+    assertThat(viewq("holder crate").out()).contains("None found");
+    assertThat(viewq("release site-0 t --if-holder forklift").exitCode()).isEqualTo(3);
+    assertThat(viewq("release site-0 t --if-state overdue").exitCode()).isEqualTo(3);
+    assertThat(viewq("release site-0 t --if-holder robot --if-state claimed").out())
+        .contains("ready");
     assertThat(viewq("dead site-").out().lines().filter(line -> line.endsWith("jammed")))
         .hasSize(5);
     assertThat(viewq("dead site- --limit 2").out()).hasLineCount(4).contains("--after=");

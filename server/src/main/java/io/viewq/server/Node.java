@@ -12,6 +12,7 @@ import io.viewq.group.Invariant;
 import io.viewq.server.api.Backend;
 import io.viewq.server.api.ClientPorts;
 import io.viewq.server.config.Address;
+import io.viewq.server.config.ConfigException;
 import io.viewq.server.config.NodeConfig;
 import io.viewq.server.config.Sizing;
 import io.viewq.server.directory.Directory;
@@ -79,7 +80,7 @@ public final class Node implements AutoCloseable {
     }
     try {
       return new Node(config, security, data, sizing, failed, closers);
-    } catch (IOException e) {
+    } catch (IOException | ConfigException e) {
       closers.forEach(Runnable::run);
       throw e;
     }
@@ -114,7 +115,7 @@ public final class Node implements AutoCloseable {
 
     MapCache cache = new MapCache(config, storage.mapFile());
     if (cache.get().find(config.self()).isEmpty()) {
-      throw new IOException(
+      throw new ConfigException(
           config.self() + " has been removed from the cluster; delete its directory");
     }
     Identity identity =

@@ -27,7 +27,7 @@ final class MapText {
             .filter(member -> member.state() == Member.State.JOINING)
             .map(Member::node)
             .toList();
-    return "%d replicas are left to move; %d groups are moving."
+    return "Replicas left to move: %d. Groups that are moving: %d."
             .formatted(map.movesLeft(), underWay)
         + (absent.isEmpty() ? "" : " Waiting for %s to start.".formatted(list(absent)));
   }

@@ -79,7 +79,11 @@ final class MoveCommands {
 
     @Override
     void conclude() {
-      out().println("Removed " + names() + ". Stop each, and delete its directory and its data.");
+      out()
+          .println(
+              "Removed "
+                  + names()
+                  + ". Stop a removed node, and delete its directory and its data.");
     }
   }
 

@@ -1,12 +1,22 @@
 package io.viewq.cli.cluster;
 
+import static io.viewq.cli.CommandException.usage;
+import static java.util.stream.Collectors.toMap;
+
+import io.viewq.cli.IssuedTokens;
+import io.viewq.cli.IssuedTokens.Entry;
+import io.viewq.cli.text.Terminal;
 import io.viewq.fleet.cluster.DirectoryClient;
 import io.viewq.server.topology.Change;
 import io.viewq.server.topology.Proposal;
-import io.viewq.server.topology.Topology;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code viewq revoke}. */
@@ -15,17 +25,47 @@ import picocli.CommandLine.Parameters;
     description = "Has every node refuse tokens, on open connections too. It cannot be undone.")
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 public final class RevokeCommand extends DirectoryCommand {
-  @Parameters(
-      paramLabel = "ID",
-      arity = "1..*",
-      description = "What 'viewq token' printed with the token.")
-  private List<String> ids;
+  @Parameters(paramLabel = "ID", description = "What 'viewq token' printed with the token.")
+  private List<String> ids = List.of();
+
+  @Option(
+      names = "--name",
+      paramLabel = "NAME",
+      description =
+          "All tokens issued so far to this name, as the directory of --cluster records them.")
+  private List<String> names = List.of();
 
   @Override
   void run(DirectoryClient directory) throws IOException, InterruptedException {
-    Topology map = commit(directory, Proposal.of(new Change.Revoke(ids))).map();
-    out()
-        .printf(
-            "Revoked %s, as of version %d of the map.%n", String.join(", ", ids), map.version());
+    if (ids.isEmpty() && names.isEmpty()) {
+      throw usage("give a token's id, or --name");
+    }
+    Optional<Path> files = cluster.directory();
+    List<Entry> issued = files.isPresent() ? IssuedTokens.in(files.get()) : List.of();
+    List<String> all =
+        Stream.concat(ids.stream(), names.stream().flatMap(name -> idsOf(name, issued).stream()))
+            .distinct()
+            .toList();
+    long version = commit(directory, Proposal.of(new Change.Revoke(all))).map().version();
+    Map<String, String> owners =
+        issued.stream().collect(toMap(Entry::id, Entry::name, (first, _) -> first));
+    for (String id : all) {
+      String whose =
+          owners.containsKey(id)
+              ? "a token of " + Terminal.escape(owners.get(id))
+              : "which is not on record here, so check it for a typing mistake";
+      out().printf("Revoked %s, %s.%n", id, whose);
+    }
+    out().printf("That holds from version %d of the map.%n", version);
+  }
+
+  private static List<String> idsOf(String name, List<Entry> issued) {
+    List<String> found =
+        issued.stream().filter(entry -> entry.name().equals(name)).map(Entry::id).toList();
+    if (found.isEmpty()) {
+      throw usage(
+          "no token of '%s' is in the %s of --cluster DIR".formatted(name, IssuedTokens.FILE));
+    }
+    return found;
   }
 }

@@ -79,7 +79,7 @@ public final class QueryCommands {
   }
 
   /** {@code viewq lock}. */
-  @Command(name = "lock", description = "Tells who holds a lock, such as a pallet's.")
+  @Command(name = "lock", description = "Tells who holds a lock in one zone, and with which task.")
   public static final class LockCommand extends ZoneCommand {
     @Parameters(index = "1", paramLabel = "LOCK")
     private String lock;

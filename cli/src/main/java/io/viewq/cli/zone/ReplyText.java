@@ -101,7 +101,7 @@ final class ReplyText {
       line("%s is held by %s.".formatted(lock.getLock(), lock.getTask().getHolder()));
       task(lock.getTask());
     } else {
-      line("Nobody holds " + lock.getLock() + " in this zone.");
+      line("Nobody holds " + lock.getLock() + " in this zone. 'viewq holder' looks in all zones.");
     }
   }
 

@@ -54,10 +54,14 @@ public abstract class SearchCommand extends ReplyCommand {
     return Reply.newBuilder().setFound(found).build();
   }
 
-  /** A script must not take a partial list for the whole. */
   @Override
   final void afterPrinting(Reply reply) {
-    List<Integer> missing = reply.getFound().getUnavailableGroupsList();
+    requireWhole(reply.getFound());
+  }
+
+  /** A script must not take a partial list for the whole. */
+  static void requireWhole(Found found) {
+    List<Integer> missing = found.getUnavailableGroupsList();
     if (!missing.isEmpty()) {
       throw new CommandException(
           ExitCode.UNAVAILABLE,

@@ -32,6 +32,11 @@ public final class Child {
     return process.isAlive();
   }
 
+  /** Returns the status of a process that has ended: 128 plus the number, if a signal ended it. */
+  int exitStatus() {
+    return process.exitValue();
+  }
+
   public void kill() {
     process.destroyForcibly().onExit().join();
   }

@@ -221,9 +221,7 @@ public final class LocalCluster implements AutoCloseable {
   /** Fails, quoting its log, if a node's process has ended. */
   public void requireRunning() throws IOException {
     for (LocalNode node : own) {
-      if (!node.isRunning()) {
-        throw node.failure("has stopped");
-      }
+      node.requireRunning();
     }
   }
 

@@ -184,6 +184,13 @@ public final class LocalNode {
     }
   }
 
+  synchronized void requireRunning() throws IOException {
+    if (!isRunning()) {
+      throw failure(
+          child == null ? "has not been started" : "has stopped with status " + child.exitStatus());
+    }
+  }
+
   /** Quotes the log, less its stack frames, since a temporary cluster is about to delete it. */
   IOException failure(String what) throws IOException {
     List<String> lines =

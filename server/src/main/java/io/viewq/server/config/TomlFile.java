@@ -40,7 +40,8 @@ public final class TomlFile {
     try {
       return parser.apply(text);
     } catch (StreamReadException e) {
-      throw mistake(file, e.getLocation().getLineNr(), e.getOriginalMessage(), e);
+      throw mistake(
+          file, e.getLocation().getLineNr(), "this is not TOML: " + e.getOriginalMessage(), e);
     } catch (JacksonException e) {
       String problem = describe(e);
       throw mistake(file, lineOf(problem, text), problem, e);

@@ -47,10 +47,7 @@ final class ViewLog {
     hasRefused = false;
     isLive |= view.index() > recoveredIndex && includesThisNode(view);
     if (isLive) {
-      if (recent.size() == RECENT_VIEWS) {
-        recent.removeFirst();
-      }
-      recent.add(new SeenView(view, System.currentTimeMillis()));
+      remember(view);
       LOG.info(
           "group {} view {}: sequencer {}, members {} ({})",
           group,
@@ -61,9 +58,20 @@ final class ViewLog {
     }
   }
 
-  /** Returns the last views logged, oldest first. Like the rest, it is for the ordering thread. */
+  /** Returns the last views of note, oldest first. Like the rest, it is for the ordering thread. */
   List<SeenView> recent() {
     return List.copyOf(recent);
+  }
+
+  /** The steps that prepare a move change no member, and would crowd out the views that do. */
+  private void remember(View view) {
+    if (view.cause() == View.Cause.WISHED || view.cause() == View.Cause.ENLISTED) {
+      return;
+    }
+    if (recent.size() == RECENT_VIEWS) {
+      recent.removeFirst();
+    }
+    recent.add(new SeenView(view, System.currentTimeMillis()));
   }
 
   private boolean includesThisNode(View view) {
