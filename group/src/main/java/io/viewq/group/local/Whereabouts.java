@@ -19,6 +19,7 @@ public final class Whereabouts {
   private final GroupLog log;
 
   private Assignment assignment;
+  private boolean isDismissed;
 
   Whereabouts(NodeId self, GroupLog log, Assignment assignment) {
     this.self = self;
@@ -32,6 +33,10 @@ public final class Whereabouts {
 
   public void assign(Assignment told) {
     assignment = assignment.merge(told);
+  }
+
+  public void dismiss() {
+    isDismissed = true;
   }
 
   /** Returns the newest lineup heard of, which may never become stable. */
@@ -67,11 +72,15 @@ public final class Whereabouts {
    * the host starts here later knows that the old rosters are over, and helps none of them.
    *
    * <p>A record that is behind this log may not know that the node is wanted again. It catches up
-   * even with a step that was cut, since another then takes that step's generation.
+   * even with a step that was cut, since another then takes that step's generation. The exception
+   * is the last record of a node that is dismissed, but no group can want that one again.
    */
   public boolean hasLeft() {
     if (assignment.names(self)) {
       return false;
+    }
+    if (isDismissed) {
+      return true;
     }
     View last = log.lastView();
     return last == null || assignment.lineup().generation() >= last.lineup().generation();

@@ -269,6 +269,11 @@ public final class Replica implements Group {
     local.whereabouts().assign(assignment);
   }
 
+  /** Says that no later assignment will come, and that none will ever name this node again. */
+  public void dismiss() {
+    local.whereabouts().dismiss();
+  }
+
   /** Passes on the failure detector's suspicion of a peer, or of this node's own disk. */
   public void suspect(NodeId node, String why) {
     local.suspicions().suspect(node, why);

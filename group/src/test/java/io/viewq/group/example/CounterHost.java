@@ -47,6 +47,10 @@ final class CounterHost implements Clock {
     return counter;
   }
 
+  Replica replica(int number) {
+    return replicas.get(new NodeId(number));
+  }
+
   void crash(int number) {
     NodeId node = new NodeId(number);
     replicas.remove(node);

@@ -56,6 +56,10 @@ final class Mover {
       recovered.clear();
     }
     ordering.replicas().forEach(host -> host.assign(map.group(host.group()).assignment()));
+    if (map.find(node.self()).isEmpty()) {
+      // A removed node hears of no later map, so a replica must not wait for one.
+      ordering.replicas().forEach(host -> host.touch().dismiss());
+    }
     check();
   }
 
