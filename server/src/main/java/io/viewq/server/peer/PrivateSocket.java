@@ -30,7 +30,7 @@ final class PrivateSocket {
   /** The JVM opens its own files before any other. */
   private static final int EARLY_FILES = 16;
 
-  private static final int LAST_FILE_OF_JVM = findHeapFile();
+  private static final int LAST_FILE_OF_JVM = findLastFileOfJvm();
 
   private final Semaphore taken = new Semaphore(0);
   private final Semaphore released = new Semaphore(0);
@@ -62,18 +62,18 @@ final class PrivateSocket {
   }
 
   /**
-   * ZGC keeps the heap in a nameless file, and any thread that runs Java code may have to map more
-   * of it. The JVM would crash if that thread had closed the file.
+   * Any thread that runs Java code may have to load a class of the JDK from its {@code modules}, or
+   * to map more of the nameless file in which ZGC keeps the heap. The JVM would crash if that
+   * thread had closed the file.
    */
-  private static int findHeapFile() {
-    return IntStream.range(0, EARLY_FILES).filter(PrivateSocket::isNameless).max().orElse(0);
+  private static int findLastFileOfJvm() {
+    return IntStream.range(0, EARLY_FILES).filter(PrivateSocket::isFileOfJvm).max().orElse(0);
   }
 
-  private static boolean isNameless(int descriptor) {
+  private static boolean isFileOfJvm(int descriptor) {
     try {
-      return Files.readSymbolicLink(Path.of("/proc/self/fd/" + descriptor))
-          .toString()
-          .endsWith("(deleted)");
+      Path file = Files.readSymbolicLink(Path.of("/proc/self/fd/" + descriptor));
+      return file.endsWith("lib/modules") || file.toString().endsWith("(deleted)");
     } catch (IOException _) {
       return false;
     }
