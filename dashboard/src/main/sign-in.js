@@ -47,10 +47,13 @@ function introduce(bearer) {
     };
     fill(
       byId("bearer"),
-      userText(bearer.name),
-      `, ${bearer.role}`,
-      ...(bearer.zone_prefix ? [" in ", userText(bearer.zone_prefix), "*"] : []),
-      " ",
+      el(
+        "span",
+        {},
+        userText(bearer.name),
+        `, ${bearer.role}`,
+        ...(bearer.zone_prefix ? [" in ", userText(bearer.zone_prefix), "*"] : []),
+      ),
       el("button", { type: "button", onclick: signOut }, "Sign out"),
     );
   }
