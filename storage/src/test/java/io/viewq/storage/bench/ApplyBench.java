@@ -151,9 +151,10 @@ final class ApplyBench {
     return directory.resolve("log");
   }
 
-  private static long bytesIn(Path store) throws IOException {
+  /** Leaves out the blob files, whose results expire. */
+ private static long bytesIn(Path store) throws IOException {
     try (Stream<Path> files = Files.list(store)) {
-      return files.mapToLong(file -> file.toFile().length()).sum();
+      return files.filter(file -> file.toString().endsWith(".sst")).mapToLong(file -> file.toFile().length()).sum();
     }
   }
 }
