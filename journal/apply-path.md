@@ -13,7 +13,18 @@ state machine, with its store and its garbage. It took 12. One hot queue is boun
 cache miss dearer, and one build varied from 3.4 to 5.7 µs. **So only runs made at the same time can be
 compared.** Counts and bytes do not depend on the load.
 
-@BEFORE@
+Before and after, side by side on 64 queues, in CPU microseconds an operation. The first figure of 12 was
+taken at a busier moment.
+
+| | before | after |
+|---|---|---|
+| a follower's apply thread | 6.5 | 3.3 |
+| collector | 1.0 | 0.2 |
+| store's writers | 0.8 | 0.7 |
+| flushes and compactions | 0.3 | 0.5 |
+| **a follower** | **8.7** | **4.5** |
+| bytes allocated | 3,098 | 1,490 |
+| the apply thread of the replica that answers | 12.3 | 6.3 |
 
 ## What the profiles said
 
@@ -56,7 +67,19 @@ writes in the background, cache shares that follow the load, and no `Reply` buil
 | Protobuf's full runtime | It took 18.5 to 15.7 µs at the time, but the client shares the messages and is meant for Android. |
 | Huge pages | ZGC's heap is shared memory, for which this machine has them off. Side by side, the thread took 3.4 µs under ZGC, 3.4 under Shenandoah with them and 2.6 under G1 with them. G1's median pause was 48 ms on busy cores. |
 
-@TRADE@
+## Trade-offs
+
+Each alternative was a change of one line, run beside the version that was kept, once.
+
+| choice | kept | the alternative |
+|---|---|---|
+| Write back, or write through | A follower takes 4.5 µs. A write-back holds its group for about 2 ms, and a saturated hot queue for up to 37. | Writing after each delivery of eight messages: 50 µs, half of it in the store's writers. No pause is over 0.1 ms. |
+| Results in RocksDB, or in files of our own | They are in blob files, which are already time-ordered, written once and deleted whole. | Not built, but bounded: with results thrown away, flushes fell from 0.45 to 0.15 µs and nothing else gained. Files of our own would still pay for writing them, and need their own snapshots and recovery. |
+| Payloads of 64 KiB in table files, or in blob files | Loading took 275 µs a task, and an operation 188. | 226 and 181. Compaction halved in the load only, since blob files must be rewritten to free payloads that die out of order. Not worth a second way to hold disk space. |
+| Cold index pages as objects, or packed | With random priorities over two million tasks, a task loaded took 20 µs and an operation 21. | 43 and 41, though at another time. The collector took 16 and 10 of those, and now 4 and 3. |
+
+The runs with large payloads also showed RocksDB slowing all writes to 16 MB/s whenever three memtables
+waited. It does so only if it may have more than three, so it now may not.
 
 ## What is left
 

@@ -55,8 +55,8 @@ ranges are over three rounds.
 
 A first run with two million random priorities, before index pages had a filter, did not finish in
 100 s. Smaller pages were expected to cure this shape and did not: with 24 entries instead of 64,
-it loaded in 24.8 µs and lived in 53–60 µs, while in-order loading went from 4.5 to 5.2 µs. The
-untried remedy is to buffer additions in branch pages.
+it loaded in 24.8 µs and lived in 53–60 µs, while in-order loading went from 4.5 to 5.2 µs. Packing
+cold pages [halved its cost](apply-path.md#trade-offs). The untried remedy is to buffer additions in branch pages.
 
 ## Locks
 

@@ -152,9 +152,12 @@ final class ApplyBench {
   }
 
   /** Leaves out the blob files, whose results expire. */
- private static long bytesIn(Path store) throws IOException {
+  private static long bytesIn(Path store) throws IOException {
     try (Stream<Path> files = Files.list(store)) {
-      return files.filter(file -> file.toString().endsWith(".sst")).mapToLong(file -> file.toFile().length()).sum();
+      return files
+          .filter(file -> file.toString().endsWith(".sst"))
+          .mapToLong(file -> file.toFile().length())
+          .sum();
     }
   }
 }
