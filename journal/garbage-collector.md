@@ -30,4 +30,14 @@ ZGC, because a false suspicion costs a view change in every group that the node 
 doubles the collector's CPU and the resident memory, since it uses the heap that it is given; the
 default heap is small for that reason. Shenandoah took more CPU, and not every JDK includes it.
 
-Throughput at saturation, and waits on a quiet machine, have not been compared.
+Later, on an otherwise idle machine and before the state machine was rewritten, one run each (three for ZGC), all but two
+of ZGC's with huge pages where the collector can use them:
+
+| collector | saturation, operations a second | CPU-s per million | claim p99 at 30,000 a second, ms |
+|---|---|---|---|
+| ZGC | 244,000 to 287,000 | 92 to 107 | 6.3 |
+| Generational Shenandoah | 289,000 | 88 | 6.9 |
+| G1, goal of 10 ms | 283,000 | 86 | 7.0 |
+| Parallel | 301,000 | 85 | |
+
+ZGC costs under a tenth more CPU in its better runs, so it stays.

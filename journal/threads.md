@@ -63,6 +63,20 @@ the scheduler's. The kernel's statistics showed the apply, client and log thread
 of each second, on a machine with 20 idle cores, while the busier ordering thread never waited. That kernel packs
 light threads onto few cores. A third of the ordering thread's time is `sendto`.
 
+## Small gains that were not taken
+
+| experiment | result |
+|---|---|
+| Hold the links' output while a sync is under way, for up to 600 µs, so that appends travel with acknowledgements | The ordering thread fell from 0.85 to 0.68 cores, and all five nodes by 3 to 9%. The median rose by 0.4 to 0.5 ms in two of three pairs. |
+| Ask the kernel for 100 µs time slices (`sched_setattr`) | p99 was 5.5 against 6.5 ms in one pair, which is within the noise. |
+| Protobuf's full runtime in place of the lite one | 572,000 against 551,000 operations a second, and 258,000 against 249,000 on one queue. Android needs the lite one. |
+
+## One hot queue
+
+One strand applies all of a group's operations, and on the sequencer's node it also admitted and answered them, which was
+53% of its time. A client with 256 operations under way in a group now deals its sessions over the five replicas.
+`bench/compare` went from 154,000 and 171,000 operations a second to 235,000 and 249,000.
+
 ## Not built
 
 - Applying on the client threads would save two of ten wake-ups. But a stalled disk would then silence `/live`,
