@@ -69,7 +69,7 @@ writes in the background, cache shares that follow the load, and no `Reply` buil
 
 ## Trade-offs
 
-Each alternative was a change of one line, run beside the version that was kept, once.
+Each alternative was run once, so small differences mean nothing.
 
 | choice | kept | the alternative |
 |---|---|---|
