@@ -64,6 +64,16 @@ class PythonClientTest(unittest.TestCase):
         self.assertEqual([task.payload for task in zone.tasks("other")], [None, *range(250)])
         self.assertEqual(zone.queues(), [zone.queue("other"), zone.queue("q")])
 
+    def test_a_release_spares_the_next_holder(self) -> None:
+        self.office.enqueue("q", NewTask(0, id="t"))
+        self.zone.open_session("lost").claim("q")
+        seen = self.zone.task("t")
+        self.assertEqual(self.office.release(seen).state, "ready")
+        self.zone.open_session("next").claim("q")
+        with self.assertRaises(viewq.TaskError) as caught:
+            self.office.release(seen)
+        self.assertEqual(caught.exception.holder, "next")
+
     def test_resolve_and_supersession(self) -> None:
         saved: list[str] = []
         old = self.zone.open_session("robot", before_send=saved.append)

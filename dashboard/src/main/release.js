@@ -43,7 +43,9 @@ function confirm(task) {
       const hasChanged = error instanceof ApiError && error.status === 409;
       fill(
         problem,
-        hasChanged ? "The task has changed since it was shown. It was not released." : messageOf(error),
+        hasChanged
+          ? "The task has changed since it was shown. It was not released."
+          : messageOf(error),
         isPassing && " It may have been released. Trying again is safe.",
       );
       fill(go, "Try again");
@@ -91,7 +93,11 @@ function releaser({ zone, id, state, holder, attempt }) {
   let operationId;
   return async (/** @type {string} */ reason) => {
     operationId ??= await newOperationId(zone);
-    await post(zonePath(zone, "release"), operationId, { task: id, reason: reason || null, expect });
+    await post(zonePath(zone, "release"), operationId, {
+      task: id,
+      reason: reason || null,
+      expect,
+    });
   };
 }
 
