@@ -78,7 +78,8 @@ class OpenApiTest(unittest.TestCase):
         self.call("requeue", {**held, "delay_ms": 0, "priority": 1, "reason": "blocked"})
         self.call("update", {"task": "c", "priority": 2, "queue": "q"})
         self.call("claim", {"task": "d"})
-        self.call("release", {"task": "d", "reason": "towed"})
+        seen = {"state": "claimed", "holder": "robot", "attempt": 1}
+        self.call("release", {"task": "d", "reason": "towed", "expect": seen})
         self.call("cancel", {"task": "e"})
         a = self.call("getWorker", worker="robot")["held"][0]
         self.call("extend", {"task": "a", "token": a["token"], "lease_ms": 1})

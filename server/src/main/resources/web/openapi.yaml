@@ -295,7 +295,7 @@ paths:
                     state: { enum: [claimed, overdue, dead] }
                     holder: { $ref: "#/components/schemas/Name" }
                     attempt: { type: integer, minimum: 1, maximum: 2147483647 }
-            example: { task: order-1, reason: robot towed away }
+            example: { task: order-1, reason: robot towed away, expect: { holder: robot-12 } }
       responses:
         "200": { $ref: "#/components/responses/Changed" }
         default: { $ref: "#/components/responses/Error" }
