@@ -149,6 +149,14 @@ public final class NodeStorage implements AutoCloseable {
     return state.stores().flush();
   }
 
+  /**
+   * Rises while the disk completes writes, the log's or the store's. A sync that waits behind the
+   * store's is on a busy disk, not a stuck one.
+   */
+  public long diskProgress() {
+    return directory.log().syncs() + state.stores().bytesWritten();
+  }
+
   /** Returns whether space is so short that enqueues should be refused. Cheap, for any thread. */
   public boolean isDiskLow() {
     return space.isLow() || directory.log().isOutOfSpace();

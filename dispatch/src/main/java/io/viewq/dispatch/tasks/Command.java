@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One worker's write, with the rules of each verb. Every check comes before the first change. */
 record Command(Tables tables, Lifecycle lifecycle, String zone, String worker, long nowMillis) {
+  /** An enqueue of this many tasks is taken for a load, which devices will not keep up with. */
+  private static final int BULK_TASKS = 500;
+
   Result apply(Instruction instruction) throws Refusal {
     return switch (instruction) {
       case Instruction.Add add -> enqueue(add);
@@ -61,21 +64,25 @@ record Command(Tables tables, Lifecycle lifecycle, String zone, String worker, l
               || !tables.isTaken(key, nowMillis);
       if (isNew) {
         queue = queue != null ? queue : tables.queues().findOrCreate(zone, enqueue.queue());
-        create(new Task(key, queue), given);
+        create(new Task(key, queue), given, enqueue.tasks().size() >= BULK_TASKS);
       }
       added.add(new Result.Added.Entry(id, isNew));
     }
     return new Result.Added(added);
   }
 
-  private void create(Task task, Instruction.Add.Entry given) {
+  private void create(Task task, Instruction.Add.Entry given, boolean isBulk) {
     if (given.id() != null) {
       TaskIds.noteSupplied(tables.ledger(), given.id());
     }
     task.priority = given.priority();
     task.lock = given.lock();
     task.replyTo = given.replyTo();
-    lifecycle.create(task, given.payload(), given.delayMillis(), nowMillis);
+    if (isBulk) {
+      lifecycle.createInBulk(task, given.payload(), given.delayMillis(), nowMillis);
+    } else {
+      lifecycle.create(task, given.payload(), given.delayMillis(), nowMillis);
+    }
   }
 
   private Result.Claimed claim(Instruction.Take claim) {

@@ -16,10 +16,17 @@ final class Lifecycle {
   }
 
   void create(Task task, ByteString payload, long delayMillis, long nowMillis) {
-    tables.births().note(task.key);
-    tables.live().create(task, payload);
-    enterQueue(task, delayMillis, nowMillis);
+    add(task, payload, delayMillis, nowMillis);
     tables.live().packIfAmong(tables.queues().of(task).count(task.state), task);
+  }
+
+  /**
+   * Like {@link #create}, for one of a large batch. A load that is spread over many queues
+   * overflows the cache long before any one of them does.
+   */
+  void createInBulk(Task task, ByteString payload, long delayMillis, long nowMillis) {
+    add(task, payload, delayMillis, nowMillis);
+    tables.live().packIfAmong(tables.live().count(), task);
   }
 
   void claim(Task task, String worker, long leaseMillis, long nowMillis) {
@@ -96,6 +103,12 @@ final class Lifecycle {
     }
     leave(task);
     enterQueue(task, 0, nowMillis);
+  }
+
+  private void add(Task task, ByteString payload, long delayMillis, long nowMillis) {
+    tables.births().note(task.key);
+    tables.live().create(task, payload);
+    enterQueue(task, delayMillis, nowMillis);
   }
 
   private void bury(Task task, long nowMillis) {

@@ -50,6 +50,10 @@ final class LiveTasks {
     tasks.create(task.key, task);
   }
 
+  long count() {
+    return tasks.count();
+  }
+
   void changed(Task task) {
     tasks.put(task.key, task);
   }

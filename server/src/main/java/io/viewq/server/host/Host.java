@@ -12,6 +12,7 @@ import io.viewq.server.loop.IoLoop;
 import io.viewq.server.loop.Workers;
 import io.viewq.server.peer.PeerPort;
 import io.viewq.server.topology.Topology;
+import io.viewq.storage.NodeStorage;
 import io.viewq.storage.log.SharedLog;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,7 +55,7 @@ public final class Host implements AutoCloseable {
     applying = new Applying(sizing, node.failed());
     tenants = new Tenants(node, ordering, applying, sizing.cacheBytes());
     groups = tenants.groups();
-    detector = new DetectorThread(node, ordering, stallWatches(node.log()));
+    detector = new DetectorThread(node, ordering, stallWatches(node.storage(), node.log()));
     mover = new Mover(node, ordering, detector, tenants);
     loop.every(Mover.PERIOD_MILLIS, mover::check);
     loop.every(DIRECTORY_SAVE_MILLIS, () -> tenants.directory().ifPresent(HostedDirectory::save));
@@ -192,10 +193,11 @@ public final class Host implements AutoCloseable {
     applying.workers().close();
   }
 
-  private List<StallWatch> stallWatches(SharedLog log) {
+  private List<StallWatch> stallWatches(NodeStorage storage, SharedLog log) {
     List<StallWatch> watches = new ArrayList<>();
     watches.add(
-        DetectorThread.watch("the log's disk", 1, log::syncs, () -> log.oldestWaitMillis() > 0));
+        DetectorThread.watch(
+            "the log's disk", 1, storage::diskProgress, () -> log.oldestWaitMillis() > 0));
     // It always has work, since it ticks.
     watches.add(
         DetectorThread.watch("the ordering thread", 1, ordering.loop()::progress, () -> true));

@@ -83,6 +83,10 @@ final class Database implements AutoCloseable {
     }
   }
 
+  long bytesWritten() {
+    return tuning.bytesWritten();
+  }
+
   private static List<ColumnFamilyDescriptor> descriptors(RocksTuning tuning) {
     List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
     descriptors.add(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, tuning.catalog()));

@@ -107,6 +107,11 @@ public final class RocksStores implements AutoCloseable {
   }
 
   /** Call it once no thread uses a store. */
+  /** Counts what flushes and compactions have written. Not to be called after {@link #close}. */
+  public long bytesWritten() {
+    return database.bytesWritten();
+  }
+
   @Override
   public void close() {
     database.beginClosing();

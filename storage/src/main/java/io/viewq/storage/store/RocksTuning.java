@@ -12,6 +12,7 @@ import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.IndexType;
 import org.rocksdb.LRUCache;
+import org.rocksdb.RateLimiter;
 import org.rocksdb.WriteBufferManager;
 import org.rocksdb.WriteOptions;
 
@@ -34,6 +35,9 @@ final class RocksTuning implements AutoCloseable {
   private final long memoryBytes;
   private final Cache cache;
 
+  /** Its rate is beyond any disk's: it only counts. */
+  private final RateLimiter meter = own(new RateLimiter(1L << 40));
+
   /** Memtables, indexes, filters and blocks are all charged to one cache of this size. */
   RocksTuning(long memoryBytes) {
     this.memoryBytes = memoryBytes;
@@ -45,6 +49,10 @@ final class RocksTuning implements AutoCloseable {
     return object;
   }
 
+  long bytesWritten() {
+    return meter.getTotalBytesThrough();
+  }
+
   DBOptions database() {
     return own(new DBOptions())
         // There is no write-ahead log, so only this keeps the tables and the checkpoints in step.
@@ -54,6 +62,11 @@ final class RocksTuning implements AutoCloseable {
         .setMaxOpenFiles(MAX_OPEN_FILES)
         // A flush that wrote all its pages at once would hold up the log's syncs.
         .setBytesPerSync(MIB)
+        // Otherwise that only starts the writing, and the disk's queue can grow to seconds.
+        .setStrictBytesPerSync(true)
+        .setRateLimiter(meter)
+        // While compaction is behind. By default it would be the meter's rate, and no brake.
+        .setDelayedWriteRate(64 * MIB)
         .setAvoidUnnecessaryBlockingIO(true)
         .setStatsDumpPeriodSec(0)
         .setStatsPersistPeriodSec(0);
