@@ -106,12 +106,12 @@ public final class RocksStores implements AutoCloseable {
         .thenCompose(_ -> threads.flusher().flush());
   }
 
-  /** Call it once no thread uses a store. */
   /** Counts what flushes and compactions have written. Not to be called after {@link #close}. */
   public long bytesWritten() {
     return database.bytesWritten();
   }
 
+  /** Call it once no thread uses a store. */
   @Override
   public void close() {
     database.beginClosing();
