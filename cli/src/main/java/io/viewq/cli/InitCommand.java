@@ -78,6 +78,11 @@ final class InitCommand implements Runnable {
   private String keepFinished;
 
   @Option(
+      names = "--for-restore",
+      description = "The cluster begins from a backup: each group waits for 'viewq restore'.")
+  private boolean forRestore;
+
+  @Option(
       names = "--insecure",
       description = "Allow hosts other than loopback, with no TLS and no tokens.")
   private boolean insecure;
@@ -142,7 +147,7 @@ final class InitCommand implements Runnable {
         Durations.parse(retryWindow),
         Durations.parse(keepFinished),
         protectionOf(addresses),
-        new Origin.Founding(racks));
+        new Origin.Founding(racks, forRestore));
   }
 
   private void report(ClusterConfig cluster, List<Path> homes) {
@@ -152,6 +157,9 @@ final class InitCommand implements Runnable {
         cluster.name(), homes.size(), cluster.replicatedSettings());
     if (!racks.isEmpty() && !Topology.of(cluster).outlivesARack(cluster.replicas())) {
       out.println("These racks are too few: the failure of one can stop groups.");
+    }
+    if (forRestore) {
+      out.println("Before a node first starts, fill it: viewq restore BACKUP NODE_DIR");
     }
     out.println("It serves once every node has been started, each on its own host:");
     for (int i = 0; i < homes.size(); i++) {

@@ -85,7 +85,7 @@ class BackupTest {
 
   @Test
   void aClusterOnOtherNodesHasTheTasksAndNothingThatDevicesRemember() throws Exception {
-    Path site = init("new", 3, "--groups=2 --secure");
+    Path site = init("new", 3, "--for-restore --groups=2 --secure");
     // n3 is left out, and must be sent the state by the others.
     succeed("restore", backup, site.resolve("n1"));
     succeed("restore", backup, site.resolve("n2"));
@@ -127,6 +127,35 @@ class BackupTest {
   }
 
   @Test
+  void aGroupWhoseHostWasSkippedWaitsUntilThatIsRestored() throws Exception {
+    Path site = init("partly", 2, "--for-restore --groups=2");
+    succeed("restore", backup, site.resolve("n2"));
+
+    try (LocalCluster restored = open(site);
+        ViewqClient client = restored.client()) {
+      for (LocalNode node : restored.nodes()) {
+        node.start();
+      }
+      String status = "";
+      while (!status.contains("viewq restore")) {
+        Thread.sleep(100);
+        CommandTest.Outcome outcome = viewq("status --cluster", site);
+        assertThat(outcome.exitCode()).as(outcome.out()).isNotZero();
+        status = outcome.out();
+      }
+
+      LocalNode skipped = restored.node("n1");
+      skipped.kill();
+      skipped.wipe();
+      succeed("restore", backup, site.resolve("n1"));
+      restored.start();
+      assertThat(ZONES.stream().map(zone -> client.zone(zone).queue("pick").run().getReady()))
+          .containsExactly(TASKS - 1L, (long) TASKS, (long) TASKS, (long) TASKS);
+      forget(restored);
+    }
+  }
+
+  @Test
   void onlyAnAdminOfAllZonesMayBackUp() throws IOException {
     assertThat(denials)
         .extracting(CommandTest.Outcome::exitCode)
@@ -139,7 +168,7 @@ class BackupTest {
   @ParameterizedTest
   @ValueSource(strings = {"SHA256SUMS", "manifest.json", "group-0001.gz"})
   void aDamagedOrIncompleteBackupIsRefusedBeforeAnythingIsWritten(String name) throws IOException {
-    Path site = init("for-" + name, 1, "--groups=2");
+    Path site = init("for-" + name, 1, "--for-restore --groups=2");
     Path copy = scratch.resolve("copy-" + name);
     Directories.copy(backup, copy);
     assertThat(succeed("backup --check", copy)).contains("intact", "--groups 2");
@@ -161,7 +190,10 @@ class BackupTest {
     assertThat(viewq("restore", backup, init("misfit", 1, "--groups=3")).err())
         .contains("does not fit", "--groups 2");
 
-    Path site = init("twice", 1, "--groups=2");
+    assertThat(viewq("restore", backup, init("plain", 1, "--groups=2")).err())
+        .contains("not made for a restore", "--for-restore");
+
+    Path site = init("twice", 1, "--for-restore --groups=2");
     Path data = site.resolve("n1/data");
     Files.createDirectories(data.resolve("restoring/store"));
     assertThat(viewq("node", site.resolve("n1")).err()).contains("restore that has not finished");

@@ -38,21 +38,21 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Four whole nodes in one process. The zone's group is on n1, n2 and n3. */
+/** Whole nodes in one process, mostly four. The zone's group is on n1, n2 and n3. */
 @Timeout(TestClusters.LIMIT_SECONDS * 2)
 class NodeTest {
   private static final String ZONE = "bay";
 
-  private final ClusterConfig cluster = TestClusters.cluster(4, 2, 3);
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
   private final Map<Integer, Node> nodes = new TreeMap<>();
+  private ClusterConfig cluster = TestClusters.cluster(4, 2, 3);
 
   @TempDir Path disks;
 
   @AfterEach
   void noNodeFailed() throws IOException {
     nodes.values().forEach(Node::close);
-    for (int number = 1; number <= 4; number++) {
+    for (int number = 1; number <= cluster.nodes().size(); number++) {
       MappedWitness.delete(new Owner(cluster.name(), new NodeId(number)));
     }
     assertThat(failures).isEmpty();
@@ -141,6 +141,34 @@ class NodeTest {
   }
 
   @Test
+  void foundersThatWereDrainedAndWipedDoNotFoundTheGroupAgain() throws Exception {
+    cluster = TestClusters.cluster(6, 1, 3);
+    for (int number = 1; number <= 6; number++) {
+      start(number, "first");
+    }
+    awaitReady();
+    decide(1, enqueue(openSession(1), 1));
+    change(new Change.Drain(List.of(new NodeId(1), new NodeId(2), new NodeId(3))));
+    await("the moves", () -> nodes.get(4).backend().administration().map().map().isSettled());
+    // With the others down, nobody brings the founders the map.
+    for (int number = 1; number <= 6; number++) {
+      nodes.remove(number).close();
+    }
+    for (int number = 1; number <= 3; number++) {
+      start(number, "second");
+    }
+
+    await("n1 to decide", () -> nodes.get(1).backend().isReady() || waitsForTheDirectory(1));
+    assertThat(send(1, countTasks()).getFailure().getCode()).isEqualTo(ErrorCode.NO_QUORUM);
+    assertThat(nodes.get(1).backend().isReady()).isFalse();
+
+    for (int number = 4; number <= 6; number++) {
+      start(number, "first");
+    }
+    assertThat(decide(1, countTasks()).getQueue().getReady()).isOne();
+  }
+
+  @Test
   void aNodeThatCannotHaveItsPortSaysSoAndLetsGoOfTheRest() throws Exception {
     NodeConfig config = new NodeConfig(new NodeId(1), cluster);
     try (ServerSocket squatter = new ServerSocket()) {
@@ -163,6 +191,11 @@ class NodeTest {
     await(
         "the change",
         () -> administration.propose(Proposal.of(change)).join() instanceof Verdict.Accepted);
+  }
+
+  private boolean waitsForTheDirectory(int node) {
+    return nodes.get(node).backend().replicas().join().stream()
+        .anyMatch(replica -> replica.status().waitingFor().contains("the directory"));
   }
 
   private void awaitReady() throws InterruptedException {

@@ -40,7 +40,7 @@ record Manifest(
 
   /** Returns the options of {@code viewq init} that a cluster needs to take this backup. */
   String initOptions() {
-    return "--groups %d --keep-finished %s"
+    return "--for-restore --groups %d --keep-finished %s"
         .formatted(groups.size(), Durations.format(Duration.ofMillis(keepFinishedMs)));
   }
 }

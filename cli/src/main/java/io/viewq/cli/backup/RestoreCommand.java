@@ -135,5 +135,10 @@ public final class RestoreCommand implements Callable<Integer> {
           "the cluster of %s does not fit the backup: it has %s. %s"
               .formatted(directory, cluster.replicatedSettings(), remedy));
     }
+    if (!cluster.isRestored()) {
+      throw usage(
+          "the cluster of %s was not made for a restore, so a group that was left out would start empty. %s"
+              .formatted(directory, remedy));
+    }
   }
 }

@@ -53,6 +53,7 @@ public final class FlushRules {
 
   private final NodeId self;
   private final NavigableMap<NodeId, Report> answers;
+  private final Optional<String> foundingAwaits;
 
   /** The newest lineup that any answerer's host has on record. It is stable. */
   private final Lineup recorded;
@@ -60,6 +61,7 @@ public final class FlushRules {
   private FlushRules(Local local, NavigableMap<NodeId, Report> answers) {
     this.self = local.self();
     this.answers = answers;
+    this.foundingAwaits = local.whereabouts().foundingAwaits();
     recorded =
         answers.values().stream()
             .map(Report::recorded)
@@ -84,9 +86,10 @@ public final class FlushRules {
               .formatted(lineup.majority(), ascending(lineup), present));
     }
     if (holder.isEmpty()) {
-      return new Wait(
-          lineup,
-          "all of %s, since none of %s remembers the group".formatted(ascending(lineup), present));
+      String whole =
+          "all of %s, since none of %s remembers the group".formatted(ascending(lineup), present);
+      boolean areAllPresent = present.size() == lineup.replicas().size();
+      return new Wait(lineup, areAllPresent ? foundingAwaits.orElse(whole) : whole);
     }
     LogOutline log = logOf(holder.get());
     Optional<String> lack = lackOfMembers(log);
@@ -126,7 +129,9 @@ public final class FlushRules {
     Lineup lineup = lineupOf(log);
     List<NodeId> present = presentIn(lineup);
     boolean nothingToLose = answers.values().stream().noneMatch(FlushRules::holdsOperations);
+    boolean isDeferred = log.lastView() == null && foundingAwaits.isPresent();
     if (present.size() == lineup.replicas().size()
+        && !isDeferred
         && !isOutdated(log)
         && lackOfMembers(log).isEmpty()
         && (nothingToLose || seated(log, FlushRules::hasSeatedDisk).size() >= lineup.majority())) {

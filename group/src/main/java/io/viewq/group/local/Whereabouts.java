@@ -6,6 +6,7 @@ import io.viewq.group.NodeId;
 import io.viewq.group.View;
 import io.viewq.group.log.GroupLog;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ public final class Whereabouts {
   private final GroupLog log;
 
   private Assignment assignment;
+  private Optional<String> foundingAwaits = Optional.empty();
   private boolean isDismissed;
 
   Whereabouts(NodeId self, GroupLog log, Assignment assignment) {
@@ -37,6 +39,15 @@ public final class Whereabouts {
 
   public void dismiss() {
     isDismissed = true;
+  }
+
+  /** Says what the host waits for before it takes empty logs for those of a new group. */
+  public Optional<String> foundingAwaits() {
+    return foundingAwaits;
+  }
+
+  public void deferFounding(Optional<String> forWhat) {
+    foundingAwaits = forWhat;
   }
 
   /** Returns the newest lineup heard of, which may never become stable. */

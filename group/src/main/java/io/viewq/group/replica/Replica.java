@@ -37,6 +37,7 @@ import io.viewq.group.replica.Phase.Wedged;
 import io.viewq.group.sequencer.Sequencer;
 import io.viewq.group.transfer.SnapshotDonor;
 import io.viewq.group.transfer.SnapshotReceiver;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -272,6 +273,16 @@ public final class Replica implements Group {
   /** Says that no later assignment will come, and that none will ever name this node again. */
   public void dismiss() {
     local.whereabouts().dismiss();
+  }
+
+  /**
+   * Keeps this replica from founding the group on empty logs, and says what it waits for; an empty
+   * value allows that again. Empty logs look the same whether the group is new or lives elsewhere,
+   * so a host that is unsure calls this before the first {@link #drain}. {@link #recover} overrides
+   * it.
+   */
+  public void deferFounding(Optional<String> forWhat) {
+    local.whereabouts().deferFounding(forWhat);
   }
 
   /** Passes on the failure detector's suspicion of a peer, or of this node's own disk. */

@@ -81,6 +81,11 @@ public record ClusterConfig(
     return protection == Protection.SECURE;
   }
 
+  /** Whether this is the configuration of a first node, in a cluster that begins from a backup. */
+  public boolean isRestored() {
+    return origin instanceof Origin.Founding founding && founding.restored();
+  }
+
   /** Returns the number of the directory group, which follows those of the data groups. */
   public int directory() {
     return groups;
@@ -96,7 +101,7 @@ public record ClusterConfig(
         retryWindow,
         keepFinished,
         protection,
-        new Origin.Founding(racks));
+        new Origin.Founding(racks, isRestored()));
   }
 
   /** Returns the name of each of the {@link #nodes}. */
@@ -115,7 +120,7 @@ public record ClusterConfig(
 
   /** Returns the node's rack, or nothing if it has none or that is not known here. */
   public String rackOf(NodeId node) {
-    return origin instanceof Origin.Founding(List<String> racks) && !racks.isEmpty()
+    return origin instanceof Origin.Founding(List<String> racks, _) && !racks.isEmpty()
         ? racks.get(node.number() - 1)
         : "";
   }
@@ -128,7 +133,7 @@ public record ClusterConfig(
 
   private static void checkOrigin(Origin origin, int nodes) {
     switch (origin) {
-      case Origin.Founding(List<String> racks) -> {
+      case Origin.Founding(List<String> racks, _) -> {
         if (!racks.isEmpty() && racks.size() != nodes) {
           throw new ConfigException(
               "racks has %d entries, but needs one for each of the %d nodes"

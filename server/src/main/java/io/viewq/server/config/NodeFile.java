@@ -18,6 +18,8 @@ public final class NodeFile {
   public static final String NAME = "node.toml";
 
   private static final int VERSION = 1;
+  private static final String RESTORED_SETTING =
+      "# The groups begin from a backup. One that no node has restored waits.\nrestored = true\n";
 
   /** Read first, since a file of another version may have any other fields. */
   @JsonIgnoreProperties(ignoreUnknown = true)
@@ -33,6 +35,7 @@ public final class NodeFile {
       String keepFinished,
       boolean secure,
       boolean insecure,
+      boolean restored,
       List<String> nodes,
       List<String> racks,
       List<Integer> numbers) {
@@ -42,7 +45,7 @@ public final class NodeFile {
             "racks cannot go with numbers: a node that was added learns the racks from the others");
       }
       return numbers.isEmpty()
-          ? new Origin.Founding(racks)
+          ? new Origin.Founding(racks, restored)
           : new Origin.Added(numbers.stream().map(NodeId::new).toList());
     }
 
@@ -118,12 +121,16 @@ public final class NodeFile {
 
   private static String originSetting(Origin origin) {
     return switch (origin) {
-      case Origin.Founding(List<String> racks) ->
-          racks.isEmpty() ? "" : racks.stream().collect(joining("\", \"", "racks = [\"", "\"]\n"));
+      case Origin.Founding(List<String> racks, boolean restored) ->
+          racksSetting(racks) + (restored ? RESTORED_SETTING : "");
       case Origin.Added(List<NodeId> names) ->
           "# Their numbers. This node was added later, and asks them for the cluster's map.\nnumbers = %s\n"
               .formatted(names.stream().map(NodeId::number).toList());
     };
+  }
+
+  private static String racksSetting(List<String> racks) {
+    return racks.isEmpty() ? "" : racks.stream().collect(joining("\", \"", "racks = [\"", "\"]\n"));
   }
 
   private static NodeConfig parse(String text) {
@@ -133,7 +140,7 @@ public final class NodeFile {
           "version is %d, but this viewq reads version %d".formatted(version, VERSION));
     }
     TomlFile.given(text, Fields.class); // Or a misspelt setting would be called missing.
-    ObjectNode defaults = TOML.createObjectNode().put("secure", false);
+    ObjectNode defaults = TOML.createObjectNode().put("secure", false).put("restored", false);
     defaults.putArray("racks");
     defaults.putArray("numbers");
     Fields fields =

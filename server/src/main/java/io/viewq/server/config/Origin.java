@@ -12,8 +12,13 @@ public sealed interface Origin {
    * It is one of the first. The list is n1, n2 and so on, and says where the groups begin.
    *
    * @param racks of each of them; empty if the cluster has none
+   * @param restored whether the groups begin from a backup, so that none may begin empty
    */
-  record Founding(List<String> racks) implements Origin {
+  record Founding(List<String> racks, boolean restored) implements Origin {
+    public Founding(List<String> racks) {
+      this(racks, /* restored= */ false);
+    }
+
     public Founding {
       racks = List.copyOf(racks);
       racks.forEach(Origin::requireRack);

@@ -24,8 +24,8 @@ final class Branch implements Link.Listener {
     /** Returns the newest map here. */
     Register.Content newest();
 
-    /** Notes that the other end has spoken. */
-    void heard();
+    /** Notes that the other end has no newer map than the newest here. */
+    void heard(NodeId peer);
 
     /** Takes a map, which may be no newer than the newest. */
     void learn(Register.Content map) throws IOException;
@@ -82,7 +82,7 @@ final class Branch implements Link.Listener {
         theirVersion = version;
         update();
         if (version > 0 && version <= end.newest().version()) {
-          end.heard();
+          end.heard(peer());
         }
       }
       case DirectoryFrame.Gives(long version, byte[] map) ->
@@ -115,6 +115,6 @@ final class Branch implements Link.Listener {
     } catch (IOException e) {
       throw new BadFrameException("it sent a malformed map: " + e.getMessage(), e);
     }
-    end.heard();
+    end.heard(peer());
   }
 }

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -49,6 +50,8 @@ public final class Directory implements AutoCloseable {
   private final Clock clock;
   private final IoLoop loop;
   private final Uplink uplink;
+  private final Visitor visitor;
+  private final RollCall rollCall;
   private final Branch.End end = new ThisEnd();
   private final Set<Branch> branches = new LinkedHashSet<>();
   private final Set<Change> reporting = new HashSet<>();
@@ -73,7 +76,8 @@ public final class Directory implements AutoCloseable {
     this.loop = new IoLoop("directory", failed);
     this.uplink = new Uplink(identity, loop, clock, this::open);
     this.tree = Tree.of(cache.get(), cluster.directory());
-    Visitor visitor = new Visitor(identity, loop, this::open);
+    this.visitor = new Visitor(identity, loop, this::open);
+    this.rollCall = new RollCall(self, cache.get());
     loop.every(Visitor.PERIOD_MILLIS, () -> visitor.visitAbsent(tree.childrenOf(self), branches));
   }
 
@@ -111,6 +115,29 @@ public final class Directory implements AutoCloseable {
   /** Whether this node has a replica of the directory group that is a caught-up voter. */
   public boolean isReady() {
     return isReady;
+  }
+
+  /**
+   * Says what the group must wait for if all its replicas are empty, or nothing if it may then be
+   * founded. Only a published map shows that a group has not moved away from where it began.
+   *
+   * @param followed the map that this node's replicas have been told
+   */
+  public Optional<String> foundingAwaits(int group, Topology followed) {
+    boolean isDirectory = group == cluster.directory();
+    if (!isDirectory && cluster.isRestored()) {
+      return Optional.of(
+          "'viewq restore' on one of its nodes, since the cluster begins from a backup");
+    }
+    if (followed.isPublished() || (isDirectory && isClusterNew())) {
+      return Optional.empty();
+    }
+    List<NodeId> absent = rollCall.absent();
+    return Optional.of(
+        absent.isEmpty()
+            ? "the directory's word that the group is new, which may need every node to be up"
+            : "%s to start, so that the directory can tell whether the cluster is new"
+                .formatted(absent));
   }
 
   /** Returns the verdict, within a few seconds. */
@@ -158,6 +185,11 @@ public final class Directory implements AutoCloseable {
     loop.close();
   }
 
+  /** A node is ticked off only once its map has been taken, so the map must be read second. */
+  private boolean isClusterNew() {
+    return rollCall.absent().isEmpty() && !map().isPublished();
+  }
+
   private Branch open(Connection connection) {
     Branch branch = new Branch(connection, end);
     branches.add(branch);
@@ -166,6 +198,9 @@ public final class Directory implements AutoCloseable {
 
   private void tick(Consumer<Topology> saved) {
     uplink.tick(tree);
+    if (!map().isPublished()) {
+      visitor.visitAbsent(rollCall.absent(), branches);
+    }
     if (office != null) {
       office.step();
     }
@@ -195,8 +230,9 @@ public final class Directory implements AutoCloseable {
     }
 
     @Override
-    public void heard() {
+    public void heard(NodeId peer) {
       isInTouch = true;
+      rollCall.heard(peer);
     }
 
     @Override
@@ -247,6 +283,9 @@ public final class Directory implements AutoCloseable {
     }
 
     void step() {
+      if (isServing && isClusterNew()) {
+        steward.publishFirst(map());
+      }
       steward.step(map());
     }
 

@@ -60,18 +60,31 @@ final class Steward {
   /** Answers what the map settles, and offers a version with the rest if it is time for one. */
   void step(Topology map) {
     waiting.removeIf(each -> each.verdict().isDone());
-    long sinceMillis = clock.monotonicMillis() - offeredMillis;
-    boolean isOffering = map.version() < offeredVersion;
-    if (isOffering && sinceMillis < REOFFER_MILLIS) {
+    if (isOffering(map)) {
       return;
     }
     List<Waiting> open =
         waiting.stream()
             .filter(each -> each.barrier() <= passedBarrier && !settle(each, map))
             .toList();
-    if (!open.isEmpty() && sinceMillis >= SPACING_MILLIS) {
+    if (!open.isEmpty() && sinceOfferMillis() >= SPACING_MILLIS) {
       offer(Editor.publish(applyAll(open, map)));
     }
+  }
+
+  /** Offers a new cluster's map as it stands, which tells its groups that they may be founded. */
+  void publishFirst(Topology implied) {
+    if (!isOffering(implied)) {
+      offer(Editor.publish(implied));
+    }
+  }
+
+  private boolean isOffering(Topology map) {
+    return map.version() < offeredVersion && sinceOfferMillis() < REOFFER_MILLIS;
+  }
+
+  private long sinceOfferMillis() {
+    return clock.monotonicMillis() - offeredMillis;
   }
 
   private boolean settle(Waiting each, Topology map) {

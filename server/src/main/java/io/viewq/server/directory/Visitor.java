@@ -9,15 +9,16 @@ import io.viewq.server.peer.Dialer;
 import io.viewq.server.peer.Identity;
 import io.viewq.server.peer.Purpose;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 
 /**
- * Takes the map to children that do not come for it. One that has lost its copy may know only nodes
- * that have since been removed.
+ * Compares maps with nodes that do not come by themselves: those of the {@link RollCall}, and
+ * absent children. One that has lost its copy may know only nodes that have since been removed.
  */
-final class Visitor implements Dialer.Outcome {
+final class Visitor {
   static final int PERIOD_MILLIS = 5_000;
 
   private static final int STAY_MILLIS = 2_000;
@@ -25,6 +26,7 @@ final class Visitor implements Dialer.Outcome {
   private final IoLoop loop;
   private final Dialer dialer;
   private final Function<Connection, Branch> open;
+  private final Set<NodeId> dialling = new HashSet<>();
 
   Visitor(Identity identity, IoLoop loop, Function<Connection, Branch> open) {
     this.loop = loop;
@@ -32,18 +34,31 @@ final class Visitor implements Dialer.Outcome {
     this.open = open;
   }
 
-  void visitAbsent(List<NodeId> children, Collection<Branch> branches) {
+  void visitAbsent(List<NodeId> nodes, Collection<Branch> branches) {
     Set<NodeId> present = branches.stream().map(Branch::peer).collect(toSet());
-    children.stream()
-        .filter(child -> !present.contains(child))
-        .forEach(child -> dialer.dial(child, this));
+    for (NodeId node : nodes) {
+      if (!present.contains(node) && dialling.add(node)) {
+        dialer.dial(node, new Visit(node));
+      }
+    }
   }
 
-  @Override
-  public void connected(Connection connection) {
-    loop.after(STAY_MILLIS, open.apply(connection)::close);
-  }
+  private final class Visit implements Dialer.Outcome {
+    private final NodeId node;
 
-  @Override
-  public void failed(boolean refused) {}
+    Visit(NodeId node) {
+      this.node = node;
+    }
+
+    @Override
+    public void connected(Connection connection) {
+      dialling.remove(node);
+      loop.after(STAY_MILLIS, open.apply(connection)::close);
+    }
+
+    @Override
+    public void failed(boolean refused) {
+      dialling.remove(node);
+    }
+  }
 }

@@ -71,6 +71,7 @@ final class Mover {
       if (status.departed()) {
         tenants.evict(host);
       } else {
+        host.peek().deferFounding(node.directory().foundingAwaits(host.group(), map));
         peers.addAll(status.peers());
         report(host, status.lineup());
       }

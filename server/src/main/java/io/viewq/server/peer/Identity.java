@@ -98,7 +98,7 @@ public record Identity(NodeConfig config, long process, @Nullable Tls tls, Suppl
   }
 
   private long founders() {
-    return config.cluster().origin() instanceof Origin.Founding(List<String> racks)
+    return config.cluster().origin() instanceof Origin.Founding(List<String> racks, _)
         ? hash(config.cluster().nodes().size() + " " + racks)
         : 0;
   }

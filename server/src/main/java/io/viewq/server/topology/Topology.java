@@ -18,8 +18,8 @@ import java.util.stream.Stream;
 /**
  * One version of the cluster's map.
  *
- * @param version 1 for a new cluster. It is 0, with no groups, at a node that has been added and
- *     has not yet heard from the cluster
+ * @param version 1 as a first node's configuration implies it. It is 0, with no groups, at a node
+ *     that has been added and has not yet heard from the cluster
  * @param nodes in ascending order
  * @param lastNumber the highest that a node has ever had. None is used twice
  * @param ring the nodes that take replicas, in the order that {@link Ring} explains
@@ -55,6 +55,11 @@ public record Topology(
     Ring ring = new Ring(nodes, cluster.replicas()).interleaved();
     return new Topology(
         1, nodes, nodes.size(), ring.names(), Planner.found(ring, cluster.groups()), List.of());
+  }
+
+  /** Whether the directory made this version, as against a node's configuration implying it. */
+  public boolean isPublished() {
+    return version > 1;
   }
 
   public Optional<Member> find(NodeId node) {
