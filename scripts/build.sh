@@ -27,7 +27,7 @@ build() {
   fi
   jdk=$(find_jdk)
   echo "viewq: building; the first time takes a minute or two" >&2
-  rm -rf "$target/lib"
+  rm -rf "${target:?}/lib"
   touch "$target/built.started"
   MAVEN_OPTS="${MAVEN_OPTS:-} --sun-misc-unsafe-memory-access=allow" JAVA_HOME=$jdk \
     mvn --quiet --batch-mode --file "$root/pom.xml" --projects "$module" --also-make \
