@@ -26,7 +26,7 @@ JSON Lines, in 256 zones.
 | Checking and sending | 12 to 16 µs |
 | Each of five nodes on the same cores | 28 µs |
 
-The nodes set the pace, at 22,000 tasks a second. The rate on machines of their own has not been measured.
+The nodes set the pace, at 22,000 tasks a second. [Bulk load](bulk-load.md) has the later work.
 
 The first window counted only bytes. With tasks of 22 bytes, an import that had 101,000 answers when it was
 interrupted turned out to have added 436,000 tasks. Each task now also weighs 256 bytes.

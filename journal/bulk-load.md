@@ -1,0 +1,60 @@
+# Bulk load
+
+## The problem
+
+The goal is 500,000 tasks a second on five nodes that share 32 cores. Loads ran at a fraction of that, and
+changed views: 15 and 24 times in two loads of 2 million tasks.
+
+## On a quiet machine
+
+`bench/wide --shapes` at commit 1d202e2, on 32 AMD EPYC cores with one disk for all five nodes. Each row is two
+loads of 3 to 5 million tasks into one cluster. The importer's changes and the apply threads' longer patience were in
+it. The other changes below were not, and have been measured only on 7 cores.
+
+| load | tasks a second | CPU µs a task, on each node | view changes |
+|---|---|---|---|
+| Java client | 255,000 and 166,000 | 20 and 18 | 0 and 25 |
+| `viewq import` | 261,000 and 213,000 | 15 and 14 | 0 and 26 |
+| Java client, with the data in memory | 362,000 and 410,000 | 16 and 15 | none |
+
+At full pace a node used 1.4 to 1.8 cores for applying, up to 1.8 in the young collector, about 1.2 for flushes and
+compactions, 0.7 for the store's writers, and 0.3 for ordering. The disk took up to 1.6 GB a second.
+
+## Why views changed
+
+Each change that was traced began with a node that called itself stuck. One other came with the collector's log on the
+busy disk, and was not seen again without it.
+
+- **An apply thread took over a second for one step**, early in a load on starved cores. A step can be
+  thousands of tasks, and may then wait for the store. Apply threads now have five seconds.
+- **The log's sync waited behind compactions**, by inference: the remaining changes came only with the data on the disk, when
+  that was busiest. RocksDB's `bytes_per_sync` starts each mebibyte's writing but waits for none, so it is now
+  strict. And a disk that completes the store's writes counts as making progress. The price is that a disk which is
+  very slow, but not dead, is noticed later while a compaction runs.
+
+The first guess was the collector, but its log had no allocation stall, and no safepoint reached 100 ms.
+Growing the heap did block single threads for up to 170 ms. Committing it all at the start was not chosen,
+since five idle nodes would then take three quarters of a small machine.
+
+## The nodes' CPU
+
+A task went straight to bytes only once its own queue outgrew the cache. A load over hundreds of queues so became
+millions of objects, which the collector copied until they were evicted unread. Judging every enqueue by the group's
+tasks instead would send a busy short queue to the store whenever its group has a cold backlog. So only batches of
+500 are judged that way.
+
+| two loads of 2 million, on 7 busy cores | tasks a second | CPU µs a task, on each node |
+|---|---|---|
+| Before, twice | 80,000 and 123,000; 85,000 and 117,000 | 17 and 11; 16 and 11.5 |
+| After | 101,000 and 159,000 | 13.4 and 8.4 |
+| And `-XX:MaxTenuringThreshold=1` | 100,000 and 177,000 | 13.5 and 7.5 |
+
+The last is one run, and would affect every other load, so it was not kept. The largest cost left is looking up
+each new id, which is half of the apply threads' time.
+
+## The importer
+
+Its one main thread spent 1.9 µs on each task, which alone would have capped it near the goal. Now that thread only
+reads, at 0.6 µs. Spooling follows the parsers on their threads, batches are decoded there too, and four clients send
+them. Jackson skips a string several times as slowly as it reads one, so reading a payload's strings cut the time to find its
+end from 1.0 to 0.26 µs, here and in the HTTP port.
