@@ -25,6 +25,9 @@ These were weighed by argument. The chosen ones were built.
 Only the candidate of a flush checks, since its own record of the lineup already counts in the rules. A replica that is
 rebuilt from others' logs never meets the check, so it needs no directory.
 
+The price is two foundings in a row at the first start. With five nodes and 64 groups, on 13 cores that other work kept
+oversubscribed, the time from all nodes listening to all ready was 2.0, 0.8 and 0.8 s before, and 3.5, 2.5 and 4.2 s after, run alternately.
+
 ## The word that a cluster is restored
 
 The directory's first map could record it, but only if a restored node is among those that the directory hears.
