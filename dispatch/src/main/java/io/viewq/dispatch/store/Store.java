@@ -18,7 +18,10 @@ public interface Store {
 
   byte @Nullable [] get(Table table, byte[] key);
 
-  /** Opens a cursor over the keys in {@code [from, to)}. */
+  /**
+   * Opens a cursor over the keys in {@code [from, to)}. It may not show the latest writes, since
+   * waiting for them would hold up the group. So no answer may depend on it.
+   */
   Cursor scan(Table table, byte[] from, byte[] to);
 
   /** Applies what the writer adds, which brings the state to that checkpoint, in one step. */

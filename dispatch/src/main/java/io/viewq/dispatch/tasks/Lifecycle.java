@@ -47,8 +47,9 @@ final class Lifecycle {
   }
 
   void endDelay(Task task, long nowMillis) {
-    filing.unfile(task);
+    TaskQueue queue = filing.unfile(task);
     enterQueue(task, 0, nowMillis);
+    tables.live().packIfAmong(queue.count(TaskState.READY), task);
   }
 
   /** A ready task stays as old as it was, and a delayed one keeps its time. */

@@ -69,10 +69,6 @@ final class PendingWrite implements Changes {
     return sizeBytes;
   }
 
-  boolean changes(Table table) {
-    return steps.containsKey(table);
-  }
-
   /** Returns the row after this write, or null if the write leaves it alone. */
   @Nullable Row get(Table table, Key key) {
     List<Step> all = steps.getOrDefault(table, List.of());

@@ -62,9 +62,6 @@ final class RocksStore implements Store {
 
   @Override
   public Cursor scan(Table table, byte[] from, byte[] to) {
-    if (pending.stream().anyMatch(write -> write.changes(table))) {
-      lastWrite.join();
-    }
     KeySpace space = head.space();
     return new RocksCursor(
         database, table, new ReadOptions(), space.qualify(from), space.qualify(to));

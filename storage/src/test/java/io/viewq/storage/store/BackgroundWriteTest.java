@@ -2,6 +2,7 @@ package io.viewq.storage.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.dispatch.store.Cursor;
 import io.viewq.dispatch.store.Store;
 import io.viewq.dispatch.store.Table;
 import io.viewq.group.Checkpoint;
@@ -16,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class BackgroundWriteTest {
@@ -64,6 +66,23 @@ class BackgroundWriteTest {
     for (int i = 0; i < expected.length; i++) {
       assertThat(store.get(Table.ROWS, key(i))).as("row %d", i).isEqualTo(expected[i]);
       assertThat(store.get(Table.INDEXES, key(i))).isEqualTo(OLD);
+    }
+  }
+
+  @Test
+  @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aScanDoesNotWaitForAWrite() throws IOException {
+    try (Database database = new Database(root, true, 64 << 20, _ -> {})) {
+      RocksStore store = storeOn(database);
+      store.write(at(1), changes -> changes.put(Table.ROWS, key(0), OLD));
+      store.write(at(2), changes -> changes.put(Table.ROWS, key(1), NEW));
+      heldBack.removeFirst().run();
+
+      try (Cursor cursor = store.scan(Table.ROWS, key(0), key(2))) {
+        assertThat(cursor.next()).isTrue();
+        assertThat(cursor.value()).isEqualTo(OLD);
+        assertThat(cursor.next()).isFalse();
+      }
     }
   }
 

@@ -134,6 +134,9 @@ class ConcurrentStoresTest {
     private static List<String> rows(Store store, Table table) {
       List<String> rows = new ArrayList<>();
       HexFormat hex = HexFormat.of();
+      if (store instanceof RocksStore rocks) {
+        rocks.lastWrite().join();
+      }
       try (Cursor cursor = store.scan(table, key(0), key(KEYS))) {
         while (cursor.next()) {
           rows.add(hex.formatHex(cursor.key()) + "=" + hex.formatHex(cursor.value()));

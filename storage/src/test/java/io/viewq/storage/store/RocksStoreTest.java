@@ -86,6 +86,9 @@ class RocksStoreTest {
 
   private static List<String> rows(Store store, Table table, byte[] from, byte[] to) {
     List<String> rows = new ArrayList<>();
+    if (store instanceof RocksStore rocks) {
+      rocks.lastWrite().join();
+    }
     try (Cursor cursor = store.scan(table, from, to)) {
       while (cursor.next()) {
         rows.add(
