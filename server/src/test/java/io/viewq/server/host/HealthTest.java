@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.group.NodeId;
 import io.viewq.group.detector.StallWatch;
+import io.viewq.server.loop.IoLoop;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -13,6 +16,24 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class HealthTest {
+  @Test
+  void aNeighbourHasNotFailedMerelyForBeingUnheardOf() {
+    NodeId peer = new NodeId(2);
+    List<Throwable> failures = new ArrayList<>();
+    try (IoLoop loop = new IoLoop("unstarted", failures::add)) {
+      Suspicions suspicions = new Suspicions(new NodeId(1), loop, _ -> {});
+      suspicions.setNeighbours(Set.of(peer), Set.of(peer));
+      assertThat(suspicions.isSuspected(peer)).isTrue();
+      assertThat(suspicions.hasFailed(peer)).isFalse();
+
+      suspicions.linkOpened(peer);
+      suspicions.acquit(peer);
+      suspicions.accuse(peer, "went silent");
+      assertThat(suspicions.hasFailed(peer)).isTrue();
+    }
+    assertThat(failures).isEmpty();
+  }
+
   @Test
   void onlyWorkWithoutProgressIsAStall() {
     AtomicLong progress = new AtomicLong();

@@ -1,0 +1,62 @@
+# Noticing that a node has failed
+
+## The problem
+
+A killed sequencer held devices up for 155 to 209 ms even in a small fleet, hardly less than a silent one,
+though its closed connections were meant to be evidence at once. On a busy machine the survivors' logs
+even said that it "went silent".
+
+## Where the time went
+
+The first guesses were the flush and the client. Both were wrong: the sockets really were still open. When a
+process is killed, its last thread frees the address space first, and closes files afterwards. A test
+program with a touched ZGC heap was killed three times, and the other end timed the close of two sockets.
+
+| heap | an ordinary socket, ms | a socket in one thread's own table of files, ms | process gone, ms |
+|---|---|---|---|
+| 3 GiB | 258; 201; 211 | 0.7; 0.6; 2.3 | 1,040; 829; 844 |
+
+## Options
+
+Only the last was built.
+
+| option | why not |
+|---|---|
+| A shorter timeout | A pause of 100 ms must not change a view. |
+| Huge pages, so that there is less to free | ZGC's heap is shared memory, for which they are off by default. |
+| A second process that watches the node | One more thing to start, secure and kill. |
+| A process that shares the address space, and frees it later | It cannot be written in Java. |
+| A *lifeline*: one thread takes a table of files of its own, holding one idle connection | Chosen. One system call, and without it the old path still works. |
+
+If a lifeline's thread happens to be the last, that one neighbour hears late. The other three are a majority.
+
+The first version closed every other file in that thread, and a node died without a word just after it
+started; another ran on with a third of its heap. ZGC keeps the heap in a file, and grows it from whichever
+thread needs memory. The thread now keeps that file.
+
+## The timeout
+
+A build that logged every long gap between heartbeats gave the suspicions that each timeout would have
+raised, with the usual allowance for the round trip added. A view changes only if a majority suspects, so
+those cases are in brackets. A silent sequencer costs devices about the timeout plus 60 ms.
+
+@@GAPS@@
+
+## What else lengthened waits
+
+- **Clients that dialled every node.** A late handshake made a client try the next node, and so on through all
+  five. When 20,000 devices started on one machine, that made every handshake late. The spare connections were
+  closed after 12 s, their ports ran out (74,000 sockets in `TIME_WAIT`, 5,800 connected), and the fleet had not
+  started after two minutes. A third connection now waits ten hedge delays, and each further one four times as
+  long. With that, fewer sessions opened at a time and reuse of those ports, the fleet started in 45 s.
+- **A full heap.** ZGC let the heap reach 89%, and a burst stalled one node's threads for 30 ms. It now aims for 75%.
+- **Leaving all at once.** A node that stopped closed all its connections in one pass. It now takes up to a second.
+- **Refusing on return.** A node that had just started had heard from no peer, so it passed no request on, and
+  answered `no_quorum`. It now tries peers that it has not yet heard from.
+
+## What is left
+
+The worst moment of a kill is often the node's return, not its death: in 7 of 20 trials the longest wait came as
+the survivors began to send it the log. The first failover of a cluster's life was also its slowest, at 330 ms
+against a median of 80. Code that has not been compiled yet, and memory that has not been touched (20 µs a page on
+those virtual machines), are the suspects; they have not been told apart.
