@@ -40,7 +40,19 @@ A build that logged every long gap between heartbeats gave the suspicions that e
 raised, with the usual allowance for the round trip added. A view changes only if a majority suspects, so
 those cases are in brackets. A silent sequencer costs devices about the timeout plus 60 ms.
 
-@@GAPS@@
+| timeout, ms | five 8-core machines at the full load, 30 min | five nodes on two busy cores, 59 min | the same, with a pause of 100 ms about every 2 s |
+|---|---|---|---|
+| 60 | 229 (13) | 47 (9) | 4,821 (1,664) |
+| 80 | 63 (1) | 3 (1) | 1,697 (1,662) |
+| 100 | 41 (1) | 1 (1) | 1,622 (1,451) |
+| 125 | 37 (1) | 1 (0) | 582 (326) |
+| 150 | 27 (1) | 0 | 3 (0) |
+| 200 | 21 (1) | 0 | 0 |
+
+The first column counts only the four healthy nodes during forty failovers; its network stalled for up to a second,
+which no timeout would have ridden out. While their code was still being compiled, in the first two minutes, the nodes
+on two cores suspected each other even at 200 ms. So 150 ms would just have done, and would save 50 ms of each silent
+failover. It stays at 200: the longest gap with pauses was 179 ms.
 
 ## What else lengthened waits
 
@@ -60,3 +72,7 @@ The worst moment of a kill is often the node's return, not its death: in 7 of 20
 the survivors began to send it the log. The first failover of a cluster's life was also its slowest, at 330 ms
 against a median of 80. Code that has not been compiled yet, and memory that has not been touched (20 µs a page on
 those virtual machines), are the suspects; they have not been told apart.
+
+When a machine was cut off, three trials had a few devices that waited 600 to 770 ms while the rest waited about 290,
+with no stall in the pings. A lost packet on a client's only live connection, followed by the patience before a third
+one, would fit. That is a guess, and that patience would then be what they paid for.
