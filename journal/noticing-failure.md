@@ -68,7 +68,7 @@ failover. It stays at 200: the longest gap with pauses was 179 ms.
 
 ## What is left
 
-The worst moment of a kill is often the node's return, not its death: in 7 of 20 trials the longest wait came as
+The worst moment of a kill is often the node's return, not its death: in 8 of 20 trials the longest wait came as
 the survivors began to send it the log. The first failover of a cluster's life was also its slowest, at 330 ms
 against a median of 80. Code that has not been compiled yet, and memory that has not been touched (20 µs a page on
 those virtual machines), are the suspects; they have not been told apart.
