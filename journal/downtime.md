@@ -28,7 +28,7 @@ Anchors are on the elapsed timeline, which all epochs share. A flush credits wha
 have reached. Readings from earlier epochs vouch, but are capped by those of the adopted one, since they
 still contain any time that was lost in between. A word that is later than drift explains is ignored.
 
-Two other designs were thought through and not built. Putting each participant's wall clock into the view
+Both seeds then passed, in 715,986 exchanges. Two other designs were thought through and not built. Putting each participant's wall clock into the view
 still leaves only two witnesses when four of five answer. Ordering nothing until an epoch's view is stable
 would put a round trip and a sync into every failover.
 

@@ -43,7 +43,7 @@ public final class Lifelines implements AutoCloseable {
     this.dialer = new Dialer(identity, Purpose.LIFELINE, loop);
     this.died = died;
     if (!isSupported) {
-      LOG.info("close_range is not available, so peers would notice a crash about 200 ms later");
+      LOG.info("lifelines do not work here, so peers would notice a crash about 200 ms later");
     }
   }
 

@@ -41,9 +41,9 @@ final class PrivateSocket {
     taken.acquireUninterruptibly();
   }
 
-  /** It needs Linux 5.9, and a container's filter may forbid it. */
+  /** It needs Linux 5.9, a container's filter may forbid it, and the JVM's files must be known. */
   static boolean isSupported() {
-    return Files.isDirectory(Path.of("/proc/self/fd")) && closeRange(HIGHEST_FILE, HIGHEST_FILE, 0);
+    return LAST_FILE_OF_JVM > 0 && closeRange(HIGHEST_FILE, HIGHEST_FILE, 0);
   }
 
   void close() {
