@@ -37,7 +37,13 @@ waits count from when a request was due, so those of refusals are partly the gen
 | A fixed window of 1,024, and throttles | 72 | 307 | 4,440 | 1,192 | 0 |
 | **As chosen** | 78 | 56 | 476 | 267 | 42 |
 
-The cause of those view changes was not found. Earlier, when the same cluster's capacity was 58,000 and the
+The cause of those view changes was not found, and the nodes' logs were not kept. Their number is what one failover
+of a node's 21 groups and its return would give, and the 131 `outcome_unknown` that came with them suggest a stall of
+seconds. An apply thread then counted as stuck after one second; it now has five. But four more runs, for 30 to 60 s at
+190,000 to 940,000 operations a second offered, changed no view, though three had the old limit. None had an allocation
+stall, and the longest safepoint in two of them was 38 ms.
+
+Earlier, when the same cluster's capacity was 58,000 and the
 generator kept up, it served 97% and changed no view; refusals had a p50 of 7 ms and a p99 of 74 ms.
 
 The window costs nothing at saturation. With 8,192 devices on that cluster, it served 85,690 operations a second
@@ -64,5 +70,18 @@ Not reading from a flooding connection was weighed, not built: one connection ca
 One producer with 32 batches of 1,000 tasks under way put all of them ahead of each claim. On five nodes that shared
 six cores, the group's claims had a p99 of 530 to 790 ms. With the fair queue it was 61 to 133 ms on three nodes
 there. Small requests now also pass a full window. On one node with six cores, five waves gave 13 to 74 ms; with 15 ms
-of slack and no passing, 23 to 81 ms. That is within the noise, because the tail has another cause: single write-backs
-of 30 to 120 ms, most likely waiting for the store's writer. Nothing yet slows enqueues when that writer is behind.
+of slack and no passing, 23 to 81 ms. That is within the noise, because the tail had another cause: single write-backs
+of 30 to 120 ms. The first guess was the bound on unwritten bytes. But each write-back also scans a few sessions for
+expired ones, and a scan waited for the group's last write. The sweep can do with stale keys, so a scan no longer waits.
+Tasks that come due in a deep queue are now also packed at once, as new ones are, and not left to fill the cache.
+
+Three nodes on six cores, with the data in memory; a figure for each trial:
+
+| | before | after |
+|---|---|---|
+| `wave`: p99 of the group's claims, ms | 60; 61; 47 | 52; 48; 41 |
+| `coming-due`: the same | 67 | 31; 45; 49 |
+| Until the million are ready, s | 13.0 | 10.5; 12.0; 12.4 |
+
+Nothing slows enqueues when the store's writer is behind, short of stopping the group at 32 MiB. Ending a delay reads
+and rewrites the task's row and moves it between indexes, about 12 µs in all, so a million in a second needs another design.
