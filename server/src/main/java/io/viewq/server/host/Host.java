@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** All of a node's groups, and the threads that run them. Any thread may call it. */
 public final class Host implements AutoCloseable {
   private static final int SAMPLE_MILLIS = 100;
+  private static final int COUNT_STRANDED_MILLIS = 1_000;
   private static final int DIRECTORY_SAVE_MILLIS = 10_000;
 
   /**
@@ -68,6 +69,7 @@ public final class Host implements AutoCloseable {
     loop.every(WaitLog.PERIOD_MILLIS, new WaitLog(groups)::check);
     loop.every(Dispatcher.TICK_MILLIS, tenants::tickDispatchers);
     loop.every(SAMPLE_MILLIS, () -> groups.forEach(HostedGroup::sample));
+    loop.every(COUNT_STRANDED_MILLIS, () -> groups.forEach(HostedGroup::countStranded));
   }
 
   public void start() {

@@ -51,13 +51,14 @@ public final class Strand {
     }
   }
 
-  void takeTurn(Progress progress) {
+  /** What a turn leaves over is as urgent as the turn was. */
+  void takeTurn(Haste haste, Progress progress) {
     boolean hasMore = run(events, EVENTS_PER_TURN, progress);
     hasMore |= run(requests, REQUESTS_PER_TURN, progress);
     endOfTurn.run();
     progress.step();
     if (hasMore) {
-      askForTurn(Haste.URGENT);
+      askForTurn(haste);
     }
   }
 

@@ -205,7 +205,7 @@ public final class Workers implements AutoCloseable {
       while (!isClosed) {
         turn = next(this, turn);
         if (turn != null) {
-          turn.strand.takeTurn(progress);
+          turn.strand.takeTurn(turn.haste, progress);
         }
         while (turn == null && isAsleep && !isClosed) {
           LockSupport.park(this);

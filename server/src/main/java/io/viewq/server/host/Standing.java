@@ -1,0 +1,31 @@
+package io.viewq.server.host;
+
+import io.viewq.group.Clock;
+import io.viewq.group.Status;
+
+/** A replica's status as its dispatcher last heard it. Any thread may read it. */
+final class Standing {
+  private record Heard(Status status, long lapsedMillis) {}
+
+  private final Clock clock;
+  private volatile Heard heard = new Heard(Status.STARTING, Long.MIN_VALUE);
+
+  Standing(Clock clock) {
+    this.clock = clock;
+  }
+
+  /** Call it in a turn, so that no request that relies on a status gets there before it. */
+  void set(Status status) {
+    Heard old = heard;
+    heard = new Heard(status, old.status.serving() ? clock.monotonicMillis() : old.lapsedMillis);
+  }
+
+  Status status() {
+    return heard.status;
+  }
+
+  boolean servedWithin(long millis) {
+    Heard now = heard;
+    return now.status.serving() || now.lapsedMillis > clock.monotonicMillis() - millis;
+  }
+}

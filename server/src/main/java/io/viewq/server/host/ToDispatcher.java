@@ -1,0 +1,143 @@
+package io.viewq.server.host;
+
+import io.viewq.dispatch.Dispatcher;
+import io.viewq.group.Application;
+import io.viewq.group.Checkpoint;
+import io.viewq.group.Delivery;
+import io.viewq.group.Restore;
+import io.viewq.group.Snapshot;
+import io.viewq.group.Status;
+import io.viewq.group.View;
+import io.viewq.server.loop.Agenda;
+import io.viewq.server.loop.Strand;
+import io.viewq.server.loop.Workers.Haste;
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Carries a replica's calls to its dispatcher's strand, in order, and judges how soon they need a
+ * turn. Unless it says otherwise, a method is for the ordering thread.
+ */
+final class ToDispatcher implements Application {
+  /**
+   * Deliveries that nobody here waits for gather up to this size, or until the next tick. That
+   * spares a follower most wake-ups, and a request that comes meanwhile has little ahead of it.
+   */
+  private static final int GATHERED_BYTES = 4 << 10;
+
+  private final Dispatcher dispatcher;
+  private final Strand strand;
+  private final ViewLog views;
+  private final FlushTimer flushes;
+  private final Standing standing;
+  private final Agenda.Item urgentTurn;
+  private final Agenda.Item leisurelyTurn;
+
+  private long gatheredBytes;
+  private volatile boolean hasWaitingClaims;
+
+  ToDispatcher(
+      Dispatcher dispatcher,
+      Strand strand,
+      Agenda endOfPass,
+      ViewLog views,
+      FlushTimer flushes,
+      Standing standing) {
+    this.dispatcher = dispatcher;
+    this.strand = strand;
+    this.views = views;
+    this.flushes = flushes;
+    this.standing = standing;
+    urgentTurn = endOfPass.item(() -> askForTurn(Haste.URGENT));
+    leisurelyTurn = endOfPass.item(() -> askForTurn(Haste.LEISURELY));
+  }
+
+  /** Runs the dispatcher's timers, and all that has gathered. */
+  void tick() {
+    strand.addEvent(dispatcher::tick);
+    askForTurn(Haste.LEISURELY);
+  }
+
+  /** Learns whether any delivery may now end a wait. For the end of the dispatcher's turns. */
+  void turnEnded() {
+    // Set before the check: a delivery that is added after the check sees it.
+    hasWaitingClaims = dispatcher.hasWaitingClaims();
+    if (hasWaitingClaims && strand.hasEvents()) {
+      strand.askForTurn(Haste.URGENT);
+    }
+  }
+
+  @Override
+  public void deliver(Delivery delivery) {
+    for (ByteBuffer message : delivery.messages()) {
+      gatheredBytes += message.remaining();
+    }
+    strand.addEvent(() -> dispatcher.deliver(delivery));
+    if (delivery.local() || hasWaitingClaims) {
+      urgentTurn.markDue();
+    } else if (gatheredBytes >= GATHERED_BYTES) {
+      leisurelyTurn.markDue();
+    }
+  }
+
+  @Override
+  public boolean canTake(ByteBuffer message) {
+    boolean known = dispatcher.canTake(message);
+    if (!known) {
+      views.refusedMessage();
+    }
+    return known;
+  }
+
+  @Override
+  public void viewChanged(View view, Checkpoint after) {
+    views.delivered(view);
+    flushes.delivered(view);
+    post(to -> to.viewChanged(view, after));
+  }
+
+  @Override
+  public void barrierPassed(long barrier) {
+    post(to -> to.barrierPassed(barrier));
+  }
+
+  @Override
+  public void statusChanged(Status status) {
+    views.statusChanged(status);
+    flushes.statusChanged(status);
+    post(
+        to -> {
+          to.statusChanged(status);
+          standing.set(status);
+        });
+  }
+
+  @Override
+  public CompletableFuture<Snapshot> snapshot() {
+    return ask(Dispatcher::snapshot);
+  }
+
+  @Override
+  public CompletableFuture<Restore> restore(Checkpoint checkpoint) {
+    return ask(to -> to.restore(checkpoint));
+  }
+
+  private void post(Consumer<Dispatcher> call) {
+    strand.addEvent(() -> call.accept(dispatcher));
+    urgentTurn.markDue();
+  }
+
+  private void askForTurn(Haste haste) {
+    gatheredBytes = 0;
+    strand.askForTurn(haste);
+  }
+
+  /** What the call itself throws is left to stop the node, not hidden in the future. */
+  private <T> CompletableFuture<T> ask(Function<Dispatcher, CompletableFuture<T>> call) {
+    CompletableFuture<CompletableFuture<T>> asked = new CompletableFuture<>();
+    post(to -> asked.complete(call.apply(to)));
+    return asked.thenCompose(Function.identity());
+  }
+}
