@@ -91,6 +91,7 @@ class OpenApiTest(unittest.TestCase):
             self.call("claim", body, key)
             self.call("cancel", {"task": "a"}, key)
             self.call("resolve", {}, key)
+            self.call("getOperation", operation=key)
         self.call("resolve", {})
         self.call("openSession", {"worker": "robot"}, key="boot")
 

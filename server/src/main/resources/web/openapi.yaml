@@ -477,6 +477,32 @@ paths:
                   task: { $ref: "#/components/schemas/Task" }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/zones/{zone}/operations/{operation}:
+    get:
+      tags: [Reads]
+      operationId: getOperation
+      summary: Tell whether an operation has happened so far, and change nothing
+      parameters:
+        - $ref: "#/components/parameters/Zone"
+        - name: operation
+          in: path
+          required: true
+          description: The operation's ID, `SESSION:SEQ`.
+          schema: { type: string, pattern: '^.+:[0-9]+$' }
+      responses:
+        "200":
+          description: As from `resolve`. An `undecided` operation has not happened, but may yet.
+          content:
+            application/json:
+              schema:
+                allOf: [$ref: "#/components/schemas/Ordered"]
+                required: [outcome]
+                properties:
+                  outcome: { enum: [done, aborted, undecided] }
+                  status: { type: integer }
+                  result: { type: object }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/queues:
     get:
       tags: [Reads]

@@ -93,6 +93,7 @@ public final class Viewq {
     SupervisorCommands.ReleaseCommand.class,
     SupervisorCommands.UpdateCommand.class,
     SupervisorCommands.ConfigureCommand.class,
+    QueryCommands.OperationCommand.class,
     QueryCommands.ResolveCommand.class,
     QueryCommands.TaskCommand.class,
     QueryCommands.TasksCommand.class,

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.viewq.cli.CommandTest.Outcome;
 import io.viewq.client.AccessException;
 import io.viewq.client.Call;
+import io.viewq.client.Operation;
 import io.viewq.client.OperationId;
 import io.viewq.client.Session;
 import io.viewq.client.ViewqClient;
@@ -149,6 +150,22 @@ class SecureClusterTest {
 
     assertThat(calls.keySet().stream().filter(name -> isAllowed(calls.get(name))))
         .containsExactlyInAnyOrder(expected.split(" ", -1));
+  }
+
+  @Test
+  void anOperationIsShownToItsWorkerAndToAllButOtherDevices() throws IOException {
+    Session robot = client(token("device", "robot-1")).zone("asked").openSession().run();
+    Operation<?> claim = robot.claim("q");
+    claim.run();
+
+    for (String role : List.of("device", "producer", "supervisor", "read-only")) {
+      Zone zone = client(token(role, "other")).zone("asked");
+      assertThat(isAllowed(() -> zone.operation(claim.id())))
+          .as(role)
+          .isEqualTo(!role.equals("device"));
+    }
+    Zone own = client(token("device", "robot-1")).zone("asked");
+    assertThat(own.operation(claim.id()).run().getOriginal().hasClaims()).isTrue();
   }
 
   @ParameterizedTest

@@ -3,6 +3,7 @@ package io.viewq.client;
 import io.viewq.client.engine.Engine;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.GetLock;
+import io.viewq.protocol.wire.GetOperation;
 import io.viewq.protocol.wire.GetQueue;
 import io.viewq.protocol.wire.GetTask;
 import io.viewq.protocol.wire.GetWorker;
@@ -14,6 +15,7 @@ import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Resolve;
+import io.viewq.protocol.wire.Resolved;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskPage;
 import io.viewq.protocol.wire.TaskState;
@@ -62,6 +64,17 @@ public final class Zone {
             reply.getResolved().hasOriginal()
                 ? Optional.of(reply.getResolved().getOriginal())
                 : Optional.empty());
+  }
+
+  /**
+   * Reads whether an operation has happened so far. Unlike {@link #resolve}, this leaves an
+   * undecided one free to happen, so it suits those who ask about another worker's.
+   */
+  public Call<Resolved> operation(OperationId id) {
+    return call(
+        request()
+            .setGetOperation(GetOperation.newBuilder().setSession(id.session()).setSeq(id.seq())),
+        Reply::getResolved);
   }
 
   /** Reads a task; fails as {@code TASK_NOT_FOUND} if there is none. */

@@ -16,6 +16,7 @@ import io.viewq.group.Invariant;
 import io.viewq.group.View;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.GetOperation;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Resolve;
@@ -106,6 +107,9 @@ final class StateMachine {
 
   /** Answers a read, with leases counted from that group time. */
   Reply read(Request request, long nowMillis) {
+    if (request.hasGetOperation()) {
+      return lookUp(request);
+    }
     Reply.Builder reply = board.read(request, nowMillis);
     ErrorCode code = reply.getFailure().getCode();
     boolean isResult = code != ErrorCode.INVALID_REQUEST && code != ErrorCode.TOO_LARGE;
@@ -283,6 +287,24 @@ final class StateMachine {
       case Verdict.Barred.ABORTED -> () -> resolved(Resolved.newBuilder(), position);
       case Verdict.Barred barred -> () -> Refusals.of(barred);
     };
+  }
+
+  /** Like {@link #resolve}, but it leaves an undecided operation so. */
+  private Reply lookUp(Request request) {
+    GetOperation operation = request.getGetOperation();
+    if (isForeign(request.getActingAs(), request.getZone(), operation.getSession())) {
+      return Refusals.FOREIGN_SESSION;
+    }
+    Resolved.Builder answer = Resolved.newBuilder();
+    switch (check(request.getZone(), operation.getSession(), operation.getSeq())) {
+      case Verdict.Undecided _ -> answer.setUndecided(true);
+      case Verdict.Done done -> answer.setOriginal(StoredResult.decode(done.result().get()));
+      case Verdict.Barred.ABORTED, Verdict.Barred.SUPERSEDED -> {}
+      case Verdict.Barred expired -> {
+        return Refusals.of(expired);
+      }
+    }
+    return resolved(answer, checkpoint.position());
   }
 
   /** A repeated opening tells what the worker holds now, so it has a position of its own. */

@@ -5,6 +5,7 @@ import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Complete;
 import io.viewq.protocol.wire.Enqueue;
+import io.viewq.protocol.wire.GetOperation;
 import io.viewq.protocol.wire.GetTask;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.OpenSession;
@@ -42,6 +43,14 @@ final class Device {
     Write write = operation.getWrite();
     return inZone()
         .setResolve(Resolve.newBuilder().setSession(write.getSession()).setSeq(write.getSeq()))
+        .build();
+  }
+
+  static Request lookUp(Request operation) {
+    Write write = operation.getWrite();
+    return inZone()
+        .setGetOperation(
+            GetOperation.newBuilder().setSession(write.getSession()).setSeq(write.getSeq()))
         .build();
   }
 

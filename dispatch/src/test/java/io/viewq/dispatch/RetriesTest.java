@@ -6,8 +6,10 @@ import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Resolved;
 import io.viewq.protocol.wire.TaskState;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RetriesTest extends GroupScenario {
@@ -82,6 +84,7 @@ class RetriesTest extends GroupScenario {
     for (FakeGroup.Node node : group.nodes) {
       assertThat(node.send(claim).error()).isEqualTo(ErrorCode.OPERATION_EXPIRED);
       assertThat(node.send(Device.resolve(claim)).error()).isEqualTo(ErrorCode.OPERATION_EXPIRED);
+      assertThat(node.send(Device.lookUp(claim)).error()).isEqualTo(ErrorCode.OPERATION_EXPIRED);
     }
     group.leap(Duration.ofHours(24).toMillis());
     assertThat(a.send(claim).error()).isEqualTo(ErrorCode.SESSION_EXPIRED);
@@ -121,6 +124,34 @@ class RetriesTest extends GroupScenario {
 
     assertThat(b.send(Device.resolve(enqueue)).result().getResolved().getOriginal())
         .isEqualTo(original);
+  }
+
+  @Test
+  void aLookUpLeavesADelayedOriginalFreeToHappen() {
+    Request enqueue = manager.enqueue("x");
+    b.sending = false;
+    Client delayed = b.send(enqueue);
+
+    assertThat(a.send(Device.lookUp(enqueue)).result().getResolved().getUndecided()).isTrue();
+    b.sending = true;
+    group.settle();
+
+    assertThat(c.send(Device.lookUp(enqueue)).result().getResolved())
+        .isEqualTo(Resolved.newBuilder().setOriginal(delayed.result()).build());
+  }
+
+  @Test
+  void aLookUpKnowsWhatCanNeverHappen() {
+    Request aborted = robot.claim();
+    Request superseded = robot.claim();
+    a.send(Device.resolve(aborted));
+    a.send(Device.open("robot"));
+
+    for (Request claim : List.of(aborted, superseded)) {
+      Reply reply = b.send(Device.lookUp(claim)).result();
+      assertThat(reply.hasResolved()).isTrue();
+      assertThat(reply.getResolved()).isEqualTo(Resolved.getDefaultInstance());
+    }
   }
 
   @Test

@@ -90,6 +90,20 @@ public final class QueryCommands {
     }
   }
 
+  /** {@code viewq operation}. */
+  @Command(
+      name = "operation",
+      description = "Tells whether an operation has happened, and changes nothing.")
+  public static final class OperationCommand extends ZoneCommand {
+    @Parameters(index = "1", paramLabel = "SESSION:SEQ", description = "The operation's ID.")
+    private OperationId id;
+
+    @Override
+    Reply replyFrom(Zone zone) {
+      return ask(zone.operation(id));
+    }
+  }
+
   /** {@code viewq resolve}. */
   @Command(
       name = "resolve",

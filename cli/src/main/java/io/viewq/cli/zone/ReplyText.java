@@ -134,6 +134,8 @@ final class ReplyText {
     if (resolved.hasOriginal()) {
       line("done, with this result:");
       print(resolved.getOriginal());
+    } else if (resolved.getUndecided()) {
+      line("undecided: it has not happened, but may yet if its worker sends it");
     } else {
       line("aborted: it did not happen, and now never will");
     }

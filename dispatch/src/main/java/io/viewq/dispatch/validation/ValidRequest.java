@@ -3,6 +3,7 @@ package io.viewq.dispatch.validation;
 import static io.viewq.dispatch.validation.InvalidRequestException.invalid;
 
 import io.viewq.protocol.Limits;
+import io.viewq.protocol.wire.GetOperation;
 import io.viewq.protocol.wire.ListTasks;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.OpenSession;
@@ -29,6 +30,11 @@ public record ValidRequest(Request request, long fingerprint) {
       case RESOLVE -> {
         Fields.allKnown(request.getResolve());
         checkOperationId(request.getResolve().getSession(), request.getResolve().getSeq());
+      }
+      case GET_OPERATION -> {
+        GetOperation operation = request.getGetOperation();
+        Fields.allKnown(operation);
+        checkOperationId(operation.getSession(), operation.getSeq());
       }
       case GET_TASK -> {
         Fields.allKnown(request.getGetTask());

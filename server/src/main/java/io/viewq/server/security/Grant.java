@@ -78,7 +78,8 @@ public record Grant(
     if (request.hasGetWorker() && !Ownership.owns(name, request.getGetWorker().getWorker())) {
       require(Permission.READ_ANY_WORKER);
     }
-    if (role.has(Permission.ACT_AS_ANY_WORKER)) {
+    if (role.has(
+        request.hasGetOperation() ? Permission.READ_ANY_WORKER : Permission.ACT_AS_ANY_WORKER)) {
       return valid;
     }
     Request.Builder confined = request.toBuilder().setActingAs(name);

@@ -6,7 +6,7 @@ import io.viewq.protocol.wire.Write;
 /** The kinds of thing that a role may be allowed to do. */
 public enum Permission {
   READ("read tasks and queues"),
-  READ_ANY_WORKER("read what other workers hold"),
+  READ_ANY_WORKER("read what other workers hold or did"),
   SEARCH("search across zones"),
   USE_SESSIONS("open sessions or resolve operations"),
   WORK("claim, complete, requeue or extend"),
@@ -31,6 +31,7 @@ public enum Permission {
       case SEARCH -> SEARCH;
       case GET_TASK,
           GET_LOCK,
+          GET_OPERATION,
           GET_QUEUE,
           LIST_QUEUES,
           LIST_TASKS,

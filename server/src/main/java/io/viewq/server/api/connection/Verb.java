@@ -25,6 +25,7 @@ enum Verb {
   LIST_TASKS,
   GET_WORKER,
   GET_LOCK,
+  GET_OPERATION,
   SEARCH,
   DESCRIBE_CLUSTER,
   /** A request that was refused before it was understood. */
@@ -41,6 +42,7 @@ enum Verb {
       case LIST_TASKS -> LIST_TASKS;
       case GET_WORKER -> GET_WORKER;
       case GET_LOCK -> GET_LOCK;
+      case GET_OPERATION -> GET_OPERATION;
       case SEARCH -> SEARCH;
       case DESCRIBE_CLUSTER -> DESCRIBE_CLUSTER;
       case ABANDON, AUTHENTICATE, KIND_NOT_SET -> UNKNOWN;

@@ -55,8 +55,8 @@ public final class HttpApi {
           Errors.notFound(
               "There is no such path. Under /v1/zones/ZONE/, POST to sessions, resolve, "
                   + Commands.VERBS
-                  + ", or GET tasks/ID, queues, queues/QUEUE, queues/QUEUE/tasks, locks/LOCK or"
-                  + " workers/WORKER."));
+                  + ", or GET tasks/ID, queues, queues/QUEUE, queues/QUEUE/tasks, locks/LOCK,"
+                  + " operations/SESSION:SEQ or workers/WORKER."));
     }
     return endpoint.route(received, target);
   }

@@ -8,7 +8,7 @@ import io.viewq.dispatch.validation.InvalidRequestException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The {@code SESSION:SEQ} in a write's {@code Idempotency-Key} header. */
+/** A {@code SESSION:SEQ}, which a write has in its {@code Idempotency-Key} header. */
 record OperationId(String session, long seq) {
   private static final AsciiString HEADER = AsciiString.cached("idempotency-key");
 
@@ -19,6 +19,10 @@ record OperationId(String session, long seq) {
           "The Idempotency-Key header is missing. Open a session, and send SESSION:SEQ,"
               + " counting SEQ up from 1.");
     }
+    return parse(key);
+  }
+
+  static OperationId parse(String key) throws InvalidRequestException {
     int colon = key.lastIndexOf(':');
     if (colon < 0 || key.startsWith("+", colon + 1)) {
       throw malformed();
@@ -46,6 +50,8 @@ record OperationId(String session, long seq) {
   }
 
   private static InvalidRequestException malformed() {
-    return invalid("The Idempotency-Key must be SESSION:SEQ, where SEQ is from 1 to 2^63 - 1.");
+    return invalid(
+        "An operation's ID, as in Idempotency-Key, must be SESSION:SEQ,"
+            + " where SEQ is from 1 to 2^63 - 1.");
   }
 }

@@ -153,7 +153,7 @@ public final class ReplyJson {
           .put("status", statusOf(resolved.getOriginal()).code())
           .object("result", result -> reply(result, resolved.getOriginal()));
     } else {
-      json.put("outcome", "aborted");
+      json.put("outcome", resolved.getUndecided() ? "undecided" : "aborted");
     }
   }
 

@@ -5,6 +5,7 @@ import static io.viewq.dispatch.validation.InvalidRequestException.invalid;
 import io.netty.handler.codec.http.HttpMethod;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.protocol.wire.GetLock;
+import io.viewq.protocol.wire.GetOperation;
 import io.viewq.protocol.wire.GetQueue;
 import io.viewq.protocol.wire.GetTask;
 import io.viewq.protocol.wire.GetWorker;
@@ -56,6 +57,7 @@ final class ZoneRoutes {
           get(zone, (to, _, _) -> to.setGetQueue(GetQueue.newBuilder().setQueue(name)));
       case "workers" ->
           get(zone, (to, _, _) -> to.setGetWorker(GetWorker.newBuilder().setWorker(name)));
+      case "operations" -> get(zone, (to, _, _) -> to.setGetOperation(operation(name)));
       case "locks" -> get(zone, (to, _, _) -> to.setGetLock(GetLock.newBuilder().setLock(name)));
       default -> null;
     };
@@ -110,6 +112,11 @@ final class ZoneRoutes {
     OperationId id = OperationId.of(received.head());
     Resolve.Builder resolve = Resolve.newBuilder().setSession(id.session()).setSeq(id.seq());
     return JsonBody.read(received.body(), Shape.empty(), resolve);
+  }
+
+  private static GetOperation.Builder operation(String name) throws InvalidRequestException {
+    OperationId id = OperationId.parse(name);
+    return GetOperation.newBuilder().setSession(id.session()).setSeq(id.seq());
   }
 
   private static ListTasks.Builder listing(String queue, Map<String, String> query)
