@@ -6,6 +6,7 @@ import signal
 import ssl
 import subprocess
 import threading
+import tomllib
 import unittest
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -36,6 +37,17 @@ class PythonClientTest(unittest.TestCase):
             nodes, ca=self.cluster.ca, token=token or self.token, timeout_s=PATIENCE_S
         )
         return self.enterContext(client).zone(self._testMethodName)
+
+    def test_only_the_cluster_of_the_given_id_answers(self) -> None:
+        def queues(cluster_id: str) -> list[viewq.Queue]:
+            nodes, ca = self.cluster.nodes, self.cluster.ca
+            with viewq.Client(nodes, ca=ca, token=self.token, cluster_id=cluster_id) as client:
+                return client.zone("unused").queues()
+
+        settings = tomllib.loads(Path(self.cluster.ca or "").with_name("client.toml").read_text())
+        self.assertEqual(queues(settings["cluster_id"]), [])
+        with self.assertRaisesRegex(viewq.AccessError, "wrong_cluster"):
+            queues("0123456789abcdef")
 
     def test_every_verb_and_read(self) -> None:
         zone, robot, odd = self.zone, self.zone.open_session("r/1"), "a/b +%?#倉"

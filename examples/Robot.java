@@ -19,7 +19,7 @@ import java.util.Map;
  *
  * <pre>java -cp 'cli/target/lib/*' examples/Robot.java wh07 robot-12</pre>
  *
- * <p>It finds the cluster as the command line does: by VIEWQ_NODES, VIEWQ_CA and VIEWQ_TOKEN.
+ * <p>It finds the cluster by VIEWQ_NODES, VIEWQ_CLUSTER_ID, VIEWQ_CA and VIEWQ_TOKEN.
  */
 public final class Robot {
   private static final String LOCAL_NODES = "127.0.0.1:7400,127.0.0.1:7410,127.0.0.1:7420";
@@ -75,7 +75,7 @@ public final class Robot {
 
   private static ViewqClient connect(Map<String, String> environment) throws IOException {
     String nodes = environment.getOrDefault("VIEWQ_NODES", LOCAL_NODES);
-    ViewqClient.Builder builder = ViewqClient.builder(List.of(nodes.split(",")));
+    ViewqClient.Builder builder = ViewqClient.builder(List.of(nodes.split(","))).clusterId(environment.getOrDefault("VIEWQ_CLUSTER_ID", ""));
     if (environment.containsKey("VIEWQ_CA")) {
       try (InputStream pem = Files.newInputStream(Path.of(environment.get("VIEWQ_CA")))) {
         builder.tls(Trust.only(pem)).token(environment.getOrDefault("VIEWQ_TOKEN", ""));

@@ -3,7 +3,7 @@
 
     PYTHONPATH=python examples/robot.py wh07 robot-12
 
-It finds the cluster as the command line does: by VIEWQ_NODES, VIEWQ_CA and VIEWQ_TOKEN.
+It finds the cluster by VIEWQ_NODES, VIEWQ_CLUSTER_ID, VIEWQ_CA and VIEWQ_TOKEN.
 """
 
 import argparse
@@ -55,6 +55,7 @@ def main() -> None:
         os.environ.get("VIEWQ_NODES", LOCAL_NODES),
         ca=os.environ.get("VIEWQ_CA"),
         token=os.environ.get("VIEWQ_TOKEN", ""),
+        cluster_id=os.environ.get("VIEWQ_CLUSTER_ID", ""),
     )
     with client, contextlib.suppress(KeyboardInterrupt):
         try:

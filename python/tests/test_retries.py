@@ -172,6 +172,15 @@ class RetriesTest(unittest.TestCase):
             self.assertIs(type(caught.exception), raised)
             self.assertEqual(len(seen), 1)
 
+    def test_a_node_of_another_cluster_is_passed_over_unless_most_are(self) -> None:
+        stranger = refusal(421, "wrong_cluster")
+        self.play(stranger, Step())
+        self.assertEqual(self.session.cancel("a").state, "ready")
+
+        self.play(stranger)
+        with self.assertRaisesRegex(viewq.AccessError, "wrong_cluster"):
+            self.session.cancel("a")
+
     def test_a_refusal_after_a_lost_copy_does_not_say_that_nothing_happened(self) -> None:
         self.play(LOST, refusal(401, "unauthenticated"))
 

@@ -18,6 +18,7 @@ class Client:
         *,
         ca: str | os.PathLike[str] | ssl.SSLContext | None = None,
         token: str | Callable[[], str] = "",
+        cluster_id: str = "",
         timeout_s: float | None = None,
         discover: bool = True,
     ) -> None:
@@ -27,6 +28,7 @@ class Client:
             nodes: some nodes' HTTP addresses, each `HOST:PORT`, as a list or with commas.
             ca: the cluster's `ca.pem`, or a TLS context. It turns TLS on.
             token: the bearer token, or a function that is asked for it at each request.
+            cluster_id: as in `client.toml`. Any other cluster then refuses this client.
             timeout_s: how long a call is tried, beyond a claim's wait. The default is for ever.
             discover: whether to learn of other nodes. Turn it off behind a load balancer.
         """
@@ -37,7 +39,7 @@ class Client:
             ca = ssl.create_default_context(cafile=ca)
         self._nodes = Nodes([address.strip() for address in addresses], ca)
         self._transport = Transport(
-            self._nodes, token if callable(token) else lambda: token, timeout_s, discover
+            self._nodes, lambda: _credentials(token, cluster_id), timeout_s, discover
         )
 
     def zone(self, name: str) -> Zone:
@@ -52,3 +54,12 @@ class Client:
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+
+def _credentials(token: str | Callable[[], str], cluster_id: str) -> dict[str, str]:
+    headers = {"Viewq-Cluster": cluster_id} if cluster_id else {}
+    if bearer := (token() if callable(token) else token).strip():
+        if not (bearer.isascii() and bearer.isprintable()):
+            raise ValueError("The token is not one line of ASCII. Pass it as it was issued.")
+        headers["Authorization"] = f"Bearer {bearer}"
+    return headers

@@ -27,7 +27,7 @@ class SessionEndedError(ViewqError):
 
 
 class AccessError(ViewqError):
-    """A certificate or the token is not accepted, or does not allow this. Nothing was applied."""
+    """A certificate, the token or the cluster's id does not fit this call. Nothing was applied."""
 
 
 class NoAnswerError(ViewqError):
@@ -50,7 +50,7 @@ def error_of(error: Mapping[str, str]) -> ViewqError:
             return refusal
         case "session_superseded" | "session_expired":
             return SessionEndedError(code, message)
-        case "unauthenticated" | "forbidden":
+        case "unauthenticated" | "forbidden" | "wrong_cluster":
             return AccessError(code, message)
         case _:
             return ViewqError(code, message)

@@ -19,11 +19,14 @@ _PING_INTERVAL_S = 0.5
 _FIRST_BACKOFF_S = 0.01
 _MAX_BACKOFF_S = 1.0
 
-_TRY_ELSEWHERE = (408, 500, 502, 503, 504)  # 500 and 502 are a load balancer's.
+_TRY_ELSEWHERE = (408, 421, 500, 502, 503, 504)  # 500 and 502 are a load balancer's.
 _SLOW_DOWN = (429, 507)
-_NEVER_APPLIED = ("overloaded", "no_quorum", "disk_full")
+_NEVER_APPLIED = ("overloaded", "no_quorum", "disk_full", "wrong_cluster")
 
 _PING = Message("GET", "/live", {})
+
+Credentials = Callable[[], dict[str, str]]
+"""Returns the headers that get a request into the cluster."""
 
 
 @dataclass(frozen=True)
@@ -40,10 +43,10 @@ class Request:
 class Exchange:
     """Every copy has the same ID, so the cluster applies one and answers the rest alike."""
 
-    def __init__(self, nodes: Nodes, request: Request, token: Callable[[], str]) -> None:
+    def __init__(self, nodes: Nodes, request: Request, credentials: Credentials) -> None:
         self._nodes = nodes
         self._request = request
-        self._token = token
+        self._credentials = credentials
         self._addresses = nodes.in_order()
         self._turns = itertools.cycle(self._addresses)
         self._ended: queue.SimpleQueue[Attempt] = queue.SimpleQueue()
@@ -106,11 +109,7 @@ class Exchange:
 
     def _message(self, now: float) -> Message:
         request = self._request
-        headers = {"Idempotency-Key": request.key} if request.key else {}
-        if token := self._token().strip():
-            if not (token.isascii() and token.isprintable()):
-                raise ValueError("The token is not one line of ASCII. Pass it as it was issued.")
-            headers["Authorization"] = f"Bearer {token}"
+        headers = self._credentials() | ({"Idempotency-Key": request.key} if request.key else {})
         if request.body is None:
             return Message("GET", request.path, headers)
         left_s = max(0, self._wait_ends - now)
@@ -148,7 +147,7 @@ class Exchange:
         self._may_be_applied |= attempt.is_sent and not (error and error.code in _NEVER_APPLIED)
         self._trouble = f"{attempt.address}: {error or attempt.failure or 'no answer'}"
         self._failures += 1
-        self._distrusted += attempt.is_distrusted
+        self._distrusted += attempt.is_distrusted or isinstance(error, AccessError)
         pause_s = self._end_round() if self._failures == len(self._addresses) else 0
         if answer and answer.status in _SLOW_DOWN:
             pause_s = max(pause_s, answer.retry_after_s or _MAX_BACKOFF_S)
@@ -159,8 +158,8 @@ class Exchange:
     def _end_round(self) -> float:
         """Returns the pause after as many failures as there are nodes."""
         if 2 * self._distrusted > self._failures and not self._copies:
-            distrust = f"TLS failed. Check the authority and the host names. {self._trouble}"
-            raise self._unless_in_doubt(AccessError("unauthenticated", distrust))
+            distrust = "Most nodes fail TLS, or are another cluster's. Check the client's settings."
+            raise self._unless_in_doubt(AccessError("unauthenticated", f"{distrust} {self._trouble}"))
         self._failures = self._distrusted = 0
         self._backoff_s = min(2 * self._backoff_s, _MAX_BACKOFF_S)
         return self._backoff_s

@@ -4,11 +4,10 @@ import contextlib
 import math
 import threading
 import time
-from collections.abc import Callable
 from typing import Any
 
 from viewq.errors import ViewqError
-from viewq.exchange import Exchange, Request
+from viewq.exchange import Credentials, Exchange, Request
 from viewq.nodes import Nodes
 
 _DISCOVERY_INTERVAL_S = 300.0
@@ -17,10 +16,10 @@ _DISCOVERY_PATIENCE_S = 10.0
 
 class Transport:
     def __init__(
-        self, nodes: Nodes, token: Callable[[], str], timeout_s: float | None, discover: bool
+        self, nodes: Nodes, credentials: Credentials, timeout_s: float | None, discover: bool
     ) -> None:
         self._nodes = nodes
-        self._token = token
+        self._credentials = credentials
         self._timeout_s = math.inf if timeout_s is None else timeout_s
         self._discovery_due = -math.inf if discover else math.inf
 
@@ -29,7 +28,7 @@ class Transport:
         return time.monotonic() + wait_ms / 1000 + self._timeout_s
 
     def call(self, request: Request, deadline: float | None = None) -> dict[str, Any]:
-        body = Exchange(self._nodes, request, self._token).run(deadline or self.deadline())
+        body = Exchange(self._nodes, request, self._credentials).run(deadline or self.deadline())
         if time.monotonic() >= self._discovery_due:
             self._discovery_due = time.monotonic() + _DISCOVERY_INTERVAL_S
             threading.Thread(target=self._discover, name="viewq", daemon=True).start()
@@ -38,7 +37,7 @@ class Transport:
     def _discover(self) -> None:
         # If this fails, the nodes that are known will do until the next time.
         with contextlib.suppress(ViewqError):
-            exchange = Exchange(self._nodes, Request("/v1/cluster"), self._token)
+            exchange = Exchange(self._nodes, Request("/v1/cluster"), self._credentials)
             cluster = exchange.run(time.monotonic() + _DISCOVERY_PATIENCE_S)
             self._nodes.learn(_address_of(node["host"], node["port"]) for node in cluster["nodes"])
 

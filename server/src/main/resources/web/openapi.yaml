@@ -9,6 +9,8 @@ info:
     504 or 507, send the same request again, to any node: it is applied once, and for the retry
     window every copy gets the first answer. Never send an undecided write under a new ID.
 
+    Any request may have the header `Viewq-Cluster: CLUSTER_ID`, which other clusters refuse.
+
     Requests refuse unknown fields, and take `null` for an absent one unless it is a payload or a
     result. Answers may gain fields. Payloads keep their digits, so parse them with care.
   license: { name: Apache 2.0, identifier: Apache-2.0 }
@@ -927,6 +929,7 @@ components:
         | 405 | `method_not_allowed` | The same. |
         | 408 | `request_timeout` | The same: the request arrived too slowly. |
         | 413 | `too_large` | The same. |
+        | 421 | `wrong_cluster` | The same: `Viewq-Cluster` names another cluster. |
         | 422 | `operation_mismatch` | The ID belongs to a different operation. Not applied. |
         | 410 | `session_superseded` | Not applied, and it never will be. |
         | 410 | `operation_expired`, `session_expired` | Too late to tell. Look the task up. |

@@ -8,6 +8,7 @@ import io.viewq.client.ViewqClient;
 import io.viewq.fleet.link.Credentials;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.server.config.Address;
+import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.ClusterDirectory;
 import io.viewq.server.config.TomlFile;
 import java.io.IOException;
@@ -25,6 +26,7 @@ import picocli.CommandLine.Option;
 /** The options with which a command finds its cluster. */
 public final class ClusterOptions {
   private static final String VARIABLE = "VIEWQ_NODES";
+  private static final String ID_VARIABLE = "VIEWQ_CLUSTER_ID";
   private static final String AUTHORITY_VARIABLE = "VIEWQ_CA";
   private static final String TOKEN_VARIABLE = "VIEWQ_TOKEN";
   private static final List<String> LOCAL_CLUSTER =
@@ -32,7 +34,13 @@ public final class ClusterOptions {
   private static final Duration FIRST_ANSWER = Duration.ofSeconds(3);
 
   private record ClientFile(
-      @Nullable List<String> nodes, @Nullable String ca, @Nullable String tokenFile) {}
+      @Nullable String clusterId,
+      @Nullable List<String> nodes,
+      @Nullable String ca,
+      @Nullable String tokenFile) {}
+
+  /** A cluster that has answered, and credentials that no other cluster accepts. */
+  public record Reached(ClusterMap map, Credentials credentials) {}
 
   @Option(
       names = "--nodes",
@@ -47,8 +55,7 @@ public final class ClusterOptions {
   @Option(
       names = "--cluster",
       paramLabel = "DIR",
-      description =
-          "Read the nodes, authority and token file from DIR/client.toml, which 'viewq init' writes.")
+      description = "Use the cluster of DIR/client.toml, which 'viewq init' writes, and no other.")
   private @Nullable Path directory;
 
   @Option(
@@ -99,6 +106,14 @@ public final class ClusterOptions {
   }
 
   public Credentials credentials() {
+    Optional<String> id =
+        directory == null
+            ? variable(ID_VARIABLE)
+            : Optional.ofNullable(read(directory).clusterId());
+    return secrets().forCluster(id.orElse(""));
+  }
+
+  private Credentials secrets() {
     Optional<Path> trusted =
         Optional.ofNullable(authority)
             .or(
@@ -125,6 +140,14 @@ public final class ClusterOptions {
       return credentials().javaClient(nodes()).build();
     } catch (IllegalArgumentException e) {
       throw usage(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Finds the cluster for a command that goes on to ask its nodes over HTTP. */
+  public Reached reach() {
+    try (ViewqClient client = client()) {
+      ClusterMap map = reach(client);
+      return new Reached(map, credentials().forCluster(map.getClusterId()));
     }
   }
 
@@ -186,6 +209,9 @@ public final class ClusterOptions {
 
   private static ClientFile parse(String text) {
     ClientFile settings = TomlFile.given(text, ClientFile.class);
+    if (settings.clusterId() != null) {
+      ClusterConfig.parseId(settings.clusterId());
+    }
     if (settings.nodes() != null) {
       settings.nodes().forEach(Address::parse);
     }

@@ -13,7 +13,7 @@ public enum ExitCode {
   UNAVAILABLE(4),
   /** The operation may or may not have happened. */
   OUTCOME_UNKNOWN(5),
-  /** A certificate or the token is not accepted, or does not allow this. Nothing changed. */
+  /** A certificate, the token or the cluster's id is not accepted for this. Nothing changed. */
   DENIED(6),
   /** Every answer was right, but a scenario missed a target. */
   MISSED(7);

@@ -24,7 +24,7 @@ abstract class CommandTest {
   private final InputStream originalInput = System.in;
 
   void startNodes(int count) throws IOException {
-    ClusterMap.Builder map = ClusterMap.newBuilder().setClusterId("test");
+    ClusterMap.Builder map = ClusterMap.newBuilder().setClusterId(ScriptedNode.CLUSTER_ID);
     GroupPlacement.Builder group = GroupPlacement.newBuilder();
     for (int number = 1; number <= count; number++) {
       ScriptedNode node = new ScriptedNode();

@@ -3,12 +3,20 @@ package io.viewq.cli;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.viewq.cli.CommandTest.Outcome;
 import io.viewq.cli.text.Json;
+import io.viewq.client.AccessException;
+import io.viewq.client.ViewqClient;
 import io.viewq.fleet.cluster.Launcher;
 import io.viewq.fleet.cluster.LocalCluster;
+import io.viewq.fleet.link.Credentials;
+import io.viewq.server.config.Address;
 import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -179,6 +187,31 @@ class OneNodeTest {
     assertThat(viewq("views").out()).containsPattern("founded .* 0-3");
     assertThat(viewq("views --zone any").out()).contains("founded");
     assertThat(viewq("views --group 4").exitCode()).isEqualTo(2);
+  }
+
+  @Test
+  void anotherClusterAtTheSameAddressIsLeftAlone() throws Exception {
+    Address address = cluster.nodes().getFirst().address();
+    String other = scratch.resolve("other").toString();
+    CommandTest.run("init", other, "--nodes", address.toString());
+    Path rows = Files.writeString(scratch.resolve("lost.csv"), "zone,queue,bin\nlost,q,A\n");
+
+    for (String line :
+        List.of("enqueue lost q 1", "import " + rows, "status", "cluster rebalance")) {
+      Outcome outcome = CommandTest.run((line + " --cluster " + other).split(" ", -1));
+      assertThat(outcome.exitCode()).as(line).isEqualTo(ExitCode.DENIED.number());
+      assertThat(outcome.err()).contains("belongs to cluster " + cluster.config().name());
+    }
+    Credentials stranger = Credentials.NONE.forCluster("0123456789abcdef");
+    try (ViewqClient client = stranger.javaClient(List.of(address.toString())).build();
+        HttpClient http = stranger.httpClient()) {
+      assertThatThrownBy(client.zone("lost").openSession()::run)
+          .isInstanceOf(AccessException.class);
+      HttpRequest request = stranger.request(address, "/v1/zones/lost/queues").build();
+      assertThat(http.send(request, BodyHandlers.discarding()).statusCode()).isEqualTo(421);
+    }
+    assertThat(CommandTest.run("zones", "lost", "--cluster", cluster.directory().toString()).out())
+        .contains("None found.");
   }
 
   private static Outcome load(String name, String text, String options) throws IOException {

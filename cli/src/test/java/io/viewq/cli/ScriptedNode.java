@@ -36,12 +36,14 @@ import java.util.concurrent.TimeUnit;
 
 /** A node's real client ports, in front of answers that a test sets. */
 final class ScriptedNode implements Backend, AutoCloseable {
+  static final String CLUSTER_ID = "test";
+
   private final EventLoopGroup loops =
       new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
   private ClientPorts ports;
 
   int port;
-  volatile ClusterMap map;
+  volatile ClusterMap map = ClusterMap.newBuilder().setClusterId(CLUSTER_ID).build();
   volatile Status status = Status.STARTING;
   volatile boolean isDirectoryBehind;
   volatile Runnable onRecover = () -> {};

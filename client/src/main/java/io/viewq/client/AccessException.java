@@ -3,7 +3,7 @@ package io.viewq.client;
 import io.viewq.protocol.wire.Reply;
 
 /**
- * The cluster and this client do not accept each other's certificate or token ({@code
+ * The cluster and this client do not accept each other's certificate, token or cluster id ({@code
  * UNAUTHENTICATED}), or the token does not allow the call ({@code FORBIDDEN}). No operation was
  * applied, and trying again with the same settings will not help.
  */

@@ -107,6 +107,7 @@ public final class ViewqClient implements AutoCloseable {
     private @Nullable IoThreads threads;
     private @Nullable SSLContext trust;
     private @Nullable Supplier<String> token;
+    private String clusterId = "";
     private int maxPending = 65_536;
     private boolean standby = true;
     private Duration minHedgeDelay = Duration.ofMillis(30);
@@ -138,6 +139,16 @@ public final class ViewqClient implements AutoCloseable {
      */
     public Builder token(Supplier<String> token) {
       this.token = token;
+      return this;
+    }
+
+    /**
+     * Works only with the cluster that has this {@code cluster_id} in its {@code client.toml}.
+     * Without TLS, nothing else stops a client from using another at the same addresses. The
+     * default, "", accepts any.
+     */
+    public Builder clusterId(String id) {
+      this.clusterId = id;
       return this;
     }
 
@@ -179,7 +190,7 @@ public final class ViewqClient implements AutoCloseable {
       return new ViewqClient(
           new Settings(
               seeds,
-              new Credentials(trust, token),
+              new Credentials(trust, token, clusterId),
               maxPending,
               standby,
               minHedgeDelay,

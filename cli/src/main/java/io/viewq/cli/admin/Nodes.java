@@ -4,7 +4,6 @@ import io.viewq.cli.ClusterOptions;
 import io.viewq.cli.CommandException;
 import io.viewq.cli.ExitCode;
 import io.viewq.cli.text.Json;
-import io.viewq.client.ViewqClient;
 import io.viewq.fleet.link.Credentials;
 import io.viewq.group.NodeId;
 import io.viewq.protocol.wire.ClusterMap;
@@ -44,9 +43,8 @@ final class Nodes implements AutoCloseable {
   }
 
   static Nodes of(ClusterOptions cluster) {
-    try (ViewqClient client = cluster.client()) {
-      return new Nodes(ClusterOptions.reach(client), cluster.credentials());
-    }
+    ClusterOptions.Reached reached = cluster.reach();
+    return new Nodes(reached.map(), reached.credentials());
   }
 
   ClusterMap map() {
@@ -154,7 +152,10 @@ final class Nodes implements AutoCloseable {
                     Json.MAPPER.readTree(response.body()).at("/error/message").asString());
               }
               if (response.statusCode() != 200) {
-                throw new IllegalStateException("HTTP status " + response.statusCode());
+                throw new IllegalStateException(
+                    response.statusCode() == 421
+                        ? "of another cluster"
+                        : "HTTP status " + response.statusCode());
               }
               return Json.MAPPER.readValue(response.body(), page);
             });

@@ -5,7 +5,6 @@ import io.viewq.cli.CommandException;
 import io.viewq.cli.ExitCode;
 import io.viewq.cli.FileErrors;
 import io.viewq.cli.text.Parting;
-import io.viewq.client.ViewqClient;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.server.backup.Frozen;
 import io.viewq.server.backup.Parallel;
@@ -71,12 +70,10 @@ public final class BackupCommand implements Callable<Integer> {
       throw CommandException.usage(target + " exists; each backup needs a new directory");
     }
     Instant began = Instant.now().truncatedTo(ChronoUnit.SECONDS);
-    ClusterMap map;
-    try (ViewqClient client = cluster.client()) {
-      map = ClusterOptions.reach(client);
-    }
+    ClusterOptions.Reached reached = cluster.reach();
+    ClusterMap map = reached.map();
     try (Draft draft = new Draft(target);
-        Download download = new Download(map, cluster.credentials());
+        Download download = new Download(map, reached.credentials());
         var _ =
             new Parting(
                 spec.commandLine().getErr(),

@@ -3,7 +3,6 @@ package io.viewq.cli.cluster;
 import io.viewq.cli.ClusterOptions;
 import io.viewq.cli.CommandException;
 import io.viewq.cli.ExitCode;
-import io.viewq.client.ViewqClient;
 import io.viewq.fleet.FleetException;
 import io.viewq.fleet.cluster.DirectoryClient;
 import io.viewq.protocol.wire.ClusterMap;
@@ -38,8 +37,9 @@ abstract class DirectoryCommand implements Callable<Integer> {
 
   @Override
   public final Integer call() throws IOException, InterruptedException {
+    ClusterOptions.Reached reached = cluster.reach();
     try (DirectoryClient directory =
-        new DirectoryClient(addresses(), cluster.credentials(), PATIENCE)) {
+        new DirectoryClient(addresses(reached.map()), reached.credentials(), PATIENCE)) {
       run(directory);
       return ExitCode.OK.number();
     } catch (DirectoryClient.Refusal e) {
@@ -88,13 +88,10 @@ abstract class DirectoryCommand implements Callable<Integer> {
   }
 
   /** Returns the node that answers first, and then all others, since that one may be leaving. */
-  private List<Address> addresses() {
-    try (ViewqClient client = cluster.client()) {
-      ClusterMap map = ClusterOptions.reach(client);
-      return map.getNodesList().stream()
-          .sorted(Comparator.comparing(node -> node.getNumber() != map.getNode()))
-          .map(node -> new Address(node.getHost(), node.getPort()))
-          .toList();
-    }
+  private static List<Address> addresses(ClusterMap map) {
+    return map.getNodesList().stream()
+        .sorted(Comparator.comparing(node -> node.getNumber() != map.getNode()))
+        .map(node -> new Address(node.getHost(), node.getPort()))
+        .toList();
   }
 }

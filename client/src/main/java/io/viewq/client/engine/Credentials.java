@@ -16,23 +16,29 @@ public final class Credentials {
   final @Nullable SSLContext trust;
 
   private final @Nullable Supplier<String> token;
+  private final String clusterId;
 
-  public Credentials(@Nullable SSLContext trust, @Nullable Supplier<String> token) {
+  public Credentials(
+      @Nullable SSLContext trust, @Nullable Supplier<String> token, String clusterId) {
     if (token != null && trust == null) {
       throw new IllegalArgumentException(
           "a token is sent only over TLS; also give the cluster's certificate authority");
     }
     this.trust = trust;
     this.token = token;
+    this.clusterId = clusterId;
   }
 
-  /** Sends the token, if there is one, as a new connection's first request. */
+  /** Sends the token and the cluster's id, if any, as a new connection's first request. */
   void presentOn(Connection connection) {
-    if (token != null) {
+    if (token != null || !clusterId.isEmpty()) {
       connection.send(
           Request.newBuilder()
               .setId(REQUEST_ID)
-              .setAuthenticate(Authenticate.newBuilder().setToken(token.get().trim()))
+              .setAuthenticate(
+                  Authenticate.newBuilder()
+                      .setToken(token == null ? "" : token.get().trim())
+                      .setClusterId(clusterId))
               .build());
     }
   }

@@ -136,7 +136,7 @@ public final class DirectoryClient implements AutoCloseable {
       return Optional.empty();
     }
     int status = response.statusCode();
-    if (status >= 500 || status == 404) {
+    if (status >= 500 || status == 404 || status == 421) {
       return Optional.empty();
     }
     JsonNode page = TopologyJson.MAPPER.readTree(response.body());

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** What this project's own clients need in order to get into a cluster. */
 public final class Credentials {
   /** For a cluster that is not secure. */
-  public static final Credentials NONE = new Credentials(null, "", null);
+  public static final Credentials NONE = new Credentials(null, "", null, "");
 
   /**
    * All that another process on this machine needs in order to have the same credentials.
@@ -51,17 +51,20 @@ public final class Credentials {
   private final @Nullable Authority authority;
   private final String token;
   private final @Nullable Issuer issuer;
+  private final String clusterId;
 
-  private Credentials(@Nullable Authority authority, String token, @Nullable Issuer issuer) {
+  private Credentials(
+      @Nullable Authority authority, String token, @Nullable Issuer issuer, String clusterId) {
     this.authority = authority;
     this.token = token;
     this.issuer = issuer;
+    this.clusterId = clusterId;
   }
 
   /** Trusts the authority in a PEM file, and presents one token for all workers. */
   public static Credentials of(Path authority, String token) throws IOException {
     try (InputStream pem = Files.newInputStream(authority)) {
-      return new Credentials(new Authority(authority, Trust.only(pem)), token.strip(), null);
+      return new Credentials(new Authority(authority, Trust.only(pem)), token.strip(), null, "");
     }
   }
 
@@ -72,7 +75,12 @@ public final class Credentials {
             directory.resolve(ClusterDirectory.AUTHORITY_FILE),
             Files.readString(directory.resolve(ClusterDirectory.ADMIN_TOKEN_FILE)));
     return new Credentials(
-        admin.authority, admin.token, new Issuer(directory, TokenIssuer.of(directory)));
+        admin.authority, admin.token, new Issuer(directory, TokenIssuer.of(directory)), "");
+  }
+
+  /** Returns these credentials for one cluster only, so that any other refuses them. */
+  public Credentials forCluster(String id) {
+    return new Credentials(authority, token, issuer, id);
   }
 
   public Source source() {
@@ -87,7 +95,7 @@ public final class Credentials {
   }
 
   public ViewqClient.Builder javaClient(List<String> nodes) {
-    ViewqClient.Builder builder = ViewqClient.builder(nodes);
+    ViewqClient.Builder builder = ViewqClient.builder(nodes).clusterId(clusterId);
     return authority == null ? builder : builder.tls(authority.trust()).token(token);
   }
 
@@ -101,6 +109,9 @@ public final class Credentials {
   }
 
   public HttpRequest.Builder authorize(HttpRequest.Builder request) {
+    if (!clusterId.isEmpty()) {
+      request.header("Viewq-Cluster", clusterId);
+    }
     return authority == null ? request : request.header("Authorization", authorization());
   }
 
@@ -114,7 +125,10 @@ public final class Credentials {
         : CompletableFuture.supplyAsync(
             () ->
                 new Credentials(
-                    authority, issuer.tokens().issue(Grant.of(Role.SUPERVISOR, worker)), null));
+                    authority,
+                    issuer.tokens().issue(Grant.of(Role.SUPERVISOR, worker)),
+                    null,
+                    clusterId));
   }
 
   /** Returns the value of the Authorization header, or "" if there is to be none. */

@@ -67,6 +67,14 @@ public record ClusterConfig(
     }
   }
 
+  /** Reads an id as {@link #name} writes it. */
+  public static long parseId(String text) {
+    if (!text.matches("[0-9a-f]{16}")) {
+      throw new ConfigException("cluster_id must be 16 hexadecimal digits");
+    }
+    return HexFormat.fromHexDigitsToLong(text);
+  }
+
   /** Returns the most replicas that so many nodes can hold. */
   public static int defaultReplicas(int nodes) {
     return nodes >= 5 ? 5 : nodes >= 3 ? 3 : 1;

@@ -45,7 +45,9 @@ public final class ClusterDirectory {
     }
     Files.writeString(
         directory.resolve(CLIENT_FILE),
-        "# The nodes' HTTP addresses.\n"
+        "# Any other cluster at these addresses refuses a client that names this id.\n"
+            + "cluster_id = \"%s\"\n".formatted(cluster.name())
+            + "# The nodes' HTTP addresses.\n"
             + NodeFile.nodesSetting(cluster.nodes())
             + (cluster.isSecure() ? SECURE_CLIENT_SETTINGS : ""));
     return homes;

@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.HexFormat;
 import java.util.List;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -145,13 +144,10 @@ public final class NodeFile {
     defaults.putArray("numbers");
     Fields fields =
         TOML.treeToValue(defaults.setAll(TOML.readValue(text, ObjectNode.class)), Fields.class);
-    if (!fields.clusterId().matches("[0-9a-f]{16}")) {
-      throw new ConfigException("cluster_id must be 16 hexadecimal digits");
-    }
     return new NodeConfig(
         new NodeId(fields.node()),
         new ClusterConfig(
-            HexFormat.fromHexDigitsToLong(fields.clusterId()),
+            ClusterConfig.parseId(fields.clusterId()),
             fields.nodes().stream().map(Address::parse).toList(),
             fields.groups(),
             fields.replicas(),

@@ -14,11 +14,13 @@ import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.protocol.Framing;
 import io.viewq.protocol.Limits;
 import io.viewq.protocol.Replies;
+import io.viewq.protocol.wire.Authenticate;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.server.api.Backend;
+import io.viewq.server.api.WrongCluster;
 import io.viewq.server.api.connection.Connection;
 import io.viewq.server.api.connection.Drop;
 import io.viewq.server.api.connection.Exchange;
@@ -173,9 +175,7 @@ public final class NativeConnection extends Connection {
     }
     try {
       Grant grant =
-          request.hasAuthenticate()
-              ? gate.present(request.getAuthenticate().getToken())
-              : gate.grant();
+          request.hasAuthenticate() ? authenticate(request.getAuthenticate()) : gate.grant();
       ValidRequest valid = ValidRequest.of(request);
       if (request.hasAuthenticate()) {
         write(request.getId(), 0, Reply.getDefaultInstance());
@@ -192,6 +192,15 @@ public final class NativeConnection extends Connection {
       report(exchange, e.reply());
       refuse(request.getId(), e.reply());
     }
+  }
+
+  private Grant authenticate(Authenticate request) throws InvalidRequestException {
+    String objection =
+        WrongCluster.objectionTo(request.getClusterId(), backend.clusterMap().getClusterId());
+    if (objection != null) {
+      throw new InvalidRequestException(ErrorCode.UNAUTHENTICATED, objection);
+    }
+    return gate.present(request.getToken());
   }
 
   private boolean isThrottled(Exchange exchange) {

@@ -38,6 +38,10 @@ final class Errors {
     return of(HttpResponseStatus.CONFLICT, "change_refused", reason);
   }
 
+  static Response wrongCluster(String message) {
+    return of(HttpResponseStatus.MISDIRECTED_REQUEST, "wrong_cluster", message);
+  }
+
   static Response notReady(String message) {
     return of(HttpResponseStatus.SERVICE_UNAVAILABLE, "not_ready", message)
         .with("Retry-After", "1");

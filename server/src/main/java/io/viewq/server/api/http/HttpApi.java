@@ -2,10 +2,12 @@ package io.viewq.server.api.http;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.util.AsciiString;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.server.api.Backend;
+import io.viewq.server.api.WrongCluster;
 import io.viewq.server.api.survey.Surveyor;
 import io.viewq.server.security.Gate;
 import io.viewq.server.security.Grant;
@@ -25,7 +27,9 @@ public final class HttpApi {
   private static final List<String> CHUNKS = List.of("v1", "node", "chunks");
 
   private static final String BEARER = "Bearer ";
+  private static final AsciiString CLUSTER_HEADER = AsciiString.cached("viewq-cluster");
 
+  private final String clusterId;
   private final BrowserGuard guard;
   private final NodePages pages;
   private final BackupPages backups;
@@ -33,6 +37,7 @@ public final class HttpApi {
 
   public HttpApi(
       InetSocketAddress address, Backend backend, PrometheusRegistry registry, Surveyor surveyor) {
+    this.clusterId = backend.clusterMap().getClusterId();
     this.guard = new BrowserGuard(address);
     this.backups = new BackupPages(backend);
     this.pages = new NodePages(backend, registry, surveyor);
@@ -43,6 +48,11 @@ public final class HttpApi {
     String objection = guard.objectionTo(received.head().headers());
     if (objection != null) {
       return new Route.Done(Errors.of(ErrorCode.FORBIDDEN, objection));
+    }
+    objection =
+        WrongCluster.objectionTo(received.head().headers().get(CLUSTER_HEADER, ""), clusterId);
+    if (objection != null) {
+      return new Route.Done(Errors.wrongCluster(objection));
     }
     Target target = Target.parse(received.head().uri());
     Endpoint endpoint = findPublic(target.path());
