@@ -13,10 +13,10 @@ import io.viewq.server.api.connection.PortLimits;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 
 /** Real client ports on loopback, in front of a {@link FakeBackend}. */
@@ -42,7 +42,7 @@ final class TestPorts implements AutoCloseable {
   TestPorts(PortLimits limits, ClientPorts.Secured secured) {
     for (int attempt = 1; ports == null; attempt++) {
       try {
-        port = freePort();
+        port = belowEphemeralPorts();
         registry = new PrometheusRegistry();
         ports = ClientPorts.open("127.0.0.1", port, backend, registry, loops, secured, limits);
       } catch (IOException e) {
@@ -110,9 +110,8 @@ final class TestPorts implements AutoCloseable {
     return socket;
   }
 
-  private static int freePort() throws IOException {
-    try (ServerSocket probe = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
-      return probe.getLocalPort();
-    }
+  /** Next to a port that the system chooses is one that it gives to outgoing connections. */
+  private static int belowEphemeralPorts() {
+    return ThreadLocalRandom.current().nextInt(10_000, 32_000);
   }
 }
