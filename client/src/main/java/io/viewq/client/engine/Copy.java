@@ -2,6 +2,7 @@ package io.viewq.client.engine;
 
 import io.viewq.client.io.Connection;
 import io.viewq.client.io.EventLoop;
+import io.viewq.client.io.Frame;
 import io.viewq.protocol.wire.Abandon;
 import io.viewq.protocol.wire.Request;
 
@@ -11,6 +12,7 @@ final class Copy {
   // one's.
   private static final long ABANDON_ID = 2;
 
+  final long id;
   final Request request;
   final Route route;
   final Link link;
@@ -19,16 +21,17 @@ final class Copy {
   private final long number;
   private boolean abandoned;
 
-  private Copy(Request request, Route route, Link link, Connection connection) {
-    this.request = request;
+  private Copy(Frame frame, Route route, Link link, Connection connection) {
+    this.id = frame.id();
+    this.request = frame.request();
     this.route = route;
     this.link = link;
     this.connection = connection;
     this.number = connection.lastSent();
   }
 
-  static Copy send(Request request, Route route, Link link) {
-    return new Copy(request, route, link, link.send(request));
+  static Copy send(Frame frame, Route route, Link link) {
+    return new Copy(frame, route, link, link.send(frame));
   }
 
   long waitMillis() {
@@ -54,11 +57,8 @@ final class Copy {
   void abandon() {
     if (waitMillis() > 0 && !abandoned && !isLost()) {
       abandoned = true;
-      connection.send(
-          Request.newBuilder()
-              .setId(ABANDON_ID)
-              .setAbandon(Abandon.newBuilder().setId(request.getId()))
-              .build());
+      Request abandon = Request.newBuilder().setAbandon(Abandon.newBuilder().setId(id)).build();
+      connection.send(new Frame(abandon).withId(ABANDON_ID));
     }
   }
 }

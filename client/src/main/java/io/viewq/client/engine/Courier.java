@@ -112,7 +112,7 @@ final class Courier implements Link.Listener {
     if (router.onSequencerHint(latest.route, reply.getSequencer())) {
       from.ping();
     }
-    boolean ofLatest = latest.request.getId() == reply.getId();
+    boolean ofLatest = latest.id == reply.getId();
     if (!Replies.asksForRetry(reply.getFailure().getCode())) {
       latest.route.onServedBy(from);
       if (!ofLatest) {
@@ -128,7 +128,7 @@ final class Courier implements Link.Listener {
   public void onUnauthenticated(Reply refusal) {
     Exchange exchange = pending.get(Exchange.numberOf(refusal));
     Copy latest = exchange == null ? null : exchange.copy;
-    if (latest != null && latest.request.getId() == refusal.getId()) {
+    if (latest != null && latest.id == refusal.getId()) {
       latest.markUnauthenticated();
     }
   }

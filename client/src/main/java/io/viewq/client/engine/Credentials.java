@@ -1,6 +1,7 @@
 package io.viewq.client.engine;
 
 import io.viewq.client.io.Connection;
+import io.viewq.client.io.Frame;
 import io.viewq.protocol.wire.Authenticate;
 import io.viewq.protocol.wire.Request;
 import java.util.function.Supplier;
@@ -32,14 +33,14 @@ public final class Credentials {
   /** Sends the token and the cluster's id, if any, as a new connection's first request. */
   void presentOn(Connection connection) {
     if (token != null || !clusterId.isEmpty()) {
-      connection.send(
+      Request credentials =
           Request.newBuilder()
-              .setId(REQUEST_ID)
               .setAuthenticate(
                   Authenticate.newBuilder()
                       .setToken(token == null ? "" : token.get().trim())
                       .setClusterId(clusterId))
-              .build());
+              .build();
+      connection.send(new Frame(credentials).withId(REQUEST_ID));
     }
   }
 }

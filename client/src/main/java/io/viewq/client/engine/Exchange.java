@@ -1,6 +1,7 @@
 package io.viewq.client.engine;
 
 import io.viewq.client.io.EventLoop;
+import io.viewq.client.io.Frame;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Resolve;
@@ -34,6 +35,8 @@ public final class Exchange {
   private static final int COPY_BITS = 12;
 
   private Request request;
+  // For the first copy. Later ones are rare, and not worth keeping the bytes for.
+  private @Nullable Frame encoded;
   private @Nullable Listener listener;
   private long number;
   private long startedAt;
@@ -56,6 +59,7 @@ public final class Exchange {
 
   public Exchange(Request request, Listener listener) {
     this.request = request;
+    this.encoded = new Frame(request);
     this.listener = listener;
   }
 
@@ -93,20 +97,30 @@ public final class Exchange {
     return request.hasWrite() && !isWaitingClaim();
   }
 
-  /** Returns the next copy's request, with what is left of the wait and the present predecessor. */
-  Request nextCopy() {
+  Frame nextCopy() {
     long copyNumber = copies++ & ((1 << COPY_BITS) - 1);
-    Request.Builder next = request.toBuilder().setId(number << COPY_BITS | copyNumber);
+    Request next = updatedRequest();
+    Frame frame = encoded != null && encoded.request().equals(next) ? encoded : new Frame(next);
+    encoded = null;
+    return frame.withId(number << COPY_BITS | copyNumber);
+  }
+
+  /** Returns the request with what is left of the wait, and the present predecessor. */
+  private Request updatedRequest() {
     Write write = request.getWrite();
     long after = predecessor == null ? 0 : predecessor.seq();
     // The first copy keeps the caller's wait, even an invalid one, for the node to judge.
     if (copies > 1 && isWaitingClaim()) {
       long leftMillis = write.getWaitMs() - (EventLoop.now() - startedAt);
-      next.setWrite(write.toBuilder().setWaitMs((int) Math.max(0, leftMillis)).setAfter(after));
-    } else if (request.hasWrite() && after != write.getAfter()) {
-      next.setWrite(write.toBuilder().setAfter(after));
+      return with(write.toBuilder().setWaitMs((int) Math.max(0, leftMillis)).setAfter(after));
     }
-    return next.build();
+    return request.hasWrite() && after != write.getAfter()
+        ? with(write.toBuilder().setAfter(after))
+        : request;
+  }
+
+  private Request with(Write.Builder write) {
+    return request.toBuilder().setWrite(write).build();
   }
 
   void setCopy(Copy latest) {

@@ -2,6 +2,7 @@ package io.viewq.client.engine;
 
 import io.viewq.client.io.Connection;
 import io.viewq.client.io.EventLoop;
+import io.viewq.client.io.Frame;
 import io.viewq.protocol.wire.DescribeCluster;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
@@ -140,10 +141,10 @@ final class Link implements Connection.Listener {
   }
 
   /** Sends a request, and returns the connection that carries it. */
-  Connection send(Request request) {
+  Connection send(Frame frame) {
     Connection open = want();
-    open.send(request);
-    if (request.getWrite().getWaitMs() == 0) {
+    open.send(frame);
+    if (frame.request().getWrite().getWaitMs() == 0) {
       expectAnswer();
     }
     if (open.backlog() > MAX_BACKLOG) {
@@ -158,11 +159,12 @@ final class Link implements Connection.Listener {
       expectAnswer();
       if (!pinging) {
         pinging = true;
-        connection.send(
+        Request describe =
             Request.newBuilder()
                 .setDescribeCluster(
                     DescribeCluster.newBuilder().setKnownVersion(listener.mapVersion()))
-                .build());
+                .build();
+        connection.send(new Frame(describe).withId(PING_ID));
         pingNumber = connection.lastSent();
       }
     }

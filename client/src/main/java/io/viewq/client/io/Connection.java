@@ -1,6 +1,5 @@
 package io.viewq.client.io;
 
-import com.google.protobuf.MessageLite;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
@@ -82,8 +81,8 @@ public final class Connection {
   }
 
   /** Queues a message for the end of the loop's turn. Callers bound the {@link #backlog}. */
-  public void send(MessageLite message) {
-    writer.add(message);
+  public void send(Frame frame) {
+    writer.add(frame);
     sent++;
     if (!flushDue) {
       flushDue = true;

@@ -1,7 +1,6 @@
 package io.viewq.client.io;
 
 import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.MessageLite;
 import io.viewq.protocol.Framing;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -11,19 +10,19 @@ import java.util.Arrays;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
-/** Writes the preamble and then messages as frames, as many to a write as fit. */
+/** Writes the preamble and then frames, as many to a write as fit. */
 final class FrameWriter {
-  private final Queue<MessageLite> messages = new ArrayDeque<>();
+  private final Queue<Frame> frames = new ArrayDeque<>();
   // What has been encoded but not yet taken by the socket.
   private @Nullable ByteBuffer unwritten =
       ByteBuffer.allocate(Integer.BYTES).putInt(0, Framing.PREAMBLE);
 
-  void add(MessageLite message) {
-    messages.add(message);
+  void add(Frame frame) {
+    frames.add(frame);
   }
 
   int backlog() {
-    return messages.size();
+    return frames.size();
   }
 
   /** Returns whether everything was written. Keeps no reference to {@code scratch}. */
@@ -35,8 +34,8 @@ final class FrameWriter {
       }
       unwritten = null;
     }
-    while (!messages.isEmpty()) {
-      int firstBytes = frameBytes(messages.element());
+    while (!frames.isEmpty()) {
+      int firstBytes = frames.element().size();
       byte[] bytes = firstBytes <= scratch.length ? scratch : new byte[firstBytes];
       ByteBuffer batch = ByteBuffer.wrap(bytes, 0, encodeInto(bytes));
       channel.write(batch);
@@ -50,16 +49,9 @@ final class FrameWriter {
 
   private int encodeInto(byte[] bytes) throws IOException {
     CodedOutputStream out = CodedOutputStream.newInstance(bytes);
-    while (!messages.isEmpty() && frameBytes(messages.element()) <= out.spaceLeft()) {
-      MessageLite message = messages.remove();
-      // Lengths are big-endian, unlike protobuf's own integers.
-      out.writeFixed32NoTag(Integer.reverseBytes(message.getSerializedSize()));
-      message.writeTo(out);
+    while (!frames.isEmpty() && frames.element().size() <= out.spaceLeft()) {
+      frames.remove().writeTo(out);
     }
     return out.getTotalBytesWritten();
-  }
-
-  private static int frameBytes(MessageLite message) {
-    return Integer.BYTES + message.getSerializedSize();
   }
 }

@@ -59,9 +59,10 @@ class FramesTest {
     FrameWriter writer = new FrameWriter();
     List<Request> sent = new ArrayList<>();
     for (int length = 0; length < 300; length++) {
-      sent.add(Request.newBuilder().setZone("z".repeat(length)).build());
+      Request request = Request.newBuilder().setZone("z".repeat(length)).build();
+      writer.add(new Frame(request).withId(length));
+      sent.add(request.toBuilder().setId(length).build());
     }
-    sent.forEach(writer::add);
     byte[] scratch = new byte[128];
     while (!writer.writeTo(socket, scratch)) {
       Arrays.fill(scratch, (byte) 0);
