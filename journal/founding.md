@@ -22,11 +22,32 @@ These were weighed by argument. The chosen ones were built.
 | A roll call of all nodes | One dead machine in a thousand would hold up every group. |
 | Mark drained nodes' `node.toml` in the site's directory | The copy that counts is on the host, which the command cannot reach. |
 
-Only the candidate of a flush checks, since its own record of the lineup already counts in the rules. A replica that is
+A replica that is
 rebuilt from others' logs never meets the check, so it needs no directory.
 
 The price is two foundings in a row at the first start. With five nodes and 64 groups, on 13 cores that other work kept
 oversubscribed, the time from all nodes listening to all ready was 2.0, 0.8 and 0.8 s before, and 3.5, 2.5 and 4.2 s after, run alternately.
+
+## When the roll call is not enough
+
+Two ways remained. Grow from five nodes, drain those five and wipe them, and the whole roll call is empty. And a wiped founder
+believed any published map, even one from before the move. Cut off, such nodes see exactly what they saw at their first start,
+so no protocol can help: something must outlive the data directory.
+
+| option | verdict |
+|---|---|
+| `init` formats the data directories, as TigerBeetle's `format` does | The data may be anywhere, and an empty directory must work. |
+| A permit in the node's directory, deleted at the first change | A group whose last node starts late could then never be founded. |
+| A permit that expires | It rests on wall clocks, and a cluster can grow within the hour. |
+| Ask the directory with a barrier | Cures only the stale map, and a group may have moved and not yet reported it. |
+| The map marks founded groups, moves wait for the mark, and founders keep such a map beside `node.toml` | Chosen. |
+
+The sequencer that orders a group's first step is one of its founders, and has saved the mark outside its data by then.
+It may be the only one, so every replica now has a veto, where before only the candidate checked. The mark also mends
+a case that nobody had listed: a group that lost all its disks in a larger cluster used to start again, empty and silent.
+
+The file is written only for a move. Written always, it would also catch a forgotten `--data` on every node, but all that an
+unchanged cluster stores is meant to be in its data directories.
 
 ## The word that a cluster is restored
 

@@ -1177,10 +1177,11 @@ components:
               type: array
               items:
                 type: object
-                required: [assignment, target]
+                required: [assignment, target, founded]
                 properties:
                   assignment: { type: object, description: Its replicas and the move under way. }
                   target: { $ref: "#/components/schemas/Nodes" }
+                  founded: { type: boolean, description: Whether it has ever served. }
             revoked: { type: array, items: { type: string } }
     Overview:
       allOf: [$ref: "#/components/schemas/Speaker"]

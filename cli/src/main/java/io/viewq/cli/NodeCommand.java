@@ -7,6 +7,7 @@ import io.viewq.server.config.ConfigException;
 import io.viewq.server.config.NodeConfig;
 import io.viewq.server.config.NodeFile;
 import io.viewq.server.config.Sizing;
+import io.viewq.server.directory.MapSeed;
 import io.viewq.server.security.NodeSecurity;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
@@ -59,6 +60,7 @@ final class NodeCommand implements Callable<Integer> {
       return Node.start(
           config,
           NodeSecurity.read(directory, config),
+          new MapSeed(directory, config.cluster().name()),
           path,
           Sizing.ofThisMachine(),
           NodeCommand::crash);

@@ -20,6 +20,7 @@ import io.viewq.server.config.ClusterDirectory;
 import io.viewq.server.config.NodeConfig;
 import io.viewq.server.config.NodeFile;
 import io.viewq.server.config.Sizing;
+import io.viewq.server.directory.MapSeed;
 import io.viewq.server.security.NodeSecurity;
 import io.viewq.server.topology.Change;
 import io.viewq.server.topology.Proposal;
@@ -214,7 +215,12 @@ class ChangingClusterTest {
       nodes.put(
           number,
           Node.start(
-              config, NodeSecurity.read(home, config), home.resolve("data"), small, failures::add));
+              config,
+              NodeSecurity.read(home, config),
+              new MapSeed(home, config.cluster().name()),
+              home.resolve("data"),
+              small,
+              failures::add));
     }
   }
 

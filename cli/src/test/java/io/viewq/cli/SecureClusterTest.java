@@ -29,6 +29,7 @@ import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.NodeConfig;
 import io.viewq.server.config.NodeFile;
 import io.viewq.server.config.Sizing;
+import io.viewq.server.directory.MapSeed;
 import io.viewq.server.security.Grant;
 import io.viewq.server.security.NodeSecurity;
 import io.viewq.server.security.Role;
@@ -373,6 +374,7 @@ class SecureClusterTest {
         Node.start(
             config,
             NodeSecurity.read(home, config),
+            new MapSeed(home, config.cluster().name()),
             home.resolve("data"),
             new Sizing(1, 1, 1, 4 << 20),
             FAILURES::add));

@@ -17,6 +17,7 @@ import io.viewq.server.config.NodeConfig;
 import io.viewq.server.config.Sizing;
 import io.viewq.server.directory.Directory;
 import io.viewq.server.directory.MapCache;
+import io.viewq.server.directory.MapSeed;
 import io.viewq.server.host.Host;
 import io.viewq.server.host.Surroundings;
 import io.viewq.server.loop.IoLoop;
@@ -68,6 +69,7 @@ public final class Node implements AutoCloseable {
   public static Node start(
       NodeConfig config,
       @Nullable NodeSecurity security,
+      MapSeed seed,
       Path data,
       Sizing sizing,
       Consumer<Throwable> failed)
@@ -79,7 +81,7 @@ public final class Node implements AutoCloseable {
       closers.push(security.tls()::close);
     }
     try {
-      return new Node(config, security, data, sizing, failed, closers);
+      return new Node(config, security, seed, data, sizing, failed, closers);
     } catch (IOException | ConfigException e) {
       closers.forEach(Runnable::run);
       throw e;
@@ -89,6 +91,7 @@ public final class Node implements AutoCloseable {
   private Node(
       NodeConfig config,
       @Nullable NodeSecurity security,
+      MapSeed seed,
       Path data,
       Sizing sizing,
       Consumer<Throwable> failed,
@@ -113,7 +116,7 @@ public final class Node implements AutoCloseable {
         storage.directory().standing(),
         storage.directory().reason());
 
-    MapCache cache = new MapCache(config, storage.mapFile());
+    MapCache cache = new MapCache(config, seed, storage.mapFile());
     if (cache.get().find(config.self()).isEmpty()) {
       throw new ConfigException(
           config.self() + " has been removed from the cluster; delete its directory");

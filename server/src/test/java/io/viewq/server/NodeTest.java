@@ -18,11 +18,15 @@ import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
 import io.viewq.server.api.Administration;
+import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.NodeConfig;
 import io.viewq.server.config.Sizing;
+import io.viewq.server.directory.MapSeed;
 import io.viewq.server.topology.Change;
+import io.viewq.server.topology.Placement;
 import io.viewq.server.topology.Proposal;
+import io.viewq.server.topology.Topology;
 import io.viewq.server.topology.Verdict;
 import io.viewq.storage.identity.MappedWitness;
 import io.viewq.storage.identity.Owner;
@@ -30,7 +34,7 @@ import java.io.IOException;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
@@ -44,7 +48,7 @@ class NodeTest {
   private static final String ZONE = "bay";
 
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
-  private final Map<Integer, Node> nodes = new TreeMap<>();
+  private final NavigableMap<Integer, Node> nodes = new TreeMap<>();
   private ClusterConfig cluster = TestClusters.cluster(4, 2, 3);
 
   @TempDir Path disks;
@@ -52,7 +56,7 @@ class NodeTest {
   @AfterEach
   void noNodeFailed() throws IOException {
     nodes.values().forEach(Node::close);
-    for (int number = 1; number <= cluster.nodes().size(); number++) {
+    for (int number = 1; number <= cluster.nodes().size() + 1; number++) {
       MappedWitness.delete(new Owner(cluster.name(), new NodeId(number)));
     }
     assertThat(failures).isEmpty();
@@ -149,7 +153,7 @@ class NodeTest {
     awaitReady();
     decide(1, enqueue(openSession(1), 1));
     change(new Change.Drain(List.of(new NodeId(1), new NodeId(2), new NodeId(3))));
-    await("the moves", () -> nodes.get(4).backend().administration().map().map().isSettled());
+    await("the moves", () -> map(4).isSettled());
     // With the others down, nobody brings the founders the map.
     for (int number = 1; number <= 6; number++) {
       nodes.remove(number).close();
@@ -158,7 +162,7 @@ class NodeTest {
       start(number, "second");
     }
 
-    await("n1 to decide", () -> nodes.get(1).backend().isReady() || waitsForTheDirectory(1));
+    await("n1 to decide", () -> nodes.get(1).backend().isReady() || waitsFor(1, "the directory"));
     assertThat(send(1, countTasks()).getFailure().getCode()).isEqualTo(ErrorCode.NO_QUORUM);
     assertThat(nodes.get(1).backend().isReady()).isFalse();
 
@@ -166,6 +170,45 @@ class NodeTest {
       start(number, "first");
     }
     assertThat(decide(1, countTasks()).getQueue().getReady()).isOne();
+  }
+
+  /** Its configuration names nobody else, so no roll call can help it. */
+  @Test
+  void theOnlyFounderDoesNotFoundTheGroupAgainOnceThatHasMovedAway() throws Exception {
+    cluster = TestClusters.cluster(1, 1, 1);
+    start(1, "first");
+    awaitReady();
+    decide(1, enqueue(openSession(1), 1));
+    Address address = new Address("127.0.0.9", cluster.nodes().getFirst().port());
+    change(new Change.Add(List.of(new Change.Newcomer(address, ""))));
+    NodeConfig added = nodes.get(1).backend().administration().map().configAt(address);
+    start(added, "first", "first");
+    change(new Change.Drain(List.of(new NodeId(1))));
+    await("the moves", () -> map(1).groupsOf(new NodeId(1)).isEmpty());
+    nodes.remove(1).close();
+    nodes.remove(2).close();
+
+    start(new NodeConfig(new NodeId(1), cluster), "first", "second");
+
+    assertThat(send(1, countTasks()).getFailure().getCode()).isEqualTo(ErrorCode.NO_QUORUM);
+    start(added, "first", "first");
+    assertThat(decide(1, countTasks()).getQueue().getReady()).isOne();
+  }
+
+  @Test
+  void aGroupThatLostAllItsDisksWaitsRatherThanStartEmpty() throws Exception {
+    cluster = TestClusters.cluster(3, 3, 1);
+    for (int number = 1; number <= 3; number++) {
+      start(number, "first");
+    }
+    await("all to be founded", () -> map(1).groups().stream().allMatch(Placement::founded));
+    int lost = map(1).directoryReplicas().getFirst().number() % 3 + 1;
+    nodes.remove(lost).close();
+
+    start(lost, "second");
+
+    await("it to decide", () -> nodes.get(lost).backend().isReady() || waitsFor(lost, "not new"));
+    assertThat(nodes.get(lost).backend().isReady()).isFalse();
   }
 
   @Test
@@ -180,22 +223,33 @@ class NodeTest {
     start(1, "first");
   }
 
+  /** Another disk is a host that is installed afresh: nothing is left of its directory either. */
   private void start(int number, String disk) throws IOException {
-    NodeConfig config = new NodeConfig(new NodeId(number), cluster);
+    start(new NodeConfig(new NodeId(number), cluster), disk, disk);
+  }
+
+  private void start(NodeConfig config, String home, String disk) throws IOException {
+    int number = config.self().number();
+    MapSeed seed = new MapSeed(disks.resolve(home + "-home" + number), cluster.name());
     Path data = disks.resolve(disk + number);
-    nodes.put(number, Node.start(config, null, data, new Sizing(2, 1, 1, 4 << 20), failures::add));
+    nodes.put(
+        number, Node.start(config, null, seed, data, new Sizing(2, 1, 1, 4 << 20), failures::add));
+  }
+
+  private Topology map(int node) {
+    return nodes.get(node).backend().administration().map().map();
   }
 
   private void change(Change change) throws InterruptedException {
-    Administration administration = nodes.get(4).backend().administration();
+    Administration administration = nodes.lastEntry().getValue().backend().administration();
     await(
         "the change",
         () -> administration.propose(Proposal.of(change)).join() instanceof Verdict.Accepted);
   }
 
-  private boolean waitsForTheDirectory(int node) {
+  private boolean waitsFor(int node, String what) {
     return nodes.get(node).backend().replicas().join().stream()
-        .anyMatch(replica -> replica.status().waitingFor().contains("the directory"));
+        .anyMatch(replica -> replica.status().waitingFor().contains(what));
   }
 
   private void awaitReady() throws InterruptedException {

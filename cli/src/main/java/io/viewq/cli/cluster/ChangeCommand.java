@@ -1,7 +1,9 @@
 package io.viewq.cli.cluster;
 
 import io.viewq.fleet.cluster.DirectoryClient;
+import io.viewq.group.NodeId;
 import io.viewq.server.config.ClusterDirectory;
+import io.viewq.server.directory.MapSeed;
 import io.viewq.server.topology.Change;
 import io.viewq.server.topology.MapPage;
 import io.viewq.server.topology.Member;
@@ -44,7 +46,15 @@ abstract class ChangeCommand extends DirectoryCommand {
     if (files.isPresent()) {
       ClusterDirectory.listNodes(
           files.get(), made.staying().stream().map(Member::address).toList());
+      seed(files.get(), made);
     }
     follow(directory, made);
+  }
+
+  /** A host that is installed afresh from these files must not take the cluster for a new one. */
+  private static void seed(Path files, MapPage made) throws IOException {
+    for (NodeId node : ClusterDirectory.nodesIn(files)) {
+      new MapSeed(files.resolve(node.toString()), made.settings().clusterId()).write(made.map());
+    }
   }
 }

@@ -61,7 +61,7 @@ public final class FlushRules {
   private FlushRules(Local local, NavigableMap<NodeId, Report> answers) {
     this.self = local.self();
     this.answers = answers;
-    this.foundingAwaits = local.whereabouts().foundingAwaits();
+    foundingAwaits = local.whereabouts().foundingAwaits().or(this::doubtOfAnother);
     recorded =
         answers.values().stream()
             .map(Report::recorded)
@@ -140,6 +140,14 @@ public final class FlushRules {
     return vouched && present.size() >= lineup.majority()
         ? Optional.of(new Cut(Cause.RECOVERED, holder, log, lineup, present))
         : Optional.empty();
+  }
+
+  /** One host is enough: it may be the only one that saw the group begin to move away. */
+  private Optional<String> doubtOfAnother() {
+    return answers.keySet().stream()
+        .filter(node -> !reportOf(node).mayBeNew())
+        .findFirst()
+        .map("%s to agree that the group is new; its status says why it does not"::formatted);
   }
 
   /** Among equal logs the candidate's own wins, which saves fetching it. */

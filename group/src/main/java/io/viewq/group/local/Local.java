@@ -65,6 +65,7 @@ public record Local(
         willing,
         log.summary(),
         whereabouts.assignment().lineup(),
+        whereabouts.foundingAwaits().isEmpty(),
         groupClock.timeReading(),
         groupClock.elapsedReading(),
         groupClock.servedAtMillis());

@@ -216,7 +216,7 @@ final class MessageCodec {
   private static Encoder write(Encoder out, Report report) {
     out.incarnation(report.incarnation()).choice(report.standing()).epoch(report.promised());
     write(out.flag(report.willing()), report.log()).lineup(report.recorded());
-    out.epoch(report.time().epoch()).number(report.time().timeMillis());
+    out.flag(report.mayBeNew()).epoch(report.time().epoch()).number(report.time().timeMillis());
     out.epoch(report.elapsed().epoch()).number(report.elapsed().timeMillis());
     return out.number(report.servedAtMillis());
   }
@@ -229,6 +229,7 @@ final class MessageCodec {
         in.flag(),
         outline(in),
         in.lineup(),
+        in.flag(),
         new Reading(in.epoch(), in.number()),
         new Reading(in.epoch(), in.number()),
         in.number());

@@ -10,6 +10,7 @@ import io.viewq.group.log.LogOutline;
  *
  * @param willing whether it would be the candidate
  * @param recorded the lineup that its host has on record
+ * @param mayBeNew whether its host would take empty logs for those of a new group
  * @param time group time, which a restart forgets
  * @param elapsed group time plus downtime, which the wall clock carries through a restart
  */
@@ -20,6 +21,7 @@ public record Report(
     boolean willing,
     LogOutline log,
     Lineup recorded,
+    boolean mayBeNew,
     Reading time,
     Reading elapsed,
     long servedAtMillis) {

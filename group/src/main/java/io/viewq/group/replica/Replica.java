@@ -276,7 +276,7 @@ public final class Replica implements Group {
   }
 
   /**
-   * Keeps this replica from founding the group on empty logs, and says what it waits for; an empty
+   * Keeps any replica from founding the group with this one, and says what it waits for; an empty
    * value allows that again. Empty logs look the same whether the group is new or lives elsewhere,
    * so a host that is unsure calls this before the first {@link #drain}. {@link #recover} overrides
    * it.

@@ -52,6 +52,7 @@ final class MessageCodecTest {
           true,
           LOG,
           Lineup.founding(List.of(NODE)).enlisting(new NodeId(4_000)),
+          false,
           new Reading(EPOCH, 5),
           Reading.NONE,
           -1);

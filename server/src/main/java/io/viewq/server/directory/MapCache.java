@@ -9,6 +9,7 @@ import io.viewq.storage.disk.DiskFullException;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,19 +21,24 @@ public final class MapCache implements Supplier<Topology> {
   private static final Logger LOG = LoggerFactory.getLogger(MapCache.class);
 
   private final NodeId self;
+  private final MapSeed seed;
   private final MapFile file;
+  private Topology seeded;
   private volatile Topology map;
   private Register.Content packed;
   private long savedVersion;
   private boolean hasComplained;
 
-  /** Reads the copy. Without one, the node begins with what its configuration says. */
-  public MapCache(NodeConfig node, MapFile file) throws IOException {
+  /** Begins with the newest of the copy, the seed, and what the configuration implies. */
+  public MapCache(NodeConfig node, MapSeed seed, MapFile file) throws IOException {
     this.self = node.self();
+    this.seed = seed;
     this.file = file;
-    this.map = read(file).orElseGet(() -> Topology.of(node.cluster()));
+    Topology implied = Topology.of(node.cluster());
+    this.seeded = implied.groups().isEmpty() ? implied : seed.read().orElse(implied);
+    this.map = read(file).filter(copy -> copy.version() > seeded.version()).orElse(seeded);
     this.packed = new Register.Content(map.version(), TopologyJson.pack(map));
-    this.savedVersion = map.version();
+    this.savedVersion = isSeedBehind() ? 0 : map.version();
   }
 
   @Override
@@ -62,10 +68,14 @@ public final class MapCache implements Supplier<Topology> {
   }
 
   /**
-   * Makes the map durable, blocking, and returns whether that is news. A full disk only delays it.
+   * Makes the map durable, blocking, and returns whether that is news. A full disk only delays it,
+   * and so does a seed that cannot be written.
    */
   boolean save() throws IOException {
     if (savedVersion == map.version()) {
+      return false;
+    }
+    if (isSeedBehind() && !renewSeed()) {
       return false;
     }
     try {
@@ -74,12 +84,35 @@ public final class MapCache implements Supplier<Topology> {
       hasComplained = false;
       return true;
     } catch (DiskFullException _) {
-      if (!hasComplained) {
-        LOG.warn("no replica can move here or away: the disk has no room for the cluster's map");
-      }
-      hasComplained = true;
+      complain("the disk has no room for the cluster's map");
       return false;
     }
+  }
+
+  /** Whether the node, if it lost its data, could take a group that has moved for a new one. */
+  private boolean isSeedBehind() {
+    return IntStream.range(0, seeded.groups().size())
+        .anyMatch(group -> map.group(group).hasSetOut() && !seeded.group(group).founded());
+  }
+
+  private boolean renewSeed() {
+    try {
+      seed.write(map);
+      seeded = map;
+      return true;
+    } catch (IOException e) {
+      complain(
+          "cannot write %s (%s); allow that, or copy it from another node and restart"
+              .formatted(seed, e));
+      return false;
+    }
+  }
+
+  private void complain(String obstacle) {
+    if (!hasComplained) {
+      LOG.warn("no replica can move here or away: {}", obstacle);
+    }
+    hasComplained = true;
   }
 
   private static Optional<Topology> read(MapFile file) throws IOException {

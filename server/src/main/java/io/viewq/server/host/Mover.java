@@ -5,6 +5,7 @@ import io.viewq.group.NodeId;
 import io.viewq.group.RosterStatus;
 import io.viewq.group.Status;
 import io.viewq.server.topology.Change;
+import io.viewq.server.topology.Placement;
 import io.viewq.server.topology.Topology;
 import java.util.List;
 import java.util.Map;
@@ -94,9 +95,12 @@ final class Mover {
 
   /** The sequencer speaks for its group, again and again until the map shows that it was heard. */
   private void report(ReplicaHost host, Lineup lineup) {
-    Lineup recorded = node.directory().map().group(host.group()).assignment().lineup();
-    if (lineup.generation() > recorded.generation()
-        && host.peek().status().role() == Status.Role.SEQUENCER) {
+    Placement recorded = node.directory().map().group(host.group());
+    Status status = host.peek().status();
+    boolean isNews =
+        lineup.generation() > recorded.assignment().lineup().generation()
+            || (status.ready() && !recorded.founded());
+    if (isNews && status.role() == Status.Role.SEQUENCER) {
       node.directory().report(new Change.Moved(host.group(), lineup));
     }
   }

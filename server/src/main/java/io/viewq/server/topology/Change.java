@@ -50,7 +50,7 @@ public sealed interface Change {
   @JsonTypeName("started")
   record Started(NodeId node) implements Report {}
 
-  /** A group's roster has changed. */
+  /** A group has been founded, or its roster has changed. */
   @JsonTypeName("moved")
   record Moved(int group, Lineup lineup) implements Report {}
 }

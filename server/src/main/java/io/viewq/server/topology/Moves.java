@@ -66,6 +66,7 @@ final class Moves {
     groups.forEach(this::count);
     List<Integer> idle =
         IntStream.range(0, groups.size())
+            .filter(number -> groups.get(number).founded())
             .filter(number -> groups.get(number).assignment().isSettled())
             .boxed()
             .sorted(

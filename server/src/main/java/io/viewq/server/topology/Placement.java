@@ -11,14 +11,16 @@ import java.util.List;
  * @param assignment its roster as last reported, and the one step that it has been asked to take
  * @param target its replicas once all steps are taken, in the order in which they prefer to be the
  *     sequencer
+ * @param founded whether it has reported that it exists. Until then it takes no step, so a map that
+ *     moves a group always forbids founding it again
  */
-public record Placement(Assignment assignment, List<NodeId> target) {
+public record Placement(Assignment assignment, List<NodeId> target, boolean founded) {
   public Placement {
     target = List.copyOf(target);
   }
 
   static Placement at(List<NodeId> replicas) {
-    return new Placement(Assignment.founding(replicas), replicas);
+    return new Placement(Assignment.founding(replicas), replicas, /* founded= */ false);
   }
 
   /** Returns the nodes that have a seat, in the order in which they prefer to be the sequencer. */
@@ -50,16 +52,22 @@ public record Placement(Assignment assignment, List<NodeId> target) {
     return assignment.isSettled() && wish().equals(target);
   }
 
+  /** Whether it has ever been asked to take a step. */
+  public boolean hasSetOut() {
+    return !assignment.equals(Assignment.founding(replicas()));
+  }
+
   Placement towards(List<NodeId> newTarget) {
-    return new Placement(assignment, newTarget);
+    return new Placement(assignment, newTarget, founded);
   }
 
   Placement wishing(List<NodeId> replicas) {
-    return new Placement(assignment.wishing(replicas), target);
+    return new Placement(assignment.wishing(replicas), target, founded);
   }
 
   Placement recording(Lineup lineup) {
-    return new Placement(assignment.merge(new Assignment(lineup.wish(), lineup)), target);
+    return new Placement(
+        assignment.merge(new Assignment(lineup.wish(), lineup)), target, /* founded= */ true);
   }
 
   static List<NodeId> without(List<NodeId> nodes, List<NodeId> others) {

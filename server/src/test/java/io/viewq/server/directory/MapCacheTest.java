@@ -40,7 +40,7 @@ class MapCacheTest {
 
     try (NodeStorage storage =
         NodeStorage.open(new StorageConfig(disk, owner), new SystemClock(), _ -> {}, _ -> {})) {
-      MapCache cache = new MapCache(node, storage.mapFile());
+      MapCache cache = new MapCache(node, new MapSeed(disk, cluster.name()), storage.mapFile());
 
       assertThat(cache.offer(packed(before))).isFalse();
       assertThat(cache.offer(packed(added))).isTrue();

@@ -35,6 +35,7 @@ import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.NodeConfig;
 import io.viewq.server.config.Sizing;
+import io.viewq.server.directory.MapSeed;
 import io.viewq.storage.identity.MappedWitness;
 import io.viewq.storage.identity.Owner;
 import java.io.DataInputStream;
@@ -81,7 +82,12 @@ class BadPeerTest {
       NodeConfig config = TestClusters.identity(cluster, n).config();
       nodes.add(
           Node.start(
-              config, null, disks.resolve("n" + n), new Sizing(1, 1, 1, 4 << 20), failures::add));
+              config,
+              null,
+              new MapSeed(disks, cluster.name()),
+              disks.resolve("n" + n),
+              new Sizing(1, 1, 1, 4 << 20),
+              failures::add));
     }
     await("ready", () -> nodes.stream().allMatch(node -> node.backend().isReady()));
     nodes.removeFirst().stop();
@@ -224,6 +230,7 @@ class BadPeerTest {
             true,
             log,
             Lineup.founding(List.of(new NodeId(99))),
+            true,
             reading,
             reading,
             edge());

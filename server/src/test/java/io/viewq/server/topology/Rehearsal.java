@@ -48,6 +48,10 @@ final class Rehearsal {
                     .toList()));
     editor = new Editor(cluster);
     map = Topology.of(cluster);
+    for (int number = 0; number < map.groups().size(); number++) {
+      Lineup first = map.group(number).assignment().lineup();
+      map = editor.apply(map, Proposal.of(new Change.Moved(number, first)));
+    }
   }
 
   static List<NodeId> nodes(int... numbers) {

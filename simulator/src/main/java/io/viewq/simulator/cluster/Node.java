@@ -111,6 +111,11 @@ public final class Node {
     return host(group).map(host -> host.replica().recover()).orElse(false);
   }
 
+  /** Has the running process doubt that the group is new, or stop doubting. */
+  public void deferFounding(int group, Optional<String> forWhat) {
+    host(group).orElseThrow().replica().deferFounding(forWhat);
+  }
+
   /** Sets what happens whenever the process ends or fails to start. */
   public void onExit(Runnable listener) {
     onExit = listener;

@@ -18,6 +18,7 @@ import io.viewq.simulator.cluster.Setup;
 import io.viewq.simulator.observe.Observation.Multicast;
 import io.viewq.simulator.observe.Observation.ViewDelivered;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -92,6 +93,20 @@ final class FoundingScenariosTest {
 
     assertThat(story.views()).noneMatch(View::founded);
     story.node(B).setDiskStalled(false);
+    assertFoundedOnce();
+  }
+
+  /** E is the last to be a candidate, but may be the only one who knows that the group lives on. */
+  @Test
+  void oneHostThatDoubtsKeepsAllFromFoundingTheGroup() {
+    story.start(E);
+    story.node(E).deferFounding(0, Optional.of("news of the group"));
+    story.start(A, B, C, D);
+    story.runFor(ofSeconds(10));
+
+    assertThat(story.views()).isEmpty();
+    assertThat(story.node(A).status(0).waitingFor()).contains("n5 to agree");
+    story.node(E).deferFounding(0, Optional.empty());
     assertFoundedOnce();
   }
 

@@ -1,0 +1,69 @@
+package io.viewq.server.directory;
+
+import io.viewq.server.config.ConfigException;
+import io.viewq.server.topology.Topology;
+import io.viewq.server.topology.TopologyJson;
+import io.viewq.storage.disk.RealDisk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.UUID;
+
+/**
+ * A map that is kept beside {@code node.toml} once the cluster has been changed. That file alone
+ * describes a new cluster, so a node that lost its data would help to found groups that now live
+ * elsewhere. The seed need not be current: it only has to show that they were founded.
+ */
+public final class MapSeed {
+  public static final String NAME = "cluster.map";
+
+  private record Contents(String cluster, Topology map) {}
+
+  private final Path home;
+  private final String cluster;
+
+  /** {@code home} is a node's directory, and {@code cluster} the name of its cluster. */
+  public MapSeed(Path home, String cluster) {
+    this.home = home;
+    this.cluster = cluster;
+  }
+
+  /** Replaces the seed, atomically and durably. A node and an operator may do so at once. */
+  public void write(Topology map) throws IOException {
+    String draft = NAME + "." + UUID.randomUUID();
+    try (RealDisk disk = new RealDisk(home)) {
+      try {
+        disk.replace(NAME, draft, ByteBuffer.wrap(TopologyJson.pack(new Contents(cluster, map))));
+      } finally {
+        disk.delete(draft);
+      }
+    }
+  }
+
+  /**
+   * Passes over a seed that an earlier cluster left in the same directory.
+   *
+   * @throws ConfigException if it cannot be read, since to go on without it is not safe
+   */
+  Optional<Topology> read() {
+    try {
+      return Optional.of(
+              TopologyJson.unpack(Files.readAllBytes(home.resolve(NAME)), Contents.class))
+          .filter(contents -> contents.cluster().equals(cluster))
+          .map(Contents::map);
+    } catch (NoSuchFileException _) {
+      return Optional.empty();
+    } catch (IOException e) {
+      throw new ConfigException(
+          "cannot read %s (%s); copy it from another node's directory".formatted(this, e));
+    }
+  }
+
+  @Override
+  public String toString() {
+    return home.resolve(NAME).toString();
+  }
+}
