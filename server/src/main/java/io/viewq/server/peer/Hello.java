@@ -27,6 +27,9 @@ record Hello(
   /** "VWP", then the version. All versions begin like this. */
   static final int PREAMBLE = ('V' << 24) | ('W' << 16) | ('P' << 8) | VERSION;
 
+  /** An answer is addressed to this if its sender's map shows that the caller has been removed. */
+  static final NodeId OUTCAST = new NodeId(0);
+
   static final int BYTES = 3 * Integer.BYTES + 4 * Long.BYTES + 1;
 
   ByteBuf encode() {

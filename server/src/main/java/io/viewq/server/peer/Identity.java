@@ -32,6 +32,11 @@ public record Identity(NodeConfig config, long process, @Nullable Tls tls, Suppl
     return new Hello(config.cluster().id(), settings(), founders(), self(), to, process, purpose);
   }
 
+  /** A node that was dead when it was removed gets no map again, so only this can tell it. */
+  Hello answerTo(Hello hello) {
+    return hello(isRemoved(hello.from()) ? Hello.OUTCAST : hello.from(), hello.purpose());
+  }
+
   void secureDialled(Channel channel) {
     if (tls != null) {
       channel.pipeline().addFirst(tls.dialPeer(channel.alloc()));
@@ -74,6 +79,10 @@ public record Identity(NodeConfig config, long process, @Nullable Tls tls, Suppl
       throw new BadFrameException(
           "the nodes or racks that %s lists differ from this node's".formatted(hello.from()));
     }
+    if (hello.to().equals(Hello.OUTCAST)) {
+      throw new BadFrameException(
+          "it says that this node has been removed from the cluster; stop this node, and delete its directory");
+    }
     if (!hello.to().equals(self())) {
       throw new BadFrameException("it takes %s for %s".formatted(self(), hello.to()));
     }
@@ -84,13 +93,17 @@ public record Identity(NodeConfig config, long process, @Nullable Tls tls, Suppl
 
   /** A node that this map is too old to list may bring a newer one, and nothing else. */
   private void requireNewcomer(Hello hello) {
-    int number = hello.from().number();
-    if (number >= 1 && number <= map.get().lastNumber()) {
+    if (isRemoved(hello.from())) {
       throw new BadFrameException(hello.from() + " has been removed from the cluster");
     }
-    if (number < 1 || hello.purpose() != Purpose.DIRECTORY) {
+    if (hello.from().number() < 1 || hello.purpose() != Purpose.DIRECTORY) {
       throw new BadFrameException("it calls itself " + hello.from());
     }
+  }
+
+  private boolean isRemoved(NodeId node) {
+    Topology known = map.get();
+    return node.number() >= 1 && node.number() <= known.lastNumber() && known.find(node).isEmpty();
   }
 
   private long settings() {

@@ -121,6 +121,6 @@ public final class PeerPort implements AutoCloseable {
   }
 
   private void answer(Channel channel, Hello hello) {
-    var _ = channel.writeAndFlush(identity.hello(hello.from(), hello.purpose()).encode());
+    var _ = channel.writeAndFlush(identity.answerTo(hello).encode());
   }
 }

@@ -13,6 +13,7 @@ import io.viewq.server.TestClusters;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.loop.IoLoop;
+import io.viewq.server.topology.Topology;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.Socket;
@@ -173,6 +174,19 @@ class MeshTest {
         .hasMessage("it calls itself n2");
     assertThatThrownBy(() -> Hello.decode(Unpooled.copyInt(Hello.PREAMBLE + 1)))
         .hasMessageContaining("version 2");
+  }
+
+  @Test
+  void aRemovedNodeIsToldSo() {
+    Topology first = Topology.of(cluster);
+    Topology withoutOne =
+        new Topology(2, first.nodes().subList(1, 3), 3, List.of(), List.of(), List.of());
+    Identity one = identity(cluster, 1);
+    Identity two = new Identity(identity(cluster, 2).config(), 2, null, () -> withoutOne);
+
+    Hello answer = two.answerTo(one.hello(two.self(), Purpose.DATA));
+
+    assertThatThrownBy(() -> one.check(answer)).hasMessageContaining("this node has been removed");
   }
 
   @Test
