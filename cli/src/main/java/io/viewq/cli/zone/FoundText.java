@@ -11,11 +11,14 @@ import java.util.List;
 
 /** Prints what a search found, by zone. */
 final class FoundText {
+  private static final Comparator<QueueInfo> BY_NAME =
+      Comparator.comparing(QueueInfo::getZone).thenComparing(QueueInfo::getQueue);
+
   private FoundText() {}
 
   static void print(PrintWriter out, Found found) {
     if (found.getQueuesCount() > 0) {
-      queues(found.getQueuesList()).print(out);
+      QueueTable.ACROSS_ZONES.print(out, found.getQueuesList().stream().sorted(BY_NAME).toList());
     } else if (found.getTasksCount() > 0) {
       tasks(found.getTasksList()).print(out);
     } else {
@@ -24,25 +27,6 @@ final class FoundText {
     if (found.hasNext()) {
       out.println("For more, add --after=" + Terminal.escape(found.getNext()));
     }
-  }
-
-  private static Table queues(List<QueueInfo> queues) {
-    Table table =
-        new Table("ZONE", "QUEUE", "READY", "DELAYED", "CLAIMED", "OVERDUE", "DEAD", "PAUSED");
-    queues.stream()
-        .sorted(Comparator.comparing(QueueInfo::getZone).thenComparing(QueueInfo::getQueue))
-        .forEach(
-            queue ->
-                table.row(
-                    queue.getZone(),
-                    queue.getQueue(),
-                    queue.getReady(),
-                    queue.getDelayed(),
-                    queue.getClaimed(),
-                    queue.getOverdue(),
-                    queue.getDead(),
-                    queue.getSettings().getPaused()));
-    return table;
   }
 
   private static Table tasks(List<TaskInfo> tasks) {

@@ -11,7 +11,6 @@ import io.viewq.protocol.wire.EnqueuedTask;
 import io.viewq.protocol.wire.Failure;
 import io.viewq.protocol.wire.LockInfo;
 import io.viewq.protocol.wire.QueueInfo;
-import io.viewq.protocol.wire.QueueSettings;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Resolved;
 import io.viewq.protocol.wire.TaskInfo;
@@ -47,8 +46,8 @@ final class ReplyText {
       case RESOLVED -> resolved(reply.getResolved());
       case TASK -> task(reply.getTask());
       case TASKS -> tasks(reply.getTasks());
-      case QUEUE -> queues(List.of(reply.getQueue()));
-      case QUEUES -> queues(reply.getQueues().getQueuesList());
+      case QUEUE -> QueueTable.IN_A_ZONE.print(out, List.of(reply.getQueue()));
+      case QUEUES -> QueueTable.IN_A_ZONE.print(out, reply.getQueues().getQueuesList());
       case WORKER -> worker(reply.getWorker());
       case LOCK -> lock(reply.getLock());
       case FOUND -> FoundText.print(out, reply.getFound());
@@ -119,15 +118,11 @@ final class ReplyText {
   }
 
   private void configured(Configured configured) {
-    QueueSettings settings = configured.getSettings();
-    new Table("QUEUE", "PAUSED", "LEASE", "MAX-ATTEMPTS", "ON-OVERDUE")
-        .row(
-            configured.getQueue(),
-            settings.getPaused(),
-            duration(settings.getLeaseMs()),
-            settings.getMaxAttempts(),
-            settings.getOnOverdue())
-        .print(out);
+    QueueInfo.Builder queue =
+        QueueInfo.newBuilder()
+            .setQueue(configured.getQueue())
+            .setSettings(configured.getSettings());
+    QueueTable.SETTINGS.print(out, List.of(queue.build()));
   }
 
   private void resolved(Resolved resolved) {
@@ -175,45 +170,11 @@ final class ReplyText {
     }
   }
 
-  private void queues(List<QueueInfo> queues) {
-    Table table =
-        new Table(
-            "QUEUE",
-            "READY",
-            "DELAYED",
-            "CLAIMED",
-            "OVERDUE",
-            "DEAD",
-            "COMPLETED",
-            "CANCELLED",
-            "PAUSED",
-            "LEASE",
-            "MAX-ATTEMPTS",
-            "ON-OVERDUE");
-    for (QueueInfo queue : queues) {
-      QueueSettings settings = queue.getSettings();
-      table.row(
-          queue.getQueue(),
-          queue.getReady(),
-          queue.getDelayed(),
-          queue.getClaimed(),
-          queue.getOverdue(),
-          queue.getDead(),
-          queue.getCompleted(),
-          queue.getCancelled(),
-          settings.getPaused(),
-          duration(settings.getLeaseMs()),
-          settings.getMaxAttempts(),
-          settings.getOnOverdue());
-    }
-    table.print(out);
-  }
-
   private void line(String text) {
     out.println(Terminal.escape(text));
   }
 
-  private static String duration(long millis) {
+  static String duration(long millis) {
     return millis == 0 ? "0s" : Durations.format(Duration.ofMillis(millis));
   }
 

@@ -1,0 +1,53 @@
+package io.viewq.cli.zone;
+
+import io.viewq.cli.text.Table;
+import io.viewq.protocol.wire.QueueInfo;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** The tables that list queues, which share some of their columns. */
+final class QueueTable {
+  private record Column(String heading, Function<QueueInfo, Object> cell) {}
+
+  private static final List<Column> ZONE = List.of(new Column("ZONE", QueueInfo::getZone));
+  private static final List<Column> NAME = List.of(new Column("QUEUE", QueueInfo::getQueue));
+  private static final List<Column> DEPTHS =
+      List.of(
+          new Column("READY", QueueInfo::getReady),
+          new Column("DELAYED", QueueInfo::getDelayed),
+          new Column("CLAIMED", QueueInfo::getClaimed),
+          new Column("OVERDUE", QueueInfo::getOverdue),
+          new Column("DEAD", QueueInfo::getDead));
+  private static final List<Column> TOTALS =
+      List.of(
+          new Column("COMPLETED", QueueInfo::getCompleted),
+          new Column("CANCELLED", QueueInfo::getCancelled));
+  private static final List<Column> PAUSED =
+      List.of(new Column("PAUSED", queue -> queue.getSettings().getPaused()));
+  private static final List<Column> RULES =
+      List.of(
+          new Column("LEASE", queue -> ReplyText.duration(queue.getSettings().getLeaseMs())),
+          new Column("MAX-ATTEMPTS", queue -> queue.getSettings().getMaxAttempts()),
+          new Column("ON-OVERDUE", queue -> queue.getSettings().getOnOverdue()));
+
+  static final QueueTable IN_A_ZONE =
+      new QueueTable(Stream.of(NAME, DEPTHS, TOTALS, PAUSED, RULES));
+  static final QueueTable ACROSS_ZONES = new QueueTable(Stream.of(ZONE, NAME, DEPTHS, PAUSED));
+  static final QueueTable SETTINGS = new QueueTable(Stream.of(NAME, PAUSED, RULES));
+
+  private final List<Column> columns;
+
+  private QueueTable(Stream<List<Column>> parts) {
+    columns = parts.flatMap(List::stream).toList();
+  }
+
+  void print(PrintWriter out, List<QueueInfo> queues) {
+    Table table = new Table(columns.stream().map(Column::heading).toArray(String[]::new));
+    for (QueueInfo queue : queues) {
+      table.row(columns.stream().map(column -> column.cell().apply(queue)).toArray());
+    }
+    table.print(out);
+  }
+}
