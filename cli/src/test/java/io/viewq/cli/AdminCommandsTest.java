@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.group.Status;
 import io.viewq.group.Status.Role;
+import io.viewq.protocol.wire.GroupPlacement;
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
@@ -58,11 +59,27 @@ class AdminCommandsTest extends CommandTest {
   void aNodeCannotStopIfTheDirectoryNeedsIt() {
     serve();
     nodes.getLast().isDirectoryBehind = true;
+    assertThat(viewq("status").out()).containsPattern("directory +serving +0 +n3: waiting");
     assertThat(viewq("can-stop n3").exitCode()).isZero();
     Outcome refusal = viewq("can-stop n2");
     assertThat(refusal.exitCode()).isEqualTo(3);
     assertThat(refusal.out())
         .containsPattern("directory +waiting +0 +n3: waiting for .* n2: stopped");
+  }
+
+  @Test
+  void aNewNodeThatKnowsOfNoReplicaDoesNotVouchForAStop() {
+    serve();
+    ScriptedNode asked = nodes.getFirst();
+    asked.map =
+        asked.map.toBuilder()
+            .setVersion(0)
+            .setGroups(0, GroupPlacement.getDefaultInstance())
+            .build();
+
+    Outcome refusal = viewq("can-stop n2 n3 --json");
+    assertThat(refusal.exitCode()).isEqualTo(3);
+    assertThat(refusal.out()).contains("\"endangered\":[{\"group\":0");
   }
 
   @Test

@@ -88,7 +88,8 @@ class BackupTest {
     Path site = init("new", 3, "--for-restore --groups=2 --secure");
     // n3 is left out, and must be sent the state by the others.
     succeed("restore", backup, site.resolve("n1"));
-    succeed("restore", backup, site.resolve("n2"));
+    assertThat(succeed("restore --json", backup, site.resolve("n2")))
+        .contains("\"nodes\":[{\"node\":\"n2\",\"groups\":2,");
 
     try (LocalCluster restored = open(site);
         ViewqClient client = restored.client()) {
@@ -111,7 +112,7 @@ class BackupTest {
       robot.complete(robot.held().getFirst()).run();
 
       assertThat(succeed("resume d --cluster", site)).contains("resumed: 2.", "as they were: 1.");
-      assertThat(succeed("resume --cluster", site)).contains("resumed: 3.");
+      assertThat(succeed("resume --json --cluster", site)).contains("\"resumed\":3,");
       ClaimedTask again = robot.claim("pick").run().getFirst();
       assertThat(again.getId()).isEqualTo(claimedLater.getId());
       // Each leap is an era: past the old cluster, and past any earlier restore of this backup.
@@ -172,6 +173,7 @@ class BackupTest {
     Path copy = scratch.resolve("copy-" + name);
     Directories.copy(backup, copy);
     assertThat(succeed("backup --check", copy)).contains("intact", "--groups 2");
+    assertThat(succeed("backup --check --json", copy)).contains("\"groups\":2,");
 
     byte[] bytes = Files.readAllBytes(copy.resolve(name));
     bytes[bytes.length / 2] ^= 1;

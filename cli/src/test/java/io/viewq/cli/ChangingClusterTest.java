@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.viewq.cli.CommandTest.Outcome;
+import io.viewq.cli.text.Json;
 import io.viewq.client.AccessException;
 import io.viewq.client.Session;
 import io.viewq.client.ViewqClient;
@@ -80,6 +81,12 @@ class ChangingClusterTest {
       assertThat(cluster("remove", "n1").err()).contains("2 nodes would be left");
       assertThat(cluster("add", address(4), "--racks=a", "--dry-run").out())
           .contains("Nothing was changed");
+      assertThat(
+              Json.MAPPER
+                  .readTree(cluster("add", address(4), "--racks=a", "--dry-run", "--json").out())
+                  .at("/nodes/3/state")
+                  .asString())
+          .isEqualTo("joining");
       assertThat(home(4)).doesNotExist();
       nodes.remove(3).close();
       succeed(cluster("add", address(4), address(5), "--racks=a,b"));
@@ -109,7 +116,7 @@ class ChangingClusterTest {
     succeed(cluster("add", address(2)));
     start(2);
     succeed(cluster("wait"));
-    Topology map = nodes.get(2).backend().administration().map().map();
+    Topology map = mapAt(2);
     int keeper = map.groups().getLast().replicas().getFirst().number();
     int other = 3 - keeper;
     String zone =
@@ -150,8 +157,29 @@ class ChangingClusterTest {
     start(1);
 
     await(nodes.get(1).backend()::isReady);
-    assertThat(nodes.get(1).backend().administration().map().map().ring())
-        .hasToString("[n1, n4, n5]");
+    assertThat(mapAt(1).ring()).hasToString("[n1, n4, n5]");
+  }
+
+  @Test
+  void aDirectoryThatLostMostOfItsDisksGoesOnWithWhatItKnew() throws Exception {
+    found(3, "--groups=1");
+    String revoked = "0123456789abcdef";
+    succeed(run("revoke", revoked, "--cluster=" + site()));
+    await(() -> mapAt(1).revoked().contains(revoked));
+    assertThat(cluster("recover").exitCode()).isEqualTo(ExitCode.REFUSED.number());
+
+    for (int number : List.of(2, 3)) {
+      nodes.remove(number).close();
+      Directories.delete(home(number).resolve("data"));
+    }
+    nodes.remove(1).stop();
+    MappedWitness.delete(new Owner(NodeFile.read(home(1)).cluster().name(), new NodeId(1)));
+    start(1, 2);
+    await(() -> run("status", "--cluster=" + site()).out().matches("(?s).*directory +waiting.*"));
+    succeed(cluster("recover"));
+
+    succeed(cluster("replace", "n3", address(4)));
+    assertThat(mapAt(2).revoked()).containsExactly(revoked);
   }
 
   @Test
@@ -182,6 +210,10 @@ class ChangingClusterTest {
           .isInstanceOf(AccessException.class)
           .hasMessageContaining("revoked");
     }
+  }
+
+  private Topology mapAt(int node) {
+    return nodes.get(node).backend().administration().map().map();
   }
 
   private Object certificate(Credentials credentials) throws Exception {

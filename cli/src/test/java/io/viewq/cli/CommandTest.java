@@ -24,7 +24,8 @@ abstract class CommandTest {
   private final InputStream originalInput = System.in;
 
   void startNodes(int count) throws IOException {
-    ClusterMap.Builder map = ClusterMap.newBuilder().setClusterId(ScriptedNode.CLUSTER_ID);
+    ClusterMap.Builder map =
+        ClusterMap.newBuilder().setClusterId(ScriptedNode.CLUSTER_ID).setVersion(1);
     GroupPlacement.Builder group = GroupPlacement.newBuilder();
     for (int number = 1; number <= count; number++) {
       ScriptedNode node = new ScriptedNode();

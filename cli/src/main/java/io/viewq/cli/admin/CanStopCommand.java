@@ -4,7 +4,7 @@ import static io.viewq.cli.CommandException.usage;
 
 import io.viewq.cli.ClusterOptions;
 import io.viewq.cli.ExitCode;
-import io.viewq.cli.text.Json;
+import io.viewq.cli.text.Output;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -12,10 +12,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 /** {@code viewq can-stop}. */
 @Command(
@@ -29,8 +27,6 @@ public final class CanStopCommand implements Callable<Integer> {
       List<String> nodes,
       List<Health.Group> endangered,
       Health.@Nullable Group endangeredDirectory) {}
-
-  @Spec private CommandSpec spec;
 
   @Mixin private ClusterOptions cluster;
 
@@ -46,8 +42,7 @@ public final class CanStopCommand implements Callable<Integer> {
       description = "Each of their groups must then still survive this many failures (default: 0).")
   private int spare;
 
-  @Option(names = "--json", description = "Print the answer as JSON.")
-  private boolean json;
+  @Mixin private Output output;
 
   @Override
   public Integer call() {
@@ -57,9 +52,10 @@ public final class CanStopCommand implements Callable<Integer> {
           names.stream().flatMap(name -> find(health, name).stream()).distinct().toList();
       List<Health.Group> endangered = endangered(health.groups(), stopping).toList();
       Health.Group directory =
-          endangered(List.of(nodes.surveyDirectory()), stopping).findAny().orElse(null);
+          endangered(List.of(health.directory()), stopping).findAny().orElse(null);
       boolean isSafe = endangered.isEmpty() && directory == null;
-      print(spec.commandLine().getOut(), new Verdict(isSafe, stopping, endangered, directory));
+      Verdict verdict = new Verdict(isSafe, stopping, endangered, directory);
+      output.print(verdict, out -> print(out, verdict));
       return (isSafe ? ExitCode.OK : ExitCode.REFUSED).number();
     }
   }
@@ -89,11 +85,9 @@ public final class CanStopCommand implements Callable<Integer> {
     return node.address().substring(0, node.address().lastIndexOf(':'));
   }
 
-  private void print(PrintWriter out, Verdict verdict) {
+  private static void print(PrintWriter out, Verdict verdict) {
     String nodes = String.join(", ", verdict.nodes());
-    if (json) {
-      out.println(Json.MAPPER.writeValueAsString(verdict));
-    } else if (verdict.safe()) {
+    if (verdict.safe()) {
       out.printf("Yes: every group on %s serves, and would go on serving.%n", nodes);
     } else {
       out.printf("No: without %s, these groups would be left like this.%n%n", nodes);

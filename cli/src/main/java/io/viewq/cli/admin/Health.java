@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A cluster's condition, put together from its nodes' reports. It is also what --json prints. */
-record Health(String clusterId, List<Node> nodes, List<Group> groups) {
+record Health(String clusterId, List<Node> nodes, List<Group> groups, Group directory) {
   /**
    * One node.
    *
@@ -60,7 +60,7 @@ record Health(String clusterId, List<Node> nodes, List<Group> groups) {
   /** A replica that is not ready, and why. */
   record Unready(String node, String reason) {}
 
-  static Health of(ClusterMap map, List<NodeReport> reports) {
+  static Health of(ClusterMap map, List<NodeReport> reports, List<NodeReport> directory) {
     Map<Integer, NodeReport> byNumber =
         reports.stream().collect(toMap(report -> report.address().getNumber(), report -> report));
     return new Health(
@@ -75,7 +75,8 @@ record Health(String clusterId, List<Node> nodes, List<Group> groups) {
                             .sorted()
                             .map(number -> Objects.requireNonNull(byNumber.get(number)))
                             .toList()))
-            .toList());
+            .toList(),
+        group(map.getGroupsCount(), directory));
   }
 
   List<Group> waiting() {
@@ -99,7 +100,7 @@ record Health(String clusterId, List<Node> nodes, List<Group> groups) {
         report.replicas().stream().filter(Replica::sequences).count());
   }
 
-  static Group group(int group, List<NodeReport> roster) {
+  private static Group group(int group, List<NodeReport> roster) {
     String sequencer = null;
     List<String> ready = new ArrayList<>();
     List<Unready> notReady = new ArrayList<>();

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Prints a cluster's condition for people. */
 final class HealthText {
+  private static final String DIRECTORY = "directory";
+
   private record Condition(boolean serves, int canLose, String reasons) {
     Condition(Group group) {
       this(group.serves(), group.canLose(), HealthText.reasons(group));
@@ -53,17 +55,20 @@ final class HealthText {
     table.print(out);
   }
 
-  static void eachGroup(PrintWriter out, List<Group> groups) {
+  static void eachGroup(PrintWriter out, Health health) {
     Table table = new Table("GROUP", "SEQUENCER", "READY", "CAN-LOSE", "NOT-READY");
-    for (Group group : groups) {
-      table.row(
-          group.group(),
-          Objects.requireNonNullElse(group.sequencer(), ""),
-          String.join(",", group.ready()),
-          group.canLose(),
-          reasons(group));
-    }
+    health.groups().forEach(group -> addRow(table, group.group(), group));
+    addRow(table, DIRECTORY, health.directory());
     table.print(out);
+  }
+
+  private static void addRow(Table table, Object name, Group group) {
+    table.row(
+        name,
+        Objects.requireNonNullElse(group.sequencer(), ""),
+        String.join(",", group.ready()),
+        group.canLose(),
+        reasons(group));
   }
 
   /** Prints one row for all the groups that are in the same condition. */
@@ -77,7 +82,7 @@ final class HealthText {
         .collect(groupingBy(Condition::new, LinkedHashMap::new, mapping(Group::group, toList())))
         .forEach((condition, numbers) -> condition.addTo(table, Terminal.ranges(numbers)));
     if (directory != null) {
-      new Condition(directory).addTo(table, "directory");
+      new Condition(directory).addTo(table, DIRECTORY);
     }
     table.print(out);
   }

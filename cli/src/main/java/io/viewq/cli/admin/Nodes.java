@@ -51,35 +51,37 @@ final class Nodes implements AutoCloseable {
     return map;
   }
 
+  /** Asks all nodes at once about their replicas. */
   Health survey() {
-    return Health.of(map, reports());
+    List<CompletableFuture<NodeReport>> reports = askAll();
+    List<CompletableFuture<NodeReport>> directory = askDirectory();
+    return Health.of(map, await(reports), await(directory));
   }
 
-  /** Returns the condition of the directory, whose number follows the last group's. */
-  Health.Group surveyDirectory() {
+  List<NodeReport> reports() {
+    return await(askAll());
+  }
+
+  private List<CompletableFuture<NodeReport>> askAll() {
+    return map.getNodesList().stream()
+        .map(node -> report(node, fetch(request(node, "/v1/node"), NodePage.class)))
+        .toList();
+  }
+
+  /** The clients' map leaves the directory out, so the whole map says where it is. */
+  private List<CompletableFuture<NodeReport>> askDirectory() {
     JsonNode page = ask(List.of(map.getNode()), "/v1/cluster/map", JsonNode.class).getFirst();
     List<NodeId> roster =
         TopologyJson.MAPPER.treeToValue(page, MapPage.class).map().replicasOf(map.getGroupsCount());
-    List<CompletableFuture<NodeReport>> reports =
-        map.getNodesList().stream()
-            .filter(node -> roster.contains(new NodeId(node.getNumber())))
-            .map(
-                node ->
-                    report(
-                        node,
-                        fetch(request(node, "/v1/node/directory"), NodeReport.Replica.class)
-                            .thenApply(replica -> new NodePage(List.of(replica)))))
-            .toList();
-    return Health.group(map.getGroupsCount(), reports.stream().map(Nodes::await).toList());
-  }
-
-  /** Asks all nodes at once about their replicas. */
-  List<NodeReport> reports() {
-    List<CompletableFuture<NodeReport>> reports =
-        map.getNodesList().stream()
-            .map(node -> report(node, fetch(request(node, "/v1/node"), NodePage.class)))
-            .toList();
-    return reports.stream().map(Nodes::await).toList();
+    return map.getNodesList().stream()
+        .filter(node -> roster.contains(new NodeId(node.getNumber())))
+        .map(
+            node ->
+                report(
+                    node,
+                    fetch(request(node, "/v1/node/directory"), NodeReport.Replica.class)
+                        .thenApply(replica -> new NodePage(List.of(replica)))))
+        .toList();
   }
 
   /**
@@ -165,9 +167,9 @@ final class Nodes implements AutoCloseable {
     return credentials.request(new Address(node.getHost(), node.getPort()), path);
   }
 
-  private static NodeReport await(CompletableFuture<NodeReport> report) {
+  private static List<NodeReport> await(List<CompletableFuture<NodeReport>> reports) {
     try {
-      return report.join();
+      return reports.stream().map(CompletableFuture::join).toList();
     } catch (CompletionException e) {
       rethrowDenial(e);
       throw e;

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.viewq.cli.ClusterOptions;
 import io.viewq.cli.CommandException;
 import io.viewq.cli.ExitCode;
+import io.viewq.cli.text.Output;
 import io.viewq.cli.text.Terminal;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -17,9 +18,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
 /** {@code viewq recover}. */
 @Command(
@@ -41,31 +40,37 @@ public final class RecoverCommand implements Callable<Integer> {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
   private static final Duration TIME_TO_RESUME = Duration.ofSeconds(10);
 
-  @Spec private CommandSpec spec;
-
   @Mixin private ClusterOptions cluster;
+  @Mixin private Output output;
 
   @Option(names = "--yes", description = "Accept the risk without being asked.")
   private boolean confirmed;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    PrintWriter out = spec.commandLine().getOut();
+    PrintWriter out = output.progress();
     try (Nodes nodes = Nodes.of(cluster)) {
       Health health = nodes.survey();
       if (health.waiting().isEmpty()) {
-        out.println("Every group serves, so there is nothing to recover.");
+        String hint =
+            health.directory().serves()
+                ? ""
+                : " For the directory, which does not, see 'viewq cluster recover'.";
+        output.print(
+            health,
+            words ->
+                words.println("Every zone's group serves, so there is nothing to recover." + hint));
         return ExitCode.OK.number();
       }
       HealthText.likeGroups(out, health.waiting());
       out.println(RISK);
       confirm(out);
-      health = recover(nodes, out);
-      HealthText.summary(out, health);
-      if (health.waiting().isEmpty()) {
+      Health recovered = recover(nodes, out);
+      output.print(recovered, words -> HealthText.summary(words, recovered));
+      if (recovered.waiting().isEmpty()) {
         return ExitCode.OK.number();
       }
-      HealthText.likeGroups(out, health.waiting());
+      HealthText.likeGroups(out, recovered.waiting());
       throw new CommandException(
           ExitCode.UNAVAILABLE,
           "recovery needs a majority of each group's nodes to be running, if only with empty"

@@ -2,14 +2,12 @@ package io.viewq.cli.admin;
 
 import io.viewq.cli.ClusterOptions;
 import io.viewq.cli.ExitCode;
-import io.viewq.cli.text.Json;
+import io.viewq.cli.text.Output;
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
 /** {@code viewq status}. */
 @Command(
@@ -17,38 +15,32 @@ import picocli.CommandLine.Spec;
     description = "Shows the nodes and groups, and how many more failures they can take.")
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 public final class StatusCommand implements Callable<Integer> {
-  @Spec private CommandSpec spec;
 
   @Mixin private ClusterOptions cluster;
 
   @Option(names = "--groups", description = "List every group, with its sequencer.")
   private boolean eachGroup;
 
-  @Option(names = "--json", description = "Print everything as JSON.")
-  private boolean json;
+  @Mixin private Output output;
 
   @Override
   public Integer call() {
     try (Nodes nodes = Nodes.of(cluster)) {
       Health health = nodes.survey();
-      print(spec.commandLine().getOut(), health);
+      output.print(health, out -> print(out, health));
       return (health.waiting().isEmpty() ? ExitCode.OK : ExitCode.UNAVAILABLE).number();
     }
   }
 
   private void print(PrintWriter out, Health health) {
-    if (json) {
-      out.println(Json.MAPPER.writeValueAsString(health));
-      return;
-    }
     HealthText.summary(out, health);
     out.println();
     HealthText.nodes(out, health);
     out.println();
     if (eachGroup) {
-      HealthText.eachGroup(out, health.groups());
+      HealthText.eachGroup(out, health);
     } else {
-      HealthText.likeGroups(out, health.groups());
+      HealthText.likeGroups(out, health.groups(), health.directory());
     }
   }
 }

@@ -3,12 +3,11 @@ package io.viewq.cli.admin;
 import static io.viewq.cli.CommandException.usage;
 
 import io.viewq.cli.ClusterOptions;
-import io.viewq.cli.text.Json;
+import io.viewq.cli.text.Output;
 import io.viewq.cli.text.Table;
 import io.viewq.cli.text.Terminal;
 import io.viewq.protocol.Zones;
 import io.viewq.protocol.wire.ClusterMap;
-import java.io.PrintWriter;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
@@ -19,9 +18,7 @@ import java.util.Locale;
 import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
 /** {@code viewq views}. */
 @Command(
@@ -49,8 +46,6 @@ public final class ViewsCommand implements Runnable {
       String cause,
       String reason) {}
 
-  @Spec private CommandSpec spec;
-
   @Mixin private ClusterOptions cluster;
 
   @Option(names = "--group", paramLabel = "N", description = "List this group's last 100 views.")
@@ -59,8 +54,7 @@ public final class ViewsCommand implements Runnable {
   @Option(names = "--zone", paramLabel = "ZONE", description = "The same, for this zone's group.")
   private Optional<String> zone;
 
-  @Option(names = "--json", description = "Print the list as JSON.")
-  private boolean json;
+  @Mixin private Output output;
 
   @Override
   public void run() {
@@ -86,7 +80,7 @@ public final class ViewsCommand implements Runnable {
           event.reason(),
           Terminal.ranges(event.groups()));
     }
-    print(timeline, table);
+    output.print(timeline, table::print);
   }
 
   /** Replicas list the same views, but one that is cut off lacks the latest. */
@@ -113,15 +107,6 @@ public final class ViewsCommand implements Runnable {
           view.cause(),
           view.reason());
     }
-    print(history, table);
-  }
-
-  private void print(Object facts, Table table) {
-    PrintWriter out = spec.commandLine().getOut();
-    if (json) {
-      out.println(Json.MAPPER.writeValueAsString(facts));
-    } else {
-      table.print(out);
-    }
+    output.print(history, table::print);
   }
 }

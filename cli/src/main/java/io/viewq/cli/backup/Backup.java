@@ -9,10 +9,24 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Locale;
 import java.util.function.Consumer;
 
 /** A backup on disk. Nothing of it is used before its checksum has been checked. */
 record Backup(Sums sums, Manifest manifest) implements BackupSource {
+  /** What commands say of a backup. */
+  record Summary(String clusterId, Instant takenAt, int groups, long bytes, String initOptions) {
+    String inWords() {
+      return String.format(
+          Locale.ROOT,
+          "cluster %s as of %s, %d groups, %,.1f MiB",
+          Terminal.escape(clusterId),
+          takenAt,
+          groups,
+          bytes / 1_048_576.0);
+    }
+  }
+
   static Backup open(Path directory) throws IOException {
     if (!Files.isDirectory(directory)) {
       throw CommandException.usage(
@@ -43,10 +57,13 @@ record Backup(Sums sums, Manifest manifest) implements BackupSource {
     GroupFile.read(checked(group), chunks);
   }
 
-  String describe() {
-    return "cluster %s as of %s, %d groups"
-        .formatted(
-            Terminal.escape(manifest.clusterId()), manifest.takenAt(), manifest.groups().size());
+  Summary summary() throws IOException {
+    return new Summary(
+        manifest.clusterId(),
+        manifest.takenAt(),
+        manifest.groups().size(),
+        sums.bytes(),
+        manifest.initOptions());
   }
 
   private Path checked(int group) throws IOException {

@@ -4,19 +4,18 @@ import io.viewq.cli.ClusterOptions;
 import io.viewq.cli.CommandException;
 import io.viewq.cli.ExitCode;
 import io.viewq.cli.FileErrors;
+import io.viewq.cli.text.Output;
 import io.viewq.cli.text.Parting;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.server.backup.Frozen;
 import io.viewq.server.backup.Parallel;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
@@ -43,6 +42,7 @@ public final class BackupCommand implements Callable<Integer> {
   private boolean checkOnly;
 
   @Mixin private ClusterOptions cluster;
+  @Mixin private Output output;
 
   @Override
   public Integer call() throws InterruptedException {
@@ -61,8 +61,13 @@ public final class BackupCommand implements Callable<Integer> {
   private void check() throws IOException, InterruptedException {
     Backup backup = Backup.open(target);
     backup.check();
-    out().printf("The backup is intact: %s.%n", backup.describe());
-    out().printf("A cluster for it needs 'viewq init %s'.%n", backup.manifest().initOptions());
+    Backup.Summary intact = backup.summary();
+    output.print(
+        intact,
+        out ->
+            out.printf(
+                "The backup is intact: %s.%nA cluster for it needs 'viewq init %s'.%n",
+                intact.inWords(), intact.initOptions()));
   }
 
   private void take() throws IOException, InterruptedException {
@@ -82,21 +87,11 @@ public final class BackupCommand implements Callable<Integer> {
           Parallel.map(
               IntStream.range(0, map.getGroupsCount()).boxed().toList(),
               group -> download.copy(group, draft.directory()));
-      long bytes =
-          draft.publish(
-              new Manifest(
-                  Manifest.VERSION, map.getClusterId(), began, map.getKeepFinishedMs(), groups));
-      out()
-          .printf(
-              Locale.ROOT,
-              "Wrote %s, %,.1f MiB: %s.%n",
-              target,
-              bytes / 1_048_576.0,
-              Backup.open(target).describe());
+      draft.publish(
+          new Manifest(
+              Manifest.VERSION, map.getClusterId(), began, map.getKeepFinishedMs(), groups));
     }
-  }
-
-  private PrintWriter out() {
-    return spec.commandLine().getOut();
+    Backup.Summary written = Backup.open(target).summary();
+    output.print(written, out -> out.printf("Wrote %s: %s.%n", target, written.inWords()));
   }
 }

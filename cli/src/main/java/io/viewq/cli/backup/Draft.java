@@ -33,8 +33,7 @@ final class Draft implements Closeable {
     return directory;
   }
 
-  /** Returns the backup's size. */
-  long publish(Manifest manifest) throws IOException, InterruptedException {
+  void publish(Manifest manifest) throws IOException, InterruptedException {
     manifest.write(directory);
     List<String> sums =
         Parallel.map(
@@ -42,17 +41,14 @@ final class Draft implements Closeable {
             group -> Sums.lineFor(directory, GroupFile.nameOf(group)));
     sums.addFirst(Sums.lineFor(directory, Manifest.FILE));
     Files.write(directory.resolve(Sums.FILE), sums);
-    long bytes = 0;
     try (Stream<Path> files = Files.list(directory)) {
       for (Path file : files.toList()) {
         sync(file);
-        bytes += Files.size(file);
       }
     }
     sync(directory);
     Files.move(directory, target, StandardCopyOption.ATOMIC_MOVE);
     sync(parent);
-    return bytes;
   }
 
   /** Deletes what was not published. */

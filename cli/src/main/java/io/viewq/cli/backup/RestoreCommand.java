@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.viewq.cli.CommandException;
 import io.viewq.cli.ExitCode;
 import io.viewq.cli.FileErrors;
+import io.viewq.cli.text.Output;
 import io.viewq.server.backup.Restorer;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.ClusterDirectory;
@@ -16,20 +17,19 @@ import io.viewq.server.config.Origin;
 import io.viewq.storage.Staging;
 import io.viewq.storage.identity.RefusedException;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 /** {@code viewq restore}. */
 @Command(
@@ -40,7 +40,13 @@ import picocli.CommandLine.Spec;
     })
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 public final class RestoreCommand implements Callable<Integer> {
-  @Spec private CommandSpec spec;
+  private static final String NEXT_STEPS =
+      """
+      Start the nodes once all are restored, and keep the old cluster stopped. Every queue is
+      paused: when the tasks have been checked against the site, run 'viewq resume'.\
+      """;
+
+  @Mixin private Output output;
 
   @Parameters(index = "0", paramLabel = "BACKUP", description = "What 'viewq backup' wrote.")
   private Path source;
@@ -59,6 +65,10 @@ public final class RestoreCommand implements Callable<Integer> {
   private Optional<Path> data;
 
   private record Target(NodeConfig node, Path data) {}
+
+  private record Filled(String node, int groups, String data) {}
+
+  private record Restored(Backup.Summary backup, List<Filled> nodes) {}
 
   @Override
   public Integer call() throws InterruptedException {
@@ -82,20 +92,25 @@ public final class RestoreCommand implements Callable<Integer> {
       Staging.requireUnused(target.data());
     }
     backup.check();
-    PrintWriter out = spec.commandLine().getOut();
-    out.printf("Restoring %s.%n", backup.describe());
+    Backup.Summary summary = backup.summary();
+    output.progress().printf("Restoring %s.%n", summary.inWords());
+    List<Filled> nodes = new ArrayList<>();
     for (Target target : targets) {
-      Restorer restorer = new Restorer(backup, target.node());
-      restorer.write(target.data());
-      out.printf(
-          "%s has its %d groups in %s.%n",
-          target.node().self(), restorer.groups().size(), target.data());
+      nodes.add(fill(target, backup));
     }
-    out.println(
-        """
-        Start the nodes once all are restored, and keep the old cluster stopped. Every queue is
-        paused: when the tasks have been checked against the site, run 'viewq resume'.\
-        """);
+    output.print(new Restored(summary, nodes), out -> out.println(NEXT_STEPS));
+  }
+
+  private Filled fill(Target target, Backup backup) throws IOException, InterruptedException {
+    Restorer restorer = new Restorer(backup, target.node());
+    restorer.write(target.data());
+    Filled filled =
+        new Filled(
+            target.node().self().toString(), restorer.groups().size(), target.data().toString());
+    output
+        .progress()
+        .printf("%s has its %d groups in %s.%n", filled.node(), filled.groups(), filled.data());
+    return filled;
   }
 
   private List<Target> targets(Manifest manifest) {

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import io.viewq.cli.ClusterOptions;
 import io.viewq.cli.CommandException;
 import io.viewq.cli.ExitCode;
+import io.viewq.cli.text.Output;
 import io.viewq.cli.text.Terminal;
 import io.viewq.client.AccessException;
 import io.viewq.client.Session;
@@ -23,9 +24,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 /** {@code viewq resume}. */
 @Command(
@@ -36,7 +35,7 @@ import picocli.CommandLine.Spec;
 public final class ResumeCommand implements Runnable {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
-  @Spec private CommandSpec spec;
+  private record Tally(long resumed, long leftPaused, SortedSet<Integer> unavailableGroups) {}
 
   @Parameters(
       arity = "0..1",
@@ -45,6 +44,7 @@ public final class ResumeCommand implements Runnable {
   private String zonePrefix = "";
 
   @Mixin private ClusterOptions cluster;
+  @Mixin private Output output;
 
   private final SortedSet<Integer> unavailable = new TreeSet<>();
   private long resumed;
@@ -63,13 +63,14 @@ public final class ResumeCommand implements Runnable {
           "stopped after %d queues, and is safe to run again: %s"
               .formatted(resumed, e.getMessage()));
     }
-    spec.commandLine()
-        .getOut()
-        .printf(
-            Locale.ROOT,
-            "Queues resumed: %,d. Left paused, as they were: %,d.%n",
-            resumed,
-            leftPaused);
+    output.print(
+        new Tally(resumed, leftPaused, unavailable),
+        out ->
+            out.printf(
+                Locale.ROOT,
+                "Queues resumed: %,d. Left paused, as they were: %,d.%n",
+                resumed,
+                leftPaused));
     if (!unavailable.isEmpty()) {
       throw new CommandException(
           ExitCode.UNAVAILABLE,

@@ -50,6 +50,15 @@ final class Sums {
     return file;
   }
 
+  /** Returns the size of the files that have checksums. */
+  long bytes() throws IOException {
+    long bytes = 0;
+    for (String name : byName.keySet()) {
+      bytes += Files.size(existing(name));
+    }
+    return bytes;
+  }
+
   private Path existing(String name) throws IOException {
     Path file = directory.resolve(name);
     if (Files.notExists(file)) {

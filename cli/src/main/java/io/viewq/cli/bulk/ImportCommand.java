@@ -6,7 +6,7 @@ import io.viewq.cli.ClusterOptions;
 import io.viewq.cli.CommandException;
 import io.viewq.cli.ExitCode;
 import io.viewq.cli.FileErrors;
-import io.viewq.cli.text.Json;
+import io.viewq.cli.text.Output;
 import io.viewq.cli.text.Parting;
 import io.viewq.cli.text.ProgressBar;
 import io.viewq.cli.text.Terminal;
@@ -71,8 +71,7 @@ public final class ImportCommand implements Callable<Integer> {
           "Give up once no task has been accepted for this long (default: ${DEFAULT-VALUE}).")
   private Duration timeout;
 
-  @Option(names = "--json", description = "Print the counts as JSON.")
-  private boolean json;
+  @Mixin private Output output;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -167,7 +166,7 @@ public final class ImportCommand implements Callable<Integer> {
   }
 
   private void print(Object facts, String words) {
-    spec.commandLine().getOut().println(json ? Json.MAPPER.writeValueAsString(facts) : words);
+    output.print(facts, out -> out.println(words));
   }
 
   private void note(String text) {

@@ -13,6 +13,7 @@ import io.viewq.server.topology.Change;
 import io.viewq.server.topology.MapPage;
 import io.viewq.server.topology.TopologyJson;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -52,14 +53,16 @@ final class ArrivalCommands {
           ClusterDirectory.add(files(), node);
         }
       }
-      out()
-          .printf(
-              "%d replicas will move. Start each new node on its own host:%n",
-              made.map().movesLeft());
+      output.print(Layout.of(made.map()), out -> printNextSteps(out, made));
+    }
+
+    private void printNextSteps(PrintWriter out, MapPage made) {
+      out.printf(
+          "%d replicas will move. Start each new node on its own host:%n", made.map().movesLeft());
       for (Address address : addresses()) {
-        out().printf("  viewq node %s    # %s%n", homeOf(made.configAt(address)), address);
+        out.printf("  viewq node %s    # %s%n", homeOf(made.configAt(address)), address);
       }
-      out().println("Then 'viewq cluster wait' shows the progress.");
+      out.printf("Then 'viewq cluster wait --cluster %s' shows the progress.%n", files());
     }
 
     /** Running the command again finishes what was interrupted, and overwrites nothing. */

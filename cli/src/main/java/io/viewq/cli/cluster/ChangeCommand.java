@@ -36,8 +36,12 @@ abstract class ChangeCommand extends DirectoryCommand {
   final void run(DirectoryClient directory) throws IOException, InterruptedException {
     MapPage plan = directory.propose(new Proposal(change(), /* dryRun= */ true, force));
     if (dryRun) {
-      MapText.nodes(out(), plan.map());
-      out().printf("%n%d replicas would move. Nothing was changed.%n", plan.map().movesLeft());
+      output.print(
+          Layout.of(plan.map()),
+          out -> {
+            MapText.nodes(out, plan.map());
+            out.printf("%n%d replicas would move. Nothing was changed.%n", plan.map().movesLeft());
+          });
       return;
     }
     rehearse(plan);

@@ -3,6 +3,7 @@ package io.viewq.cli.cluster;
 import io.viewq.cli.ClusterOptions;
 import io.viewq.cli.CommandException;
 import io.viewq.cli.ExitCode;
+import io.viewq.cli.text.Output;
 import io.viewq.fleet.FleetException;
 import io.viewq.fleet.cluster.DirectoryClient;
 import io.viewq.protocol.wire.ClusterMap;
@@ -11,15 +12,12 @@ import io.viewq.server.topology.MapPage;
 import io.viewq.server.topology.Proposal;
 import io.viewq.server.topology.Topology;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Spec;
 
 /** A command that deals with a cluster's directory. */
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
@@ -30,8 +28,8 @@ abstract class DirectoryCommand implements Callable<Integer> {
   /** Progress is shown at most this often, and at least ten times less often. */
   private static final Duration LINE_INTERVAL = Duration.ofSeconds(2);
 
-  @Spec private CommandSpec spec;
   @Mixin ClusterOptions cluster;
+  @Mixin Output output;
 
   abstract void run(DirectoryClient directory) throws IOException, InterruptedException;
 
@@ -51,8 +49,9 @@ abstract class DirectoryCommand implements Callable<Integer> {
     }
   }
 
-  PrintWriter out() {
-    return spec.commandLine().getOut();
+  /** Prints a map as the command's result, or for a person those words about it. */
+  void conclude(Topology map, String words) {
+    output.print(Layout.of(map), out -> out.println(words));
   }
 
   static MapPage commit(DirectoryClient directory, Proposal proposal)
@@ -68,7 +67,7 @@ abstract class DirectoryCommand implements Callable<Integer> {
   }
 
   /** Shows the moves' progress, from that version of the map on, until all are over. */
-  void awaitSettled(DirectoryClient directory, long version)
+  Topology awaitSettled(DirectoryClient directory, long version)
       throws IOException, InterruptedException {
     Topology map = directory.map(version).map();
     String shown = "";
@@ -77,14 +76,14 @@ abstract class DirectoryCommand implements Callable<Integer> {
       String line = MapText.progress(map);
       Duration due = line.equals(shown) ? LINE_INTERVAL.multipliedBy(10) : LINE_INTERVAL;
       if (Instant.now().isAfter(shownAt.plus(due))) {
-        out().println(line);
+        output.progress().println(line);
         shown = line;
         shownAt = Instant.now();
       }
       Thread.sleep(POLL);
       map = directory.map(map.version()).map();
     }
-    out().println(MapText.progress(map));
+    return map;
   }
 
   /** Returns the node that answers first, and then all others, since that one may be leaving. */

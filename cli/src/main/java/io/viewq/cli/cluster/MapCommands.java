@@ -11,9 +11,9 @@ import io.viewq.server.topology.Proposal;
 import io.viewq.server.topology.Topology;
 import io.viewq.server.topology.TopologyJson;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.util.List;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
 
 /** The commands that look after the map without changing it. */
 final class MapCommands {
@@ -24,27 +24,23 @@ final class MapCommands {
       description =
           "Shows the nodes, their racks and replicas, the moves under way and the directory.")
   static final class ShowCommand extends DirectoryCommand {
-    @Option(names = "--json", description = "Print the whole map as JSON.")
-    private boolean json;
-
     @Override
     void run(DirectoryClient directory) throws IOException, InterruptedException {
       MapPage page = directory.map(0);
-      if (json) {
-        out().println(TopologyJson.MAPPER.writeValueAsString(page));
-        return;
+      Topology map = page.map();
+      Table roles = new Table("DIRECTORY", "ROLE");
+      for (Member member : keepers(map)) {
+        roles.row(member.node(), directory.roleAt(member.address()));
       }
-      out()
-          .printf(
-              "Version %d of the map. %s%n%n", page.map().version(), MapText.progress(page.map()));
-      MapText.nodes(out(), page.map());
-      MapText.moves(out(), page.map());
-      Table table = new Table("DIRECTORY", "ROLE");
-      for (Member member : keepers(page.map())) {
-        table.row(member.node(), directory.roleAt(member.address()));
-      }
-      out().println();
-      table.print(out());
+      output.print(TopologyJson.MAPPER.valueToTree(page), out -> print(out, map, roles));
+    }
+
+    private static void print(PrintWriter out, Topology map, Table roles) {
+      out.printf("Version %d of the map. %s%n%n", map.version(), MapText.progress(map));
+      MapText.nodes(out, map);
+      MapText.moves(out, map);
+      out.println();
+      roles.print(out);
     }
   }
 
@@ -52,9 +48,7 @@ final class MapCommands {
   static final class WaitCommand extends DirectoryCommand {
     @Override
     void run(DirectoryClient directory) throws IOException, InterruptedException {
-      // A node's own copy might lack the last change, but the answer to an empty one cannot.
-      MapPage newest = directory.propose(Proposal.of(new Change.Drain(List.of())));
-      awaitSettled(directory, newest.map().version());
+      conclude(awaitSettled(directory, newest(directory).version()), MapText.SETTLED);
     }
   }
 
@@ -66,7 +60,12 @@ final class MapCommands {
     void run(DirectoryClient directory) throws IOException, InterruptedException {
       for (Member member : keepers(directory.map(0).map())) {
         if (directory.recoverAt(member.address())) {
-          out().println(member.node() + " is recovering the directory.");
+          output.progress().println(member.node() + " is recovering the directory.");
+          Topology map = newest(directory);
+          conclude(
+              map,
+              "It serves again, with version %d of the map. Repeat any change or revocation that was made just before the failure."
+                  .formatted(map.version()));
           return;
         }
       }
@@ -74,6 +73,12 @@ final class MapCommands {
           ExitCode.REFUSED,
           "the directory is serving, or most of its nodes are not running; 'viewq cluster show' says which");
     }
+  }
+
+  /** A node's own copy might lack the last change, but the answer to an empty one cannot. */
+  private static Topology newest(DirectoryClient directory)
+      throws IOException, InterruptedException {
+    return directory.propose(Proposal.of(new Change.Drain(List.of()))).map();
   }
 
   private static List<Member> keepers(Topology map) {

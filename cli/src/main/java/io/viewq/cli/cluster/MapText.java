@@ -13,13 +13,15 @@ import java.util.List;
 
 /** Prints the cluster's map for people. */
 final class MapText {
+  static final String SETTLED = "All replicas are in place.";
+
   private static final int NAMES_LISTED = 5;
 
   private MapText() {}
 
   static String progress(Topology map) {
     if (map.isSettled()) {
-      return "All replicas are in place.";
+      return SETTLED;
     }
     long underWay = map.groups().stream().filter(group -> !group.assignment().isSettled()).count();
     List<NodeId> absent =
@@ -33,20 +35,17 @@ final class MapText {
   }
 
   static void nodes(PrintWriter out, Topology map) {
-    List<Placement> groups = map.groups().subList(0, map.groups().size() - 1);
     Table table =
         new Table("NODE", "ADDRESS", "RACK", "STATE", "REPLICAS", "TARGET", "TO-SEQUENCE");
-    for (Member member : map.nodes()) {
-      NodeId node = member.node();
-      boolean isDrained = member.state() == Member.State.DRAINING && map.groupsOf(node).isEmpty();
+    for (Layout.Node node : Layout.of(map).nodes()) {
       table.row(
-          node,
-          member.address(),
-          member.rack(),
-          isDrained ? "drained" : member.state(),
-          groups.stream().filter(group -> group.replicas().contains(node)).count(),
-          groups.stream().filter(group -> group.target().contains(node)).count(),
-          groups.stream().filter(group -> group.target().getFirst().equals(node)).count());
+          node.node(),
+          node.address(),
+          node.rack(),
+          node.state(),
+          node.replicas(),
+          node.target(),
+          node.toSequence());
     }
     table.print(out);
   }

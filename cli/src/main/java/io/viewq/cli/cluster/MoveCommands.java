@@ -20,16 +20,17 @@ final class MoveCommands {
     @Option(names = "--no-wait", description = "Return at once. The moves go on by themselves.")
     private boolean returnsAtOnce;
 
-    /** Says what the operator may do once all has moved. */
-    void conclude() {}
+    /** Says what has been achieved once all has moved. */
+    String achievement() {
+      return MapText.SETTLED;
+    }
 
     @Override
     void follow(DirectoryClient directory, MapPage made) throws IOException, InterruptedException {
       if (returnsAtOnce) {
-        out().println(MapText.progress(made.map()));
+        conclude(made.map(), MapText.progress(made.map()));
       } else {
-        awaitSettled(directory, made.map().version());
-        conclude();
+        conclude(awaitSettled(directory, made.map().version()), achievement());
       }
     }
   }
@@ -55,8 +56,8 @@ final class MoveCommands {
     }
 
     @Override
-    void conclude() {
-      out().println("No group needs " + names() + " now.");
+    String achievement() {
+      return "No group needs %s now.".formatted(names());
     }
   }
 
@@ -78,12 +79,9 @@ final class MoveCommands {
     }
 
     @Override
-    void conclude() {
-      out()
-          .println(
-              "Removed "
-                  + names()
-                  + ". Stop a removed node, and delete its directory and its data.");
+    String achievement() {
+      return "Removed %s. Stop a removed node, and delete its directory and its data."
+          .formatted(names());
     }
   }
 

@@ -10,11 +10,13 @@ import io.viewq.fleet.cluster.DirectoryClient;
 import io.viewq.server.topology.Change;
 import io.viewq.server.topology.Proposal;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -25,6 +27,22 @@ import picocli.CommandLine.Parameters;
     description = "Has every node refuse tokens, on open connections too. It cannot be undone.")
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 public final class RevokeCommand extends DirectoryCommand {
+  /** Its name is null if the token is not on record. */
+  private record Token(String id, @Nullable String name) {}
+
+  private record Revoked(long version, List<Token> tokens) {
+    void print(PrintWriter out) {
+      for (Token token : tokens) {
+        String whose =
+            token.name() == null
+                ? "which is not on record here, so check it for a typing mistake"
+                : "a token of " + Terminal.escape(token.name());
+        out.printf("Revoked %s, %s.%n", token.id(), whose);
+      }
+      out.printf("That holds from version %d of the map.%n", version);
+    }
+  }
+
   @Parameters(paramLabel = "ID", description = "What 'viewq token' printed with the token.")
   private List<String> ids = List.of();
 
@@ -49,14 +67,9 @@ public final class RevokeCommand extends DirectoryCommand {
     long version = commit(directory, Proposal.of(new Change.Revoke(all))).map().version();
     Map<String, String> owners =
         issued.stream().collect(toMap(Entry::id, Entry::name, (first, _) -> first));
-    for (String id : all) {
-      String whose =
-          owners.containsKey(id)
-              ? "a token of " + Terminal.escape(owners.get(id))
-              : "which is not on record here, so check it for a typing mistake";
-      out().printf("Revoked %s, %s.%n", id, whose);
-    }
-    out().printf("That holds from version %d of the map.%n", version);
+    Revoked revoked =
+        new Revoked(version, all.stream().map(id -> new Token(id, owners.get(id))).toList());
+    output.print(revoked, revoked::print);
   }
 
   private static List<String> idsOf(String name, List<Entry> issued) {

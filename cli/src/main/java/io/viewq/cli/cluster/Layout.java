@@ -1,0 +1,48 @@
+package io.viewq.cli.cluster;
+
+import io.viewq.cli.text.Terminal;
+import io.viewq.group.NodeId;
+import io.viewq.server.topology.Member;
+import io.viewq.server.topology.Placement;
+import io.viewq.server.topology.Topology;
+import java.util.List;
+
+/** Where a map has the replicas, and where it wants them. It is also what --json prints. */
+record Layout(long version, boolean settled, int movesLeft, List<Node> nodes) {
+  /**
+   * One node, with its numbers of data groups.
+   *
+   * @param target how many replicas it will have once all has moved
+   * @param toSequence how many of those prefer it as their sequencer
+   */
+  record Node(
+      String node,
+      String address,
+      String rack,
+      String state,
+      long replicas,
+      long target,
+      long toSequence) {}
+
+  static Layout of(Topology map) {
+    return new Layout(
+        map.version(),
+        map.isSettled(),
+        map.movesLeft(),
+        map.nodes().stream().map(member -> node(map, member)).toList());
+  }
+
+  private static Node node(Topology map, Member member) {
+    List<Placement> groups = map.groups().subList(0, map.groups().size() - 1);
+    NodeId node = member.node();
+    boolean isDrained = member.state() == Member.State.DRAINING && map.groupsOf(node).isEmpty();
+    return new Node(
+        node.toString(),
+        member.address().toString(),
+        member.rack(),
+        isDrained ? "drained" : Terminal.word(member.state()),
+        groups.stream().filter(group -> group.replicas().contains(node)).count(),
+        groups.stream().filter(group -> group.target().contains(node)).count(),
+        groups.stream().filter(group -> group.target().getFirst().equals(node)).count());
+  }
+}

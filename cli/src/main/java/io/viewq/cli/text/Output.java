@@ -1,0 +1,32 @@
+package io.viewq.cli.text;
+
+import java.io.PrintWriter;
+import java.util.function.Consumer;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The option {@code --json}, with which a command's standard output is one JSON object. */
+@SuppressWarnings("NullAway.Init") // Picocli sets the fields.
+public final class Output {
+  @Spec(Spec.Target.MIXEE)
+  private CommandSpec spec;
+
+  @Option(names = "--json", description = "Print the result as JSON.")
+  private boolean json;
+
+  /** Prints the command's result: these facts for a program, or those words for a person. */
+  public void print(Object facts, Consumer<PrintWriter> words) {
+    PrintWriter out = spec.commandLine().getOut();
+    if (json) {
+      out.println(Json.MAPPER.writeValueAsString(facts));
+    } else {
+      words.accept(out);
+    }
+  }
+
+  /** Returns where to say what happens on the way to the result. */
+  public PrintWriter progress() {
+    return json ? spec.commandLine().getErr() : spec.commandLine().getOut();
+  }
+}
