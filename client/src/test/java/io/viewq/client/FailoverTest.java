@@ -33,6 +33,19 @@ class FailoverTest extends ScriptedTest {
   }
 
   @Test
+  void evenTheFirstRequestGoesToAReplicaAndNotThroughAFarSeed() throws Exception {
+    var _ = cluster.client(cluster.node(5)).build().zone("dock").openSession().start();
+    assertThat(cluster.next().node().number).isIn(1, 2, 3);
+  }
+
+  @Test
+  void aSeedPassesRequestsOnIfTheMapsAddressesAreOutOfReach() throws Exception {
+    IntStream.rangeClosed(1, 3).mapToObj(cluster::node).forEach(FakeNode::kill);
+    var _ = cluster.client(cluster.node(5)).build().zone("dock").openSession().start();
+    assertThat(cluster.next().node().number).isEqualTo(5);
+  }
+
+  @Test
   void aCrowdOfSessionsIsDealtOverTheReplicas() throws Exception {
     ViewqClient client = cluster.client().build();
     Set<Integer> used = new HashSet<>();

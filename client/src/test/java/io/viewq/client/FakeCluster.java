@@ -50,9 +50,11 @@ final class FakeCluster implements AutoCloseable {
 
   /** Starts to build a client that knows only node 1, and does not hedge. */
   ViewqClient.Builder client() {
-    return ViewqClient.builder(List.of(node(1).address()))
-        .threads(threads)
-        .minHedgeDelay(NO_HEDGING);
+    return client(node(1));
+  }
+
+  ViewqClient.Builder client(FakeNode seed) {
+    return ViewqClient.builder(List.of(seed.address())).threads(threads).minHedgeDelay(NO_HEDGING);
   }
 
   Received next() throws InterruptedException {

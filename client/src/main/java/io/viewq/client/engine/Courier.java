@@ -6,10 +6,13 @@ import io.viewq.protocol.Limits;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sees each of a client's exchanges through to its end. No exchange has a timer: one alarm rings
@@ -29,6 +32,7 @@ final class Courier implements Link.Listener {
   private final Alarm alarm;
   private final Router router;
   private final Sender sender;
+  private @Nullable Exchange lookUp;
   private long lastNumber;
   private boolean closed;
 
@@ -61,11 +65,7 @@ final class Courier implements Link.Listener {
               ErrorCode.TOO_LARGE,
               "A request may have " + Limits.REQUEST_BYTES + " bytes at most. Split it up."));
     } else {
-      exchange.begin(++lastNumber);
-      pending.put(exchange.number(), exchange);
-      order.add(exchange);
-      alarm.ringBy(exchange.deadline);
-      sender.send(exchange);
+      begin(exchange);
     }
   }
 
@@ -141,8 +141,39 @@ final class Courier implements Link.Listener {
   }
 
   @Override
-  public long mapVersion() {
-    return router.mapVersion();
+  public Request mapQuestion() {
+    return router.mapQuestion();
+  }
+
+  private void begin(Exchange exchange) {
+    exchange.begin(++lastNumber);
+    pending.put(exchange.number(), exchange);
+    order.add(exchange);
+    alarm.ringBy(exchange.deadline);
+    sendOnceMapped(exchange);
+  }
+
+  /**
+   * A zone's first requests wait for the map. A seed would pass them on, but then a fleet that
+   * starts at once would have every node dial almost every other.
+   */
+  private void sendOnceMapped(Exchange exchange) {
+    if (!router.lacksMapFor(exchange.request().getZone())) {
+      sender.send(exchange);
+    } else if (lookUp == null) {
+      Exchange question = new Exchange(router.mapQuestion(), new LookUpEnd());
+      question.deadline = exchange.deadline;
+      lookUp = question;
+      begin(question);
+    }
+  }
+
+  private void forEachUnsent(Consumer<Exchange> action) {
+    for (Exchange exchange : new ArrayList<>(pending.values())) {
+      if (!closed && exchange.state == State.HELD && exchange.copy == null) {
+        action.accept(exchange);
+      }
+    }
   }
 
   private void onAnswer(Exchange exchange, Reply reply) {
@@ -156,7 +187,11 @@ final class Courier implements Link.Listener {
   private void finish(Exchange exchange) {
     pending.remove(exchange.number());
     exchange.countOn(null);
-    onFinished.run();
+    if (exchange.equals(lookUp)) {
+      lookUp = null; // It is the client's own, and took no room from callers.
+    } else {
+      onFinished.run();
+    }
     Exchange successor = order.remove(exchange);
     if (successor != null && successor.state == State.HELD) {
       sender.send(successor);
@@ -209,6 +244,23 @@ final class Courier implements Link.Listener {
     if (!closed) {
       router.tidy();
       loop.schedule(EventLoop.now() + TIDY_INTERVAL_MILLIS, this::tidy);
+    }
+  }
+
+  private final class LookUpEnd implements Exchange.Listener {
+    /** A rejection ends the waiting exchanges too. After another failure they go to a seed. */
+    @Override
+    public void onReply(Reply reply) {
+      if (reply.getCluster().getGroupsCount() > 0) {
+        forEachUnsent(Courier.this::sendOnceMapped);
+      } else if (reply.getFailure().getCode() != ErrorCode.UNAUTHENTICATED) {
+        forEachUnsent(sender::send);
+      }
+    }
+
+    @Override
+    public void onNoAnswer(String cause) {
+      forEachUnsent(Courier.this::sendOnceMapped);
     }
   }
 }

@@ -3,7 +3,6 @@ package io.viewq.client.engine;
 import io.viewq.client.io.Connection;
 import io.viewq.client.io.EventLoop;
 import io.viewq.client.io.Frame;
-import io.viewq.protocol.wire.DescribeCluster;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
@@ -21,8 +20,8 @@ final class Link implements Connection.Listener {
 
     void onLinkLost();
 
-    /** Returns the version of the map that the client has, which a ping need not fetch again. */
-    long mapVersion();
+    /** Returns the request for what the client lacks of the map, which serves as a ping. */
+    Request mapQuestion();
   }
 
   // It belongs to no exchange.
@@ -103,6 +102,11 @@ final class Link implements Connection.Listener {
     return isOpen() ? isSilent() : lastFailure != null;
   }
 
+  /** Whether it has failed since the node last answered, or is silent now. */
+  boolean isInDoubt() {
+    return lastFailure != null || isSilent();
+  }
+
   boolean uses(Connection other) {
     return other.equals(connection);
   }
@@ -159,12 +163,7 @@ final class Link implements Connection.Listener {
       expectAnswer();
       if (!pinging) {
         pinging = true;
-        Request describe =
-            Request.newBuilder()
-                .setDescribeCluster(
-                    DescribeCluster.newBuilder().setKnownVersion(listener.mapVersion()))
-                .build();
-        connection.send(new Frame(describe).withId(PING_ID));
+        connection.send(new Frame(listener.mapQuestion()).withId(PING_ID));
         pingNumber = connection.lastSent();
       }
     }

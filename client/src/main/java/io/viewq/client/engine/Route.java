@@ -84,7 +84,9 @@ final class Route {
       return sequencer;
     }
     // Another node is one hop slower, which is better than waiting for a handshake that may hang.
-    Link ready = first(this::isReady);
+    // A seed may be far from the group, though, and would have to open a link to pass it on.
+    boolean trustsReplicas = !replicas.isEmpty() && first(replicas, Link::isInDoubt) == null;
+    Link ready = trustsReplicas ? first(replicas, this::isReady) : first(this::isReady);
     warmUp(ready != null ? Link::wantEventually : Link::want);
     if (ready != null) {
       return ready;

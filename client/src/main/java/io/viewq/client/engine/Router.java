@@ -1,10 +1,10 @@
 package io.viewq.client.engine;
 
 import io.viewq.client.io.EventLoop;
-import io.viewq.protocol.Zones;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.GroupPlacement;
 import io.viewq.protocol.wire.NodeAddress;
+import io.viewq.protocol.wire.Request;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -36,7 +36,7 @@ final class Router {
   private final Route bootstrap;
   // Spreads the clients' standbys, and so their failovers, evenly over the replicas.
   private final int rotation = ThreadLocalRandom.current().nextInt(1 << 16);
-  private ClusterMap map = ClusterMap.getDefaultInstance();
+  private final KnownMap map = new KnownMap();
   private int mapVersion;
 
   Router(EventLoop loop, Settings settings, Function<Address, Link> newLink) {
@@ -51,40 +51,44 @@ final class Router {
     this.bootstrap = new Route(seeds, /* keepsStandby= */ false);
   }
 
+  /** Whether a request for the zone could go only to a seed, for want of the map. */
+  boolean lacksMapFor(String zone) {
+    return !zone.isEmpty() && routeTo(zone).equals(bootstrap);
+  }
+
   Route routeTo(String zone) {
-    if (map.getGroupsCount() == 0 || zone.isEmpty()) {
+    if (zone.isEmpty()) {
       return bootstrap;
     }
-    int group = Zones.groupOf(zone, map.getGroupsCount());
+    int group = map.groupOf(zone);
+    if (group == KnownMap.UNKNOWN) {
+      map.use(zone);
+      return bootstrap;
+    }
     Route route = routes.get(group);
     if (route == null) {
+      map.use(zone);
       route = new Route(seeds, keepsStandby);
       routes.put(group, route);
     }
     if (route.mapVersion != mapVersion) {
-      place(route, map.getGroups(group));
+      place(route, map.placementOf(group));
     }
     route.usedAt = loop.polledAt();
     return route;
   }
 
-  long mapVersion() {
-    return map.getVersion();
+  Request mapQuestion() {
+    return map.question();
   }
 
-  /** Takes a node's answer, unless that leaves the map out or the node is behind. */
   void onMap(ClusterMap received) {
-    boolean isOlder =
-        received.getClusterId().equals(map.getClusterId())
-            && received.getVersion() < map.getVersion();
-    if (received.getGroupsCount() == 0 || isOlder) {
-      return;
-    }
-    boolean isNews = received.getVersion() != map.getVersion();
-    map = received;
-    mapVersion++;
-    if (isNews && map.getVersion() > 1) {
-      renewSeeds();
+    long versionBefore = map.version();
+    if (map.take(received)) {
+      mapVersion++;
+      if (map.version() != versionBefore && map.version() > 1) {
+        renewSeeds();
+      }
     }
   }
 
@@ -102,8 +106,9 @@ final class Router {
   /** In time a cluster may replace every node that this client was given, so a few more follow. */
   private void renewSeeds() {
     seeds.subList(givenSeeds, seeds.size()).clear();
-    for (int i = 0; i < Math.min(SPARE_SEEDS, map.getNodesCount()); i++) {
-      Link link = linkTo(map.getNodes((rotation + i) % map.getNodesCount()).getNumber());
+    List<NodeAddress> nodes = map.nodes();
+    for (int i = 0; i < Math.min(SPARE_SEEDS, nodes.size()); i++) {
+      Link link = linkTo(nodes.get((rotation + i) % nodes.size()).getNumber());
       if (link != null && !seeds.contains(link)) {
         seeds.add(link);
       }
@@ -151,17 +156,20 @@ final class Router {
     if (route.sequencerNumber() == 0
         || !placement.getReplicasList().contains(route.sequencerNumber())) {
       route.setSequencer(0, null);
-      onSequencerHint(route, placement.getSequencer());
+      onSequencerHint(route, likelySequencer(placement));
     }
     route.warmUp(isNew ? Link::want : Link::wantEventually);
   }
 
+  /** A node knows the sequencers of few groups but its own. Mostly it is the first replica. */
+  private static int likelySequencer(GroupPlacement placement) {
+    return placement.getSequencer() == 0 && placement.getReplicasCount() > 0
+        ? placement.getReplicas(0)
+        : placement.getSequencer();
+  }
+
   private @Nullable Link linkTo(int node) {
-    for (NodeAddress address : map.getNodesList()) {
-      if (address.getNumber() == node) {
-        return links.computeIfAbsent(new Address(address.getHost(), address.getPort()), newLink);
-      }
-    }
-    return null;
+    Address address = map.addressOf(node);
+    return address == null ? null : links.computeIfAbsent(address, newLink);
   }
 }

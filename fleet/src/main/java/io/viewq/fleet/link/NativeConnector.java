@@ -5,6 +5,7 @@ import io.viewq.client.ViewqClient;
 import io.viewq.server.config.Address;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 
 /**
@@ -12,6 +13,9 @@ import java.util.stream.Stream;
  * another share a client, and so a thread, which spares them contending for their zone's ledger.
  */
 public final class NativeConnector implements Connector {
+  /** Each client keeps track of all that it is given, which adds up in a large cluster. */
+  private static final int SEEDS = 8;
+
   private final List<String> nodes;
   private final Credentials credentials;
   private final IoThreads threads;
@@ -53,6 +57,15 @@ public final class NativeConnector implements Connector {
 
   private ViewqClient newClient(Credentials own) {
     // The fleet bounds its own calls, at about one for each device.
-    return own.javaClient(nodes).threads(threads).maxPending(Integer.MAX_VALUE).build();
+    return own.javaClient(someNodes()).threads(threads).maxPending(Integer.MAX_VALUE).build();
+  }
+
+  private List<String> someNodes() {
+    return ThreadLocalRandom.current()
+        .ints(0, nodes.size())
+        .distinct()
+        .limit(Math.min(SEEDS, nodes.size()))
+        .mapToObj(nodes::get)
+        .toList();
   }
 }

@@ -15,7 +15,6 @@ import io.viewq.protocol.Framing;
 import io.viewq.protocol.Limits;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.wire.Authenticate;
-import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
@@ -184,7 +183,8 @@ public final class NativeConnection extends Connection {
       } else if (exchange.waits()) {
         startWaiting(grant.permit(valid), exchange);
       } else if (request.hasDescribeCluster()) {
-        track(exchange).reply(describe(request.getDescribeCluster().getKnownVersion()));
+        track(exchange)
+            .reply(Descriptions.answer(request.getDescribeCluster(), backend.clusterMap()));
       } else {
         backend.submit(grant.permit(valid), track(exchange));
       }
@@ -222,15 +222,6 @@ public final class NativeConnection extends Connection {
   private static boolean isThrottleable(Exchange exchange) {
     Request request = exchange.request();
     return request.hasWrite() && request.getWrite().getAfter() == 0 && !exchange.waits();
-  }
-
-  /** Clients ask this as their ping, and a large cluster's map has tens of kilobytes. */
-  private Reply describe(long knownVersion) {
-    ClusterMap map = backend.clusterMap();
-    boolean isKnown = knownVersion != 0 && knownVersion == map.getVersion();
-    return Reply.newBuilder()
-        .setCluster(isKnown ? map.toBuilder().clearNodes().clearGroups().build() : map)
-        .build();
   }
 
   private Exchange track(Exchange exchange) {

@@ -1,0 +1,86 @@
+package io.viewq.client.engine;
+
+import io.viewq.protocol.Zones;
+import io.viewq.protocol.wire.ClusterMap;
+import io.viewq.protocol.wire.DescribeCluster;
+import io.viewq.protocol.wire.GroupPlacement;
+import io.viewq.protocol.wire.NodeAddress;
+import io.viewq.protocol.wire.Request;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * As much of the cluster's map as a client needs. One that works in a single zone keeps only an
+ * excerpt, so what a fleet fetches, when it starts or the map changes, does not grow with the
+ * cluster.
+ */
+final class KnownMap {
+  static final int UNKNOWN = -1;
+
+  private ClusterMap map = ClusterMap.getDefaultInstance();
+  private String firstZone = "";
+  private boolean needsWhole;
+
+  /** Notes that later questions must cover the zone. */
+  void use(String zone) {
+    firstZone = firstZone.isEmpty() ? zone : firstZone;
+    needsWhole |= !firstZone.equals(zone);
+  }
+
+  /** Returns a request for whatever is missing here, or out of date. */
+  Request question() {
+    return Request.newBuilder()
+        .setDescribeCluster(
+            DescribeCluster.newBuilder()
+                .setKnownVersion(isTooNarrow(map) ? 0 : map.getVersion())
+                .setOnlyZone(needsWhole ? "" : firstZone))
+        .build();
+  }
+
+  /** Takes a node's answer and returns true, unless that lacks something or the node is behind. */
+  boolean take(ClusterMap received) {
+    boolean isOlder =
+        received.getClusterId().equals(map.getClusterId())
+            && received.getVersion() < map.getVersion();
+    if (received.getGroupsCount() == 0 || isTooNarrow(received) || (isOlder && !isTooNarrow(map))) {
+      return false;
+    }
+    map = received;
+    return true;
+  }
+
+  long version() {
+    return map.getVersion();
+  }
+
+  /** Returns the zone's group, or {@link #UNKNOWN} unless its placement is here. */
+  int groupOf(String zone) {
+    if (!map.hasExcerpt()) {
+      return map.getGroupsCount() == 0 ? UNKNOWN : Zones.groupOf(zone, map.getGroupsCount());
+    }
+    int group = Zones.groupOf(zone, map.getExcerpt().getGroupCount());
+    return group == map.getExcerpt().getGroup() ? group : UNKNOWN;
+  }
+
+  /** Takes what {@link #groupOf} returned. */
+  GroupPlacement placementOf(int group) {
+    return map.getGroups(map.hasExcerpt() ? 0 : group);
+  }
+
+  List<NodeAddress> nodes() {
+    return map.getNodesList();
+  }
+
+  @Nullable Address addressOf(int node) {
+    for (NodeAddress address : nodes()) {
+      if (address.getNumber() == node) {
+        return new Address(address.getHost(), address.getPort());
+      }
+    }
+    return null;
+  }
+
+  private boolean isTooNarrow(ClusterMap candidate) {
+    return needsWhole && candidate.hasExcerpt();
+  }
+}

@@ -1,0 +1,58 @@
+package io.viewq.client.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.protocol.Zones;
+import io.viewq.protocol.wire.ClusterMap;
+import io.viewq.protocol.wire.DescribeCluster;
+import io.viewq.protocol.wire.Excerpt;
+import io.viewq.protocol.wire.GroupPlacement;
+import java.util.Collections;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class KnownMapTest {
+  private static final int GROUPS = 640;
+  private static final int DOCK = Zones.groupOf("dock", GROUPS);
+  private static final GroupPlacement PLACEMENT =
+      GroupPlacement.newBuilder().addReplicas(7).build();
+
+  private final KnownMap map = new KnownMap();
+
+  @BeforeEach
+  void useOneZone() {
+    map.use("dock");
+    map.take(excerpt(5));
+  }
+
+  @Test
+  void oneZoneNeedsOnlyItsOwnGroup() {
+    assertThat(map.question().getDescribeCluster())
+        .isEqualTo(DescribeCluster.newBuilder().setKnownVersion(5).setOnlyZone("dock").build());
+    assertThat(map.placementOf(map.groupOf("dock"))).isEqualTo(PLACEMENT);
+    assertThat(map.groupOf("yard")).isEqualTo(KnownMap.UNKNOWN);
+    assertThat(map.take(excerpt(4))).isFalse();
+  }
+
+  @Test
+  void aSecondZoneNeedsTheWholeMapEvenFromANodeThatIsBehind() {
+    map.use("yard");
+    assertThat(map.question().getDescribeCluster()).isEqualTo(DescribeCluster.getDefaultInstance());
+
+    map.take(
+        ClusterMap.newBuilder()
+            .setVersion(4)
+            .addAllGroups(Collections.nCopies(GROUPS, PLACEMENT))
+            .build());
+    assertThat(map.take(excerpt(6))).as("a late answer to the earlier question").isFalse();
+    assertThat(map.groupOf("yard")).isEqualTo(Zones.groupOf("yard", GROUPS));
+  }
+
+  private static ClusterMap excerpt(long version) {
+    return ClusterMap.newBuilder()
+        .setVersion(version)
+        .setExcerpt(Excerpt.newBuilder().setGroup(DOCK).setGroupCount(GROUPS))
+        .addGroups(PLACEMENT)
+        .build();
+  }
+}
