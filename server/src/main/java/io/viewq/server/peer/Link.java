@@ -33,6 +33,9 @@ public final class Link {
   private static final int CHUNK_BYTES = 32 << 10;
   private static final int CHECK_MILLIS = 100;
 
+  /** A link that has rested for so long is closed, since its peer may have vanished unnoticed. */
+  private static final int MAX_REST_MILLIS = 60_000;
+
   /** What a link reports, on its loop, and never from inside a call to the link. */
   public interface Listener {
     /**
@@ -45,6 +48,14 @@ public final class Link {
     /** Says that {@link #hasRoom} has become true again. */
     default void hasRoomAgain(Link link) {}
 
+    /**
+     * Whether neither end waits for the other. The link then shows no sign of life, and expects
+     * none, until the next frame.
+     */
+    default boolean mayRest() {
+      return false;
+    }
+
     /** Comes once, last. Any frames that were sent may have been lost. */
     void closed(Link link);
   }
@@ -54,7 +65,8 @@ public final class Link {
   private final Hello theirs;
   private final Listener listener;
   private final Agenda.Item flush;
-  private final Future<?> checks;
+  private Future<?> checks;
+  private boolean isResting;
 
   private @Nullable ByteBuf chunk;
   private boolean sentSinceCheck;
@@ -99,6 +111,7 @@ public final class Link {
       chunk = channel.alloc().directBuffer(Math.max(CHUNK_BYTES, needed));
     }
     sentSinceCheck = true;
+    endRest();
     flush.markDue();
     return chunk.writeInt(bytes);
   }
@@ -128,6 +141,12 @@ public final class Link {
   }
 
   private void check() {
+    if (listener.mayRest()) {
+      isResting = true;
+      checks.cancel(false);
+      checks = loop.repeat(MAX_REST_MILLIS, this::close);
+      return;
+    }
     silentMillis += CHECK_MILLIS;
     if (silentMillis > theirs.purpose().silenceMillis) {
       close();
@@ -137,12 +156,22 @@ public final class Link {
     sentSinceCheck = false;
   }
 
+  private void endRest() {
+    if (isResting) {
+      isResting = false;
+      silentMillis = 0;
+      checks.cancel(false);
+      checks = loop.repeat(CHECK_MILLIS, this::check);
+    }
+  }
+
   private void closeBecause(@Nullable String why) {
     LOG.warn("closing the {} connection with {}: {}", theirs.purpose(), peer(), why);
     close();
   }
 
   private void ended() {
+    isResting = false; // Or a late frame would start the checks again.
     checks.cancel(false);
     listener.closed(this);
   }
@@ -162,6 +191,7 @@ public final class Link {
         }
         in.readerIndex(start + bytes);
         if (bytes > 0) {
+          endRest();
           listener.received(Link.this, in.nioBuffer(start, bytes));
         }
       }

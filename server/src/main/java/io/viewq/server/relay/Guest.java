@@ -20,6 +20,7 @@ final class Guest implements Link.Listener {
   private final ReplyBacklog backlog;
   // Bounded by the dispatchers, which refuse claims when too many wait.
   private final Map<Long, RemoteCaller> waitingClaims = new HashMap<>();
+  private int otherRequests;
   private volatile boolean hasLeft;
 
   Guest(IoLoop loop, Replicas replicas, int groups, ReplyBacklog backlog) {
@@ -45,6 +46,11 @@ final class Guest implements Link.Listener {
   }
 
   @Override
+  public boolean mayRest() {
+    return otherRequests == 0 && waitingClaims.isEmpty();
+  }
+
+  @Override
   public void closed(Link link) {
     hasLeft = true;
   }
@@ -57,9 +63,12 @@ final class Guest implements Link.Listener {
     } else if (!link.hasRoom()) {
       new RelayFrame.Answer(ask.id(), 0, Refusals.OVERLOADED).sendOn(link);
     } else {
-      RemoteCaller caller = new RemoteCaller(link, ask.id(), group);
-      if (request.getWrite().getWaitMs() > 0) {
+      boolean waits = request.getWrite().getWaitMs() > 0;
+      RemoteCaller caller = new RemoteCaller(link, ask.id(), group, waits);
+      if (waits) {
         waitingClaims.put(ask.id(), caller);
+      } else {
+        otherRequests++;
       }
       replicas.submit(group, ask.request(), caller);
     }
@@ -69,12 +78,14 @@ final class Guest implements Link.Listener {
     private final Link link;
     private final long id;
     private final int group;
+    private final boolean waits;
     volatile boolean isCancelled;
 
-    RemoteCaller(Link link, long id, int group) {
+    RemoteCaller(Link link, long id, int group, boolean waits) {
       this.link = link;
       this.id = id;
       this.group = group;
+      this.waits = waits;
     }
 
     @Override
@@ -83,7 +94,11 @@ final class Guest implements Link.Listener {
       loop.execute(
           () -> {
             backlog.remove(queued);
-            waitingClaims.remove(id);
+            if (waits) {
+              waitingClaims.remove(id);
+            } else {
+              otherRequests--;
+            }
             new RelayFrame.Answer(id, replicas.sequencerOf(group), queued).sendOn(link);
           });
     }

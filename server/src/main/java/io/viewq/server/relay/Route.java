@@ -54,6 +54,10 @@ final class Route implements Dialer.Outcome, Link.Listener {
     return peer;
   }
 
+  boolean isLinked() {
+    return link != null || (isDialling && !isDown);
+  }
+
   /** Takes an errand, or returns false if the peer is known to be out of reach. */
   boolean take(Errand errand) {
     usedMillis = clock.monotonicMillis();
@@ -123,6 +127,11 @@ final class Route implements Dialer.Outcome, Link.Listener {
     } else {
       owner.tryNext(errand);
     }
+  }
+
+  @Override
+  public boolean mayRest() {
+    return errands.isEmpty();
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.viewq.server.relay;
 
+import static java.util.Comparator.comparing;
+
 import io.viewq.dispatch.Caller;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Clock;
@@ -35,6 +37,9 @@ public final class Router implements AutoCloseable {
 
   /** A claim whose caller has left stops waiting within this time, and a trip. */
   private static final int SWEEP_MILLIS = 20;
+
+  /** With more routes than this, a replica that has a link is preferred even to the sequencer. */
+  private static final int FEW_ROUTES = 32;
 
   private final NodeId self;
   private final int groups;
@@ -109,6 +114,9 @@ public final class Router implements AutoCloseable {
     if (candidates.remove(sequencer)) {
       candidates.addFirst(sequencer);
     }
+    if (routes.size() > FEW_ROUTES) {
+      candidates.sort(comparing(node -> !isLinkedTo(node)));
+    }
     errand.offerTo(candidates);
     passedOn.increment();
     advance(errand);
@@ -139,6 +147,11 @@ public final class Router implements AutoCloseable {
     } else {
       errand.reply(Refusals.NO_QUORUM);
     }
+  }
+
+  private boolean isLinkedTo(NodeId node) {
+    Route route = routes.get(node);
+    return route != null && route.isLinked();
   }
 
   private Route routeTo(NodeId node) {

@@ -215,6 +215,23 @@ class RouterTest {
   }
 
   @Test
+  void aLinkThatHasRestedStaysOpenWhileAnAnswerIsOwed() throws Exception {
+    node(1).isServing = false;
+    node(2).isServing = false;
+    RecordingCaller first = node(4).ask(claim(0));
+    arrivalAt(3).caller.reply(RESULT);
+    first.await();
+    Thread.sleep(300);
+
+    RecordingCaller second = node(4).ask(claim(0));
+    Arrival arrival = arrivalAt(3);
+    Thread.sleep(1_300);
+    assertThat(arrival.caller.isGone()).isFalse();
+    arrival.caller.reply(RESULT);
+    assertThat(second.await()).isEqualTo(RESULT);
+  }
+
+  @Test
   void aWaitingClaimEndsWhenItsCallerLeaves() throws Exception {
     RecordingCaller caller = node(4).ask(claim(60_000));
     Arrival arrival = arrivalAt(1);
