@@ -28,6 +28,7 @@ class Nodes:
         self._lock = threading.Lock()
         # Shuffled, so that a fleet with one configuration spreads over the nodes.
         self._order = random.sample(self._given, len(self._given))
+        self._favoured: set[str] = set()
         self._idle: list[tuple[str, http.client.HTTPConnection]] = []
         self._mean_s = 0.0
         self._deviation_s = 0.0
@@ -46,6 +47,14 @@ class Nodes:
             wanted = self._given + others[:_MAX_LEARNED_NODES]
             kept = [address for address in self._order if address in wanted]
             self._order = list(dict.fromkeys(kept + wanted))
+
+    def favour(self, replicas: Iterable[str]) -> None:
+        """Puts these first, but only when they change: they may be out of this client's reach."""
+        favoured = set(replicas)
+        with self._lock:
+            if favoured != self._favoured:
+                self._favoured = favoured
+                self._order.sort(key=lambda address: address not in favoured)
 
     def prefer(self, address: str) -> None:
         """Turns the ring, so that the nodes which failed before this one answered come last."""

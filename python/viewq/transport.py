@@ -22,6 +22,12 @@ class Transport:
         self._credentials = credentials
         self._timeout_s = math.inf if timeout_s is None else timeout_s
         self._discovery_due = -math.inf if discover else math.inf
+        self._zone_path: str | None = None
+        self._has_many_zones = False
+
+    def use_zone(self, path: str) -> None:
+        self._has_many_zones |= self._zone_path not in (None, path)
+        self._zone_path = path
 
     def deadline(self, wait_ms: int = 0) -> float:
         """Returns when a call that begins now times out."""
@@ -35,11 +41,17 @@ class Transport:
         return body
 
     def _discover(self) -> None:
+        """With one zone, asks only for its replicas, which then need no node to pass work on."""
+        zone_path = None if self._has_many_zones else self._zone_path
         # If this fails, the nodes that are known will do until the next time.
         with contextlib.suppress(ViewqError):
-            exchange = Exchange(self._nodes, Request("/v1/cluster"), self._credentials)
-            cluster = exchange.run(time.monotonic() + _DISCOVERY_PATIENCE_S)
-            self._nodes.learn(_address_of(node["host"], node["port"]) for node in cluster["nodes"])
+            request = Request(zone_path or "/v1/cluster")
+            exchange = Exchange(self._nodes, request, self._credentials)
+            page = exchange.run(time.monotonic() + _DISCOVERY_PATIENCE_S)
+            addresses = [_address_of(node["host"], node["port"]) for node in page["nodes"]]
+            self._nodes.learn(addresses)
+            if zone_path:
+                self._nodes.favour(addresses)
 
 
 def _address_of(host: str, port: int) -> str:

@@ -20,6 +20,7 @@ class Zone:
         self.name = name
         self._transport = transport
         self._path = "/v1/zones/" + quote(name, safe="")
+        transport.use_zone(self._path)
 
     def open_session(
         self, worker: str | None = None, *, before_send: Callable[[str], object] = lambda _: None

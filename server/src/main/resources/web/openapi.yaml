@@ -634,11 +634,14 @@ paths:
       parameters: [$ref: "#/components/parameters/Zone"]
       responses:
         "200":
-          description: Its placement.
+          description: Its placement, and the addresses of its replicas.
           content:
             application/json:
               schema:
                 allOf: [$ref: "#/components/schemas/InZone", $ref: "#/components/schemas/Placement"]
+                required: [nodes]
+                properties:
+                  nodes: { $ref: "#/components/schemas/Addresses" }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/cluster:
@@ -656,15 +659,7 @@ paths:
                 required: [retry_window_ms, nodes, groups]
                 properties:
                   retry_window_ms: { $ref: "#/components/schemas/Count" }
-                  nodes:
-                    type: array
-                    items:
-                      type: object
-                      required: [node, host, port]
-                      properties:
-                        node: { type: string }
-                        host: { type: string }
-                        port: { type: integer }
+                  nodes: { $ref: "#/components/schemas/Addresses" }
                   groups: { type: array, items: { $ref: "#/components/schemas/Placement" } }
         default: { $ref: "#/components/responses/Error" }
 
@@ -1109,6 +1104,15 @@ components:
       properties:
         cluster_id: { type: string }
         node: { type: string, description: The node that answers. }
+    Addresses:
+      type: array
+      items:
+        type: object
+        required: [node, host, port]
+        properties:
+          node: { type: string }
+          host: { type: string }
+          port: { type: integer }
     Placement:
       type: object
       required: [group, replicas]

@@ -43,7 +43,8 @@ class NodePagesTest {
     assertThat(client.get("/v1/zones/a%2Fb").body())
         .isEqualToIgnoringWhitespace(
             """
-            {"zone":"a/b","group":0,"replicas":["n2","n1"],"sequencer":"n2"}""");
+            {"zone":"a/b","group":0,"replicas":["n2","n1"],"sequencer":"n2",
+             "nodes":[{"node":"n1","host":"127.0.0.1","port":7400}]}""");
     assertThat(client.get("/v1/zones/a%0Ab").error()).isEqualTo("400 invalid_request");
     assertThat(client.get("/v1/cluster").body())
         .isEqualToIgnoringWhitespace(

@@ -78,7 +78,14 @@ final class NodePages {
   Response placement(String zone) throws InvalidRequestException {
     ClusterMap map = backend.clusterMap();
     int group = Zones.groupOf(Fields.name("zone", zone), map.getGroupsCount());
-    return Response.ok(json -> placement(json.put("zone", zone), group, map));
+    List<Integer> replicas = map.getGroups(group).getReplicasList();
+    List<NodeAddress> nodes =
+        map.getNodesList().stream().filter(node -> replicas.contains(node.getNumber())).toList();
+    return Response.ok(
+        json -> {
+          placement(json.put("zone", zone), group, map);
+          json.objects("nodes", nodes, NodePages::address);
+        });
   }
 
   Response cluster() {
