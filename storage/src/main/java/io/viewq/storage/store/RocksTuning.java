@@ -1,6 +1,8 @@
 package io.viewq.storage.store;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.viewq.dispatch.store.Table;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.rocksdb.AbstractNativeReference;
@@ -53,13 +55,19 @@ final class RocksTuning implements AutoCloseable {
     return meter.getTotalBytesThrough();
   }
 
+  /** Half of the eighth that a node keeps from its clients, who could else make a write fail. */
+  private static int maxOpenFiles() {
+    var system = ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class);
+    return (int) Math.min(MAX_OPEN_FILES, system.getMaxFileDescriptorCount() / 16);
+  }
+
   DBOptions database() {
     return own(new DBOptions())
         // There is no write-ahead log, so only this keeps the tables and the checkpoints in step.
         .setAtomicFlush(true)
         .setWriteBufferManager(own(new WriteBufferManager(memoryBytes / 2, cache)))
         .setMaxBackgroundJobs(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 6))
-        .setMaxOpenFiles(MAX_OPEN_FILES)
+        .setMaxOpenFiles(maxOpenFiles())
         // A flush that wrote all its pages at once would hold up the log's syncs.
         .setBytesPerSync(MIB)
         // Otherwise that only starts the writing, and the disk's queue can grow to seconds.

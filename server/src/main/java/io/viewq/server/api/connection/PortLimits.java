@@ -26,6 +26,10 @@ public record PortLimits(
     int waitingClaims) {
 
   private static final int MAX_CONNECTIONS = 100_000;
+
+  /** For the log, the peers, and the connections that are yet to be turned away. */
+  private static final int OWN_FILES = 512;
+
   private static final long MAX_BUFFERED_BYTES = 256L << 20;
   private static final Duration PATIENCE = Duration.ofSeconds(60);
   private static final int HANDSHAKES = 16_384;
@@ -38,8 +42,9 @@ public record PortLimits(
     long files =
         ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
             .getMaxFileDescriptorCount();
+    long kept = Math.max(files / 8, files / 16 + OWN_FILES); // The store may take a sixteenth.
     return new PortLimits(
-        (int) Math.min(MAX_CONNECTIONS, files - files / 8),
+        (int) Math.min(MAX_CONNECTIONS, Math.max(files / 4, files - kept)),
         Math.min(MAX_BUFFERED_BYTES, Runtime.getRuntime().maxMemory() / 4),
         PATIENCE,
         HANDSHAKES,
