@@ -4,45 +4,55 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.util.concurrent.EventExecutor;
-import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 
 /**
- * Connections that are moving to one loop from their handshakes. Each costs as much as several
- * requests, with its token's first check, and thousands come together. So they get only a slice of
- * each pass of the loop, and connected devices the rest.
+ * The first steps of new connections on one thread. Each costs as much as many requests, and
+ * thousands come together. So they get only a slice of each of the thread's passes, and the
+ * connections that are further on get the rest.
  *
- * <p>It runs on the loop. The limit on open files bounds it.
+ * <p>It runs on that thread. The limit on open files bounds it.
  */
 final class Arrivals {
   private static final long SLICE_NANOS = MICROSECONDS.toNanos(500);
 
   private final EventExecutor thread;
-  private final Queue<Runnable> waiting = new ArrayDeque<>();
+  private final SequencedSet<Runnable> waiting = new LinkedHashSet<>();
+  private boolean isDue;
 
   Arrivals(EventExecutor thread) {
     this.thread = thread;
   }
 
-  void add(Runnable arrival) {
-    if (waiting.isEmpty()) {
-      continueInNextPass();
-    }
-    waiting.add(arrival);
+  void addFirst(Runnable step) {
+    waiting.addFirst(step);
+    continueInNextPass();
+  }
+
+  void addLast(Runnable step) {
+    waiting.addLast(step);
+    continueInNextPass();
+  }
+
+  void remove(Runnable step) {
+    waiting.remove(step);
   }
 
   private void takeSlice() {
+    isDue = false;
     long startNanos = System.nanoTime();
-    do {
-      waiting.remove().run();
-    } while (!waiting.isEmpty() && System.nanoTime() - startNanos < SLICE_NANOS);
-    if (!waiting.isEmpty()) {
-      continueInNextPass();
+    while (!waiting.isEmpty() && System.nanoTime() - startNanos < SLICE_NANOS) {
+      waiting.removeFirst().run();
     }
+    continueInNextPass();
   }
 
   /** A task would run in this pass, whereas a timer lets the sockets be read first. */
   private void continueInNextPass() {
-    var _ = thread.schedule(this::takeSlice, 0, NANOSECONDS);
+    if (!isDue && !waiting.isEmpty()) {
+      isDue = true;
+      var _ = thread.schedule(this::takeSlice, 0, NANOSECONDS);
+    }
   }
 }

@@ -20,14 +20,14 @@ public final class Connections {
   }
 
   final EventLoopGroup threads;
-  final Allowance seats;
+  final Seats seats;
   final PortMetrics metrics;
 
   private final IdentityHashMap<EventExecutor, Loop> loops = new IdentityHashMap<>();
 
   public Connections(EventLoopGroup threads, PortLimits limits, PrometheusRegistry registry) {
     this.threads = threads;
-    seats = new Allowance(limits.connections());
+    seats = new Seats(limits.connections());
     Allowance buffers = new Allowance(limits.bufferedBytes());
     metrics = new PortMetrics(registry, seats, buffers);
     for (EventExecutor thread : threads) {

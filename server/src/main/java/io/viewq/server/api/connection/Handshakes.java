@@ -36,15 +36,19 @@ public final class Handshakes implements AutoCloseable {
   /** Every TLS connection begins with this byte, and no HTTP or native one does. */
   private static final byte HANDSHAKE_RECORD = 0x16;
 
+  /** A connection that holds more than this, which is room for any hello, is not read. */
+  private static final int EARLY_BYTES = 4 << 10;
+
   private final Tls tls;
   private final Connections connections;
   private final EventLoopGroup threads;
   private final int maxPerThread;
   private final Duration patience;
 
-  /** Each thread's handshakes, oldest first. */
-  private final IdentityHashMap<EventExecutor, SequencedSet<Handshake>> inProgress =
-      new IdentityHashMap<>();
+  /** One thread's handshakes, oldest first, and those of them that wait for their turn. */
+  private record Desk(SequencedSet<Handshake> inProgress, Arrivals unbegun) {}
+
+  private final IdentityHashMap<EventExecutor, Desk> desks = new IdentityHashMap<>();
 
   public Handshakes(Tls tls, int threadCount, Connections connections, PortLimits limits) {
     this.tls = tls;
@@ -56,7 +60,8 @@ public final class Handshakes implements AutoCloseable {
             EpollIoHandler.newFactory());
     this.maxPerThread = Math.ceilDiv(limits.handshakes(), threadCount);
     this.patience = limits.handshakePatience();
-    threads.forEach(thread -> inProgress.put(thread, new LinkedHashSet<>()));
+    threads.forEach(
+        thread -> desks.put(thread, new Desk(new LinkedHashSet<>(), new Arrivals(thread))));
   }
 
   /**
@@ -83,11 +88,12 @@ public final class Handshakes implements AutoCloseable {
     private final SocketChannel channel;
     private final Connections.Factory protocol;
     private final byte[] plainRefusal;
-    private final SequencedSet<Handshake> siblings;
+    private final Desk desk;
+    private final Runnable beginning = this::begin;
     private final Future<?> deadline;
 
-    // Bounded by what one pass of a loop reads, on either side of the move.
     private final List<Object> early = new ArrayList<>(1);
+    private int earlyBytes;
     private boolean hasSpoken;
     private boolean isOver;
 
@@ -95,7 +101,7 @@ public final class Handshakes implements AutoCloseable {
       this.channel = channel;
       this.protocol = protocol;
       this.plainRefusal = plainRefusal;
-      this.siblings = requireNonNull(inProgress.get(channel.eventLoop()));
+      this.desk = requireNonNull(desks.get(channel.eventLoop()));
       this.deadline =
           channel
               .eventLoop()
@@ -104,11 +110,11 @@ public final class Handshakes implements AutoCloseable {
 
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
-      siblings.add(this);
-      if (!connections.seats.take(1)) {
+      desk.inProgress.add(this);
+      if (!connections.seats.take()) {
         drop(Drop.TOO_MANY_CONNECTIONS);
-      } else if (siblings.size() > maxPerThread) {
-        siblings.getFirst().drop(Drop.SLOW_HANDSHAKE);
+      } else if (desk.inProgress.size() > maxPerThread) {
+        desk.inProgress.getFirst().drop(Drop.SLOW_HANDSHAKE);
       }
     }
 
@@ -116,11 +122,13 @@ public final class Handshakes implements AutoCloseable {
     public void channelRead(ChannelHandlerContext context, Object message) {
       ByteBuf bytes = (ByteBuf) message;
       if (hasSpoken) {
-        early.add(bytes);
+        keep(bytes);
       } else if (bytes.getByte(bytes.readerIndex()) == HANDSHAKE_RECORD) {
         hasSpoken = true;
-        early.add(bytes);
-        channel.eventLoop().execute(this::begin);
+        keep(bytes);
+        // The newest goes first. The oldest is the closest to giving up, so in a long queue each
+        // handshake would be for a client that then leaves and joins the queue again.
+        desk.unbegun.addFirst(beginning);
       } else {
         bytes.release();
         var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(plainRefusal));
@@ -150,10 +158,7 @@ public final class Handshakes implements AutoCloseable {
       early.forEach(ReferenceCountUtil::release);
     }
 
-    /**
-     * Runs once all that has arrived is read, a hang-up included. Shaking hands with clients that
-     * gave up in the backlog would keep the next ones waiting until they gave up too, for ever.
-     */
+    /** Runs in a later pass than the hello came in, so that a hang-up behind that is seen. */
     private void begin() {
       if (channel.isActive()) {
         List<Object> hello = takeEarly();
@@ -163,7 +168,17 @@ public final class Handshakes implements AutoCloseable {
       }
     }
 
+    private void keep(ByteBuf bytes) {
+      early.add(bytes);
+      earlyBytes += bytes.capacity();
+      if (earlyBytes > EARLY_BYTES) {
+        channel.config().setAutoRead(false);
+      }
+    }
+
     private List<Object> takeEarly() {
+      earlyBytes = 0;
+      channel.config().setAutoRead(true);
       List<Object> taken = List.copyOf(early);
       early.clear();
       return taken;
@@ -205,8 +220,9 @@ public final class Handshakes implements AutoCloseable {
       }
       isOver = true;
       deadline.cancel(false);
-      siblings.remove(this);
-      connections.seats.giveBack(1);
+      desk.inProgress.remove(this);
+      desk.unbegun.remove(beginning);
+      connections.seats.giveBack();
       return true;
     }
   }

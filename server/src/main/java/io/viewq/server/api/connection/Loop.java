@@ -31,7 +31,7 @@ public final class Loop {
 
   private final EventExecutor thread;
   private final PortLimits limits;
-  private final Allowance seats;
+  private final Seats seats;
   private final Allowance buffers;
   private final ReplyBacklog backlog;
   private final PortMetrics metrics;
@@ -48,7 +48,7 @@ public final class Loop {
   Loop(
       EventExecutor thread,
       PortLimits limits,
-      Allowance seats,
+      Seats seats,
       Allowance buffers,
       PortMetrics metrics) {
     this.thread = thread;
@@ -80,12 +80,12 @@ public final class Loop {
 
   /** Runs a new connection's first step on the loop, in its turn. For any thread. */
   void receive(Runnable arrival) {
-    execute(() -> arrivals.add(arrival));
+    execute(() -> arrivals.addLast(arrival));
   }
 
   void admit(SocketChannel channel, Connections.Factory protocol) {
-    if (!seats.take(1) || closing) {
-      seats.giveBack(1);
+    if (!seats.take() || closing) {
+      seats.giveBack();
       metrics.dropped(Drop.TOO_MANY_CONNECTIONS);
       var _ = channel.close();
       return;
@@ -97,7 +97,7 @@ public final class Loop {
 
   void forget(Connection connection) {
     connections.remove(connection);
-    seats.giveBack(1);
+    seats.giveBack();
     completeIfEmptied();
   }
 
