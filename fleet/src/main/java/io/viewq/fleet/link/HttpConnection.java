@@ -12,7 +12,8 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -26,13 +27,15 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.util.NetUtil;
 import io.viewq.fleet.FleetException;
 import io.viewq.protocol.Limits;
+import java.net.Inet4Address;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  * next node whenever the answer is missing, late or asks for a retry.
  */
 final class HttpConnection {
-  private static final long PATIENCE_MILLIS = 2_000;
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
   private static final long PAUSE_AFTER_ALL_NODES_MILLIS = 100;
 
   /** A request; {@code key} is its Idempotency-Key. */
@@ -49,6 +52,8 @@ final class HttpConnection {
   private record Call(Request request, String authorization, CompletableFuture<byte[]> result) {}
 
   private final EventLoop loop;
+  private final Deadlines deadlines;
+  private final Runnable expiry = this::failOver;
   private final List<InetSocketAddress> nodes;
   private final @Nullable SslContext tls;
   // Only the head is in flight. Bounded by the devices that share the connection.
@@ -57,12 +62,17 @@ final class HttpConnection {
   private int node;
   private int failures;
   private @Nullable Channel channel;
-  private @Nullable Future<?> deadline;
+  private boolean isInFlight;
 
   HttpConnection(
-      EventLoop loop, List<InetSocketAddress> nodes, Duration claimWait, @Nullable SslContext tls) {
+      EventLoop loop,
+      Deadlines deadlines,
+      List<InetSocketAddress> nodes,
+      Duration claimWait,
+      @Nullable SslContext tls) {
     this.tls = tls;
     this.loop = loop;
+    this.deadlines = deadlines;
     this.nodes = nodes;
     this.claimWait = claimWait;
   }
@@ -86,7 +96,8 @@ final class HttpConnection {
   }
 
   private void attempt() {
-    deadline = loop.schedule(this::failOver, PATIENCE_MILLIS + claimWait.toMillis(), MILLISECONDS);
+    isInFlight = true;
+    deadlines.set(expiry, PATIENCE.plus(claimWait));
     if (channel != null) {
       write(channel);
       return;
@@ -108,7 +119,8 @@ final class HttpConnection {
     InetSocketAddress remote = nodes.get(node);
     return new Bootstrap()
         .group(loop)
-        .channel(NioSocketChannel.class)
+        .channel(EpollSocketChannel.class)
+        .option(EpollChannelOption.IP_BIND_ADDRESS_NO_PORT, true)
         .handler(
             new ChannelInitializer<>() {
               @Override
@@ -127,7 +139,19 @@ final class HttpConnection {
                         new Responses());
               }
             })
-        .connect(remote);
+        .connect(remote, sourceFor(remote));
+  }
+
+  /**
+   * Linux searches long for a free port once one address has 14,000 connections to another, closed
+   * ones included. So on loopback the devices come from many addresses, as real ones do.
+   */
+  private static @Nullable InetSocketAddress sourceFor(InetSocketAddress remote) {
+    if (!(remote.getAddress() instanceof Inet4Address host && host.isLoopbackAddress())) {
+      return null;
+    }
+    int last = ThreadLocalRandom.current().nextInt(1, 255);
+    return new InetSocketAddress(InetAddress.ofLiteral("127.0.0." + last), 0);
   }
 
   private void write(Channel to) {
@@ -199,12 +223,10 @@ final class HttpConnection {
 
   /** Returns whether a request was in flight. */
   private boolean endAttempt() {
-    if (deadline == null) {
-      return false;
-    }
-    deadline.cancel(false);
-    deadline = null;
-    return true;
+    boolean wasInFlight = isInFlight;
+    isInFlight = false;
+    deadlines.clear(expiry);
+    return wasInFlight;
   }
 
   private final class Responses extends SimpleChannelInboundHandler<FullHttpResponse> {

@@ -2,16 +2,20 @@ package io.viewq.fleet.link;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.viewq.server.config.Address;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Deals devices over HTTP connections, and those over the nodes, as a load balancer would. */
 public final class HttpConnector implements Connector {
   private final EventLoopGroup loops;
-  private final List<HttpConnection> connections;
+  private final List<HttpConnection> connections = new ArrayList<>();
   private final Credentials credentials;
   private final @Nullable SslContext tls;
   private int opened;
@@ -45,11 +49,13 @@ public final class HttpConnector implements Connector {
     this.tls = credentials.nettyTls();
     loops =
         new MultiThreadIoEventLoopGroup(
-            threads, new DefaultThreadFactory("fleet-http", true), NioIoHandler.newFactory());
-    this.connections =
-        routes.stream()
-            .map(route -> new HttpConnection(loops.next(), resolve(route), claimWait, tls))
-            .toList();
+            threads, new DefaultThreadFactory("fleet-http", true), EpollIoHandler.newFactory());
+    Map<EventLoop, Deadlines> deadlinesByLoop = new HashMap<>();
+    for (List<Address> route : routes) {
+      EventLoop loop = loops.next();
+      Deadlines deadlines = deadlinesByLoop.computeIfAbsent(loop, Deadlines::new);
+      connections.add(new HttpConnection(loop, deadlines, resolve(route), claimWait, tls));
+    }
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.viewq.fleet.scenario;
 
 import io.viewq.client.ViewqClient;
+import io.viewq.fleet.cluster.Inspector;
 import io.viewq.fleet.cluster.Inspector.ViewChange;
 import io.viewq.fleet.cluster.LocalNode;
 import io.viewq.fleet.link.Access;
@@ -19,6 +20,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
@@ -87,8 +90,8 @@ enum Stampede implements Script {
   }
 
   /** Each device starts on the victim, and has one other node to turn to. */
-  private HttpConnector connector(Stage stage, LocalNode victim) {
-    List<Address> refuges = this == ONE_NODE ? survivors(stage).subList(0, 1) : survivors(stage);
+  private HttpConnector connector(Stage stage, LocalNode victim) throws InterruptedException {
+    List<Address> refuges = this == ONE_NODE ? List.of(emptiestSurvivor(stage)) : survivors(stage);
     List<List<Address>> routes =
         IntStream.range(0, stage.setup().scaled(HERD))
             .mapToObj(device -> List.of(victim.address(), refuges.get(device % refuges.size())))
@@ -109,6 +112,15 @@ enum Stampede implements Script {
   private static List<Address> survivors(Stage stage) {
     Groups groups = stage.groups();
     return groups.allBut(groups.busiestSequencer()).stream().map(LocalNode::address).toList();
+  }
+
+  /** Devices stay where a timeout has sent them, so another may have no files left for a herd. */
+  private static Address emptiestSurvivor(Stage stage) throws InterruptedException {
+    NavigableMap<Long, Address> byConnections = new TreeMap<>();
+    for (Address node : survivors(stage)) {
+      byConnections.put(new Inspector(List.of(node), stage.credentials()).countConnections(), node);
+    }
+    return byConnections.firstEntry().getValue();
   }
 
   private static void countFlushes(Stage stage, Trial trial, LocalNode victim)
