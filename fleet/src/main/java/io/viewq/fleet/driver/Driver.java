@@ -65,6 +65,7 @@ public final class Driver {
     try (Connector connector =
         order.access().connect(nodes, order.credentials().load(), workload.devices())) {
       Fleet fleet = new Fleet(workload, connector, PATIENCE);
+      Reports.begin(out);
       Fleet.Load load = fleet.offer(order.rate(), BATCH, this::note);
       while (!dismissal.join(REPORT_EVERY)) {
         report();

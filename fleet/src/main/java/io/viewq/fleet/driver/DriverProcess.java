@@ -20,6 +20,7 @@ final class DriverProcess {
   private final Process process;
   private final AtomicLongArray lastDueNanosByDevice;
   private final FutureTask<Verdict> verdict;
+  private volatile boolean hasBegun;
 
   DriverProcess(Launcher launcher, Order order, Consumer<Sample> observer) throws IOException {
     process =
@@ -31,6 +32,10 @@ final class DriverProcess {
     lastDueNanosByDevice = new AtomicLongArray(order.workload().devices());
     verdict = new FutureTask<>(() -> listen(observer));
     Thread.ofPlatform().daemon().name("driver-" + process.pid()).start(verdict);
+  }
+
+  boolean isPreparing() {
+    return !hasBegun && !verdict.isDone();
   }
 
   /** A device's operations are answered in turn, so one that was due later vouches for the rest. */
@@ -59,8 +64,11 @@ final class DriverProcess {
   }
 
   private Verdict listen(Consumer<Sample> observer) throws IOException {
+    DataInputStream reports = new DataInputStream(process.getInputStream());
+    Reports.awaitBeginning(reports);
+    hasBegun = true;
     return Reports.read(
-        new DataInputStream(process.getInputStream()),
+        reports,
         answered -> {
           observer.accept(answered.sample());
           lastDueNanosByDevice.set(answered.device(), answered.sample().dueNanos());

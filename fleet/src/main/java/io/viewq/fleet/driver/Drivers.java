@@ -29,6 +29,13 @@ public final class Drivers implements AutoCloseable {
     return processes.size();
   }
 
+  /** Waits for the backlog, however large. A driver ends by itself if its cluster stalls. */
+  public void awaitPrepared() throws InterruptedException {
+    while (processes.stream().anyMatch(DriverProcess::isPreparing)) {
+      Thread.sleep(POLL);
+    }
+  }
+
   /** Returns once the observer has seen each operation that was due before the given time. */
   public void awaitAnswers(long dueNanos, Duration limit) throws IOException, InterruptedException {
     Instant deadline = Instant.now().plus(limit);

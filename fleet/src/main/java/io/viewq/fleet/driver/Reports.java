@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import tools.jackson.databind.json.JsonMapper;
 
-/** What a driver writes to its parent: a record for each answer, and last a verdict. */
+/** What a driver writes to its parent: that it has begun, each answer, and last a verdict. */
 final class Reports {
   static final JsonMapper JSON = new JsonMapper();
 
@@ -20,6 +20,16 @@ final class Reports {
   record Answered(int device, Sample sample) {}
 
   private Reports() {}
+
+  /** Says that the sessions are open and the backlog is enqueued. */
+  static void begin(DataOutputStream out) throws IOException {
+    out.writeBoolean(true);
+    out.flush();
+  }
+
+  static void awaitBeginning(DataInputStream in) throws IOException {
+    var _ = in.readBoolean();
+  }
 
   static void write(DataOutputStream out, Answered answered) throws IOException {
     Sample sample = answered.sample();

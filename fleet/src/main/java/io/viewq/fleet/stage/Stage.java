@@ -35,8 +35,6 @@ import java.util.function.Predicate;
 public final class Stage {
   private static final Duration POLL = Duration.ofMillis(200);
   private static final Duration SETTLE_LIMIT = Duration.ofMinutes(2);
-  // Drivers first enqueue their backlog, and fail by themselves if the cluster stops answering.
-  private static final Duration START_LIMIT = Duration.ofHours(2);
 
   /** Something that takes time. */
   public interface Action {
@@ -120,7 +118,8 @@ public final class Stage {
         Launcher.current(),
         new Order(names, credentials().source(), venue.groups(), workload, access, setup.rate()),
         recorder);
-    drivers.awaitAnswers(System.nanoTime(), START_LIMIT);
+    drivers.awaitPrepared();
+    drivers.awaitAnswers(System.nanoTime(), SETTLE_LIMIT);
     progress.accept("Warming up for " + Durations.format(setup.warmup()));
     Thread.sleep(setup.warmup());
     // A cold cluster may have fallen behind, which is no part of any trial.
