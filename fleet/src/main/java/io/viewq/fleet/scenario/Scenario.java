@@ -34,6 +34,7 @@ public enum Scenario {
   OVERLOAD(new Overload(), 1, "1m"),
   WAVE(new Wave(), 3, "1s"),
   COMING_DUE(new ComingDue(), 3, "30s"),
+  HTTP(new HttpPeak(), 3, "20s"),
   STEADY(Soak.UNDISTURBED, 1, "1h"),
   PAUSES(Soak.WITH_PAUSES, 1, "1h"),
   EXTERNAL(new External(), 1, "1m");
@@ -71,7 +72,7 @@ public enum Scenario {
   public int fewestNodes() {
     return switch (this) {
       case TWO_SILENT, SUCCESSOR_KILLED, REBUILD -> 5;
-      case DEDUP_GROWTH, OVERLOAD, WAVE, COMING_DUE, STEADY, PAUSES -> 1;
+      case DEDUP_GROWTH, OVERLOAD, WAVE, COMING_DUE, HTTP, STEADY, PAUSES -> 1;
       default -> 3;
     };
   }
@@ -87,10 +88,10 @@ public enum Scenario {
 
   /** Returns how the fleet connects, which is as asked unless the scenario is about HTTP. */
   public Access access(Access asked, Workload workload) {
-    if (!(script instanceof Stampede)) {
+    if (!(script instanceof Stampede || this == HTTP)) {
       return asked;
     }
-    if (workload.devices() < 2) {
+    if (script instanceof Stampede && workload.devices() < 2) {
       throw new IllegalArgumentException("a stampede needs at least two devices");
     }
     return new Access(/* http= */ true, workload.devices(), asked.threads());
