@@ -32,7 +32,14 @@ If a lifeline's thread happens to be the last, that one neighbour hears late. Th
 
 The first version closed every other file in that thread, and a node died without a word just after it
 started; another ran on with a third of its heap. ZGC keeps the heap in a file, and grows it from whichever
-thread needs memory. The thread now keeps that file.
+thread needs memory. The second version kept that file, and crashed when it loaded a class. The third kept the JDK's
+modules too, by guessing which of the first 16 files were the JVM's. Two test JVMs died without a log after that. A stress
+test of 3,370 lifelines under three collectors did not crash it, but showed the JVM writing its own log to a file that
+the thread had closed. No list of the JVM's files can be complete, so the thread is no longer a Java thread: it runs four
+calls to the C library, chained with `makecontext`.
+
+A thread that blocks in `read` on a socket also holds it open until the thread dies, and needs no table. It was
+rejected without a trial: SIGSTOP ends the call too, so a pause would look like a death.
 
 ## The timeout
 

@@ -76,6 +76,7 @@ public final class Lifelines implements AutoCloseable {
   @Override
   public void close() {
     held.values().forEach(PrivateSocket::close);
+    held.clear();
   }
 
   private void watch(Connection connection) {

@@ -2,6 +2,7 @@ package io.viewq.server.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.junit.jupiter.api.Timeout.ThreadMode.SEPARATE_THREAD;
 
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -13,23 +14,26 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
+@Timeout(value = 60, threadMode = SEPARATE_THREAD)
 class PrivateSocketTest {
   @Test
-  void itsThreadKeepsTheFileFromWhichClassesAreLoaded() throws IOException {
+  void oneThreadHoldsTheSocketAndNothingElseUntilItIsClosed() throws Exception {
     assumeTrue(PrivateSocket.isSupported());
     Epoll.ensureAvailability();
     var socket = new EpollSocketChannel().fd();
     Path target = Files.readSymbolicLink(Path.of("/proc/self/fd/" + socket.intValue()));
+
     PrivateSocket held = new PrivateSocket(socket.intValue());
     socket.close();
-    try {
-      assertThat(tablesOfThreads())
-          .filteredOn(files -> files.contains(target))
-          .singleElement()
-          .matches(files -> files.stream().anyMatch(file -> file.endsWith("lib/modules")));
-    } finally {
-      held.close();
+    assertThat(tablesOfThreads())
+        .filteredOn(files -> files.contains(target))
+        .containsExactly(List.of(target));
+
+    held.close();
+    while (tablesOfThreads().contains(List.of(target))) {
+      Thread.sleep(1); // The kernel closes a thread's files just after it can be joined.
     }
   }
 
