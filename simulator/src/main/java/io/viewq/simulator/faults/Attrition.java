@@ -20,16 +20,22 @@ final class Attrition {
   private static final int POLL_MILLIS = 20;
 
   private final World world;
+  private final Campaign campaign;
   private final Cluster cluster;
   private final Dice dice;
   private final Partitions partitions;
   private final Consumer<NodeId> feed;
   private List<Partitions.Cut> cuts = List.of();
-  private boolean stopped;
 
   /** {@code feed} sends writes to a node. */
-  Attrition(World world, Cluster cluster, Partitions partitions, Consumer<NodeId> feed) {
+  Attrition(
+      World world,
+      Campaign campaign,
+      Cluster cluster,
+      Partitions partitions,
+      Consumer<NodeId> feed) {
     this.world = world;
+    this.campaign = campaign;
     this.cluster = cluster;
     this.dice = world.newDice();
     this.partitions = partitions;
@@ -46,17 +52,13 @@ final class Attrition {
     }
   }
 
-  void stop() {
-    stopped = true;
-  }
-
   private void awaitRemoval(List<NodeId> outcasts, long deadlineMillis) {
     List<NodeId> members =
         cluster.sequencer(0).flatMap(node -> node.view(0)).map(View::members).orElse(outcasts);
     if (outcasts.stream().noneMatch(members::contains)) {
-      after(dice.spread(1, 500), () -> swap(members));
+      campaign.after(dice.spread(1, 500), () -> swap(members));
     } else if (world.scheduler().nowMillis() < deadlineMillis) {
-      after(POLL_MILLIS, () -> awaitRemoval(outcasts, deadlineMillis));
+      campaign.after(POLL_MILLIS, () -> awaitRemoval(outcasts, deadlineMillis));
     } else {
       cutInstead(List.of());
     }
@@ -66,7 +68,7 @@ final class Attrition {
     world.trace().fault("net", "members swapped for outcasts");
     cutInstead(partitions.around(dice.pick(minority(), members)));
     cluster.setup().nodes().forEach(feed);
-    after(dice.between(200, 4_000), () -> cutInstead(List.of()));
+    campaign.after(dice.between(200, 4_000), () -> cutInstead(List.of()));
   }
 
   private void cutInstead(List<Partitions.Cut> next) {
@@ -78,17 +80,5 @@ final class Attrition {
 
   private int minority() {
     return cluster.setup().size() - cluster.setup().majority();
-  }
-
-  private void after(int millis, Runnable action) {
-    world
-        .scheduler()
-        .afterMillis(
-            millis,
-            () -> {
-              if (!stopped) {
-                action.run();
-              }
-            });
   }
 }

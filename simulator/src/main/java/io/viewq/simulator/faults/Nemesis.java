@@ -23,6 +23,7 @@ public final class Nemesis {
   private static final int HOUR_MILLIS = 3_600_000;
 
   private final World world;
+  private final Campaign campaign;
   private final Cluster cluster;
   private final Dice dice;
   private final DiskBudget budget;
@@ -41,20 +42,19 @@ public final class Nemesis {
   /** A cold start trusts what a majority of the wall clocks show, so most must be right. */
   private final List<Node> badClocks;
 
-  private boolean active;
-
   /** {@code feed} sends a few writes to a node. */
   public Nemesis(World world, Cluster cluster, Consumer<NodeId> feed) {
     this.feed = feed;
     this.world = world;
+    campaign = new Campaign(world.scheduler());
     this.cluster = cluster;
     dice = world.newDice();
     budget = new DiskBudget(cluster);
     ambushes = new Ambushes(world, this::strike);
     partitions = new Partitions(dice, cluster.setup().nodes());
     churn = new Churn(world, cluster.network(), partitions, feed);
-    attrition = new Attrition(world, cluster, partitions, feed);
-    relocations = new Relocations(world, cluster, this::strike);
+    attrition = new Attrition(world, campaign, cluster, partitions, feed);
+    relocations = new Relocations(world, campaign, cluster, this::strike);
     mix = dice.pick(dice.spread(2, Fault.values().length + 1), List.of(Fault.values()));
     climate = dice.chance(0.4) ? Weather.FAIR : Weather.draw(dice, 0.1);
     // Members are removed only after seconds, which takes faults that are long and so must be few.
@@ -67,7 +67,7 @@ public final class Nemesis {
 
   public void start() {
     world.trace().print("plan", () -> "%s, about every %d ms".formatted(mix, gapMillis));
-    active = true;
+
     world.watch(budget);
     cluster.network().intercept(ambushes);
     cluster.network().intercept(churn);
@@ -86,23 +86,21 @@ public final class Nemesis {
 
   /** Injects nothing more, and leaves the healing to its caller. */
   public void stop() {
-    active = false;
+    campaign.end();
     churn.stop();
-    attrition.stop();
-    relocations.stop();
   }
 
   private void injectNext() {
     // Faults that come in bursts catch the group while it is still dealing with the last.
     int millis = dice.chance(0.3) ? dice.spread(1, 300) : dice.between(0, 2 * gapMillis);
-    after(
+    campaign.after(
         millis,
         () -> {
           Node victim = victim();
           if (dice.chance(0.5)) {
             feed.accept(victim.id());
           }
-          after(dice.spread(1, 30), () -> inject(dice.pick(mix), victim));
+          campaign.after(dice.spread(1, 30), () -> inject(dice.pick(mix), victim));
           injectNext();
         });
   }
@@ -162,25 +160,24 @@ public final class Nemesis {
         new Interception(
             cluster.network(),
             packet -> packet.to().equals(slow.id()) && packet.message() instanceof Message.Wedge);
-    after(longestMillis, wedges::release);
+    campaign.after(longestMillis, wedges::release);
     ambushes.atNextPromise(
         promiser -> {
-          after(dice.spread(1, 50), () -> forget(cluster.node(promiser)));
-          after(dice.spread(10, 900), wedges::release);
+          campaign.after(dice.spread(1, 50), () -> forget(cluster.node(promiser)));
+          campaign.after(dice.spread(10, 900), wedges::release);
         });
     inject(dice.pick(List.of(Fault.POWER_CUT, Fault.ISOLATION)), cluster.sequencer(0).orElse(slow));
   }
 
   private void forget(Node node) {
     inject(dice.pick(List.of(Fault.REBOOT, Fault.WIPED_DISK, Fault.OLD_DISK)), node);
-    after(dice.spread(1, 100), node::start);
+    campaign.after(dice.spread(1, 100), node::start);
   }
 
   private void strike(NodeId victim) {
     List<Fault> sudden = List.of(Fault.CRASH, Fault.REBOOT, Fault.PAUSE, Fault.ISOLATION);
-    if (active) {
-      inject(dice.pick(dice.chance(0.7) ? sudden : mix), cluster.node(victim));
-    }
+    campaign.unlessOver(
+        () -> inject(dice.pick(dice.chance(0.7) ? sudden : mix), cluster.node(victim)));
   }
 
   private void partition(String kind, List<Partitions.Cut> cuts) {
@@ -217,7 +214,8 @@ public final class Nemesis {
     if (mix.contains(Fault.OLD_DISK) || mix.contains(Fault.POSTHUMOUS_PROMISE)) {
       Node node = dice.pick(cluster.nodes());
       images.computeIfAbsent(node.id(), _ -> new ArrayList<>()).add(node.image());
-      after(dice.between(0, IMAGE_INTERVAL_MILLIS / cluster.setup().size()), this::takeImage);
+      campaign.after(
+          dice.between(0, IMAGE_INTERVAL_MILLIS / cluster.setup().size()), this::takeImage);
     }
   }
 
@@ -250,19 +248,7 @@ public final class Nemesis {
   }
 
   private void afterAWhile(Runnable action) {
-    after(
+    campaign.after(
         dice.chance(0.4) ? dice.spread(1, longestMillis) : dice.between(0, longestMillis), action);
-  }
-
-  private void after(int millis, Runnable action) {
-    world
-        .scheduler()
-        .afterMillis(
-            millis,
-            () -> {
-              if (active) {
-                action.run();
-              }
-            });
   }
 }

@@ -27,16 +27,17 @@ final class Relocations implements Observer {
   private static final int LONGEST_OUTAGE_MILLIS = 15_000;
 
   private final World world;
+  private final Campaign campaign;
   private final Cluster cluster;
   private final Dice dice;
   private final Consumer<NodeId> strike;
   private final int gapMillis;
   private final double strikeRate;
   private final double outageRate;
-  private boolean stopped;
 
-  Relocations(World world, Cluster cluster, Consumer<NodeId> strike) {
+  Relocations(World world, Campaign campaign, Cluster cluster, Consumer<NodeId> strike) {
     this.world = world;
+    this.campaign = campaign;
     this.cluster = cluster;
     this.strike = strike;
     dice = world.newDice();
@@ -52,12 +53,8 @@ final class Relocations implements Observer {
     }
   }
 
-  void stop() {
-    stopped = true;
-  }
-
   private void wishLater() {
-    after(
+    campaign.after(
         dice.between(0, 2 * gapMillis),
         () -> {
           int group = dice.between(0, cluster.setup().groups() - 1);
@@ -94,7 +91,7 @@ final class Relocations implements Observer {
 
   private void cutFromRegistry(List<Node> nodes) {
     nodes.forEach(node -> node.setCutFromRegistry(true));
-    after(
+    campaign.after(
         dice.spread(100, LONGEST_OUTAGE_MILLIS),
         () -> nodes.forEach(node -> node.setCutFromRegistry(false)));
   }
@@ -109,17 +106,5 @@ final class Relocations implements Observer {
       NodeId victim = dice.chance(0.6) ? view.sequencer() : dice.pick(view.lineup().nodes());
       world.scheduler().afterMicros(dice.spread(1, 20_000), () -> strike.accept(victim));
     }
-  }
-
-  private void after(int millis, Runnable action) {
-    world
-        .scheduler()
-        .afterMillis(
-            millis,
-            () -> {
-              if (!stopped) {
-                action.run();
-              }
-            });
   }
 }
