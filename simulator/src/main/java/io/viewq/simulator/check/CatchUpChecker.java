@@ -9,6 +9,7 @@ import io.viewq.simulator.observe.Observation.Answered;
 import io.viewq.simulator.observe.Observation.ProofLost;
 import io.viewq.simulator.observe.Observation.Started;
 import io.viewq.simulator.observe.Observation.StatusChanged;
+import io.viewq.simulator.observe.Observation.Tenured;
 import io.viewq.simulator.observe.ReplicaId;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -35,6 +36,8 @@ final class CatchUpChecker extends Checker {
               .filter(voter -> voter.replica.node().equals(node))
               .forEach(discredited::add);
       case Started started -> checkStart(new Voter(started.replica(), started.incarnation()));
+      case Tenured(var replica, long tenure) ->
+          checkStart(new Voter(replica, history.incarnationOf(replica).during(tenure)));
       case StatusChanged(var replica, var status) when status.ready() -> checkVoter(replica);
       case Answered(var attempt, var reply) -> {
         var replica = new ReplicaId(attempt.node(), attempt.operation().group());
@@ -59,7 +62,7 @@ final class CatchUpChecker extends Checker {
     Optional<Incarnation> seat =
         reached.view().map(view -> view.roster().incarnationOf(replica.node()));
     require(
-        seat.filter(voter.incarnation::hasStartOf).isPresent(),
+        seat.equals(Optional.of(voter.incarnation)),
         "a replica is ready without having delivered its admission",
         replica,
         reached);

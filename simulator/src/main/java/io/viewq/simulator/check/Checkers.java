@@ -21,7 +21,7 @@ public final class Checkers implements Observer {
             new StabilityChecker(history),
             new FlushChecker(history),
             new PrimaryViewChecker(history),
-            new RosterChecker(history),
+            new RosterChecker(history, setup.size()),
             new CatchUpChecker(history),
             new SenderOrderChecker(history),
             new BarrierChecker(history),

@@ -3,6 +3,7 @@ package io.viewq.simulator.check;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Lineup;
 import io.viewq.group.NodeId;
+import io.viewq.group.View;
 import io.viewq.simulator.observe.Observation;
 import io.viewq.simulator.observe.Observation.Delivered;
 import io.viewq.simulator.observe.Observation.DiskHarmed;
@@ -10,6 +11,7 @@ import io.viewq.simulator.observe.Observation.Logged;
 import io.viewq.simulator.observe.Observation.Started;
 import io.viewq.simulator.observe.Observation.Synced;
 import io.viewq.simulator.observe.Observation.ViewDelivered;
+import io.viewq.simulator.observe.Observation.ViewLogged;
 import io.viewq.simulator.observe.ReplicaId;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -32,6 +34,7 @@ final class DurabilityChecker extends Checker {
 
   private final Map<Slot, Entry> logged = new HashMap<>();
   private final Map<Entry, Set<NodeId>> syncedBy = new HashMap<>();
+  private final Map<Entry, Lineup> releases = new HashMap<>();
   private final Map<NodeId, Long> disks = new HashMap<>();
   private final Set<Long> harmedDisks = new HashSet<>();
 
@@ -45,6 +48,8 @@ final class DurabilityChecker extends Checker {
       case Started started -> checkDisk(started.replica().node(), started.incarnation().disk());
       case DiskHarmed(var node) -> harmedDisks.add(disks.get(node));
       case Logged entry -> logged.put(new Slot(entry.replica(), entry.index()), Entry.of(entry));
+      case ViewLogged(var replica, var view) when view.cause() == View.Cause.RELEASED ->
+          releases.put(logged.get(new Slot(replica, view.index())), view.lineup());
       case Synced(var entry) ->
           syncedBy
               .computeIfAbsent(Entry.of(entry), _ -> new TreeSet<>())
@@ -67,15 +72,29 @@ final class DurabilityChecker extends Checker {
   private void check(ReplicaId replica, Checkpoint after) {
     if (history.isNews(replica, after)) {
       Entry entry = logged.get(new Slot(replica, after.index()));
-      Set<NodeId> holders = entry == null ? Set.of() : syncedBy.getOrDefault(entry, Set.of());
-      Lineup lineup = after.view().orElseThrow().lineup();
-      // With a seat too many, half will do: the view that releases one carries these entries along.
+      Set<NodeId> holders = syncedBy.getOrDefault(entry, Set.of());
       require(
-          2 * holders.stream().filter(lineup::seats).count() >= lineup.replicas().size(),
+          isMajority(holders, after.view().orElseThrow().lineup())
+              || isCarriedAlong(replica.group(), after.index(), holders),
           "an entry was delivered before a majority had synced it",
           replica,
           after,
           holders);
     }
+  }
+
+  /** A later view that releases a seat needs a smaller majority, and makes all before it stable. */
+  private boolean isCarriedAlong(int group, long index, Set<NodeId> holders) {
+    return releases.entrySet().stream()
+        .filter(release -> release.getKey().group == group && release.getKey().index > index)
+        .anyMatch(
+            release ->
+                isMajority(holders, release.getValue())
+                    && isMajority(
+                        syncedBy.getOrDefault(release.getKey(), Set.of()), release.getValue()));
+  }
+
+  private static boolean isMajority(Set<NodeId> nodes, Lineup lineup) {
+    return 2 * nodes.stream().filter(lineup::seats).count() > lineup.replicas().size();
   }
 }

@@ -1,7 +1,5 @@
 package io.viewq.simulator.check;
 
-import static java.util.Objects.requireNonNull;
-
 import io.viewq.group.Epoch;
 import io.viewq.group.Incarnation;
 import io.viewq.group.Lineup;
@@ -122,13 +120,7 @@ final class FlushChecker extends Checker {
     if (view.cause() == View.Cause.FAILOVER || view.cause() == View.Cause.HANDOVER) {
       long voters =
           previous.lineup().replicas().stream()
-              .filter(answered::contains)
-              .filter(
-                  node ->
-                      previous
-                          .roster()
-                          .incarnationOf(node)
-                          .hasStartOf(requireNonNull(poll.answered.get(node))))
+              .filter(node -> previous.roster().incarnationOf(node).equals(poll.answered.get(node)))
               .count();
       require(
           2 * voters > previous.lineup().replicas().size(),

@@ -18,6 +18,7 @@ import io.viewq.simulator.observe.Observation.Multicast;
 import io.viewq.simulator.observe.Observation.Requested;
 import io.viewq.simulator.observe.Observation.Started;
 import io.viewq.simulator.observe.Observation.Stopped;
+import io.viewq.simulator.observe.Observation.Tenured;
 import io.viewq.simulator.observe.Observation.ViewDelivered;
 import io.viewq.simulator.observe.Observer;
 import io.viewq.simulator.observe.Operation;
@@ -90,6 +91,8 @@ final class History implements Observer {
         incarnations.put(started.replica(), started.incarnation());
         running.add(started.replica());
       }
+      case Tenured(var replica, long tenure) ->
+          incarnations.put(replica, incarnationOf(replica).during(tenure));
       case Stopped(var replica) -> running.remove(replica);
       case Installing(var replica, var checkpoint) -> reached.put(replica, checkpoint);
       case Delivered delivered -> advance(delivered.replica(), delivered.after());
@@ -150,7 +153,7 @@ final class History implements Observer {
     return reached.getOrDefault(replica, Checkpoint.ORIGIN);
   }
 
-  /** Returns the incarnation as which the replica last started. */
+  /** Returns the incarnation as which the replica last started, in its tenure. */
   Incarnation incarnationOf(ReplicaId replica) {
     return requireNonNull(incarnations.get(replica));
   }

@@ -46,14 +46,20 @@ final class PrimaryViewChecker extends Checker {
         view);
     require(view.members().contains(view.sequencer()), "a sequencer is no member", view);
     if (previous.isPresent() && view.cause() != View.Cause.RECOVERED) {
-      // A member that gives up its seat is not lost to the group: it hands its place on.
       require(
-          holdsForMost(
-              previous.get(), node -> view.members().contains(node) || !view.lineup().seats(node)),
+          holdsForMost(previous.get(), view.members()::contains)
+              || endsLoneMove(previous.get(), view),
           "a view lacks a majority of the one before",
           previous.get(),
           view);
     }
+  }
+
+  /** A group of one moves through a view of two, of which only the newcomer can stay. */
+  private static boolean endsLoneMove(View previous, View view) {
+    return view.cause() == View.Cause.RELEASED
+        && view.lineup().replicas().size() == 1
+        && previous.members().containsAll(view.members());
   }
 
   private void checkWrite(Optional<View> current, Delivered delivered) {

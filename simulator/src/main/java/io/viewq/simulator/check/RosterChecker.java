@@ -11,6 +11,7 @@ import io.viewq.simulator.observe.Observation.DiskHarmed;
 import io.viewq.simulator.observe.Observation.Erased;
 import io.viewq.simulator.observe.Observation.StateSynced;
 import io.viewq.simulator.observe.Observation.ViewDelivered;
+import io.viewq.simulator.observe.Observation.Wished;
 import io.viewq.simulator.observe.ReplicaId;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,8 +21,13 @@ import java.util.Set;
 /**
  * Promises 1 and 7, as they bind a move: seats change one at a time, a newcomer holds the log
  * before it has a seat, and a replica gives up its data only with its seat and its vote.
+ *
+ * <p>The other checkers count majorities of the seats that a view lists, so this one also holds
+ * those to what the operator asked for.
  */
 final class RosterChecker extends Checker {
+  private final int size;
+  private final Set<Wished> wishes = new HashSet<>();
   private final Map<ReplicaId, Long> heldAsVoter = new HashMap<>();
   private final Map<ReplicaId, Incarnation> admitted = new HashMap<>();
   private final Set<Incarnation> erased = new HashSet<>();
@@ -29,8 +35,10 @@ final class RosterChecker extends Checker {
   /** An old disk may bring back a replica that was about to depart, or one that was erased. */
   private final Set<NodeId> harmed = new HashSet<>();
 
-  RosterChecker(History history) {
+  /** Groups are founded with {@code size} seats. */
+  RosterChecker(History history, int size) {
     super(history);
+    this.size = size;
   }
 
   @Override
@@ -40,13 +48,21 @@ final class RosterChecker extends Checker {
       case Acknowledged ack when ack.asVoter() ->
           heldAsVoter.merge(ack.replica(), ack.index(), Math::max);
       case ViewDelivered(var replica, var view, var after) when history.isNews(replica, after) ->
-          history.head(replica.group()).view().ifPresent(last -> check(replica, last, view));
+          history
+              .head(replica.group())
+              .view()
+              .ifPresentOrElse(last -> check(replica, last, view), () -> checkFirst(view));
+      case Wished wish -> wishes.add(wish);
       case Departed(var replica) when !harmed.contains(replica.node()) -> checkDeparture(replica);
       case Erased(var replica) when admitted.containsKey(replica) ->
           erased.add(admitted.remove(replica));
       case StateSynced state when !state.admitted().equals(Incarnation.NONE) -> check(state);
       default -> {}
     }
+  }
+
+  private void checkFirst(View view) {
+    require(view.lineup().replicas().size() == size, "a group was founded at the wrong size", view);
   }
 
   private void check(ReplicaId replica, View previous, View view) {
@@ -66,6 +82,16 @@ final class RosterChecker extends Checker {
     require(
         gone.isEmpty() || after.replicas().size() >= after.wish().replicas().size(),
         "a move left the group a replica short",
+        view);
+    require(
+        after.wish().equals(before.wish())
+            || wishes.contains(new Wished(replica.group(), after.wish())),
+        "a group took up a wish that nobody had made",
+        view);
+    require(
+        come.stream().allMatch(after.wish()::wants) && gone.stream().noneMatch(after.wish()::wants),
+        "a seat changed hands against the wish",
+        previous,
         view);
     for (NodeId newcomer : come) {
       long heldIndex = heldAsVoter.getOrDefault(new ReplicaId(newcomer, replica.group()), 0L);

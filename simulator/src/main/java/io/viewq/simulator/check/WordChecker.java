@@ -4,7 +4,6 @@ import io.viewq.group.Epoch;
 import io.viewq.group.Incarnation;
 import io.viewq.simulator.observe.Observation;
 import io.viewq.simulator.observe.Observation.Acknowledged;
-import io.viewq.simulator.observe.Observation.Departed;
 import io.viewq.simulator.observe.Observation.Installing;
 import io.viewq.simulator.observe.Observation.Logged;
 import io.viewq.simulator.observe.Observation.Promised;
@@ -42,10 +41,7 @@ final class WordChecker extends Checker {
         unsynced.remove(started.replica());
         onDisk.remove(started.replica());
       }
-      case Departed(var replica) -> {
-        promises.remove(speaker(replica));
-        lastAcks.remove(speaker(replica));
-      }
+
       case Installing(var replica, _) -> unsynced.remove(replica);
       case Logged entry -> unsyncedAt(entry.replica()).put(entry.index(), entry);
       case Synced(var entry) -> unsyncedAt(entry.replica()).remove(entry.index(), entry);
@@ -55,7 +51,7 @@ final class WordChecker extends Checker {
       case Promised promise -> check(promise);
       case StatusChanged(var replica, var status) when status.ready() ->
           require(
-              stateOf(replica).admitted().hasStartOf(history.incarnationOf(replica)),
+              stateOf(replica).admitted().equals(history.incarnationOf(replica)),
               "a replica is ready before its admission is on disk",
               replica);
       default -> {}

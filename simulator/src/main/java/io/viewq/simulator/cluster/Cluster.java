@@ -24,7 +24,7 @@ public final class Cluster {
     this.world = world;
     this.setup = setup;
     network = new Network(this);
-    registry = new Registry(setup, world.trace());
+    registry = new Registry(setup, world);
     nodes = setup.nodes().stream().map(id -> new Node(this, id)).toList();
   }
 

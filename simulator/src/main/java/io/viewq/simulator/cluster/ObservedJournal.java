@@ -9,6 +9,7 @@ import io.viewq.simulator.observe.Observation.Logged;
 import io.viewq.simulator.observe.Observation.Recovered;
 import io.viewq.simulator.observe.Observation.StateSynced;
 import io.viewq.simulator.observe.Observation.Synced;
+import io.viewq.simulator.observe.Observation.Tenured;
 import io.viewq.simulator.observe.Observation.ViewLogged;
 import io.viewq.simulator.observe.ReplicaId;
 import java.util.ArrayList;
@@ -28,6 +29,7 @@ final class ObservedJournal extends ForwardingJournal {
 
   private final List<Logged> unsynced = new ArrayList<>();
   private @Nullable StateSynced unsyncedState;
+  private boolean isTenureKnown;
 
   ObservedJournal(World world, ReplicaId id, Journal journal) {
     super(journal);
@@ -52,7 +54,18 @@ final class ObservedJournal extends ForwardingJournal {
 
   private StateSynced describe(byte[] state) {
     Decoder in = new Decoder(state).version(STATE_VERSION, "a replica's state");
-    return new StateSynced(id, in.epoch(), in.incarnation());
+    StateSynced described = new StateSynced(id, in.epoch(), in.incarnation());
+    if (!isTenureKnown) {
+      isTenureKnown = true;
+      world.report(new Tenured(id, tenureIn(in)));
+    }
+    return described;
+  }
+
+  /** Passes over the last stable view, and the note of a divergence. */
+  private static long tenureIn(Decoder rest) {
+    var _ = List.of(rest.epoch(), rest.number(), rest.text());
+    return rest.number();
   }
 
   @Override

@@ -3,7 +3,8 @@ package io.viewq.simulator.cluster;
 import io.viewq.group.Assignment;
 import io.viewq.group.Lineup;
 import io.viewq.group.NodeId;
-import io.viewq.simulator.core.Trace;
+import io.viewq.simulator.core.World;
+import io.viewq.simulator.observe.Observation.Wished;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -12,11 +13,11 @@ import java.util.List;
  * forgets, but a node may be unable to reach it, or act on its old word.
  */
 public final class Registry {
-  private final Trace trace;
+  private final World world;
   private final List<Assignment> assignments;
 
-  Registry(Setup setup, Trace trace) {
-    this.trace = trace;
+  Registry(Setup setup, World world) {
+    this.world = world;
     assignments = new ArrayList<>(setup.foundingAssignments());
   }
 
@@ -27,7 +28,8 @@ public final class Registry {
   /** Asks a group to move to these nodes, which are in order of preference. */
   public void wish(int group, List<NodeId> replicas) {
     assignments.set(group, of(group).wishing(replicas));
-    trace.print("all", () -> "WISHES for group %d: %s".formatted(group, of(group).wish()));
+    world.report(new Wished(group, of(group).wish()));
+    world.trace().print("all", () -> "WISHES for group %d: %s".formatted(group, of(group).wish()));
   }
 
   void record(int group, Lineup lineup) {

@@ -6,6 +6,7 @@ import io.viewq.group.Incarnation;
 import io.viewq.group.NodeId;
 import io.viewq.group.Status;
 import io.viewq.group.View;
+import io.viewq.group.Wish;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
@@ -17,6 +18,12 @@ public sealed interface Observation {
   /** A replica started, with its application's state at that checkpoint. */
   record Started(ReplicaId replica, int life, Incarnation incarnation, Checkpoint saved)
       implements Observation {}
+
+  /** A replica that has just started has found, or drawn, its tenure. */
+  record Tenured(ReplicaId replica, long tenure) implements Observation {}
+
+  /** An operator wished a group elsewhere. */
+  record Wished(int group, Wish wish) implements Observation {}
 
   /** A replica's process ended, or it departed. */
   record Stopped(ReplicaId replica) implements Observation {}

@@ -41,6 +41,7 @@ final class Forgery {
   static final ReplicaId A = new ReplicaId(new NodeId(1), 0);
   static final ReplicaId B = new ReplicaId(new NodeId(2), 0);
   static final ReplicaId C = new ReplicaId(new NodeId(3), 0);
+  static final ReplicaId D = new ReplicaId(new NodeId(4), 0);
   static final Incarnation SEATED = new Incarnation(1, 1);
 
   long nowMillis;
@@ -115,6 +116,12 @@ final class Forgery {
     List<Admission> admissions = nodes.stream().map(node -> new Admission(node, SEATED)).toList();
     Roster roster = new Roster(Lineup.founding(List.of(A.node(), B.node(), C.node())), admissions);
     return new View(id, index, epoch, nodes.getFirst(), nodes, roster, cause, "", true, 0, 0);
+  }
+
+  /** Returns a view of all who have a seat, whose index is its id. */
+  static View view(long id, View.Cause cause, Lineup lineup) {
+    Roster roster = new Roster(lineup, List.of());
+    return new View(id, id, Epoch.NONE, A.node(), lineup.replicas(), roster, cause, "", true, 0, 0);
   }
 
   Attempt ask(Request.Builder request) {

@@ -3,10 +3,13 @@ package io.viewq.simulator.check;
 import static io.viewq.simulator.check.Forgery.A;
 import static io.viewq.simulator.check.Forgery.B;
 import static io.viewq.simulator.check.Forgery.C;
+import static io.viewq.simulator.check.Forgery.D;
 
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Incarnation;
+import io.viewq.group.Lineup;
 import io.viewq.group.Status;
+import io.viewq.group.View;
 import io.viewq.simulator.observe.MessageId;
 import io.viewq.simulator.observe.Observation.BarrierAsked;
 import io.viewq.simulator.observe.Observation.BarrierPassed;
@@ -18,6 +21,8 @@ import io.viewq.simulator.observe.Observation.Started;
 import io.viewq.simulator.observe.Observation.StatusChanged;
 import io.viewq.simulator.observe.Observation.Stopped;
 import io.viewq.simulator.observe.Observation.Synced;
+import io.viewq.simulator.observe.Observation.Tenured;
+import io.viewq.simulator.observe.Observation.ViewLogged;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -56,6 +61,28 @@ final class GroupCheckersTest {
     run.see(new Logged(B, 2, 0));
     run.see(new Synced(new Logged(C, 2, 77)));
     run.assertBreaks("before a majority had synced", () -> run.deliver(A, run.multicast(A)));
+  }
+
+  @Test
+  void deliveryFromHalfOfTheSeatsBeforeAViewReleasesOne() {
+    Forgery run = new Forgery(DurabilityChecker::new);
+    Lineup four = Lineup.founding(List.of(A.node(), B.node(), C.node(), D.node()));
+    List.of(A, B, C).forEach(replica -> run.sync(replica, 2));
+    run.deliver(A, Forgery.view(2, View.Cause.SEATED, four));
+    List.of(A, B).forEach(replica -> run.sync(replica, 3));
+    run.sync(A, 4);
+    run.see(new ViewLogged(A, Forgery.view(4, View.Cause.RELEASED, four.releasing(C.node()))));
+    run.assertBreaks("before a majority had synced", () -> run.deliver(A, run.multicast(A)));
+
+    run.sync(B, 4);
+    run.deliver(A, run.multicast(A));
+  }
+
+  @Test
+  void aReplicaThatIsReadyOnTheAdmissionOfAnEarlierTenure() {
+    Forgery run = new Forgery(CatchUpChecker::new);
+    run.see(new Tenured(B, 7));
+    run.assertBreaks("its admission", () -> run.see(new StatusChanged(B, READY)));
   }
 
   @Test

@@ -3,48 +3,39 @@ package io.viewq.simulator.check;
 import static io.viewq.simulator.check.Forgery.A;
 import static io.viewq.simulator.check.Forgery.B;
 import static io.viewq.simulator.check.Forgery.C;
+import static io.viewq.simulator.check.Forgery.D;
 import static io.viewq.simulator.check.Forgery.SEATED;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.viewq.group.Epoch;
 import io.viewq.group.Lineup;
-import io.viewq.group.NodeId;
-import io.viewq.group.Roster;
 import io.viewq.group.View;
 import io.viewq.group.Wish;
 import io.viewq.simulator.observe.Observation.Acknowledged;
 import io.viewq.simulator.observe.Observation.Departed;
 import io.viewq.simulator.observe.Observation.Erased;
 import io.viewq.simulator.observe.Observation.StateSynced;
-import io.viewq.simulator.observe.ReplicaId;
+import io.viewq.simulator.observe.Observation.Wished;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 final class RosterCheckerTest {
-  private static final ReplicaId D = new ReplicaId(new NodeId(4), 0);
+
   private static final Lineup FIRST = Lineup.founding(List.of(A.node(), B.node(), C.node()));
   private static final Lineup ENLISTED =
       FIRST.heeding(new Wish(1, List.of(A.node(), B.node(), D.node()))).enlisting(D.node());
 
-  private final Forgery run = new Forgery(RosterChecker::new);
+  private final Forgery run = new Forgery(history -> new RosterChecker(history, 3));
   private long views = 1;
 
+  @BeforeEach
+  void wish() {
+    run.see(new Wished(0, ENLISTED.wish()));
+  }
+
   private void deliver(Lineup lineup) {
-    Roster roster = new Roster(lineup, List.of());
-    long id = ++views;
-    run.deliver(
-        A,
-        new View(
-            id,
-            id,
-            Epoch.NONE,
-            A.node(),
-            lineup.replicas(),
-            roster,
-            View.Cause.SEATED,
-            "",
-            true,
-            0,
-            0));
+    run.deliver(A, Forgery.view(++views, View.Cause.SEATED, lineup));
   }
 
   @Test
@@ -89,5 +80,22 @@ final class RosterCheckerTest {
     run.see(admitted);
     run.see(new Erased(C));
     run.assertBreaks("one that was erased", () -> run.see(admitted));
+  }
+
+  @Test
+  void aGroupDoesNotChooseItsOwnSize() {
+    assertThatThrownBy(() -> new Forgery(history -> new RosterChecker(history, 5)))
+        .hasMessageContaining("wrong size");
+    run.assertBreaks(
+        "nobody had made", () -> deliver(FIRST.heeding(new Wish(2, List.of(A.node())))));
+  }
+
+  @Test
+  void aWantedReplicaKeepsItsSeat() {
+    deliver(ENLISTED);
+    run.see(new Acknowledged(D, Epoch.NONE, 2, true));
+    deliver(ENLISTED.seatingRecruit());
+    run.assertBreaks(
+        "against the wish", () -> deliver(ENLISTED.seatingRecruit().releasing(B.node())));
   }
 }
