@@ -31,7 +31,8 @@ public record Address(String host, int port) {
   /** Reads {@code HOST:PORT}. */
   public static Address parse(String text) {
     Matcher parts = FORM.matcher(text);
-    if (!parts.matches()) {
+    if (!parts.matches()
+        || (parts.group(1) != null && !NetUtil.isValidIpV6Address(parts.group(1)))) {
       throw new ConfigException(
           "'%s' is not HOST:PORT, such as 10.0.0.1:7400 or [::1]:7400".formatted(text));
     }

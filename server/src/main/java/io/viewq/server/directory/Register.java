@@ -12,6 +12,9 @@ import io.viewq.group.Restore;
 import io.viewq.group.Snapshot;
 import io.viewq.group.Status;
 import io.viewq.group.View;
+import io.viewq.server.topology.Topology;
+import io.viewq.server.topology.TopologyJson;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
@@ -99,6 +102,18 @@ public final class Register implements Application {
       }
     }
     reached(delivery.after());
+  }
+
+  /** A map that cannot be read would stop the node of every replica, at each start. */
+  @Override
+  public boolean canTake(ByteBuffer message) {
+    try {
+      Content offered = Content.decode(message.duplicate());
+      return TopologyJson.unpack(offered.map(), Topology.class) instanceof Topology map
+          && map.version() == offered.version();
+    } catch (IOException | IllegalArgumentException _) {
+      return false;
+    }
   }
 
   @Override

@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -83,6 +84,25 @@ class StewardTest implements Clock, Group, Register.Seat, Register.Listener {
     first.barrierPassed(1);
     step();
     assertThat(verdict).isDone();
+  }
+
+  @Test
+  void aMessageThatWouldStopEveryReplicaIsNotOrdered() {
+    first.publishFirst(map);
+    byte[] valid = multicasts.remove();
+    byte[] packed = TopologyJson.pack(map);
+    byte[] ofNextFormat = packed.clone();
+    ofNextFormat[0]++;
+
+    assertThat(register.canTake(ByteBuffer.wrap(valid))).isTrue();
+    assertThat(
+            List.of(
+                new byte[0],
+                Arrays.copyOf(valid, valid.length - 1),
+                new Register.Content(2, ofNextFormat).encode(),
+                new Register.Content(2, TopologyJson.pack(List.of())).encode(),
+                new Register.Content(Long.MAX_VALUE, packed).encode()))
+        .noneMatch(message -> register.canTake(ByteBuffer.wrap(message)));
   }
 
   private static CompletableFuture<Verdict> drain(Steward steward, int node) {
