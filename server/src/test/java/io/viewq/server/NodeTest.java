@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.NodeId;
+import io.viewq.group.detector.Health;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.Zones;
 import io.viewq.protocol.wire.Enqueue;
@@ -209,6 +210,30 @@ class NodeTest {
 
     await("it to decide", () -> nodes.get(lost).backend().isReady() || waitsFor(lost, "not new"));
     assertThat(nodes.get(lost).backend().isReady()).isFalse();
+  }
+
+  @Test
+  void enqueuesAloneAreHeldBackWhileAnotherReplicasLogIsCrowded() throws Exception {
+    for (int number = 1; number <= 4; number++) {
+      start(number, "first");
+    }
+    awaitReady();
+    String session = openSession(1);
+    nodes.remove(3).stop();
+
+    List<NodeId> peers = List.of(new NodeId(1), new NodeId(2));
+    try (HollowNode three =
+        new HollowNode(TestClusters.identity(cluster, 3), peers, failures::add)) {
+      three.report(new Health(/* stuck= */ false, /* diskLow= */ false, /* logCrowded= */ true));
+      int seq = 1;
+      while (send(1, enqueue(session, seq)).getFailure().getCode() != ErrorCode.OVERLOADED) {
+        seq++;
+      }
+      assertThat(decide(1, countTasks()).hasQueue()).isTrue();
+
+      three.report(new Health(/* stuck= */ false, /* diskLow= */ false, /* logCrowded= */ false));
+      assertThat(decide(1, enqueue(session, seq)).hasEnqueued()).isTrue();
+    }
   }
 
   @Test

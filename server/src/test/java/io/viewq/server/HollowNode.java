@@ -1,0 +1,80 @@
+package io.viewq.server;
+
+import io.viewq.group.NodeId;
+import io.viewq.group.detector.FailureDetector;
+import io.viewq.group.detector.Health;
+import io.viewq.group.detector.Heartbeat;
+import io.viewq.server.loop.IoLoop;
+import io.viewq.server.peer.Connection;
+import io.viewq.server.peer.Identity;
+import io.viewq.server.peer.Link;
+import io.viewq.server.peer.Mesh;
+import io.viewq.server.peer.PeerPort;
+import io.viewq.server.peer.Purpose;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * A node without replicas, which keeps its links up and reports whatever health a test gives it.
+ */
+final class HollowNode implements FailureDetector.Output, AutoCloseable {
+  private final IoLoop loop;
+  private final Mesh heartbeats;
+  private final FailureDetector detector;
+  private final PeerPort port;
+  private volatile Health health = new Health(false, false, false);
+
+  HollowNode(Identity identity, List<NodeId> peers, Consumer<Throwable> failed) throws IOException {
+    loop = new IoLoop("hollow", failed);
+    detector =
+        new FailureDetector(identity.self(), identity.process(), peers, new SystemClock(), this);
+    heartbeats =
+        new Mesh(
+            identity,
+            Purpose.HEARTBEAT,
+            loop,
+            (from, frame) -> detector.receive(from, Heartbeat.decode(frame)));
+    Mesh data = new Mesh(identity, Purpose.DATA, loop, (_, _) -> {});
+    loop.execute(() -> List.of(heartbeats, data).forEach(mesh -> mesh.setPeers(peers)));
+    loop.every(FailureDetector.TICK_MILLIS, () -> detector.tick(health));
+    port =
+        PeerPort.open(
+            identity,
+            purpose ->
+                switch (purpose) {
+                  case HEARTBEAT -> heartbeats.acceptor();
+                  case DATA -> data.acceptor();
+                  default -> new PeerPort.Acceptor(loop, Connection::close);
+                },
+            failed);
+    loop.start();
+  }
+
+  void report(Health next) {
+    health = next;
+  }
+
+  @Override
+  public void send(NodeId to, Heartbeat heartbeat) {
+    Link link = heartbeats.linkTo(to);
+    if (link != null) {
+      link.send(Heartbeat.BYTES).writeBytes(heartbeat.encode());
+    }
+  }
+
+  @Override
+  public void suspect(NodeId node, String why) {}
+
+  @Override
+  public void trust(NodeId node) {}
+
+  @Override
+  public void healthChanged(NodeId peer, Health theirs) {}
+
+  @Override
+  public void close() {
+    port.close();
+    loop.close();
+  }
+}
