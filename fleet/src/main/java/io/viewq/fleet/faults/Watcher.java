@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -32,7 +33,7 @@ final class Watcher {
     void check() throws FleetException;
   }
 
-  private record GroupPage(long delivered, String digest, List<View> views) {}
+  private record GroupPage(int group, long delivered, String digest, List<View> views) {}
 
   private record Listed(int node, int group, View view) {}
 
@@ -98,20 +99,34 @@ final class Watcher {
     List<Replica> reports = new ArrayList<>();
     for (int node = 1; node <= nodes.size(); node++) {
       Address address = nodes.get(node - 1);
-      for (JsonNode entry : get(address, "/v1/node").orElse(JSON.missingNode()).path("groups")) {
-        int group = entry.required("group").intValue();
-        Optional<JsonNode> page = get(address, "/v1/node/groups/" + group);
+      for (String path : pagesOfReplicas(address)) {
+        Optional<JsonNode> page = get(address, path);
         if (page.isEmpty()) {
           break;
         }
-        reports.add(report(node, group, JSON.treeToValue(page.get(), GroupPage.class)));
+        reports.add(report(node, JSON.treeToValue(page.get(), GroupPage.class)));
       }
     }
     reports.forEach(recorder::add);
     return reports;
   }
 
-  private Replica report(int node, int group, GroupPage page) {
+  /** The directory's comes last, since a node may have no replica of it. */
+  private List<String> pagesOfReplicas(Address address) throws InterruptedException {
+    Optional<JsonNode> node = get(address, "/v1/node");
+    if (node.isEmpty()) {
+      return List.of();
+    }
+    Stream<String> dataGroups =
+        node.get()
+            .required("groups")
+            .valueStream()
+            .map(entry -> "/v1/node/groups/" + entry.required("group").intValue());
+    return Stream.concat(dataGroups, Stream.of("/v1/node/directory")).toList();
+  }
+
+  private Replica report(int node, GroupPage page) {
+    int group = page.group();
     List<View> fresh =
         page.views().stream().filter(view -> recorded.add(new Listed(node, group, view))).toList();
     return new Replica(recorder.nowNanos(), node, group, page.delivered(), page.digest(), fresh);

@@ -9,7 +9,12 @@ import java.util.List;
 /** One item of a record. Times are on the recorder's monotonic clock, from the start of the run. */
 public sealed interface Entry {
   /** The cluster's settings; the first entry. */
-  record Setup(int groups, int replicas, long retryWindowMillis) implements Entry {}
+  record Setup(int groups, int replicas, long retryWindowMillis) implements Entry {
+    /** Returns the number of the group that keeps the cluster's map. */
+    public int directory() {
+      return groups;
+    }
+  }
 
   /**
    * One HTTP request, or one call of the Java client with all the copies that the client made. A

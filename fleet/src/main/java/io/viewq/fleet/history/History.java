@@ -36,7 +36,7 @@ import tools.jackson.databind.json.JsonMapper;
  */
 public final class History {
   /** "VWQHIST" and the version. */
-  static final long FORMAT = 0x5657_5148_4953_5401L;
+  static final long FORMAT = 0x5657_5148_4953_5402L;
 
   static final int BUFFER_BYTES = 1 << 20;
   static final JsonMapper JSON = new JsonMapper();

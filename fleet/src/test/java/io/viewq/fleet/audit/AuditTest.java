@@ -432,6 +432,11 @@ class AuditTest {
   }
 
   @Test
+  void catchesADirectoryWhoseReplicasDiffer() throws IOException {
+    assertCaught(Rule.DIGESTS, (s, lie) -> s.reportDirectory(2, lie ? "other" : "final"));
+  }
+
+  @Test
   void catchesAReplicaThatEndsElsewhere() throws IOException {
     assertCaught(
         Rule.DIGESTS,

@@ -47,6 +47,7 @@ import java.util.stream.Stream;
  */
 final class Story {
   static final long WINDOW_MILLIS = 60_000;
+  private static final Setup SETUP = new Setup(1, 3, WINDOW_MILLIS);
 
   final List<Entry> entries = new ArrayList<>();
   long nowNanos;
@@ -155,14 +156,19 @@ final class Story {
     entries.add(new Replica(++nowNanos, reporter, 0, delivered, digest, List.of(views)));
   }
 
+  void reportDirectory(int reporter, String digest) {
+    entries.add(new Replica(++nowNanos, reporter, SETUP.directory(), 7, digest, List.of()));
+  }
+
   /** Ends the run properly, with replicas that agree. */
   void settle() {
     entries.add(new Settled(++nowNanos));
     IntStream.rangeClosed(1, 3).forEach(reporter -> report(reporter, 1_000, "final"));
+    IntStream.rangeClosed(1, 3).forEach(reporter -> reportDirectory(reporter, "final"));
   }
 
   Findings audit(Path file) throws IOException {
-    try (Recorder recorder = new Recorder(file, new Setup(1, 3, WINDOW_MILLIS))) {
+    try (Recorder recorder = new Recorder(file, SETUP)) {
       entries.forEach(recorder::add);
     }
     return Audit.of(file);
