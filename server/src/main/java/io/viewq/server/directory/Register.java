@@ -109,8 +109,8 @@ public final class Register implements Application {
   public boolean canTake(ByteBuffer message) {
     try {
       Content offered = Content.decode(message.duplicate());
-      return TopologyJson.unpack(offered.map(), Topology.class) instanceof Topology map
-          && map.version() == offered.version();
+      Topology map = TopologyJson.unpack(offered.map(), Topology.class);
+      return map != null && map.version() == offered.version();
     } catch (IOException | IllegalArgumentException _) {
       return false;
     }
