@@ -60,7 +60,8 @@ class RealProcessesTest {
 
   @Test
   void httpDevicesSurviveASilentSequencerThatReturnsWithAnOldDisk() throws Exception {
-    Workload workload = new Workload(12, 2, 2, 1, 50, 100, new Workload.Mix(0.3, 0.2, 0.5));
+    Workload workload =
+        new Workload("fleet", 12, 2, 2, 1, 50, 100, new Workload.Mix(0.3, 0.2, 0.5));
     Semaphore answers = new Semaphore(0);
     try (LocalCluster cluster =
             LocalCluster.temporary(

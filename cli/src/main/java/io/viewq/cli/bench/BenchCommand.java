@@ -23,6 +23,8 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -87,6 +89,13 @@ public final class BenchCommand implements Callable<Integer> {
   private Optional<Duration> warmup = Optional.empty();
 
   @Option(
+      names = "--measure-from",
+      paramLabel = "TIME",
+      description =
+          "Warm up until at least then, such as 2030-01-31T14:30:00Z, so that several benches measure together.")
+  private Instant measureFrom = Instant.EPOCH;
+
+  @Option(
       names = "--rest",
       paramLabel = "DURATION",
       description = "How long clients get to go back to a node after its return (default: 20s).")
@@ -112,6 +121,13 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Run nothing, but merge the JSON reports of '--scenario external'.")
   private @Nullable List<Path> parts;
 
+  @Option(
+      names = "--trials-at",
+      split = ",",
+      paramLabel = "TIME",
+      description = "When the merged trials began. Default: as the first report says.")
+  private List<Instant> trialsAt = new ArrayList<>();
+
   @Mixin private WorkloadOptions workloadOptions;
   @Mixin private AccessOptions accessOptions;
 
@@ -134,11 +150,14 @@ public final class BenchCommand implements Callable<Integer> {
     if ((trials.isPresent() || victim != null) && scenario == null) {
       throw usage("--trials and --node need --scenario");
     }
+    if (!trialsAt.isEmpty() && parts == null) {
+      throw usage("--trials-at needs --merge");
+    }
     if (plot != null && !Files.isDirectory(plot.toAbsolutePath().resolveSibling("."))) {
       throw usage("the directory of " + plot + " does not exist");
     }
     if (parts != null) {
-      return print(ScenarioReport.merge(parts)).number();
+      return print(ScenarioReport.merge(parts, trialsAt)).number();
     }
     return (scenario == null ? measure() : play(scenario)).number();
   }
@@ -178,7 +197,12 @@ public final class BenchCommand implements Callable<Integer> {
     Workload workload = workloadOptions.workload();
     Access access = accessOptions.access(workload.devices());
     return new Plan(
-        workload, access, rate.orElse(null), warmup.orElse(WARMUP), duration.orElse(DURATION));
+        workload,
+        access,
+        rate.orElse(null),
+        warmup.orElse(WARMUP),
+        measureFrom,
+        duration.orElse(DURATION));
   }
 
   private Setup setup(Scenario chosen) {
@@ -192,6 +216,7 @@ public final class BenchCommand implements Callable<Integer> {
         rate.orElse(Setup.FULL_RATE),
         trials.orElse(chosen.trials()),
         warmup.orElse(SCENARIO_WARMUP),
+        measureFrom,
         duration.orElse(chosen.duration()),
         rest);
   }

@@ -12,6 +12,7 @@ import io.viewq.fleet.stage.Venue;
 import io.viewq.server.config.Durations;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.time.Duration;
 import java.util.Map;
 
 /** Carries out a plan on a cluster that is ready. */
@@ -29,13 +30,14 @@ record Run(Plan plan, Venue venue, PrintWriter progress) {
   }
 
   private Report measure(Fleet fleet) throws IOException, InterruptedException {
-    progress.printf(
-        "Warming up for %s, then measuring for %s%n",
-        Durations.format(plan.warmup()), Durations.format(plan.duration()));
     Inspector inspector = new Inspector(venue.nodes(), venue.credentials());
     Map<Integer, Inspector.View> views = inspector.views();
+    Duration warmup = plan.warmupFromNow();
+    progress.printf(
+        "Warming up for %s, then measuring for %s%n",
+        Durations.format(warmup), Durations.format(plan.duration()));
     Measurement measurement =
-        new Measurement(System.nanoTime() + plan.warmup().toNanos(), plan.duration());
+        new Measurement(System.nanoTime() + warmup.toNanos(), plan.duration());
     Fleet.Load load =
         plan.rate() == null ? fleet.saturate(measurement) : fleet.offer(plan.rate(), measurement);
 

@@ -6,6 +6,7 @@ import io.viewq.cli.ExitCode;
 import io.viewq.fleet.stage.Outcome;
 import io.viewq.fleet.stage.Setup;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
@@ -35,15 +36,22 @@ record ScenarioReport(
         scenario, outcome.complaints().isEmpty(), outcome.metTargets(), tls, setup, outcome);
   }
 
-  /** Merges the files of benches that shared a cluster. The first decides where trials begin. */
-  static ScenarioReport merge(List<Path> files) {
+  /**
+   * Merges the files of benches that shared a cluster. Unless it is given, the first says when
+   * trials began.
+   */
+  static ScenarioReport merge(List<Path> files, List<Instant> trials) {
     List<ScenarioReport> parts = files.stream().map(ScenarioReport::read).toList();
     ScenarioReport first = parts.getFirst();
+    List<Long> trialsMillis =
+        trials.isEmpty()
+            ? first.outcome().trialsMillis()
+            : trials.stream().map(Instant::toEpochMilli).sorted().toList();
     return of(
         first.scenario(),
         first.tls(),
         parts.stream().map(ScenarioReport::setup).reduce(Setup::plus).orElseThrow(),
-        Outcome.merge(parts.stream().map(ScenarioReport::outcome).toList()));
+        Outcome.merge(parts.stream().map(ScenarioReport::outcome).toList(), trialsMillis));
   }
 
   private static ScenarioReport read(Path file) {

@@ -1,14 +1,26 @@
 package io.viewq.cli.bench;
 
+import io.viewq.fleet.link.Counts;
+import io.viewq.fleet.measure.Figures.Waits;
+import io.viewq.fleet.measure.Minute;
+import io.viewq.fleet.scenario.Scenario;
 import io.viewq.fleet.stage.Outcome;
 import io.viewq.fleet.stage.Score;
 import io.viewq.fleet.stage.Setup;
 import java.io.PrintWriter;
 import java.text.DecimalFormat;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.format.DateTimeFormatter;
+import java.util.List;
+import java.util.Locale;
 import java.util.stream.Collectors;
 
 /** Prints a scenario's report for people. */
 record ScenarioText(PrintWriter out) {
+  private static final DateTimeFormatter CLOCK =
+      DateTimeFormatter.ofPattern("HH:mm", Locale.ROOT).withZone(ZoneId.systemDefault());
+
   void print(ScenarioReport report) {
     Setup setup = report.setup();
     Outcome outcome = report.outcome();
@@ -29,15 +41,44 @@ record ScenarioText(PrintWriter out) {
     out.println();
     outcome.scores().forEach(this::score);
     out.println();
+    if (report.scenario().equals(Scenario.EXTERNAL.toString()) && !outcome.minutes().isEmpty()) {
+      minutes(outcome.minutes());
+    }
     if (outcome.scores().stream().anyMatch(score -> !score.targets().isEmpty())) {
       row("targets", report.metTargets() ? "all met" : "MISSED");
     }
+    Counts tasks = outcome.tasks();
+    row(
+        "tasks",
+        "%,d ready, %,d held, %,d completed"
+            .formatted(tasks.ready(), tasks.held(), tasks.completed()));
     row(
         "check",
         report.passed()
             ? "passed: all %,d answers were right".formatted(outcome.operations())
             : "FAILED");
     outcome.complaints().forEach(complaint -> out.println("  " + complaint));
+  }
+
+  private void minutes(List<Minute> minutes) {
+    out.printf(
+        "%-14s%12s%10s%10s%10s%10s%n", "minute", "claims", "p50, ms", "p99", "p99.9", "longest");
+    minutes.forEach(
+        minute -> waits(CLOCK.format(Instant.ofEpochMilli(minute.startMillis())), minute.claims()));
+    waits("all", Minute.overall(minutes));
+    out.println();
+  }
+
+  private void waits(String label, Waits waits) {
+    row(
+        label,
+        "%,12d%,10.1f%,10.1f%,10.1f%,10.1f"
+            .formatted(
+                waits.count(),
+                waits.p50Millis(),
+                waits.p99Millis(),
+                waits.p999Millis(),
+                waits.longestMillis()));
   }
 
   private void score(Score score) {

@@ -26,6 +26,12 @@ final class WorkloadOptions {
   private Optional<Integer> zones = Optional.empty();
 
   @Option(
+      names = "--site",
+      paramLabel = "NAME",
+      description = "The zones are NAME-1, NAME-2 and so on (default: ${DEFAULT-VALUE}).")
+  private String site = Workload.DEFAULT_SITE;
+
+  @Option(
       names = "--queues",
       paramLabel = "N",
       description = "Queues in each zone (default: ${DEFAULT-VALUE}).")
@@ -78,6 +84,7 @@ final class WorkloadOptions {
 
   private Workload workload(int devices, long backlog) {
     return new Workload(
+        site,
         devices,
         zones.orElse(Math.clamp(devices, 1, DEFAULT_ZONES)),
         queues,

@@ -29,6 +29,7 @@ public final class DemoCommand implements Callable<Integer> {
   private static final LocalCluster.Shape SHAPE = new LocalCluster.Shape(5, 16);
   private static final Workload WORKLOAD =
       new Workload(
+          Workload.DEFAULT_SITE,
           /* devices= */ 200,
           /* zones= */ 32,
           /* queues= */ 1,

@@ -61,6 +61,10 @@ public final class Inspector {
     this.nodes = nodes;
   }
 
+  public int countNodes() {
+    return nodes.size();
+  }
+
   public boolean isReady(Address node) throws InterruptedException {
     return get(node, "/ready").isPresent();
   }

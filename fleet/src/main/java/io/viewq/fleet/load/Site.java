@@ -95,14 +95,17 @@ final class Site {
   void preload() throws IOException, InterruptedException {
     int batch = Math.min(BATCH_PAYLOAD_BYTES / workload.payloadBytes(), Limits.TASKS_PER_REQUEST);
     Window window = new Window("enqueue the backlog", BATCHES_IN_FLIGHT, patience);
-    // A batch to each zone in turn keeps all groups busy.
-    boolean more = true;
-    for (long loaded = 0; more; loaded += batch) {
-      more = false;
-      for (Zone zone : zones) {
-        int count = Math.clamp(backlogPerQueue(zone) - loaded, 0, batch);
-        if (count > 0) {
-          more = true;
+    // The zones fill in step, or the busiest would be left to finish alone, with most groups idle.
+    long rounds =
+        Math.ceilDiv(zones.stream().mapToLong(this::backlogPerQueue).max().orElse(0), batch);
+    long[] loaded = new long[zones.size()];
+    for (long round = 1; round <= rounds; round++) {
+      for (int i = 0; i < zones.size(); i++) {
+        Zone zone = zones.get(i);
+        long backlog = backlogPerQueue(zone);
+        if (loaded[i] < backlog * round / rounds) {
+          int count = (int) Math.min(backlog - loaded[i], batch);
+          loaded[i] += count;
           for (String queue : zone.queues()) {
             window.submit(() -> enqueue(zone, zone.ledger().issue(queue, count)));
           }

@@ -7,12 +7,22 @@ import java.util.Map;
 /**
  * What a fleet is made of and what its devices do.
  *
+ * @param site the zones are named {@code site-1}, {@code site-2} and so on
  * @param queues in each zone
  * @param skew the exponent of the Zipf law that deals devices and backlog to zones; 0 is even
  * @param backlog tasks to enqueue before the devices start
  */
 public record Workload(
-    int devices, int zones, int queues, double skew, int payloadBytes, long backlog, Mix mix) {
+    String site,
+    int devices,
+    int zones,
+    int queues,
+    double skew,
+    int payloadBytes,
+    long backlog,
+    Mix mix) {
+  public static final String DEFAULT_SITE = "fleet";
+
   private static final int EMPTY_STRING_BYTES = 2;
 
   /**
@@ -43,7 +53,7 @@ public record Workload(
   /** Returns the same work for a fleet of another size. */
   public Workload resized(int newDevices, long newBacklog) {
     return new Workload(
-        newDevices, Math.min(zones, newDevices), queues, skew, payloadBytes, newBacklog, mix);
+        site, newDevices, Math.min(zones, newDevices), queues, skew, payloadBytes, newBacklog, mix);
   }
 
   /** Gives each zone one device, and deals the rest by the Zipf law, most to the first zone. */
@@ -58,7 +68,7 @@ public record Workload(
     int dealt = 0;
     for (int zone = 0; zone < zones; zone++) {
       int upToHere = (int) Math.round(cumulative[zone] / total * (devices - zones));
-      counts.put("fleet-" + (zone + 1), 1 + upToHere - dealt);
+      counts.put(site + "-" + (zone + 1), 1 + upToHere - dealt);
       dealt = upToHere;
     }
     return counts;

@@ -26,6 +26,12 @@ public record Figures(
   /** Percentiles of waits, to three significant digits. */
   public record Waits(
       long count, double p50Millis, double p99Millis, double p999Millis, double longestMillis) {
+    private static final int SIGNIFICANT_DIGITS = 3;
+
+    static Histogram histogram() {
+      return new Histogram(SIGNIFICANT_DIGITS);
+    }
+
     public static Waits of(Histogram micros) {
       return new Waits(
           micros.getTotalCount(),

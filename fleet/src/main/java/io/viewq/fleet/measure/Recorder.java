@@ -1,27 +1,29 @@
 package io.viewq.fleet.measure;
 
+import io.viewq.fleet.link.Operation.Verb;
 import io.viewq.fleet.measure.Figures.Interval;
 import io.viewq.fleet.measure.Figures.Waits;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.HdrHistogram.Histogram;
 
 /** Folds a fleet's samples into a timeline, and into the watches that are open. Thread-safe. */
 public final class Recorder implements Consumer<Sample> {
-  private static final int SIGNIFICANT_DIGITS = 3;
-
   private final long originNanos = System.nanoTime();
   private final long originMillis = System.currentTimeMillis();
   private final Timeline timeline = new Timeline();
+  private final NavigableMap<Long, Histogram> claimMicrosByMinute = new TreeMap<>();
   private final List<Watch> watches = new ArrayList<>();
   private long answered;
 
   /** Gathers the waits of the operations that are unanswered at any time while it runs. */
   public final class Watch {
     private final Predicate<Sample> filter;
-    private final Histogram micros = new Histogram(SIGNIFICANT_DIGITS);
+    private final Histogram micros = Waits.histogram();
     private final long startNanos = System.nanoTime();
     private volatile long endNanos = Long.MAX_VALUE;
 
@@ -61,8 +63,13 @@ public final class Recorder implements Consumer<Sample> {
   public synchronized void accept(Sample sample) {
     answered++;
     long waitMicros = (sample.answeredNanos() - sample.dueNanos()) / 1_000;
-    timeline.record(
-        wallMillis(sample.dueNanos()), wallMillis(sample.answeredNanos()), waitMicros / 1e3);
+    long dueMillis = wallMillis(sample.dueNanos());
+    timeline.record(dueMillis, wallMillis(sample.answeredNanos()), waitMicros / 1e3);
+    if (sample.verb() == Verb.CLAIM) {
+      claimMicrosByMinute
+          .computeIfAbsent(dueMillis - dueMillis % Minute.MILLIS, _ -> Waits.histogram())
+          .recordValue(waitMicros);
+    }
     for (Watch watch : watches) {
       watch.record(sample);
     }
@@ -74,6 +81,13 @@ public final class Recorder implements Consumer<Sample> {
 
   public synchronized List<Interval> timelineSince(long wallMillis) {
     return timeline.since(wallMillis);
+  }
+
+  /** Leaves out the minute that was under way at that time. */
+  public synchronized List<Minute> minutesSince(long wallMillis) {
+    return claimMicrosByMinute.tailMap(wallMillis).entrySet().stream()
+        .map(minute -> Minute.of(minute.getKey(), minute.getValue()))
+        .toList();
   }
 
   private long wallMillis(long nanos) {

@@ -16,7 +16,6 @@ import org.HdrHistogram.Histogram;
 final class Tally {
   private static final long INTERVAL_MILLIS = 100;
   private static final long INTERVAL_NANOS = INTERVAL_MILLIS * 1_000_000;
-  private static final int SIGNIFICANT_DIGITS = 3;
 
   private final long startNanos;
   private final long lengthNanos;
@@ -64,7 +63,7 @@ final class Tally {
   }
 
   synchronized Figures figures() {
-    Histogram all = new Histogram(SIGNIFICANT_DIGITS);
+    Histogram all = Waits.histogram();
     Map<Verb, Waits> byVerb = new EnumMap<>(Verb.class);
     waitMicros.forEach(
         (verb, histogram) -> {
@@ -92,7 +91,7 @@ final class Tally {
   }
 
   private Histogram histogram(Verb verb) {
-    return waitMicros.computeIfAbsent(verb, _ -> new Histogram(SIGNIFICANT_DIGITS));
+    return waitMicros.computeIfAbsent(verb, _ -> Waits.histogram());
   }
 
   /** Returns -1 outside the measured period. */

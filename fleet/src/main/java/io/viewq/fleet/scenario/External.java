@@ -12,7 +12,8 @@ import java.util.Map;
 
 /**
  * Someone else injects the faults. A trial begins shortly before each failover that the nodes
- * report, and lasts until the next, so it includes the failed node's return.
+ * report, and lasts until the next, so it includes the failed node's return. A large cluster is not
+ * watched: whoever merges the reports says when its trials began.
  */
 final class External implements Script {
   private static final Duration POLL = Duration.ofSeconds(1);
@@ -20,6 +21,8 @@ final class External implements Script {
   private static final Duration LEAD = Duration.ofSeconds(1);
   // Failovers that are closer together than this are taken for one fault.
   private static final Duration SHORTEST_TRIAL = Duration.ofSeconds(10);
+  // Every bench polls every node, and waits for each that is silent.
+  private static final int MOST_NODES_WATCHED = 16;
 
   @Override
   public void play(Stage stage) throws IOException, InterruptedException {
@@ -32,6 +35,10 @@ final class External implements Script {
 
   private static void markFailovers(Stage stage) throws InterruptedException {
     Inspector inspector = stage.inspector();
+    if (inspector.countNodes() > MOST_NODES_WATCHED) {
+      Thread.sleep(stage.setup().duration());
+      return;
+    }
     Instant lastPoll = Instant.now();
     Instant end = lastPoll.plus(stage.setup().duration());
     Instant lastTrial = Instant.EPOCH;

@@ -1,6 +1,8 @@
 package io.viewq.fleet.stage;
 
+import io.viewq.fleet.link.Counts;
 import io.viewq.fleet.measure.Figures.Interval;
+import io.viewq.fleet.measure.Minute;
 import io.viewq.fleet.measure.Timeline;
 import java.util.List;
 
@@ -8,6 +10,7 @@ import java.util.List;
  * What a scenario found. Times are in milliseconds since 1970.
  *
  * @param complaints wrong or missing answers, and anything else that broke the run
+ * @param tasks what became of the fleet's tasks; a complaint says if the cluster counts otherwise
  * @param connections those that the nodes had open from clients after the warm-up
  * @param drivers the processes that ran the fleet
  * @param trialsMillis when each trial began
@@ -16,23 +19,26 @@ public record Outcome(
     List<String> complaints,
     List<Score> scores,
     long operations,
+    Counts tasks,
     long connections,
     int drivers,
     List<Long> trialsMillis,
+    List<Minute> minutes,
     List<Interval> timeline) {
-  /** Merges the outcomes of benches that shared a cluster. The first says when trials began. */
-  public static Outcome merge(List<Outcome> parts) {
+  /** Merges the outcomes of benches that shared a cluster. */
+  public static Outcome merge(List<Outcome> parts, List<Long> trialsMillis) {
     Timeline timeline =
         Timeline.of(parts.stream().flatMap(part -> part.timeline.stream()).toList());
-    List<Long> trialsMillis = parts.getFirst().trialsMillis;
     return new Outcome(
         parts.stream().flatMap(part -> part.complaints.stream()).toList(),
         List.of(new Score("longest wait, ms", timeline.longestWaitsFrom(trialsMillis), List.of())),
         parts.stream().mapToLong(Outcome::operations).sum(),
+        parts.stream().map(Outcome::tasks).reduce(Counts.ZERO, Counts::plus),
         // Each has counted the others' too.
         parts.stream().mapToLong(Outcome::connections).max().orElseThrow(),
         parts.stream().mapToInt(Outcome::drivers).sum(),
         trialsMillis,
+        Minute.merge(parts.stream().flatMap(part -> part.minutes.stream()).toList()),
         timeline.since(0));
   }
 

@@ -3,11 +3,13 @@ package io.viewq.fleet.stage;
 import io.viewq.fleet.link.Access;
 import io.viewq.fleet.load.Workload;
 import java.time.Duration;
+import java.time.Instant;
 
 /**
  * All that decides a scenario's run, apart from its cluster.
  *
  * @param rate the fleet's operations a second, in an open loop
+ * @param measureFrom the warm-up goes on until then
  * @param duration how long the scenario's fault or load lasts
  * @param rest how long clients get to go back to a node that has its groups again
  */
@@ -17,6 +19,7 @@ public record Setup(
     int rate,
     int trials,
     Duration warmup,
+    Instant measureFrom,
     Duration duration,
     Duration rest) {
   /** The size of the site that the targets are for. */
@@ -48,6 +51,7 @@ public record Setup(
         rate + other.rate,
         trials,
         warmup,
+        measureFrom,
         duration,
         rest);
   }

@@ -11,6 +11,7 @@ import io.viewq.fleet.driver.Drivers;
 import io.viewq.fleet.driver.Order;
 import io.viewq.fleet.link.Access;
 import io.viewq.fleet.link.Credentials;
+import io.viewq.fleet.load.Verdict;
 import io.viewq.fleet.load.Workload;
 import io.viewq.fleet.measure.Figures.Waits;
 import io.viewq.fleet.measure.Recorder;
@@ -75,9 +76,8 @@ public final class Stage {
       } catch (FleetException e) {
         stage.complaints.add("the scenario broke off: " + e.getMessage());
       }
-      stage.complaints.addAll(drivers.stop().complaints());
+      return stage.outcome(drivers.stop());
     }
-    return stage.outcome();
   }
 
   public Setup setup() {
@@ -125,6 +125,7 @@ public final class Stage {
     // A cold cluster may have fallen behind, which is no part of any trial.
     drivers.awaitAnswers(System.nanoTime(), SETTLE_LIMIT);
     connections = inspector.countConnections();
+    Thread.sleep(Instant.now().until(setup.measureFrom()));
     warmMillis = System.currentTimeMillis();
   }
 
@@ -210,14 +211,17 @@ public final class Stage {
         groups()::haveTheirPreferredSequencers);
   }
 
-  private Outcome outcome() {
+  private Outcome outcome(Verdict verdict) {
+    complaints.addAll(verdict.complaints());
     return new Outcome(
         complaints,
         gauges.values().stream().map(Gauge::score).toList(),
         recorder.answered(),
+        verdict.tasks(),
         connections,
         drivers.count(),
         trialsMillis,
+        recorder.minutesSince(warmMillis),
         recorder.timelineSince(warmMillis));
   }
 }

@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Timeout(120)
 class FleetTest {
   private static final Workload WORKLOAD =
-      new Workload(50, 5, 3, 1, 50, 300, new Workload.Mix(0.3, 0.2, 0.5));
+      new Workload("fleet", 50, 5, 3, 1, 50, 300, new Workload.Mix(0.3, 0.2, 0.5));
   private static final Duration PATIENCE = Duration.ofSeconds(30);
   private static final Duration SHORT_PATIENCE = Duration.ofSeconds(1);
 
@@ -102,7 +102,7 @@ class FleetTest {
   @Test
   void dealsDevicesByTheZipfLaw() {
     int[] devices =
-        new Workload(40_000, 256, 1, 1, 50, 0, WORKLOAD.mix())
+        new Workload("fleet", 40_000, 256, 1, 1, 50, 0, WORKLOAD.mix())
             .devicesByZone().values().stream().mapToInt(Integer::intValue).toArray();
 
     assertThat(Arrays.stream(devices).sum()).isEqualTo(40_000);

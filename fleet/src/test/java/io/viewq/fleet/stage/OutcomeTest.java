@@ -2,6 +2,7 @@ package io.viewq.fleet.stage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.fleet.link.Counts;
 import io.viewq.fleet.measure.Figures.Interval;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -13,7 +14,7 @@ class OutcomeTest {
     Outcome second =
         outcome(List.of("wrong"), new Interval(1_000, 7, 20), new Interval(2_100, 7, 400));
 
-    Outcome merged = Outcome.merge(List.of(first, second));
+    Outcome merged = Outcome.merge(List.of(first, second), List.of(900L, 1_900L));
 
     assertThat(merged.scores().getFirst().values()).containsExactly(250.0, 400.0);
     assertThat(merged.timeline().getFirst()).isEqualTo(new Interval(1_000, 12, 250));
@@ -21,6 +22,7 @@ class OutcomeTest {
   }
 
   private static Outcome outcome(List<String> complaints, Interval... timeline) {
-    return new Outcome(complaints, List.of(), 0, 0, 1, List.of(900L, 1_900L), List.of(timeline));
+    return new Outcome(
+        complaints, List.of(), 0, Counts.ZERO, 0, 1, List.of(), List.of(), List.of(timeline));
   }
 }
