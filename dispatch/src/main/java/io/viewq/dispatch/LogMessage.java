@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param tag rises with each message of one process, which alone uses it, to find who is waiting
  */
 record LogMessage(Kind kind, long tag, long fingerprint, Request request) {
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
 
   private static final int OPERATION = 1;
   private static final int PROBING_OPERATION = 2;

@@ -60,7 +60,11 @@ final class ExtremeRequests {
   private final List<Opening> openings = new ArrayList<>();
   private final List<Hold> holds = new ArrayList<>();
   private final List<String> cursors =
-      new ArrayList<>(List.of("", "ready-0-8000000000000000-fffffffffffffff", "dead-0-0-0"));
+      new ArrayList<>(
+          List.of(
+              "",
+              "ready" + "-0-8000000000000000-0-fffffffffffffff".repeat(2),
+              "dead" + "-0".repeat(8)));
   private final List<Request> writes = new ArrayList<>();
   private long lastSeq;
 

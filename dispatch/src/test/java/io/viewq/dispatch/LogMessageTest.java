@@ -19,7 +19,7 @@ class LogMessageTest {
   void keepsItsFormat() {
     Request claim = new Device("s").claim();
     String hex =
-        "020203"
+        "030203"
             + "feffffffffffffff"
             + "08667265657a6572"
             + "01"
@@ -58,10 +58,10 @@ class LogMessageTest {
   @Test
   void refusesAnotherVersion() {
     byte[] bytes = LogMessage.timer(1).encode();
-    bytes[0] = 3;
+    bytes[0] = 4;
 
     assertThatIllegalArgumentException()
         .isThrownBy(() -> LogMessage.decode(ByteBuffer.wrap(bytes)))
-        .withMessageContaining("version 3");
+        .withMessageContaining("version 4");
   }
 }

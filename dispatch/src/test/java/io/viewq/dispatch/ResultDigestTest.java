@@ -65,7 +65,7 @@ class ResultDigestTest extends GroupScenario {
                 .tasks())
         .hasSize(3);
 
-    assertThat(a.dispatcher.resultDigest().hash()).isEqualTo(-6135667594370648307L);
+    assertThat(a.dispatcher.resultDigest().hash()).isEqualTo(7649108292861027181L);
   }
 
   @Test

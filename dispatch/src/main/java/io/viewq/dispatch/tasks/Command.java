@@ -106,12 +106,16 @@ record Command(Tables tables, Lifecycle lifecycle, String zone, String worker, l
 
   private @Nullable Task firstClaimable(TaskQueue queue) {
     for (IndexEntry offer; (offer = tables.offers().first(queue)) != null; ) {
-      Task task = tables.live().get(offer);
+      IndexEntry notice = tables.offers().noticeBefore(queue, offer);
+      Task task = tables.live().get(notice == null ? offer : notice);
       Locks.Lock lock = task.lock == null ? null : tables.locks().named(zone, task.lock);
-      if (lock == null || lock.holder() == null) {
+      if (lock != null && lock.holder() != null) {
+        lock.park(queue);
+      } else if (lock != null && notice != null) {
+        lock.renewOffer(queue);
+      } else {
         return task;
       }
-      lock.park(queue);
     }
     return null;
   }
@@ -120,7 +124,8 @@ record Command(Tables tables, Lifecycle lifecycle, String zone, String worker, l
 
     Task task = unfinished(claim.getTask());
     QueueSettings settings = tables.queues().of(task).settings;
-    if (task.state != TaskState.READY || holderOfLock(task.lock) != null || settings.getPaused()) {
+    boolean isReady = tables.states().of(task) == TaskState.READY;
+    if (!isReady || holderOfLock(task.lock) != null || settings.getPaused()) {
       throw unavailable(task);
     }
     return new Result.Claimed(
@@ -173,8 +178,8 @@ record Command(Tables tables, Lifecycle lifecycle, String zone, String worker, l
     return stateOf(task);
   }
 
-  private static boolean meets(Task task, Expected expected) {
-    return (!expected.hasState() || expected.getState() == task.state)
+  private boolean meets(Task task, Expected expected) {
+    return (!expected.hasState() || expected.getState() == tables.states().of(task))
         && (!expected.hasHolder() || expected.getHolder().equals(task.holder))
         && (!expected.hasAttempt() || expected.getAttempt() == task.attempt);
   }
@@ -182,7 +187,7 @@ record Command(Tables tables, Lifecycle lifecycle, String zone, String worker, l
   private Changed.Builder update(Update update) throws Refusal {
 
     Task task = unfinished(update.getTask());
-    if (task.state != TaskState.READY && task.state != TaskState.DELAYED) {
+    if (!task.isWaiting()) {
       throw unavailable(task);
     }
     lifecycle.update(
@@ -205,8 +210,8 @@ record Command(Tables tables, Lifecycle lifecycle, String zone, String worker, l
     return new Result.Other(Reply.newBuilder().setChanged(changed).build());
   }
 
-  private static Changed.Builder stateOf(Task task) {
-    return Changed.newBuilder().setState(task.state);
+  private Changed.Builder stateOf(Task task) {
+    return Changed.newBuilder().setState(tables.states().of(task));
   }
 
   private Task heldWith(String id, long token) throws Refusal {
@@ -237,7 +242,7 @@ record Command(Tables tables, Lifecycle lifecycle, String zone, String worker, l
 
   private Refusal unavailable(Task task) {
     String holder = task.isHeld() ? task.holder : holderOfLock(task.lock);
-    return Refusal.unavailable(task.state, holder);
+    return Refusal.unavailable(tables.states().of(task), holder);
   }
 
   private @Nullable String holderOfLock(@Nullable String lock) {

@@ -3,16 +3,13 @@ package io.viewq.dispatch.tasks;
 import io.viewq.dispatch.store.Key;
 import io.viewq.group.Invariant;
 import io.viewq.protocol.wire.TaskState;
-import java.util.function.BiConsumer;
 
 /**
  * Keeps a task in the counts and indexes that its row calls for. A field that decides its place may
  * change only between {@link #unfile} and {@link #file}.
  */
 final class Filing {
-  final Key delays = Keys.delays();
-  final Key leases = Keys.leases();
-  final FreshClaims freshClaims = new FreshClaims(this::index);
+  final FreshClaims freshClaims = new FreshClaims(this::indexClaim);
 
   private final Tables tables;
 
@@ -25,14 +22,15 @@ final class Filing {
     tables.live().changed(task);
     TaskQueue queue = tables.queues().of(task);
     tables.queues().addToCount(queue, task.state, 1);
-    if (task.state == TaskState.CLAIMED) {
-      freshClaims.add(task, nowMillis);
-    } else if (task.state != TaskState.READY) {
-      index(task);
-    } else if (task.lock == null) {
-      tables.offers().offer(queue, inClaimOrder(task));
-    } else {
-      tables.locks().named(task.zone, task.lock).addReady(queue, inClaimOrder(task));
+    switch (task.state) {
+      case READY -> addWaiting(queue, task);
+      case DELAYED -> {
+        tables.delays().add(queue, task);
+        addWaiting(queue, task);
+      }
+      case CLAIMED -> freshClaims.add(task, nowMillis);
+      case DEAD -> tables.indexes().add(queue.indexOf(task.state), byTicket(task), task.key);
+      default -> throw misfiled(task);
     }
   }
 
@@ -40,12 +38,15 @@ final class Filing {
   TaskQueue unfile(Task task) {
     TaskQueue queue = tables.queues().of(task);
     tables.queues().addToCount(queue, task.state, -1);
-    if (task.state != TaskState.READY) {
-      unindex(task);
-    } else if (task.lock == null) {
-      tables.offers().withdraw(queue, inClaimOrder(task));
-    } else {
-      tables.locks().named(task.zone, task.lock).removeReady(queue, inClaimOrder(task));
+    switch (task.state) {
+      case READY -> removeWaiting(queue, task);
+      case DELAYED -> {
+        tables.delays().remove(queue, task);
+        removeWaiting(queue, task);
+      }
+      case CLAIMED -> unindexClaim(queue, task);
+      case DEAD -> tables.indexes().remove(queue.indexOf(task.state), byTicket(task));
+      default -> throw misfiled(task);
     }
     return queue;
   }
@@ -70,35 +71,56 @@ final class Filing {
     }
   }
 
-  private void index(Task task) {
-    tables.ledger().stranded = tables.ledger().stranded.plus(task.state, 1);
-    forEachPlace(task, (index, rank) -> tables.indexes().add(index, rank, task.key));
+  private void addWaiting(TaskQueue queue, Task task) {
+    if (task.lock == null) {
+      tables.offers().offer(queue, inClaimOrder(task));
+    } else {
+      tables.locks().named(task.zone, task.lock).addWaiting(queue, inClaimOrder(task));
+    }
   }
 
-  private void unindex(Task task) {
+  private void removeWaiting(TaskQueue queue, Task task) {
+    if (task.lock == null) {
+      tables.offers().withdraw(queue, inClaimOrder(task));
+    } else {
+      tables.locks().named(task.zone, task.lock).removeWaiting(queue, inClaimOrder(task));
+    }
+  }
+
+  private void indexClaim(Task task) {
+    TaskQueue queue = tables.queues().of(task);
+    tables.leases().add(queue, task);
+    tables.indexes().add(heldBy(task), byTicket(task), task.key);
+    countIfOverdue(queue, task, 1);
+  }
+
+  private void unindexClaim(TaskQueue queue, Task task) {
     if (!freshClaims.remove(task)) {
-      tables.ledger().stranded = tables.ledger().stranded.plus(task.state, -1);
-      forEachPlace(task, tables.indexes()::remove);
+      tables.leases().remove(queue, task);
+      tables.indexes().remove(heldBy(task), byTicket(task));
+      countIfOverdue(queue, task, -1);
     }
   }
 
-  /** Visits each index that a task belongs in while it is not ready, with its rank there. */
-  private void forEachPlace(Task task, BiConsumer<Key, Rank> visit) {
-    Rank byTicket = Rank.ofTicket(task.ticket);
-    visit.accept(tables.queues().of(task).indexOf(task.state), byTicket);
-    if (task.holder != null) {
-      visit.accept(Keys.heldBy(task.zone, task.holder), byTicket);
+  private void countIfOverdue(TaskQueue queue, Task task, int change) {
+    if (queue.isOverdue(task)) {
+      tables.queues().addToCount(queue, TaskState.OVERDUE, change);
     }
-    switch (task.state) {
-      case DELAYED -> visit.accept(delays, Rank.of(task.dueMillis, task.ticket));
-      case CLAIMED -> visit.accept(leases, Rank.of(task.dueMillis, task.ticket));
-      case OVERDUE -> visit.accept(Keys.allOverdue(), ZoneOrder.rank(task.zone, task.ticket));
-      case DEAD -> visit.accept(Keys.allDead(), ZoneOrder.rank(task.zone, task.ticket));
-      default -> throw new Invariant.Violation("a ready or finished task has no such place");
-    }
+  }
+
+  private static Key heldBy(Task task) {
+    return Keys.heldBy(task.zone, Invariant.present(task.holder));
+  }
+
+  private static Rank byTicket(Task task) {
+    return Rank.ofTicket(task.ticket);
+  }
+
+  private static Invariant.Violation misfiled(Task task) {
+    return new Invariant.Violation("no task is filed in state " + task.state.getNumber());
   }
 
   private static IndexEntry inClaimOrder(Task task) {
-    return new IndexEntry(Rank.of(task.priority, task.ticket), task.key);
+    return new IndexEntry(new Rank(0, task.priority, task.dueMillis, task.ticket), task.key);
   }
 }

@@ -10,17 +10,25 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One node of a B+ tree. A leaf has the index's entries. A branch has an entry for each child page,
- * with the lowest rank that belongs there; its first child also takes everything lower.
+ * with the lowest rank that belongs there; its first child also takes everything lower. It also
+ * knows how many entries are below each child, and when the earliest of them is ready.
  */
 final class IndexPage {
   static final RowCodec<IndexPage> CODEC = new Codec();
 
-  private static final int RANK_FIELDS = 3;
+  // Where a slot's numbers are. A leaf has only those of the rank.
+  private static final int QUEUE = 0;
+  private static final int VALUE = 1;
+  private static final int READY = 2;
+  private static final int TICKET = 3;
+  private static final int COUNT_BELOW = 4;
+  private static final int EARLIEST_BELOW = 5;
 
   private final boolean leaf;
+  private final int fields;
 
   /** Flat, since a search that followed a pointer to each rank would mostly wait for memory. */
-  private long[] ranks;
+  private long[] numbers;
 
   private @Nullable Key[] targets;
 
@@ -39,7 +47,8 @@ final class IndexPage {
 
   private IndexPage(boolean leaf, int capacity) {
     this.leaf = leaf;
-    this.ranks = new long[capacity * RANK_FIELDS];
+    this.fields = (leaf ? TICKET : EARLIEST_BELOW) + 1;
+    this.numbers = new long[capacity * fields];
     this.targets = new Key[capacity];
   }
 
@@ -59,6 +68,58 @@ final class IndexPage {
     return Objects.requireNonNull(targets[start + slot]);
   }
 
+  Rank rank(int slot) {
+    int at = offset(slot);
+    return new Rank(
+        numbers[at + QUEUE], numbers[at + VALUE], numbers[at + READY], numbers[at + TICKET]);
+  }
+
+  /** Returns how many of the index's entries are in or below the slots before that one. */
+  long countBefore(int end) {
+    if (leaf) {
+      return end;
+    }
+    long count = 0;
+    for (int slot = 0; slot < end; slot++) {
+      count += numbers[offset(slot) + COUNT_BELOW];
+    }
+    return count;
+  }
+
+  /** Returns when the earliest entry in or below the slot is ready. */
+  long earliestMillis(int slot) {
+    return numbers[offset(slot) + (leaf ? READY : EARLIEST_BELOW)];
+  }
+
+  /** Returns the first slot from that one on with an entry ready by then, or else the size. */
+  int firstReadyBy(long millis, int from) {
+    int slot = from;
+    while (slot < size && earliestMillis(slot) > millis) {
+      slot++;
+    }
+    return slot;
+  }
+
+  /** Takes the count and the earliest time of a branch's slot from its child. */
+  void summarize(int slot, IndexPage child) {
+    numbers[offset(slot) + COUNT_BELOW] = child.countBefore(child.size);
+    numbers[offset(slot) + EARLIEST_BELOW] = child.earliestMillis();
+  }
+
+  void noteAddedBelow(int slot, Rank rank) {
+    numbers[offset(slot) + COUNT_BELOW]++;
+    numbers[offset(slot) + EARLIEST_BELOW] = Math.min(earliestMillis(slot), rank.readyMillis());
+  }
+
+  void noteRemovedBelow(int slot, Rank rank, IndexPage child) {
+    numbers[offset(slot) + COUNT_BELOW]--;
+    long millis = rank.readyMillis();
+    if (millis == earliestMillis(slot) && child.firstReadyBy(millis, 0) == child.size) {
+      numbers[offset(slot) + EARLIEST_BELOW] = child.earliestMillis();
+    }
+  }
+
+  /** A branch's new slot must then be {@linkplain #summarize summarized}. */
   void insert(int slot, IndexEntry entry) {
     if (start + size == targets.length) {
       // A page is split once it has one entry too many, so it never needs more room than that.
@@ -66,9 +127,10 @@ final class IndexPage {
     }
     int at = start + slot;
     move(at, at + 1, size++ - slot);
-    ranks[at * RANK_FIELDS] = entry.rank().queue();
-    ranks[at * RANK_FIELDS + 1] = entry.rank().value();
-    ranks[at * RANK_FIELDS + 2] = entry.rank().ticket();
+    numbers[at * fields + QUEUE] = entry.rank().queue();
+    numbers[at * fields + VALUE] = entry.rank().value();
+    numbers[at * fields + READY] = entry.rank().readyMillis();
+    numbers[at * fields + TICKET] = entry.rank().ticket();
     targets[at] = entry.target();
     keyBytes += entry.target().length();
   }
@@ -115,74 +177,96 @@ final class IndexPage {
     for (int slot = kept; slot < size; slot++) {
       upper.insert(upper.size, get(slot));
     }
+    System.arraycopy(numbers, offset(kept), upper.numbers, 0, upper.size * fields);
     size = kept;
     reallocate(kept);
     keyBytes -= upper.keyBytes;
     return upper;
   }
 
-  private Rank rank(int slot) {
-    int at = (start + slot) * RANK_FIELDS;
-    return new Rank(ranks[at], ranks[at + 1], ranks[at + 2]);
+  private long earliestMillis() {
+    long millis = Long.MAX_VALUE;
+    for (int slot = 0; slot < size; slot++) {
+      millis = Math.min(millis, earliestMillis(slot));
+    }
+    return millis;
+  }
+
+  private int offset(int slot) {
+    return (start + slot) * fields;
   }
 
   private void move(int from, int to, int count) {
     if (count > 0) {
-      System.arraycopy(ranks, from * RANK_FIELDS, ranks, to * RANK_FIELDS, count * RANK_FIELDS);
+      System.arraycopy(numbers, from * fields, numbers, to * fields, count * fields);
       System.arraycopy(targets, from, targets, to, count);
     }
   }
 
   private void reallocate(int capacity) {
-    ranks = Arrays.copyOfRange(ranks, start * RANK_FIELDS, (start + capacity) * RANK_FIELDS);
+    numbers = Arrays.copyOfRange(numbers, offset(0), offset(capacity));
     targets = Arrays.copyOfRange(targets, start, start + capacity);
     start = 0;
   }
 
-  /** Stores each entry as its difference from the one before, which is mostly a few bytes. */
+  /**
+   * Stores each entry as its difference from the one before, which is mostly a few bytes: a bit for
+   * each number that differs, those differences, and the end of the key.
+   */
   private static final class Codec implements RowCodec<IndexPage> {
-    private static final IndexEntry ORIGIN = new IndexEntry(Rank.of(0, 0), Key.wrap(new byte[0]));
-
     @Override
     public void write(IndexPage page, RowWriter out) {
       out.flag(page.leaf).unsigned(page.size);
-      IndexEntry previous = ORIGIN;
+      byte[] before = {};
       for (int slot = 0; slot < page.size; slot++) {
-        IndexEntry entry = page.get(slot);
-        out.signed(entry.rank().queue() - previous.rank().queue())
-            .signed(entry.rank().value() - previous.rank().value())
-            .signed(entry.rank().ticket() - previous.rank().ticket());
-        byte[] key = entry.target().bytes();
-        int shared = Math.max(0, Arrays.mismatch(previous.target().bytes(), key));
+        int differing = 0;
+        for (int field = 0; field < page.fields; field++) {
+          differing |= step(page, slot, field) == 0 ? 0 : 1 << field;
+        }
+        out.unsigned(differing);
+        for (; differing != 0; differing &= differing - 1) {
+          out.signed(step(page, slot, Integer.numberOfTrailingZeros(differing)));
+        }
+        byte[] key = page.target(slot).bytes();
+        int shared = Math.max(0, Arrays.mismatch(before, key));
         out.unsigned(key.length).unsigned(shared).raw(key, shared, key.length - shared);
-        previous = entry;
+        before = key;
       }
     }
 
     @Override
     public IndexPage read(Key pageKey, RowReader in) {
-      IndexPage page = new IndexPage(in.flag(), Math.max(1, in.upTo(in.remaining())));
-      IndexEntry previous = ORIGIN;
-      while (in.hasMore()) {
-        Rank base = previous.rank();
-        Rank rank =
-            new Rank(
-                base.queue() + in.signed(),
-                base.value() + in.signed(),
-                base.ticket() + in.signed());
-        byte[] before = previous.target().bytes();
+      boolean leaf = in.flag();
+      int size = in.upTo(Indexes.PAGE_ENTRIES);
+      IndexPage page = new IndexPage(leaf, size + 1);
+      byte[] before = {};
+      for (int slot = 0; slot < size; slot++) {
+        int differing = in.unsignedInt();
+        for (int field = 0; field < page.fields; field++) {
+          long step = (differing & 1 << field) == 0 ? 0 : in.signed();
+          page.numbers[page.offset(slot) + field] = previous(page, slot, field) + step;
+        }
         byte[] key = Arrays.copyOf(before, in.upTo(before.length + in.remaining()));
         int shared = in.upTo(key.length);
         in.raw(key, shared, key.length - shared);
-        previous = new IndexEntry(rank, Key.wrap(key));
-        page.insert(page.size(), previous);
+        page.targets[page.size++] = Key.wrap(key);
+        page.keyBytes += key.length;
+        before = key;
       }
       return page;
     }
 
+    private static long step(IndexPage page, int slot, int field) {
+      return page.numbers[page.offset(slot) + field] - previous(page, slot, field);
+    }
+
+    private static long previous(IndexPage page, int slot, int field) {
+      return slot == 0 ? 0 : page.numbers[page.offset(slot - 1) + field];
+    }
+
     @Override
     public int heapBytes(IndexPage page) {
-      return 80 + 32 * page.targets.length + 56 * page.size + page.keyBytes;
+      return 80 + 8 * (page.numbers.length + page.targets.length) + 56 * page.size + page.keyBytes;
     }
   }
 }

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * tombstones of all that was removed lately. Here each step is a look-up by key, one for each level
  * of the tree at worst, and a run of additions or removals is written back as one row a page.
  *
+ * <p>Branches count the entries below them and know the earliest {@link Rank#readyMillis}. So it
+ * takes one descent to count any number of entries, or to pass over any number that are not ready.
+ *
  * <p>Pages are freed when they are empty and never merged: queues drain from the front, so sparse
  * pages do not last.
  */
@@ -40,10 +43,11 @@ final class Indexes {
       pages.create(index, new IndexPage(true, entry));
       return;
     }
-    IndexEntry upperHalf = addBelow(index, root, entry);
-    if (upperHalf != null) {
-      IndexPage newRoot = new IndexPage(false, allocate(root));
-      newRoot.insert(1, upperHalf);
+    IndexPage upper = addBelow(index, root, entry);
+    if (upper != null) {
+      IndexPage newRoot = new IndexPage(/* leaf= */ false, allocate(root));
+      newRoot.summarize(0, root);
+      adopt(newRoot, 1, upper);
       pages.put(index, newRoot);
     }
   }
@@ -64,19 +68,32 @@ final class Indexes {
   }
 
   @Nullable IndexEntry first(Key index) {
+    return first(index, Long.MAX_VALUE);
+  }
+
+  /** Returns the first entry that is ready by that time. */
+  @Nullable IndexEntry first(Key index, long millis) {
     IndexPage page = pages.get(index);
-    if (page == null) {
-      return null;
+    while (page != null) {
+      int slot = page.firstReadyBy(millis, 0);
+      if (slot == page.size()) {
+        return null;
+      } else if (page.isLeaf()) {
+        return page.get(slot);
+      }
+      page = page(page.target(slot));
     }
-    while (!page.isLeaf()) {
-      page = page(page.target(0));
-    }
-    return page.get(0);
+    return null;
   }
 
   /** Returns the first entry at or above the rank. */
   @Nullable IndexEntry ceiling(Key index, Rank rank) {
-    List<IndexEntry> found = list(index, rank, 1);
+    return ceiling(index, rank, Long.MAX_VALUE);
+  }
+
+  /** Returns the first entry at or above the rank that is ready by that time. */
+  @Nullable IndexEntry ceiling(Key index, Rank rank, long millis) {
+    List<IndexEntry> found = list(index, rank, millis, 1);
     return found.isEmpty() ? null : found.getFirst();
   }
 
@@ -87,10 +104,15 @@ final class Indexes {
 
   /** Returns up to {@code limit} entries at or above the rank, in order. */
   List<IndexEntry> list(Key index, Rank from, int limit) {
-    List<IndexEntry> found = new ArrayList<>();
+    return list(index, from, Long.MAX_VALUE, limit);
+  }
+
+  /** The same, of the entries that are ready by that time. */
+  List<IndexEntry> list(Key index, Rank from, long millis, int limit) {
+    List<IndexEntry> found = new ArrayList<>(1);
     IndexPage root = pages.get(index);
     if (root != null) {
-      collect(root, from, limit, found);
+      collect(root, from, millis, limit, found);
     }
     return found;
   }
@@ -99,40 +121,72 @@ final class Indexes {
     return list(index, Rank.LOWEST, Integer.MAX_VALUE);
   }
 
-  /** Returns the entry for a new page to the right of this one, if it had to be split. */
-  private @Nullable IndexEntry addBelow(Key key, IndexPage page, IndexEntry entry) {
+  long countBelow(Key index, Rank rank) {
+    long count = 0;
+    IndexPage page = pages.get(index);
+    while (page != null) {
+      int slot = page.slotFor(rank);
+      count += page.countBefore(slot);
+      page = page.isLeaf() ? null : page(page.target(slot));
+    }
+    return count;
+  }
+
+  /** Returns when the earliest entry in {@code [from, to)} is ready. There must be one. */
+  long earliestMillis(Key index, Rank from, Rank to) {
+    return earliestMillis(page(index), from, to);
+  }
+
+  private long earliestMillis(IndexPage page, Rank from, Rank to) {
+    int first = page.slotFor(from);
+    int last = page.isLeaf() ? page.slotFor(to) - 1 : page.slotFor(to);
+    long millis = Long.MAX_VALUE;
+    for (int slot = first; slot <= last; slot++) {
+      // Only the children at the ends can have entries outside the range.
+      boolean isWithin = page.isLeaf() || (first < slot && slot < last);
+      long earliest =
+          isWithin ? page.earliestMillis(slot) : earliestMillis(page(page.target(slot)), from, to);
+      millis = Math.min(millis, earliest);
+    }
+    return millis;
+  }
+
+  /** Returns a new page for the right of this one, if it had to be split. */
+  private @Nullable IndexPage addBelow(Key key, IndexPage page, IndexEntry entry) {
     int slot = page.slotFor(entry.rank());
     if (page.isLeaf()) {
       Invariant.check(!page.has(slot, entry.rank()), "an index has a rank twice");
       page.insert(slot, entry);
     } else {
-
-      IndexEntry newChild = addToChild(page, slot, entry);
-      if (newChild == null) {
-        return null;
+      IndexPage newChild = addToChild(page, slot, entry);
+      if (newChild != null) {
+        adopt(page, ++slot, newChild);
       }
-      page.insert(++slot, newChild);
     }
-    IndexEntry upperHalf =
-        page.size() > PAGE_ENTRIES ? allocate(page.split(slot == PAGE_ENTRIES)) : null;
+    IndexPage upper = page.size() > PAGE_ENTRIES ? page.split(slot == PAGE_ENTRIES) : null;
     pages.put(key, page);
-    return upperHalf;
+    return upper;
   }
 
   /**
    * In a deep backlog, a leaf in the middle will not be wanted again for long: one that a run of
    * additions has just left behind, or one that had to be fetched for a task's random priority.
    */
-  private @Nullable IndexEntry addToChild(IndexPage branch, int slot, IndexEntry entry) {
+  private @Nullable IndexPage addToChild(IndexPage branch, int slot, IndexEntry entry) {
     Key key = branch.target(slot);
     boolean isFetched = !pages.isCached(key);
     IndexPage child = page(key);
-    IndexEntry upperHalf = addBelow(key, child, entry);
-    boolean isCold = slot > 0 && (upperHalf != null || (isFetched && slot < branch.size() - 1));
+    IndexPage upper = addBelow(key, child, entry);
+    if (upper == null) {
+      branch.noteAddedBelow(slot, entry.rank());
+    } else {
+      branch.summarize(slot, child);
+    }
+    boolean isCold = slot > 0 && (upper != null || (isFetched && slot < branch.size() - 1));
     if (isCold && child.isLeaf() && pages.wouldOverflow(pages.count(), key, child)) {
       pages.pack(key, child);
     }
-    return upperHalf;
+    return upper;
   }
 
   private void removeBelow(Key key, IndexPage page, Rank rank) {
@@ -144,6 +198,8 @@ final class Indexes {
       IndexPage child = page(childKey);
       removeBelow(childKey, child, rank);
       if (child.size() > 0) {
+        page.noteRemovedBelow(slot, rank, child);
+        pages.put(key, page);
         return;
       }
       pages.discard(childKey);
@@ -152,21 +208,28 @@ final class Indexes {
     pages.put(key, page);
   }
 
-  private void collect(IndexPage page, Rank from, int limit, List<IndexEntry> found) {
-    for (int slot = page.slotFor(from); slot < page.size() && found.size() < limit; slot++) {
+  private void collect(IndexPage page, Rank from, long millis, int limit, List<IndexEntry> found) {
+    for (int slot = page.firstReadyBy(millis, page.slotFor(from));
+        slot < page.size() && found.size() < limit;
+        slot = page.firstReadyBy(millis, slot + 1)) {
       if (page.isLeaf()) {
         found.add(page.get(slot));
       } else {
-        collect(page(page.target(slot)), from, limit, found);
+        collect(page(page.target(slot)), from, millis, limit, found);
       }
     }
+  }
+
+  private void adopt(IndexPage branch, int slot, IndexPage child) {
+    branch.insert(slot, allocate(child));
+    branch.summarize(slot, child);
   }
 
   /** Gives the page a new key, and returns the entry for its parent. */
   private IndexEntry allocate(IndexPage page) {
     Key key = Keys.page(ledger.nextPageNumber());
     pages.create(key, page);
-    return new IndexEntry(page.get(0).rank(), key);
+    return new IndexEntry(page.rank(0), key);
   }
 
   private IndexPage page(Key key) {

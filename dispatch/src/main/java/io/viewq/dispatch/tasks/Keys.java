@@ -7,22 +7,18 @@ import io.viewq.protocol.wire.TaskState;
 final class Keys {
   static final Key LEDGER = Key.tagged(0x01).build();
 
-  /** The counts of three kinds of row. */
+  /** The counts of four kinds of row. */
   static final Key TASK_CENSUS = Key.tagged(0x07).build();
 
   static final Key PAGE_CENSUS = Key.tagged(0x08).build();
   static final Key HOLDER_CENSUS = Key.tagged(0x09).build();
+  static final Key NOTICE_CENSUS = Key.tagged(0x0A).build();
 
   private Keys() {}
 
-  /** The index of delayed tasks, by when they become ready. */
-  static Key delays() {
-    return Key.tagged(0x02).build();
-  }
-
-  /** The index of claimed tasks, by when their leases end. */
-  static Key leases() {
-    return Key.tagged(0x03).build();
+  /** The index of the queues with tasks in a state that has a timer, by when the next ends. */
+  static Key alarms(TaskState state) {
+    return Key.tagged(0x02).number(state.getNumber()).build();
   }
 
   /** The index of all zones' queues, in {@link ZoneOrder} and then by number. */
@@ -30,14 +26,9 @@ final class Keys {
     return Key.tagged(0x04).build();
   }
 
-  /** The index of all zones' overdue tasks, in {@link ZoneOrder} and then by ticket. */
-  static Key allOverdue() {
-    return Key.tagged(0x05).build();
-  }
-
-  /** The same, for dead tasks. */
-  static Key allDead() {
-    return Key.tagged(0x06).build();
+  /** The same, for those with overdue tasks, or those with dead ones. */
+  static Key queuesWith(TaskState state) {
+    return Key.tagged(0x05).number(state.getNumber()).build();
   }
 
   static Key task(String zone, String id) {
@@ -72,19 +63,24 @@ final class Keys {
     return Key.tagged(0x21).text(zone).build();
   }
 
-  /** The index of the ready tasks that a queue offers to claims, in claim order. */
+  /** The index of the ready and delayed tasks that a queue offers to claims, in claim order. */
   static Key offered(long queue) {
     return Key.tagged(0x22).number(queue).build();
   }
 
-  /** The index of a queue's other ready tasks, in claim order. */
+  /** The index of a queue's other ready and delayed tasks, in claim order. */
   static Key blocked(long queue) {
     return Key.tagged(0x23).number(queue).build();
   }
 
-  /** The index of a queue's tasks in an unfinished state other than ready, by ticket. */
+  /** The index of a queue's delayed or held tasks by when they are due, or its dead by ticket. */
   static Key inState(long queue, TaskState state) {
     return Key.tagged(0x24).number(queue).number(state.getNumber()).build();
+  }
+
+  /** The index of the {@linkplain Lane.Front notices} of a queue's lanes, in claim order. */
+  static Key notices(long queue) {
+    return Key.tagged(0x25).number(queue).build();
   }
 
   /** The index of a worker's tasks, by token. */
@@ -96,7 +92,7 @@ final class Keys {
     return Key.of(0x40, zone, lock);
   }
 
-  /** The index of a lock's ready tasks, by queue number and then in claim order. */
+  /** The index of a lock's ready and delayed tasks, by queue number and then in claim order. */
   static Key lanes(String zone, String lock) {
     return Key.of(0x41, zone, lock);
   }
@@ -104,6 +100,11 @@ final class Keys {
   /** The index of the queues that offer none of a held lock's tasks, by number. */
   static Key parkedLanes(String zone, String lock) {
     return Key.of(0x42, zone, lock);
+  }
+
+  /** When a lane gave its {@linkplain Lane.Front notice}, if it has one. */
+  static Key noticeTime(long queue, String lock) {
+    return Key.tagged(0x43).number(queue).text(lock).build();
   }
 
   /** An index page other than a root. */

@@ -9,12 +9,15 @@ import java.util.Arrays;
 
 /** The board's one row of counters and marks, which also names the format of all its rows. */
 final class Ledger {
-  private static final int FORMAT = 5;
+  private static final int FORMAT = 6;
 
   final long keepFinishedMillis;
 
   /** No lease ends before this. */
   long leasesHeldUntilMillis;
+
+  /** The delays that were due by this time have ended, and no others. */
+  long delaysEndedMillis;
 
   /** Whether a client has ever given a task an id like those that are made up. */
   boolean idImitated;
@@ -74,6 +77,7 @@ final class Ledger {
         .unsigned(FORMAT)
         .unsigned(keepFinishedMillis)
         .unsigned(leasesHeldUntilMillis)
+        .unsigned(delaysEndedMillis)
         .flag(idImitated)
         .signed(oldestGeneration)
         .signed(newestGeneration)
@@ -90,6 +94,7 @@ final class Ledger {
     // Generations are cut by this setting, so another value would miss finished tasks.
     expect("keep-finished in milliseconds", keepFinishedMillis, in.unsigned());
     leasesHeldUntilMillis = in.unsigned();
+    delaysEndedMillis = in.unsigned();
     idImitated = in.flag();
     oldestGeneration = in.signed();
     newestGeneration = in.signed();

@@ -41,17 +41,6 @@ final class Lifecycle {
     enter(task, TaskState.CLAIMED, Deadlines.after(nowMillis, leaseMillis), nowMillis);
   }
 
-  void markOverdue(Task task, long nowMillis) {
-    filing.unfile(task);
-    enter(task, TaskState.OVERDUE, 0, nowMillis);
-  }
-
-  void endDelay(Task task, long nowMillis) {
-    TaskQueue queue = filing.unfile(task);
-    enterQueue(task, 0, nowMillis);
-    tables.live().packIfAmong(queue.count(TaskState.READY), task);
-  }
-
   /** A ready task stays as old as it was, and a delayed one keeps its time. */
   void update(Task task, String queue, long priority, long nowMillis) {
     filing.unfile(task);
@@ -147,7 +136,8 @@ final class Lifecycle {
     if (delayMillis > 0) {
       enter(task, TaskState.DELAYED, Deadlines.after(nowMillis, delayMillis), nowMillis);
     } else {
-      enter(task, TaskState.READY, 0, nowMillis);
+      // Behind the tasks whose delays have ended, and ahead of those whose delays have not.
+      enter(task, TaskState.READY, tables.ledger().delaysEndedMillis, nowMillis);
     }
   }
 

@@ -11,11 +11,10 @@ import io.viewq.group.Invariant;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Who holds each lock, and which of its ready tasks are offered to claims.
+ * Who holds each lock, and which of its waiting tasks are offered to claims.
  *
- * <p>A <em>lane</em> is the ready tasks of one lock in one queue. At most its front task is
- * offered, so a lane costs a claim the same however long it is. While the lock is held the lane is
- * <em>parked</em>, and offers nothing.
+ * <p>At most the front task of a {@link Lane} is offered, so a lane costs a claim the same however
+ * long it is. While the lock is held the lane is <em>parked</em>, and offers nothing.
  *
  * <p>Parking every lane would make taking a lock as slow as the lock is spread over queues. Parking
  * only when a claim trips over a lane would leave one claim to park those of every held lock. So a
@@ -28,12 +27,19 @@ final class Locks {
   private record Holder(String worker, String task) {}
 
   private final Rows<Holder> holders;
+
+  /** A lane with a notice shows the front that it had at this time, until it is next looked at. */
+  private final Rows<Long> noticeTimes;
+
+  private final Ledger ledger;
   private final Indexes indexes;
   private final Queues queues;
   private final Offers offers;
 
-  Locks(RowCache cache, Indexes indexes, Queues queues, Offers offers) {
+  Locks(RowCache cache, Indexes indexes, Queues queues, Offers offers, Ledger ledger) {
     this.holders = cache.countedRows(Table.ROWS, new HolderCodec(), Keys.HOLDER_CENSUS);
+    this.noticeTimes = cache.countedRows(Table.ROWS, new TimeCodec(), Keys.NOTICE_CENSUS);
+    this.ledger = ledger;
     this.indexes = indexes;
     this.queues = queues;
     this.offers = offers;
@@ -47,12 +53,14 @@ final class Locks {
   /** One lock. The entries that its methods take are ranked as in {@link Offers}. */
   final class Lock {
     private final String zone;
+    private final String name;
     private final Key holder;
     private final Key lanes;
     private final Key parkedLanes;
 
     private Lock(String zone, String name) {
       this.zone = zone;
+      this.name = name;
       this.holder = Keys.lockHolder(zone, name);
       this.lanes = Keys.lanes(zone, name);
       this.parkedLanes = Keys.parkedLanes(zone, name);
@@ -89,55 +97,102 @@ final class Locks {
       for (IndexEntry lane : indexes.all(parkedLanes)) {
         indexes.remove(parkedLanes, lane.rank());
         TaskQueue queue = queues.numbered(zone, lane.rank().ticket());
-        promote(queue, Linked.row(front(queue), lanes));
+        show(queue);
       }
     }
 
     /** Withdraws the offer of the held lock's lane in that queue. */
     void park(TaskQueue queue) {
-      demote(queue, Linked.row(front(queue), lanes));
+      hide(queue, Linked.row(shown(queue), lanes));
       markParked(queue);
     }
 
-    void addReady(TaskQueue queue, IndexEntry task) {
-      IndexEntry front = front(queue);
-      indexes.add(lanes, task.rank().inQueue(queue.number), task.target());
-      if (front == null && holder() != null && hasFewParkedLanes()) {
+    /** Brings the offer of a lane whose notice has come due up to date. */
+    void renewOffer(TaskQueue queue) {
+      hide(queue, Linked.row(shown(queue), lanes));
+      show(queue);
+    }
+
+    void addWaiting(TaskQueue queue, IndexEntry task) {
+      Lane.Front shown = shown(queue);
+      lane(queue).add(task);
+      if (shown == null && holder() != null && hasFewParkedLanes()) {
         markParked(queue);
       }
-      if (isParked(queue) || (front != null && front.rank().compareTo(task.rank()) < 0)) {
+      if (isParked(queue)) {
         offers.block(queue, task);
-        return;
+      } else if (shown == null) {
+        offers.offer(queue, task);
+      } else {
+        offers.block(queue, task);
+        replace(queue, shown);
       }
-      if (front != null) {
-        demote(queue, front);
-      }
-      offers.offer(queue, task);
     }
 
-    void removeReady(TaskQueue queue, IndexEntry task) {
-      boolean parked = isParked(queue);
-      boolean offered = !parked && task.equals(front(queue));
-      indexes.remove(lanes, task.rank().inQueue(queue.number));
-      IndexEntry front = front(queue);
-      if (offered) {
-        offers.withdraw(queue, task);
-        if (front != null) {
-          promote(queue, front);
-        }
-      } else {
+    void removeWaiting(TaskQueue queue, IndexEntry task) {
+      Lane.Front shown = isParked(queue) ? null : shown(queue);
+      lane(queue).remove(task);
+      if (shown == null) {
         offers.unblock(queue, task);
-        if (parked && front == null) {
+        if (lane(queue).isEmpty()) {
           indexes.remove(parkedLanes, Rank.ofTicket(queue.number));
         }
+      } else if (task.equals(shown.task())) {
+        offers.withdraw(queue, task);
+        withdrawNotice(queue, shown);
+        show(queue);
+      } else {
+        offers.unblock(queue, task);
+        replace(queue, shown);
       }
     }
 
-    private @Nullable IndexEntry front(TaskQueue queue) {
-      IndexEntry entry = indexes.ceiling(lanes, Rank.startOfQueue(queue.number));
-      return entry == null || entry.rank().queue() != queue.number
-          ? null
-          : new IndexEntry(entry.rank().inQueue(0), entry.target());
+    /** Returns what the lane shows to claims, unless it is parked. */
+    private Lane.@Nullable Front shown(TaskQueue queue) {
+      Long millis = noticeTimes.count() == 0 ? null : noticeTimes.get(noticeTime(queue));
+      return lane(queue).front(millis == null ? Long.MAX_VALUE : millis);
+    }
+
+    /** Follows a change to the lane that has left the offered task in it. */
+    private void replace(TaskQueue queue, Lane.Front shown) {
+      if (shown.notice() != null || !shown.equals(lane(queue).front(ledger.delaysEndedMillis))) {
+        hide(queue, shown);
+        show(queue);
+      }
+    }
+
+    private void show(TaskQueue queue) {
+      Lane.Front front = lane(queue).front(ledger.delaysEndedMillis);
+      if (front == null) {
+        return;
+      }
+      offers.unblock(queue, front.task());
+      offers.offer(queue, front.task());
+      if (front.notice() != null) {
+        offers.giveNotice(queue, front.notice());
+        noticeTimes.create(noticeTime(queue), ledger.delaysEndedMillis);
+      }
+    }
+
+    private void hide(TaskQueue queue, Lane.Front shown) {
+      offers.withdraw(queue, shown.task());
+      offers.block(queue, shown.task());
+      withdrawNotice(queue, shown);
+    }
+
+    private void withdrawNotice(TaskQueue queue, Lane.Front shown) {
+      if (shown.notice() != null) {
+        offers.withdrawNotice(queue, shown.notice());
+        noticeTimes.delete(noticeTime(queue));
+      }
+    }
+
+    private Lane lane(TaskQueue queue) {
+      return new Lane(indexes, lanes, queue);
+    }
+
+    private Key noticeTime(TaskQueue queue) {
+      return Keys.noticeTime(queue.number, name);
     }
 
     private boolean isParked(TaskQueue queue) {
@@ -154,14 +209,21 @@ final class Locks {
     }
   }
 
-  private void promote(TaskQueue queue, IndexEntry task) {
-    offers.unblock(queue, task);
-    offers.offer(queue, task);
-  }
+  private static final class TimeCodec implements RowCodec<Long> {
+    @Override
+    public void write(Long millis, RowWriter out) {
+      out.unsigned(millis);
+    }
 
-  private void demote(TaskQueue queue, IndexEntry task) {
-    offers.withdraw(queue, task);
-    offers.block(queue, task);
+    @Override
+    public Long read(Key key, RowReader in) {
+      return in.unsigned();
+    }
+
+    @Override
+    public int heapBytes(Long millis) {
+      return 16;
+    }
   }
 
   private static final class HolderCodec implements RowCodec<Holder> {

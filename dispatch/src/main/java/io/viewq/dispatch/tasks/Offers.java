@@ -1,22 +1,37 @@
 package io.viewq.dispatch.tasks;
 
+import io.viewq.protocol.wire.TaskState;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Each queue's ready tasks in claim order, in two indexes: those <em>offered</em> to claims, and
+ * Each queue's waiting tasks in claim order, in two indexes: those <em>offered</em> to claims, and
  * those <em>blocked</em> by a lock, which claims never see. {@link Locks} decides which is which.
+ *
+ * <p>A delayed task has its place from the start, and is passed over until its delay has ended.
  */
 final class Offers {
+  /** Among delayed tasks, so many offers are counted one by one. */
+  private static final int MOST_COUNTED = 64;
+
   private final Indexes indexes;
   private final Queues queues;
+  private final Timetable delays;
+  private final Ledger ledger;
   private final TaskBoard.Listener listener;
 
-  Offers(Indexes indexes, Queues queues, TaskBoard.Listener listener) {
+  Offers(
+      Indexes indexes,
+      Queues queues,
+      Timetable delays,
+      Ledger ledger,
+      TaskBoard.Listener listener) {
     this.indexes = indexes;
     this.queues = queues;
+    this.delays = delays;
+    this.ledger = ledger;
     this.listener = listener;
   }
 
@@ -24,7 +39,9 @@ final class Offers {
     indexes.add(queue.offeredIndex, task.rank(), task.target());
     queue.offered++;
     queues.changed(queue);
-    announce(queue);
+    if (task.rank().readyMillis() <= ledger.delaysEndedMillis) {
+      announce(queue);
+    }
   }
 
   void withdraw(TaskQueue queue, IndexEntry task) {
@@ -41,17 +58,43 @@ final class Offers {
     indexes.remove(Keys.blocked(queue.number), task.rank());
   }
 
+  void giveNotice(TaskQueue queue, IndexEntry notice) {
+    indexes.add(Keys.notices(queue.number), notice.rank(), notice.target());
+  }
+
+  void withdrawNotice(TaskQueue queue, IndexEntry notice) {
+    indexes.remove(Keys.notices(queue.number), notice.rank());
+  }
+
   @Nullable IndexEntry first(TaskQueue queue) {
-    return claimable(queue) == 0 ? null : indexes.first(queue.offeredIndex);
+    return isOpen(queue) ? indexes.first(queue.offeredIndex, ledger.delaysEndedMillis) : null;
   }
 
+  /** Returns the notice of a lane that may by now have a task to rank before the offer. */
+  @Nullable IndexEntry noticeBefore(TaskQueue queue, IndexEntry offer) {
+    if (queue.count(TaskState.DELAYED) == 0) {
+      return null;
+    }
+    IndexEntry notice = indexes.first(Keys.notices(queue.number), ledger.delaysEndedMillis);
+    return notice != null && notice.rank().isBefore(offer.rank()) ? notice : null;
+  }
+
+  /** Counts the offers that are ready. Beyond {@link #MOST_COUNTED}, it may count too few. */
   long claimable(TaskQueue queue) {
-    return queue.settings.getPaused() ? 0 : queue.offered;
+    if (!isOpen(queue)) {
+      return 0;
+    }
+    long millis = ledger.delaysEndedMillis;
+    long delayed = queue.count(TaskState.DELAYED) - delays.countDueBy(queue, millis);
+    long surely = queue.offered - delayed;
+    return delayed == 0 || surely >= MOST_COUNTED
+        ? surely
+        : indexes.list(queue.offeredIndex, Rank.LOWEST, millis, MOST_COUNTED).size();
   }
 
-  /** Tells the listener if the queue has anything for a claim. */
+  /** Tells the listener if the queue may have anything for a claim. */
   void announce(TaskQueue queue) {
-    if (claimable(queue) > 0) {
+    if (isOpen(queue)) {
       listener.mayHaveWork(queue.zone, queue.name);
     }
   }
@@ -59,9 +102,13 @@ final class Offers {
   /** Returns up to {@code limit} ready tasks at or above the rank, blocked ones included. */
   List<IndexEntry> list(TaskQueue queue, Rank from, int limit) {
     return Stream.of(queue.offeredIndex, Keys.blocked(queue.number))
-        .flatMap(index -> indexes.list(index, from, limit).stream())
+        .flatMap(index -> indexes.list(index, from, ledger.delaysEndedMillis, limit).stream())
         .sorted(Comparator.comparing(IndexEntry::rank))
         .limit(limit)
         .toList();
+  }
+
+  private static boolean isOpen(TaskQueue queue) {
+    return queue.offered > 0 && !queue.settings.getPaused();
   }
 }

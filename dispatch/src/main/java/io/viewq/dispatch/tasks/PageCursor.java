@@ -6,30 +6,42 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * The text that continues a listing. It names a rank rather than a task, so it works on any replica
- * and whatever has become of the tasks already listed.
+ * Where a listing goes on. It has ranks rather than a task, so it works on any replica and whatever
+ * has become of the tasks already listed.
+ *
+ * @param queue in a search, the rank of the queue that was being listed
+ * @param task the lowest rank in that queue that belongs on the next page
  */
-final class PageCursor {
-  private static final Pattern FORM =
-      Pattern.compile("([a-z_]+)-([0-9a-f]{1,16})-([0-9a-f]{1,16})-([0-9a-f]{1,15})");
+record PageCursor(Rank queue, Rank task) {
+  private static final String RANK = "-([0-9a-f]{1,16})".repeat(3) + "-([0-9a-f]{1,15})";
+  private static final Pattern FORM = Pattern.compile("([a-z_]+)" + RANK + RANK);
 
-  private PageCursor() {}
-
-  static String after(Enum<?> listed, Rank last) {
-    return "%s-%x-%x-%x".formatted(nameOf(listed), last.queue(), last.value(), last.ticket());
-  }
-
-  /** Returns the lowest rank that belongs on the next page. */
-  static Rank parse(Enum<?> listed, String cursor) throws Refusal {
+  static PageCursor parse(Enum<?> listed, String cursor) throws Refusal {
     Matcher parts = FORM.matcher(cursor);
     if (!parts.matches() || !parts.group(1).equals(nameOf(listed))) {
       throw Refusal.badCursor();
     }
-    return new Rank(number(parts, 2), number(parts, 3), number(parts, 4) + 1);
+    return new PageCursor(rank(parts, 2), rank(parts, 6));
+  }
+
+  String format(Enum<?> listed) {
+    return nameOf(listed) + format(queue) + format(task);
+  }
+
+  private static String format(Rank rank) {
+    return "-%x-%x-%x-%x".formatted(rank.queue(), rank.value(), rank.readyMillis(), rank.ticket());
   }
 
   private static String nameOf(Enum<?> listed) {
     return listed.name().toLowerCase(Locale.ROOT);
+  }
+
+  private static Rank rank(Matcher parts, int first) {
+    return new Rank(
+        number(parts, first),
+        number(parts, first + 1),
+        number(parts, first + 2),
+        number(parts, first + 3));
   }
 
   private static long number(Matcher parts, int group) {

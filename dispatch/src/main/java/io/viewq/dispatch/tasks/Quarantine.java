@@ -26,26 +26,23 @@ final class Quarantine {
       queue.pauseForRestore();
       tables.queues().changed(queue);
       renewTokens(queue.indexOf(TaskState.CLAIMED));
-      renewTokens(queue.indexOf(TaskState.OVERDUE));
       betweenSteps.run();
-      Rank rank = entry.rank();
-      entry =
-          tables
-              .indexes()
-              .ceiling(Keys.allQueues(), new Rank(rank.queue(), rank.value(), rank.ticket() + 1));
+      entry = tables.indexes().ceiling(Keys.allQueues(), entry.rank().next());
     }
   }
 
-  /** The index is by token, so each task that is done moves to its end. */
+  /** Each task that is done moves on in the index, behind those that are due with it. */
   private void renewTokens(Key index) {
     IndexEntry entry = tables.indexes().first(index);
-    while (entry != null && entry.rank().ticket() < firstNewToken) {
+    for (; entry != null; entry = tables.indexes().ceiling(index, entry.rank().next())) {
+      if (entry.rank().ticket() >= firstNewToken) {
+        continue;
+      }
       Task task = tables.live().get(entry);
       filing.unfile(task);
       task.ticket = tables.ledger().nextTicket();
       filing.file(task, 0);
       betweenSteps.run();
-      entry = tables.indexes().first(index);
     }
   }
 }

@@ -4,10 +4,9 @@ import io.viewq.dispatch.store.Key;
 import io.viewq.dispatch.store.RowCache;
 import io.viewq.dispatch.store.Rows;
 import io.viewq.dispatch.store.Table;
-import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.TaskState;
-import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of queues. A queue exists from when it first gets a task or is configured. */
@@ -31,8 +30,8 @@ final class Queues {
     return rows.peek(Keys.queue(zone, name));
   }
 
-  TaskQueue peek(IndexEntry entry) {
-    return Linked.row(rows.peek(entry.target()), entry.target());
+  TaskQueue peek(Key key) {
+    return Linked.row(rows.peek(key), key);
   }
 
   TaskQueue findOrCreate(String zone, String name) {
@@ -60,24 +59,34 @@ final class Queues {
     rows.put(queue.key, queue);
   }
 
-  void addToCount(TaskQueue queue, TaskState state, int change) {
+  void addToCount(TaskQueue queue, TaskState state, long change) {
     queue.addToCount(state, change);
     changed(queue);
+    if (change != 0 && (state == TaskState.OVERDUE || state == TaskState.DEAD)) {
+      noteStranded(queue, state, change);
+    }
   }
 
-  /** Describes the zone's queues, by name. */
-  List<QueueInfo> describeAll(String zone, int limit) throws Refusal {
+  /** Returns the zone's queues, for reading only. */
+  Stream<TaskQueue> allOf(String zone, int limit) throws Refusal {
     List<IndexEntry> entries = indexes.list(Keys.queuesOf(zone), Rank.LOWEST, limit + 1);
     if (entries.size() > limit) {
       throw Refusal.tooManyQueues(limit);
     }
-    return entries.stream()
-        .map(entry -> peek(entry).describe())
-        .sorted(Comparator.comparing(QueueInfo::getQueue))
-        .toList();
+    return entries.stream().map(entry -> peek(entry.target()));
   }
 
   TaskQueue get(Key key) {
     return Linked.row(rows.get(key), key);
+  }
+
+  private void noteStranded(TaskQueue queue, TaskState state, long change) {
+    ledger.stranded = ledger.stranded.plus(state, change);
+    Rank rank = ZoneOrder.rank(queue.zone, queue.number);
+    if (queue.count(state) == 0) {
+      indexes.remove(Keys.queuesWith(state), rank);
+    } else if (queue.count(state) == change) {
+      indexes.add(Keys.queuesWith(state), rank, queue.key);
+    }
   }
 }

@@ -13,6 +13,7 @@ import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskPage;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.WorkerInfo;
+import java.util.Comparator;
 import java.util.List;
 
 /** Answers reads. They run on one replica only, so they must change no row. */
@@ -34,14 +35,12 @@ final class Reads {
     return switch (request.getKindCase()) {
       case GET_TASK -> reply.setTask(task(zone, request.getGetTask().getTask(), nowMillis));
       case GET_QUEUE -> reply.setQueue(queue(zone, request.getGetQueue().getQueue()));
-      case LIST_QUEUES ->
-          reply.setQueues(
-              QueueList.newBuilder().addAllQueues(tables.queues().describeAll(zone, MAX_QUEUES)));
+      case LIST_QUEUES -> reply.setQueues(queues(zone));
       case LIST_TASKS -> reply.setTasks(page(zone, request.getListTasks()));
       case GET_WORKER ->
           reply.setWorker(worker(zone, request.getGetWorker().getWorker(), nowMillis));
       case GET_LOCK -> reply.setLock(lock(zone, request.getGetLock().getLock(), nowMillis));
-      case SEARCH -> reply.setFound(new Searches(tables).page(request.getSearch()));
+      case SEARCH -> reply.setFound(new Searches(tables, request.getSearch()).page());
       default -> throw new Invariant.Violation(request.getKindCase() + " is not a read");
     };
   }
@@ -68,7 +67,7 @@ final class Reads {
   }
 
   private TaskInfo describe(Task task) {
-    return task.describe().setPayload(tables.live().payload(task)).build();
+    return tables.states().describe(task).setPayload(tables.live().payload(task)).build();
   }
 
   private LockInfo.Builder lock(String zone, String name, long nowMillis) throws Refusal {
@@ -81,32 +80,39 @@ final class Reads {
     TaskQueue queue = tables.queues().find(zone, name);
     return queue == null
         ? QueueInfo.newBuilder().setQueue(name).setSettings(TaskQueue.DEFAULT_SETTINGS).build()
-        : queue.describe();
+        : tables.states().describe(queue).build();
+  }
+
+  private QueueList.Builder queues(String zone) throws Refusal {
+    QueueList.Builder list = QueueList.newBuilder();
+    tables
+        .queues()
+        .allOf(zone, MAX_QUEUES)
+        .sorted(Comparator.comparing(queue -> queue.name))
+        .forEachOrdered(queue -> list.addQueues(tables.states().describe(queue)));
+    return list;
   }
 
   private TaskPage.Builder page(String zone, ListTasks request) throws Refusal {
     TaskState state = request.getState();
-    Rank from = request.hasAfter() ? PageCursor.parse(state, request.getAfter()) : Rank.LOWEST;
+    Rank from =
+        request.hasAfter() ? PageCursor.parse(state, request.getAfter()).task() : Rank.LOWEST;
     int limit = request.hasLimit() ? request.getLimit() : Limits.DEFAULT_PAGE_SIZE;
     TaskQueue queue = tables.queues().find(zone, request.getQueue());
     // One entry more tells whether there is a next page.
-    List<IndexEntry> entries = queue == null ? List.of() : list(queue, state, from, limit + 1);
+    List<IndexEntry> entries =
+        queue == null ? List.of() : tables.states().list(queue, state, from, limit + 1);
     TaskPage.Builder page = TaskPage.newBuilder();
     ReplyRoom room = new ReplyRoom(limit);
     for (int i = 0; i < entries.size(); i++) {
       if (room.isFull()) {
-        return page.setNext(PageCursor.after(state, entries.get(i - 1).rank()));
+        return page.setNext(
+            new PageCursor(Rank.ofTicket(0), entries.get(i - 1).rank().next()).format(state));
       }
       TaskInfo task = describe(tables.live().peek(entries.get(i)));
       page.addTasks(task);
       room.add(task.getPayload());
     }
     return page;
-  }
-
-  private List<IndexEntry> list(TaskQueue queue, TaskState state, Rank from, int limit) {
-    return state == TaskState.READY
-        ? tables.offers().list(queue, from, limit)
-        : tables.indexes().list(queue.indexOf(state), from, limit);
   }
 }

@@ -6,57 +6,81 @@ import io.viewq.protocol.Limits;
 import io.viewq.protocol.wire.Found;
 import io.viewq.protocol.wire.Search;
 import io.viewq.protocol.wire.Sought;
-import java.util.List;
+import io.viewq.protocol.wire.TaskState;
+import org.jspecify.annotations.Nullable;
 
-/** Answers this group's part of a search. It reads no more entries than the page may hold. */
+/** Answers one page of this group's part of a search. It reads little more than it returns. */
 final class Searches {
   private final Tables tables;
+  private final Search search;
+  private final Found.Builder page;
 
-  Searches(Tables tables) {
+  /** How many more entries the page may hold, or queues it may pass over. */
+  private int room;
+
+  Searches(Tables tables, Search search) {
     this.tables = tables;
+    this.search = search;
+    this.page = Found.newBuilder().setSought(search.getSought());
+    this.room = search.hasLimit() ? search.getLimit() : Limits.DEFAULT_PAGE_SIZE;
   }
 
-  Found.Builder page(Search search) throws Refusal {
-    int limit = search.hasLimit() ? search.getLimit() : Limits.DEFAULT_PAGE_SIZE;
+  Found.Builder page() throws Refusal {
+    Key index = isForQueues() ? Keys.allQueues() : Keys.queuesWith(soughtState());
     Rank last = ZoneOrder.lastWith(search.getZonePrefix());
-    // One entry more tells whether there is a next page.
-    List<IndexEntry> entries =
-        tables.indexes().list(indexOf(search.getSought()), start(search), limit + 1).stream()
-            .takeWhile(entry -> entry.rank().compareTo(last) <= 0)
-            .toList();
-    Found.Builder page = Found.newBuilder().setSought(search.getSought());
-    entries.stream().limit(limit).forEach(entry -> add(page, entry, search.getZonePrefix()));
-    return entries.size() > limit
-        ? page.setNext(PageCursor.after(search.getSought(), entries.get(limit - 1).rank()))
-        : page;
-  }
-
-  private static Rank start(Search search) throws Refusal {
-    Rank first = ZoneOrder.firstWith(search.getZonePrefix());
-    Rank next = search.hasAfter() ? PageCursor.parse(search.getSought(), search.getAfter()) : first;
-    return next.compareTo(first) > 0 ? next : first;
-  }
-
-  /** A prefix that is longer than a rank shares its run of the index with other zones. */
-  private void add(Found.Builder page, IndexEntry entry, String zonePrefix) {
-    String zone = entry.target().fields().text();
-    if (!zone.startsWith(zonePrefix)) {
-      return;
+    PageCursor start = start();
+    IndexEntry queue = tables.indexes().ceiling(index, start.queue());
+    while (queue != null && !last.isBefore(queue.rank())) {
+      Rank from = queue.rank().equals(start.queue()) ? start.task() : Rank.ofTicket(0);
+      Rank rest = room == 0 ? from : add(queue.target(), from);
+      if (rest != null) {
+        return page.setNext(new PageCursor(queue.rank(), rest).format(search.getSought()));
+      }
+      queue = tables.indexes().ceiling(index, queue.rank().next());
     }
-    if (page.getSought() == Sought.ALL_QUEUES) {
-      page.addQueues(tables.queues().peek(entry).describe().toBuilder().setZone(zone));
-    } else {
-      Task task = tables.live().peek(entry);
-      page.addTasks(task.describe().setZone(zone));
-    }
+    return page;
   }
 
-  private static Key indexOf(Sought sought) {
-    return switch (sought) {
-      case ALL_QUEUES -> Keys.allQueues();
-      case OVERDUE_TASKS -> Keys.allOverdue();
-      case DEAD_TASKS -> Keys.allDead();
-      case SOUGHT_UNSPECIFIED, UNRECOGNIZED -> throw new Invariant.Violation("nothing is sought");
+  private PageCursor start() throws Refusal {
+    PageCursor first =
+        new PageCursor(ZoneOrder.firstWith(search.getZonePrefix()), Rank.ofTicket(0));
+    PageCursor next =
+        search.hasAfter() ? PageCursor.parse(search.getSought(), search.getAfter()) : first;
+    return first.queue().isBefore(next.queue()) ? next : first;
+  }
+
+  /** Adds what is sought of a queue, and returns the rank of its first task that found no room. */
+  private @Nullable Rank add(Key queueKey, Rank from) {
+    String zone = queueKey.fields().text();
+    if (!zone.startsWith(search.getZonePrefix())) {
+      room--; // A prefix that is longer than a rank shares its run of the index with other zones.
+      return null;
+    }
+    TaskQueue queue = tables.queues().peek(queueKey);
+    if (isForQueues()) {
+      room--;
+      page.addQueues(tables.states().describe(queue).setZone(zone));
+      return null;
+    }
+    for (IndexEntry task : tables.states().list(queue, soughtState(), from, room + 1)) {
+      if (room == 0) {
+        return task.rank();
+      }
+      room--;
+      page.addTasks(tables.states().describe(tables.live().peek(task)).setZone(zone));
+    }
+    return null;
+  }
+
+  private boolean isForQueues() {
+    return search.getSought() == Sought.ALL_QUEUES;
+  }
+
+  private TaskState soughtState() {
+    return switch (search.getSought()) {
+      case OVERDUE_TASKS -> TaskState.OVERDUE;
+      case DEAD_TASKS -> TaskState.DEAD;
+      default -> throw new Invariant.Violation("no tasks are sought");
     };
   }
 }

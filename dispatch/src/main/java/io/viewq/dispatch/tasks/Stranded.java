@@ -6,7 +6,7 @@ import io.viewq.protocol.wire.TaskState;
 public record Stranded(long overdue, long dead) {
   public static final Stranded NONE = new Stranded(0, 0);
 
-  Stranded plus(TaskState state, int tasks) {
+  Stranded plus(TaskState state, long tasks) {
     return switch (state) {
       case OVERDUE -> new Stranded(overdue + tasks, dead);
       case DEAD -> new Stranded(overdue, dead + tasks);

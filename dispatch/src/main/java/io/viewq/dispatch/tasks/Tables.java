@@ -2,6 +2,7 @@ package io.viewq.dispatch.tasks;
 
 import io.viewq.dispatch.store.Key;
 import io.viewq.dispatch.store.RowCache;
+import io.viewq.protocol.wire.TaskState;
 
 /** All of the board's state, by kind of row. */
 record Tables(
@@ -11,13 +12,16 @@ record Tables(
     LiveTasks live,
     FinishedTasks finished,
     Queues queues,
+    Timetable delays,
+    Timetable leases,
     Offers offers,
     Locks locks) {
 
   static Tables in(RowCache cache, Ledger ledger, TaskBoard.Listener listener) {
     Indexes indexes = new Indexes(cache, ledger);
     Queues queues = new Queues(cache, indexes, ledger);
-    Offers offers = new Offers(indexes, queues, listener);
+    Timetable delays = new Timetable(TaskState.DELAYED, indexes);
+    Offers offers = new Offers(indexes, queues, delays, ledger, listener);
     return new Tables(
         ledger,
         new Births(ledger, cache.capacityBytes()),
@@ -25,8 +29,14 @@ record Tables(
         new LiveTasks(cache),
         new FinishedTasks(cache, ledger),
         queues,
+        delays,
+        new Timetable(TaskState.CLAIMED, indexes),
         offers,
-        new Locks(cache, indexes, queues, offers));
+        new Locks(cache, indexes, queues, offers, ledger));
+  }
+
+  States states() {
+    return new States(this);
   }
 
   /** Whether the key is that of a live task, or of a finished one that is still remembered. */

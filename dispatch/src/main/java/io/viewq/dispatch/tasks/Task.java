@@ -17,7 +17,10 @@ final class Task {
 
   String zone;
   String queue;
+
+  /** The one that it last entered. {@link States} knows whether a timer has ended it. */
   TaskState state = TaskState.READY;
+
   long priority;
   int attempt;
   boolean cancelRequested;
@@ -25,7 +28,7 @@ final class Task {
   /** The token while the task is held; otherwise it tells when the task entered its state. */
   long ticket;
 
-  /** When the delay or the lease is over, for a delayed or claimed task; otherwise 0. */
+  /** When a waiting task became or will become ready, or a held one overdue; otherwise 0. */
   long dueMillis;
 
   @Nullable String lock;
@@ -75,6 +78,11 @@ final class Task {
     queueKey = home.key;
   }
 
+  /** Whether it is ready or delayed. */
+  boolean isWaiting() {
+    return state == TaskState.READY || state == TaskState.DELAYED;
+  }
+
   boolean isHeld() {
     return holder != null;
   }
@@ -83,7 +91,7 @@ final class Task {
     return isHeld() && ticket == token;
   }
 
-  /** Returns what users see of the task, but for its payload. */
+  /** Returns the row as users see tasks, without its payload. */
   TaskInfo.Builder describe() {
     TaskInfo.Builder info =
         TaskInfo.newBuilder()

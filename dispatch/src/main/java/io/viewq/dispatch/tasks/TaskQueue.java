@@ -41,7 +41,11 @@ final class TaskQueue {
   /** The size of the index of {@link Keys#offered} tasks. */
   long offered;
 
-  /** By the state's number, less one. */
+  // How far it has got in each Timetable.
+  private long delaysPassedMillis;
+  private long leasesPassedMillis;
+
+  /** Rows, by the state's number less one. The overdue are counted among the claimed too. */
   private final long[] counts = new long[TaskState.CANCELLED_VALUE];
 
   TaskQueue(String zone, String name, long number) {
@@ -53,7 +57,7 @@ final class TaskQueue {
     this.claimedIndex = Keys.inState(number, TaskState.CLAIMED);
   }
 
-  /** Returns the key of the index of its tasks in an unfinished state other than ready. */
+  /** Returns the key of the index of its tasks whose rows are delayed, claimed or dead. */
   Key indexOf(TaskState state) {
     return state == TaskState.CLAIMED ? claimedIndex : Keys.inState(number, state);
   }
@@ -82,7 +86,7 @@ final class TaskQueue {
     settings = settings.toBuilder().setPaused(true).build();
   }
 
-  void addToCount(TaskState state, int change) {
+  void addToCount(TaskState state, long change) {
     counts[state.getNumber() - 1] += change;
   }
 
@@ -90,19 +94,28 @@ final class TaskQueue {
     return counts[state.getNumber() - 1];
   }
 
-  QueueInfo describe() {
+  long passedMillis(TaskState timed) {
+    return timed == TaskState.DELAYED ? delaysPassedMillis : leasesPassedMillis;
+  }
+
+  void pass(TaskState timed, long millis) {
+    if (timed == TaskState.DELAYED) {
+      delaysPassedMillis = millis;
+    } else {
+      leasesPassedMillis = millis;
+    }
+  }
+
+  /** Takes one of its held tasks. */
+  boolean isOverdue(Task task) {
+    return task.dueMillis <= leasesPassedMillis;
+  }
+
+  QueueInfo.Builder describeSettings() {
     return QueueInfo.newBuilder()
         .setQueue(name)
-        .setReady(count(TaskState.READY))
-        .setDelayed(count(TaskState.DELAYED))
-        .setClaimed(count(TaskState.CLAIMED))
-        .setOverdue(count(TaskState.OVERDUE))
-        .setDead(count(TaskState.DEAD))
-        .setCompleted(count(TaskState.COMPLETED))
-        .setCancelled(count(TaskState.CANCELLED))
         .setSettings(settings)
-        .setPausedByRestore(pausedByRestore)
-        .build();
+        .setPausedByRestore(pausedByRestore);
   }
 
   private static final class Codec implements RowCodec<TaskQueue> {
@@ -114,7 +127,9 @@ final class TaskQueue {
           .unsigned(queue.settings.getMaxAttempts())
           .unsigned(queue.settings.getOnOverdueValue())
           .flag(queue.pausedByRestore)
-          .unsigned(queue.offered);
+          .unsigned(queue.offered)
+          .unsigned(queue.delaysPassedMillis)
+          .unsigned(queue.leasesPassedMillis);
       for (long count : queue.counts) {
         out.unsigned(count);
       }
@@ -133,6 +148,8 @@ final class TaskQueue {
               .build();
       queue.pausedByRestore = in.flag();
       queue.offered = in.unsigned();
+      queue.delaysPassedMillis = in.unsigned();
+      queue.leasesPassedMillis = in.unsigned();
       for (int i = 0; i < queue.counts.length; i++) {
         queue.counts[i] = in.unsigned();
       }
@@ -141,7 +158,7 @@ final class TaskQueue {
 
     @Override
     public int heapBytes(TaskQueue queue) {
-      return 352 + queue.zone.length() + queue.name.length();
+      return 368 + queue.zone.length() + queue.name.length();
     }
   }
 }

@@ -1,16 +1,16 @@
 package io.viewq.dispatch.tasks;
 
-import io.viewq.dispatch.store.Key;
 import io.viewq.protocol.wire.OnOverdue;
+import io.viewq.protocol.wire.TaskState;
 import java.util.function.Consumer;
 
 /** Ends delays and leases, earliest first, and drops old finished tasks. */
 final class Timers {
   /**
-   * How many delays, and how many leases, one run ends. The rest stay due for later runs, so claims
-   * get their turn in between, and a flood of either kind does not hold up the other.
+   * How many alarms for delays, and how many for leases, one run answers. The rest stay due for
+   * later runs, so claims get their turn in between, and neither kind holds up the other.
    */
-  static final int TASKS_PER_RUN = 1_000;
+  static final int ALARMS_PER_RUN = 1_000;
 
   private final Tables tables;
   private final Filing filing;
@@ -24,17 +24,21 @@ final class Timers {
 
   long nextMillis() {
     long firstLeaseMillis =
-        Math.min(firstDueMillis(filing.leases), filing.freshClaims.firstDueMillis());
+        Math.min(firstDueMillis(tables.leases()), filing.freshClaims.firstDueMillis());
     long leaseMillis = Math.max(firstLeaseMillis, tables.ledger().leasesHeldUntilMillis);
     return Math.min(
-        Math.min(firstDueMillis(filing.delays), leaseMillis), tables.finished().nextDropMillis());
+        Math.min(firstDueMillis(tables.delays()), leaseMillis), tables.finished().nextDropMillis());
   }
 
   void run(long nowMillis) {
-    endDue(filing.delays, nowMillis, task -> lifecycle.endDelay(task, nowMillis));
+    if (firstDueMillis(tables.delays()) <= nowMillis) {
+      // This ends them all. The alarms only tell the claims that are waiting.
+      tables.ledger().delaysEndedMillis = nowMillis;
+      answerAlarms(tables.delays(), nowMillis, queue -> announceDelays(queue, nowMillis));
+    }
     if (nowMillis >= tables.ledger().leasesHeldUntilMillis) {
       filing.freshClaims.settle();
-      endDue(filing.leases, nowMillis, task -> endLease(task, nowMillis));
+      answerAlarms(tables.leases(), nowMillis, queue -> endLeases(queue, nowMillis));
     }
     tables.finished().dropExpired(nowMillis);
   }
@@ -44,27 +48,38 @@ final class Timers {
     ledger.leasesHeldUntilMillis = Math.max(ledger.leasesHeldUntilMillis, millis);
   }
 
-  private long firstDueMillis(Key timers) {
-    IndexEntry first = tables.indexes().first(timers);
-    return first == null ? Long.MAX_VALUE : first.rank().value();
+  private static long firstDueMillis(Timetable timers) {
+    IndexEntry alarm = timers.firstAlarm();
+    return alarm == null ? Long.MAX_VALUE : alarm.rank().value();
   }
 
-  /** The action must take its task out of the index. */
-  private void endDue(Key timers, long nowMillis, Consumer<Task> action) {
-    for (int ended = 0; ended < TASKS_PER_RUN; ended++) {
-      IndexEntry first = tables.indexes().first(timers);
-      if (first == null || first.rank().value() > nowMillis) {
+  /** The action must move its queue's alarm on. */
+  private void answerAlarms(Timetable timers, long nowMillis, Consumer<TaskQueue> action) {
+    for (int answered = 0; answered < ALARMS_PER_RUN; answered++) {
+      IndexEntry alarm = timers.firstAlarm();
+      if (alarm == null || alarm.rank().value() > nowMillis) {
         return;
       }
-      action.accept(tables.live().get(first));
+      action.accept(tables.queues().get(alarm.target()));
     }
   }
 
-  private void endLease(Task task, long nowMillis) {
-    if (tables.queues().of(task).settings.getOnOverdue() == OnOverdue.REQUEUE) {
+  private void announceDelays(TaskQueue queue, long nowMillis) {
+    tables.delays().pass(queue, nowMillis);
+    tables.queues().changed(queue);
+    tables.offers().announce(queue);
+  }
+
+  /** A requeue may free a lock, bury the task or send a reply, so each takes an alarm. */
+  private void endLeases(TaskQueue queue, long nowMillis) {
+    Timetable leases = tables.leases();
+    if (queue.settings.getOnOverdue() == OnOverdue.REQUEUE) {
+      Task task = tables.live().get(Linked.row(leases.next(queue), queue.key));
       lifecycle.requeue(task, new Lifecycle.Comeback(task.priority, 0, null), nowMillis);
     } else {
-      lifecycle.markOverdue(task, nowMillis);
+      leases.pass(queue, nowMillis);
+      long lapsed = leases.countDueBy(queue, nowMillis) - queue.count(TaskState.OVERDUE);
+      tables.queues().addToCount(queue, TaskState.OVERDUE, lapsed);
     }
   }
 }

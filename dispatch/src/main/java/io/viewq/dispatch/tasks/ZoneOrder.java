@@ -32,6 +32,6 @@ final class ZoneOrder {
     Arrays.fill(head, Math.min(utf8.length, BYTES), BYTES, padding);
     ByteBuffer words = ByteBuffer.wrap(head);
     // Ranks compare as signed numbers, and bytes as unsigned ones.
-    return new Rank(words.getLong() ^ Long.MIN_VALUE, words.getLong() ^ Long.MIN_VALUE, ticket);
+    return new Rank(words.getLong() ^ Long.MIN_VALUE, words.getLong() ^ Long.MIN_VALUE, 0, ticket);
   }
 }

@@ -184,8 +184,14 @@ class ContractTest {
 
   @Test
   void aBadCursorIsRefused() {
+    String zeros = "-0".repeat(7);
     for (String cursor :
-        List.of("", "what", "dead-0-0-1", "ready-0-0-", "ready-0-0-" + "9".repeat(20))) {
+        List.of(
+            "",
+            "what",
+            "dead" + zeros + "-1",
+            "ready" + zeros + "-",
+            "ready" + zeros + "-" + "9".repeat(20))) {
       assertThat(board.read(listing("pick", READY).setAfter(cursor)).getFailure().getCode())
           .isEqualTo(INVALID_REQUEST);
     }

@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.dispatch.store.CountingStore;
 import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.QueueInfo;
 import java.util.function.ObjIntConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,6 +33,7 @@ class CostTest {
     DISTINCT_PRIORITIES,
     MANY_QUEUES,
     DELAYED_AT_THE_HEAD,
+    DELAYED_AND_MORE_URGENT_BEHIND_A_LOCK,
     CANCELLED_AT_THE_HEAD,
     BEHIND_A_HELD_LOCK,
     BEHIND_A_FREE_LOCK,
@@ -45,6 +48,9 @@ class CostTest {
             (board, i) -> board.enqueue("pick", task().setPriority(-(i * 7_919L % 1_000_003)));
         case MANY_QUEUES -> (board, i) -> board.enqueue("queue-" + i, task());
         case DELAYED_AT_THE_HEAD -> (board, _) -> board.enqueue("pick", task().setDelayMs(9_000));
+        case DELAYED_AND_MORE_URGENT_BEHIND_A_LOCK ->
+            (board, i) ->
+                board.enqueue("pick", task().setLock("free").setPriority(-i).setDelayMs(i));
         case CANCELLED_AT_THE_HEAD -> (board, i) -> board.enqueue("pick", task("doomed-" + i));
         case BEHIND_A_HELD_LOCK -> (board, _) -> board.enqueue("pick", task().setLock("held"));
         case BEHIND_A_FREE_LOCK -> (board, _) -> board.enqueue("pick", task().setLock("free"));
@@ -95,6 +101,58 @@ class CostTest {
     assertThat(done.getCompleted().getNext().getTasksCount()).isEqualTo(1);
     board.writeBack();
     assertThat(board.store.scans).as("scans, which could meet tombstones").isZero();
+    return board.store.gets + board.store.puts + board.store.deletes;
+  }
+
+  /** Ways for the timers of many tasks in the queue "pick" to end together. */
+  enum Flood {
+    ONE_DELAY,
+    DISTINCT_DELAYS_AND_PRIORITIES,
+    DELAYS_WITH_DISTINCT_LOCKS,
+    DELAYS_BEHIND_A_HELD_LOCK,
+    LEASES;
+
+    void add(TestBoard board, int i) {
+      NewTask.Builder scattered =
+          task().setPriority(i * 7_919L % 1_000_003).setDelayMs(1 + i % 997);
+      board.enqueue(
+          "pick",
+          switch (this) {
+            case ONE_DELAY -> task().setDelayMs(1);
+            case DISTINCT_DELAYS_AND_PRIORITIES -> scattered;
+            case DELAYS_WITH_DISTINCT_LOCKS -> scattered.setLock("lock-" + i);
+            case DELAYS_BEHIND_A_HELD_LOCK -> scattered.setLock("held");
+            case LEASES -> task();
+          });
+      if (this == LEASES) {
+        board.take("pick");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void oneRunEndsAFloodOfTimersAndCostsAboutTheSameWhateverItsSize(Flood flood) {
+    long small = accessesOfEndingAndClaiming(flood, SMALL_BACKLOG);
+    long large = accessesOfEndingAndClaiming(flood, LARGE_BACKLOG);
+    assertThat(large).isLessThanOrEqualTo(small + 2 * ACCESSES_FOR_DEPTH);
+  }
+
+  private static long accessesOfEndingAndClaiming(Flood flood, int tasks) {
+    TestBoard board = newBoard();
+    board.enqueue("lift", task().setLock("held"));
+    board.take("lift");
+    repeat(board, tasks, flood::add);
+    board.restart();
+    board.store.resetCounts();
+
+    board.nowMillis += 2 * TaskQueue.DEFAULT_SETTINGS.getLeaseMs();
+    board.runTimers();
+    QueueInfo counts = board.queue("pick");
+    assertThat(flood == Flood.LEASES ? counts.getOverdue() : counts.getReady()).isEqualTo(tasks);
+    assertThat(board.board.nextTimerMillis()).isEqualTo(Long.MAX_VALUE);
+    board.claim(1, "pick");
+    board.writeBack();
     return board.store.gets + board.store.puts + board.store.deletes;
   }
 

@@ -24,7 +24,7 @@ class IndexesTest {
     RANDOM
   }
 
-  private final Key index = Keys.delays();
+  private final Key index = Keys.offered(1);
   private final Random random = new Random(1);
   private final CountingStore store = new CountingStore();
   private final RowCache cache = new RowCache(store, 200_000);
@@ -59,12 +59,29 @@ class IndexesTest {
     assertThat(indexes.first(index)).isEqualTo(valueOf(expected.firstEntry()));
     assertThat(indexes.ceiling(index, probe)).isEqualTo(valueOf(expected.ceilingEntry(probe)));
     if (random.nextInt(500) == 0) {
+      checkSummaries(probe, probe(arrival));
       store.write(Checkpoint.ORIGIN, cache::writeBack);
     }
   }
 
+  private void checkSummaries(Rank from, Rank to) {
+    assertThat(indexes.countBelow(index, from)).isEqualTo(expected.headMap(from).size());
+    long millis = random.nextInt(200);
+    assertThat(indexes.list(index, from, millis, ENTRIES))
+        .isEqualTo(
+            expected.tailMap(from).values().stream()
+                .filter(entry -> entry.rank().readyMillis() <= millis)
+                .toList());
+    if (from.isBefore(to)) {
+      expected.subMap(from, to).keySet().stream()
+          .mapToLong(Rank::readyMillis)
+          .min()
+          .ifPresent(min -> assertThat(indexes.earliestMillis(index, from, to)).isEqualTo(min));
+    }
+  }
+
   private void add(Arrival arrival) {
-    Rank rank = Rank.of(value(arrival, ++ticket), ticket);
+    Rank rank = Rank.of(value(arrival, ++ticket), ticket).readyAt(random.nextInt(ENTRIES));
     Key target = Keys.task("zone", "task-" + random.nextInt(1_000));
     indexes.add(index, rank, target);
     expected.put(rank, new IndexEntry(rank, target));

@@ -10,9 +10,12 @@ import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Found;
 import io.viewq.protocol.wire.ListQueues;
 import io.viewq.protocol.wire.Release;
 import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Sought;
+import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskState;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -148,6 +151,8 @@ class ModelTest {
       case 11 ->
           assertThat(harried.read(ListQueues.newBuilder()).getQueues().getQueuesList())
               .isEqualTo(reference.queues());
+      case 12 -> checkSearch(Sought.OVERDUE_TASKS, TaskState.OVERDUE);
+      case 13 -> checkSearch(Sought.DEAD_TASKS, TaskState.DEAD);
       default -> {}
     }
   }
@@ -166,6 +171,14 @@ class ModelTest {
   private void checkListing(String queue, TaskState state) {
     assertThat(harried.list(queue, state, commands.oneOf(2, 30)))
         .isEqualTo(reference.in(queue, state).map(item -> item.info.build()).toList());
+  }
+
+  private void checkSearch(Sought sought, TaskState state) {
+    assertThat(harried.search(sought, "", commands.oneOf(2, 30)))
+        .flatMap(Found::getTasksList)
+        .map(TaskInfo::getId)
+        .containsExactlyInAnyOrderElementsOf(
+            reference.all().filter(item -> item.is(state)).map(item -> item.info.getId()).toList());
   }
 
   private void checkWorker(String worker) {

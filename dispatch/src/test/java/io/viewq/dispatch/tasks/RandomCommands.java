@@ -27,6 +27,7 @@ final class RandomCommands {
   private final int queues;
   private final int locks;
   private final int percentLocked;
+  private final int percentDelayed;
   private final int priorities;
   private final int batchTasks;
   private final boolean imitatesIds;
@@ -37,6 +38,7 @@ final class RandomCommands {
     queues = oneOf(1, 3, 3 * Locks.LANES_PARKED_AT_ONCE, 3 * Locks.LANES_PARKED_AT_ONCE);
     locks = oneOf(1, 3, 100);
     percentLocked = oneOf(10, 60, 100);
+    percentDelayed = oneOf(15, 15, 80);
     priorities = oneOf(1, 3, 1_000_000);
     batchTasks = oneOf(2, 8);
     imitatesIds = random.nextBoolean();
@@ -110,7 +112,7 @@ final class RandomCommands {
       NewTask.Builder task = NewTask.newBuilder().setPriority(priority());
       int size = chance(5) ? LiveTasks.INLINE_PAYLOAD_BYTES : 1;
       task.setPayload(TestBoard.jsonOfBytes(size + random.nextInt(2)));
-      task.setDelayMs(chance(15) ? millis() : 0);
+      task.setDelayMs(chance(percentDelayed) ? millis() : 0);
       if (chance(70)) {
         task.setId(imitatesIds && chance(10) ? zone.comingId(random.nextInt(9)) : someId());
       }

@@ -61,6 +61,7 @@ final class ReferenceZone {
     String replyTo = "";
     long ticket;
     long dueMillis;
+    long turn;
 
     boolean is(TaskState state) {
       return info.getState() == state;
@@ -71,6 +72,9 @@ final class ReferenceZone {
     }
   }
 
+  private static final Comparator<Item> BY_DUE_TIME =
+      Comparator.<Item>comparingLong(item -> item.dueMillis).thenComparingLong(item -> item.ticket);
+
   final Map<String, Item> items = new LinkedHashMap<>();
   long leasesHeldUntilMillis;
 
@@ -79,6 +83,9 @@ final class ReferenceZone {
   private final long keepFinishedMillis;
   private long nowMillis;
   private long ticket;
+
+  /** Counts the times that a task has become ready. */
+  private long turn;
 
   ReferenceZone(String zone, long keepFinishedMillis) {
     this.zone = zone;
@@ -91,7 +98,10 @@ final class ReferenceZone {
   }
 
   void runTimers() {
-    due(DELAYED).forEach(item -> becomeReady(item, 0));
+    for (Item item : due(DELAYED)) {
+      item.info.setState(READY);
+      item.turn = ++turn;
+    }
     for (Item item : nowMillis < leasesHeldUntilMillis ? List.<Item>of() : due(CLAIMED)) {
       if (settings(item).getOnOverdue() == OnOverdue.REQUEUE) {
         item.info.clearReason();
@@ -110,7 +120,7 @@ final class ReferenceZone {
   private List<Item> due(TaskState state) {
     return all()
         .filter(item -> item.is(state) && item.dueMillis <= nowMillis)
-        .sorted(Comparator.<Item>comparingLong(i -> i.dueMillis).thenComparingLong(i -> i.ticket))
+        .sorted(BY_DUE_TIME)
         .toList();
   }
 
@@ -333,6 +343,7 @@ final class ReferenceZone {
   private void becomeReady(Item item, long delayMillis) {
     item.info.clearHolder().setState(delayMillis == 0 ? READY : DELAYED);
     item.ticket = ++ticket;
+    item.turn = ++turn;
     item.dueMillis = nowMillis + delayMillis + 1;
   }
 
@@ -392,8 +403,13 @@ final class ReferenceZone {
     return all()
         .filter(item -> item.is(state) && item.info.getQueue().equals(queue))
         .sorted(
-            Comparator.<Item>comparingLong(item -> state == READY ? item.info.getPriority() : 0)
-                .thenComparingLong(item -> item.ticket));
+            switch (state) {
+              case READY ->
+                  Comparator.<Item>comparingLong(item -> item.info.getPriority())
+                      .thenComparingLong(item -> item.turn);
+              case DEAD -> Comparator.comparingLong(item -> item.ticket);
+              default -> BY_DUE_TIME;
+            });
   }
 
   List<ClaimedTask> held(String worker) {

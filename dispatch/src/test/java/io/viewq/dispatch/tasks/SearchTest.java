@@ -110,15 +110,10 @@ class SearchTest {
   /** Returns the zone of everything that is found, in pages of two. */
   private List<String> find(Sought sought, String prefix) {
     List<String> zones = new ArrayList<>();
-    Search.Builder search = Search.newBuilder().setSought(sought).setZonePrefix(prefix).setLimit(2);
-    while (true) {
-      Found page = board.read(search).getFound();
+    for (Found page : board.search(sought, prefix, 2)) {
       page.getQueuesList().forEach(queue -> zones.add(queue.getZone()));
       page.getTasksList().forEach(task -> zones.add(task.getZone()));
-      if (!page.hasNext()) {
-        return zones;
-      }
-      search.setAfter(page.getNext());
     }
+    return zones;
   }
 }

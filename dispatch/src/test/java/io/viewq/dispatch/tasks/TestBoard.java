@@ -17,6 +17,7 @@ import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.EnqueuedTask;
 import io.viewq.protocol.wire.Extend;
+import io.viewq.protocol.wire.Found;
 import io.viewq.protocol.wire.GetLock;
 import io.viewq.protocol.wire.GetQueue;
 import io.viewq.protocol.wire.GetTask;
@@ -29,6 +30,7 @@ import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Requeue;
 import io.viewq.protocol.wire.Search;
+import io.viewq.protocol.wire.Sought;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskPage;
 import io.viewq.protocol.wire.TaskState;
@@ -188,6 +190,17 @@ final class TestBoard {
       }
       request.setAfter(page.getNext());
     }
+  }
+
+  /** Returns all pages of a search. */
+  List<Found> search(Sought sought, String zonePrefix, int limit) {
+    Search.Builder search =
+        Search.newBuilder().setSought(sought).setZonePrefix(zonePrefix).setLimit(limit);
+    List<Found> pages = new ArrayList<>(List.of(read(search).getFound()));
+    while (pages.getLast().hasNext()) {
+      pages.add(read(search.setAfter(pages.getLast().getNext())).getFound());
+    }
+    return pages;
   }
 
   static NewTask.Builder task() {

@@ -96,14 +96,31 @@ class TimersTest {
   }
 
   @Test
-  void aFloodOfDueTasksIsEndedInBoundedRuns() {
-    for (int i = 0; i <= Timers.TASKS_PER_RUN; i++) {
-      board.enqueue("pick", task().setDelayMs(1));
+  void delaysEndInAllQueuesAtOnceThoughTheirAlarmsTakeSeveralRuns() {
+    for (int i = 0; i <= Timers.ALARMS_PER_RUN; i++) {
+      board.enqueue("queue-" + i, task().setDelayMs(1));
     }
+    String last = "queue-" + Timers.ALARMS_PER_RUN;
     board.nowMillis = 2;
     board.runTimers();
-    assertThat(board.queue("pick").getDelayed()).isEqualTo(1);
-    assertThat(board.board.nextTimerMillis()).isEqualTo(2);
+    assertThat(board.queue(last).getReady()).isEqualTo(1);
+    assertThat(board.board.claimable(board.zone, last)).isEqualTo(1);
+    assertThat(board.announced).hasSize(Timers.ALARMS_PER_RUN);
+    board.pass(0);
+    assertThat(board.announced).contains(board.zone + "/" + last);
+  }
+
+  @Test
+  void aDelayedTaskOvertakesTheOthersOfItsLockOnceItIsDue() {
+    board.enqueue(
+        "pick",
+        task("ready").setLock("pallet").setPriority(5),
+        task("soon").setLock("pallet").setPriority(3).setDelayMs(10),
+        task("late").setLock("pallet").setPriority(1).setDelayMs(20),
+        task("other").setPriority(2),
+        task("last").setPriority(4));
+    board.pass(11);
+    assertThat(ids(board.claim(10, "pick"))).containsExactly("other", "soon", "last");
   }
 
   @Test
