@@ -23,6 +23,11 @@
       <groupId>io.viewq</groupId>
       <artifactId>viewq-storage</artifactId>
     </dependency>
+    <!-- Only for its placement of groups. -->
+    <dependency>
+      <groupId>io.viewq</groupId>
+      <artifactId>viewq-server</artifactId>
+    </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>

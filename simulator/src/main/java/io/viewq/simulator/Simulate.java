@@ -1,5 +1,6 @@
 package io.viewq.simulator;
 
+import io.viewq.simulator.scale.ScaleCommand;
 import io.viewq.simulator.check.CheckFailure;
 import io.viewq.simulator.core.Trace;
 import java.time.Duration;
@@ -15,7 +16,8 @@ import picocli.CommandLine.Option;
 @Command(
     name = "scripts/simulate",
     description = "Runs the real replicas, log and dispatchers through each seed's faults.",
-    sortOptions = false)
+    sortOptions = false,
+    subcommands = ScaleCommand.class)
 public final class Simulate implements Callable<Integer> {
   /** Both ends are included. */
   record Seeds(long first, long last) {

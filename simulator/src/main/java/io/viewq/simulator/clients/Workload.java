@@ -27,6 +27,16 @@ public final class Workload {
     rebootRate = dice.rate(0.1);
   }
 
+  /** Has that many devices, which think for up to so long, and never idle or reboot. */
+  public Workload(Clients clients, int devices, int longestThinkMicros) {
+    this.clients = clients;
+    this.devices = devices;
+    this.longestThinkMicros = longestThinkMicros;
+    dice = clients.world.newDice();
+    idleRate = 0;
+    rebootRate = 0;
+  }
+
   public void start() {
     List<String> zones = clients.cluster.setup().zones();
     List<Commands> commands = zones.stream().map(_ -> new Commands(dice.fork())).toList();

@@ -1,5 +1,6 @@
 package io.viewq.simulator.cluster;
 
+import io.viewq.group.Assignment;
 import io.viewq.group.NodeId;
 import io.viewq.group.Status;
 import io.viewq.group.View;
@@ -14,6 +15,7 @@ import java.util.function.Predicate;
 /** The nodes of one run and the network between them. */
 public final class Cluster {
   final World world;
+  final List<Assignment> foundingAssignments;
   private final Setup setup;
   private final Network network;
   private final Registry registry;
@@ -23,6 +25,7 @@ public final class Cluster {
   public Cluster(World world, Setup setup) {
     this.world = world;
     this.setup = setup;
+    foundingAssignments = setup.foundingAssignments();
     network = new Network(this);
     registry = new Registry(setup, world);
     nodes = setup.nodes().stream().map(id -> new Node(this, id)).toList();

@@ -1,5 +1,6 @@
 package io.viewq.simulator.cluster;
 
+import java.util.stream.Stream;
 import io.viewq.group.NodeId;
 import io.viewq.group.detector.Heartbeat;
 import io.viewq.group.message.Message;
@@ -28,12 +29,17 @@ public final class Network {
     boolean take(Packet packet);
   }
 
+  /** What a node has sent so far, whether or not it arrived, and to how many others. */
+  public record Sent(long peers, long messages, long heartbeats) {}
+
   /** One direction between two nodes. */
   private static final class Link {
     int cuts;
     int generation;
     int bytesInFlight;
     long lastArrivalMicros;
+    long messages;
+    long heartbeats;
   }
 
   private final Cluster cluster;
@@ -100,6 +106,15 @@ public final class Network {
     }
   }
 
+  public Sent sentBy(NodeId node) {
+    List<Link> used =
+        Stream.of(links[node.number() - 1]).filter(it -> it.messages + it.heartbeats > 0).toList();
+    return new Sent(
+        used.size(),
+        used.stream().mapToLong(it -> it.messages).sum(),
+        used.stream().mapToLong(it -> it.heartbeats).sum());
+  }
+
   /** Hands a packet to whichever process runs at its destination now. */
   public void deliver(Packet packet) {
     printer.print(packet, " (released)");
@@ -135,6 +150,7 @@ public final class Network {
   }
 
   void send(NodeId from, NodeId to, Heartbeat heartbeat) {
+    link(from, to).heartbeats++;
     if (isOpen(from, to) && !dice.chance(weather.lossRate())) {
       byte[] bytes = heartbeat.encode();
       Consumer<NodeProcess> receive =
@@ -147,6 +163,7 @@ public final class Network {
     byte[] bytes = packet.message().encode();
     trace.mix(Arrays.hashCode(bytes));
     Link link = link(packet.from(), packet.to());
+    link.messages++;
     if (isIntercepted(packet)
         || !isOpen(packet.from(), packet.to())
         || dice.chance(weather.lossRate())) {

@@ -61,7 +61,7 @@ public final class Node {
     clock = new NodeClock(world.scheduler(), dice);
     disk = new SimulatedDisk(dice.fork().generator());
     stores = new Stores(cluster.setup().groups());
-    assignments = cluster.setup().foundingAssignments();
+    assignments = cluster.foundingAssignments;
   }
 
   public NodeId id() {
@@ -226,7 +226,7 @@ public final class Node {
     tamper("wiped disk");
     disk.wipe();
     stores.putBack(List.of());
-    assignments = cluster.setup().foundingAssignments();
+    assignments = cluster.foundingAssignments;
     wiped = true;
   }
 

@@ -94,7 +94,11 @@ final class NodeProcess {
         Dispatcher.TICK_MILLIS, () -> tenancy.hosts().forEach(GroupHost::tickDispatcher));
     watching.every(FailureDetector.TICK_MILLIS, () -> detector.tick(health()));
     ordering.every(node.cluster.setup().saveMillis(), this::save);
-    ordering.every(Tenancy.REVIEW_MILLIS, tenancy::review);
+    if (node.cluster.setup().isPlaced()) {
+      detector.setPeers(tenancy.neighbours());
+    } else {
+      ordering.every(Tenancy.REVIEW_MILLIS, tenancy::review);
+    }
     wake();
   }
 

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
  * @param saveMillis how often a node makes its stores durable
  * @param linkMicros the usual latency of the network, one way
  * @param syncMicros the usual latency of a disk
+ * @param placement if not empty, the nodes of each group instead, from which it never moves
  */
 public record Setup(
     int size,
@@ -30,7 +31,8 @@ public record Setup(
     long cacheBytes,
     int saveMillis,
     int linkMicros,
-    int syncMicros) {
+    int syncMicros,
+    List<List<NodeId>> placement) {
 
   /** A cluster without spare nodes. */
   public Setup(
@@ -53,7 +55,8 @@ public record Setup(
         cacheBytes,
         saveMillis,
         linkMicros,
-        syncMicros);
+        syncMicros,
+        List.of());
   }
 
   /** Returns one group on quick, even hardware, with a log that a few hundred writes outgrow. */
@@ -82,29 +85,36 @@ public record Setup(
         dice.spread(512, 256 << 10),
         dice.spread(200, 10_000),
         dice.spread(50, 5_000),
-        dice.spread(100, 10_000));
+        dice.spread(100, 10_000),
+        List.of());
   }
 
   public Setup with(Tuning changed) {
-    return with(spares, changed);
+    return with(spares, changed, placement);
   }
 
   public Setup withSpares(int count) {
-    return with(count, tuning);
+    return with(count, tuning, placement);
   }
 
-  private Setup with(int newSpares, Tuning newTuning) {
+  /** Returns a cluster of that many nodes, with a group on each list of replicas. */
+  public Setup placing(int nodes, List<List<NodeId>> replicas) {
+    return with(nodes - size, tuning, replicas);
+  }
+
+  private Setup with(int newSpares, Tuning newTuning, List<List<NodeId>> newPlacement) {
     return new Setup(
         size,
         newSpares,
-        groups,
+        newPlacement.isEmpty() ? groups : newPlacement.size(),
         newTuning,
         logLimits,
         retryWindowMillis,
         cacheBytes,
         saveMillis,
         linkMicros,
-        syncMicros);
+        syncMicros,
+        newPlacement);
   }
 
   public int majority() {
@@ -115,12 +125,19 @@ public record Setup(
     return IntStream.rangeClosed(1, size + spares).mapToObj(NodeId::new).toList();
   }
 
+  boolean isPlaced() {
+    return !placement.isEmpty();
+  }
+
   List<Assignment> foundingAssignments() {
     return IntStream.range(0, groups).mapToObj(this::founders).map(Assignment::founding).toList();
   }
 
   /** Returns a new group's replicas, in the order in which they prefer to be the sequencer. */
   private List<NodeId> founders(int group) {
+    if (isPlaced()) {
+      return placement.get(group);
+    }
     return IntStream.range(0, size).mapToObj(i -> new NodeId((group + i) % size + 1)).toList();
   }
 

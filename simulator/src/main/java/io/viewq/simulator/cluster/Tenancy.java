@@ -41,6 +41,10 @@ final class Tenancy {
     return neighbours.contains(other);
   }
 
+  List<NodeId> neighbours() {
+    return neighbours.stream().sorted().toList();
+  }
+
   /** Whether a replica runs here, or anything of one is stored. */
   boolean holds(int group) {
     return hosts.containsKey(group)
