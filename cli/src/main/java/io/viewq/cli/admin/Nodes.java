@@ -1,5 +1,7 @@
 package io.viewq.cli.admin;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.viewq.cli.ClusterOptions;
 import io.viewq.cli.CommandException;
 import io.viewq.cli.ExitCode;
@@ -15,6 +17,7 @@ import java.net.ConnectException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
@@ -22,11 +25,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Semaphore;
 import tools.jackson.databind.JsonNode;
 
 /** Asks a cluster's nodes, over HTTP, what each of them knows by itself. */
 final class Nodes implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  /** A thousand handshakes at once would take this process so long that nodes seemed silent. */
+  private static final int AT_ONCE = 32;
+
+  /** A node that takes longer is waited for, but no longer holds up the others. */
+  private static final int TURN_MILLIS = 500;
 
   private record NodePage(List<NodeReport.Replica> groups) {}
 
@@ -35,6 +45,7 @@ final class Nodes implements AutoCloseable {
   private final ClusterMap map;
   private final Credentials credentials;
   private final HttpClient http;
+  private final Semaphore turns = new Semaphore(AT_ONCE);
 
   private Nodes(ClusterMap map, Credentials credentials) {
     this.credentials = credentials;
@@ -51,7 +62,7 @@ final class Nodes implements AutoCloseable {
     return map;
   }
 
-  /** Asks all nodes at once about their replicas. */
+  /** Asks all nodes about their replicas. */
   Health survey() {
     List<CompletableFuture<NodeReport>> reports = askAll();
     List<CompletableFuture<NodeReport>> directory = askDirectory();
@@ -145,7 +156,7 @@ final class Nodes implements AutoCloseable {
   }
 
   private <T> CompletableFuture<T> fetch(HttpRequest.Builder request, Class<T> page) {
-    return http.sendAsync(request.timeout(TIMEOUT).build(), BodyHandlers.ofByteArray())
+    return sendInTurn(request.timeout(TIMEOUT).build())
         .thenApply(
             response -> {
               if (response.statusCode() == 401 || response.statusCode() == 403) {
@@ -161,6 +172,15 @@ final class Nodes implements AutoCloseable {
               }
               return Json.MAPPER.readValue(response.body(), page);
             });
+  }
+
+  private CompletableFuture<HttpResponse<byte[]>> sendInTurn(HttpRequest request) {
+    turns.acquireUninterruptibly();
+    CompletableFuture<HttpResponse<byte[]>> answer =
+        http.sendAsync(request, BodyHandlers.ofByteArray());
+    var _ =
+        answer.copy().orTimeout(TURN_MILLIS, MILLISECONDS).whenComplete((_, _) -> turns.release());
+    return answer;
   }
 
   private HttpRequest.Builder request(NodeAddress node, String path) {
