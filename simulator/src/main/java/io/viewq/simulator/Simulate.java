@@ -1,8 +1,8 @@
 package io.viewq.simulator;
 
-import io.viewq.simulator.scale.ScaleCommand;
 import io.viewq.simulator.check.CheckFailure;
 import io.viewq.simulator.core.Trace;
+import io.viewq.simulator.scale.ScaleCommand;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -21,7 +21,10 @@ import java.util.function.Consumer;
  */
 final class Steward {
   /** Each version goes to every node, so they are spaced out, and changes share one. */
-  private static final int SPACING_MILLIS = 100;
+  private static final int LEAST_SPACING_MILLIS = 100;
+
+  /** Well within a proposal's patience. */
+  private static final int MOST_SPACING_MILLIS = 1_000;
 
   /** A version that has not come by now was given up with a snapshot, or waits for a majority. */
   private static final int REOFFER_MILLIS = 2_000;
@@ -67,7 +70,7 @@ final class Steward {
         waiting.stream()
             .filter(each -> each.barrier() <= passedBarrier && !settle(each, map))
             .toList();
-    if (!open.isEmpty() && sinceOfferMillis() >= SPACING_MILLIS) {
+    if (!open.isEmpty() && sinceOfferMillis() >= spacingMillis(map)) {
       offer(Editor.publish(applyAll(open, map)));
     }
   }
@@ -77,6 +80,11 @@ final class Steward {
     if (!isOffering(implied)) {
       offer(Editor.publish(implied));
     }
+  }
+
+  /** A node takes longer to read a larger map, and all groups of a new cluster report at once. */
+  private static int spacingMillis(Topology map) {
+    return Math.clamp(map.nodes().size(), LEAST_SPACING_MILLIS, MOST_SPACING_MILLIS);
   }
 
   private boolean isOffering(Topology map) {

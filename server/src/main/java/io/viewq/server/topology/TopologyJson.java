@@ -12,6 +12,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import tools.jackson.core.JacksonException;
@@ -35,6 +36,8 @@ public final class TopologyJson {
 
   /** Several times what the largest cluster needs. */
   private static final int MAX_BYTES = 16 << 20;
+
+  private static final Pattern NODE_NAME = Pattern.compile("n[1-9][0-9]{0,8}");
 
   public static final JsonMapper MAPPER =
       JsonMapper.builder()
@@ -61,7 +64,7 @@ public final class TopologyJson {
 
   /** Reads a node's name. */
   public static NodeId node(String name) {
-    if (!name.matches("n[1-9][0-9]{0,8}")) {
+    if (!NODE_NAME.matcher(name).matches()) {
       throw new ConfigException("a node's name is n and its number, such as n3");
     }
     return new NodeId(Integer.parseInt(name.substring(1)));

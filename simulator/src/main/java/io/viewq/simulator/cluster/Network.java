@@ -1,6 +1,5 @@
 package io.viewq.simulator.cluster;
 
-import java.util.stream.Stream;
 import io.viewq.group.NodeId;
 import io.viewq.group.detector.Heartbeat;
 import io.viewq.group.message.Message;
@@ -17,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** The links between nodes. In fair weather each is first in, first out, like a connection. */
 public final class Network {
