@@ -32,6 +32,8 @@ launch() {
       if is_newer "$cache" "$lib"/*.jar; then tuning+=(-XX:AOTCache="$cache" -Xlog:disable); fi
       ;;
   esac
+  # The optimising compiler would take half of a lone core for a minute, and requests would wait.
+  if [[ ${1:-} == node ]] && has_one_core; then tuning+=(-XX:TieredStopAtLevel=1); fi
   if [[ -t 2 ]]; then tuning+=(-Dviewq.terminal=true); fi
 
   local java=("$home/bin/java" --enable-native-access=ALL-UNNAMED
@@ -43,6 +45,13 @@ launch() {
   else
     exec "${java[@]}"
   fi
+}
+
+# nproc knows of taskset, but not of a container's quota.
+has_one_core() {
+  local quota=max period=1 limit=/sys/fs/cgroup/cpu.max
+  if [[ -r $limit ]]; then read -r quota period <"$limit"; fi
+  (($(env --unset OMP_NUM_THREADS nproc) == 1)) || [[ $quota != max && $quota -le $period ]]
 }
 
 # is_newer FILE OTHER...
