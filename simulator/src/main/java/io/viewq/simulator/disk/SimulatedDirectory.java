@@ -9,8 +9,8 @@ final class SimulatedDirectory implements Inode {
   final NavigableMap<String, Inode> durableNames = new TreeMap<>();
 
   @Override
-  public long size() {
-    return names.values().stream().mapToLong(Inode::size).sum();
+  public long spaceBytes() {
+    return names.values().stream().mapToLong(Inode::spaceBytes).sum();
   }
 
   @Override

@@ -84,9 +84,11 @@ public final class SimulatedDisk implements Disk {
     }
   }
 
-  /** While the disk is full, files can grow only into space that is freed meanwhile. */
+  /**
+   * While the disk is full, files can grow, or fill holes, only with space that is freed meanwhile.
+   */
   public void setFull(boolean full) {
-    capacityBytes = full ? root.size() : TOTAL_BYTES;
+    capacityBytes = full ? root.spaceBytes() : TOTAL_BYTES;
   }
 
   /** Sets whether syncing a file throws, as on a dying disk. */
@@ -186,7 +188,7 @@ public final class SimulatedDisk implements Disk {
 
   @Override
   public long freeBytes() {
-    return Math.max(0, capacityBytes - root.size());
+    return Math.max(0, capacityBytes - root.spaceBytes());
   }
 
   @Override
@@ -273,8 +275,9 @@ public final class SimulatedDisk implements Disk {
     @Override
     public void write(ByteBuffer from, long offset) throws IOException {
       checkOpen();
-      long growthBytes = offset + from.remaining() - file.size();
-      if (growthBytes > 0 && growthBytes > freeBytes()) {
+      int fittingBytes = file.fitting(offset, from.remaining(), freeBytes());
+      if (fittingBytes < from.remaining()) {
+        file.write(from.slice(from.position(), fittingBytes), offset);
         throw new DiskFullException(path);
       }
       if (changesUntilCrash == 0) { // A process can be killed half way through a write.

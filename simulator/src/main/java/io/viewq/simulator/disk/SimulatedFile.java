@@ -3,6 +3,7 @@ package io.viewq.simulator.disk;
 import java.io.EOFException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
@@ -16,9 +17,28 @@ final class SimulatedFile implements Inode {
   private int syncedSize;
   private final Map<Integer, byte[]> syncedSectors = new TreeMap<>();
 
-  @Override
-  public long size() {
+  /** The sectors that take space. The others are holes. */
+  private final BitSet written = new BitSet();
+
+  long size() {
     return size;
+  }
+
+  @Override
+  public long spaceBytes() {
+    return (long) written.cardinality() * SECTOR_BYTES;
+  }
+
+  /** Returns how much of a write there is room for. */
+  int fitting(long offset, int lengthBytes, long freeBytes) {
+    int sector = written.nextClearBit(Math.toIntExact(offset / SECTOR_BYTES));
+    long end = offset + lengthBytes;
+    for (long free = freeBytes;
+        free >= SECTOR_BYTES && (long) sector * SECTOR_BYTES < end;
+        free -= SECTOR_BYTES) {
+      sector = written.nextClearBit(sector + 1);
+    }
+    return Math.clamp((long) sector * SECTOR_BYTES - offset, 0, lengthBytes);
   }
 
   void read(ByteBuffer into, long offset) throws EOFException {
@@ -29,6 +49,9 @@ final class SimulatedFile implements Inode {
   }
 
   void write(ByteBuffer from, long offset) {
+    if (!from.hasRemaining()) {
+      return;
+    }
     int start = Math.toIntExact(offset);
     int end = start + from.remaining();
     int sectorsEnd = Math.ceilDiv(end, SECTOR_BYTES) * SECTOR_BYTES;
@@ -40,6 +63,7 @@ final class SimulatedFile implements Inode {
     }
     from.get(bytes, start, end - start);
     size = Math.max(size, end);
+    written.set(start / SECTOR_BYTES, sectorsEnd / SECTOR_BYTES);
   }
 
   void sync() {
@@ -81,6 +105,7 @@ final class SimulatedFile implements Inode {
     SimulatedFile copy = new SimulatedFile();
     copy.bytes = bytes.clone();
     copy.size = size;
+    copy.written.or(written);
     copy.sync();
     return copy;
   }

@@ -80,6 +80,12 @@ final class Machine implements Clock, SavedState {
     log.commit();
   }
 
+  void steps(int count) {
+    for (int i = 0; i < count; i++) {
+      step();
+    }
+  }
+
   /** Runs until the log has nothing more to do. */
   void settle() {
     for (int quietSteps = 0; quietSteps < 20; quietSteps++) {

@@ -3,6 +3,7 @@ package io.viewq.simulator.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.group.Journal;
+import io.viewq.storage.identity.Standing;
 import io.viewq.storage.log.LogLimits;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -47,6 +48,50 @@ class SharedLogTest {
 
     assertThat(synced).containsExactly(3, 1, 2);
     assertThat(machine.log().syncs()).isEqualTo(before + 1);
+  }
+
+  @Test
+  void aSegmentThatFillsInFewSyncsSparesTheNextItsZeros() throws IOException {
+    assertThat(unwrittenBytes()).isZero();
+    fillSegmentsQuickly();
+    assertThat(unwrittenBytes()).isGreaterThan(LogLimits.TINY.segmentBytes() / 2);
+
+    int entries = (int) journal(BUSY).lastIndex();
+    machine.losePower();
+    assertThat(machine.start().standing()).isEqualTo(Standing.UNPROVEN);
+    assertThat(machine.read(BUSY, 1, entries, Integer.MAX_VALUE)).hasSize(entries);
+  }
+
+  /** Holes read as zeros, so such a batch is whole on the disk although its write failed. */
+  @Test
+  void aBatchThatFoundNoRoomForItsLastZerosIsNotTakenForDamage() throws IOException {
+    fillSegmentsQuickly();
+    long index = journal(BUSY).lastIndex();
+    machine.disk.setFull(true);
+    journal(BUSY).append(++index, new byte[2_000]);
+    machine.steps(100);
+    journal(BUSY).append(++index, new byte[LogLimits.TINY.segmentBytes()]);
+    machine.steps(100);
+    assertThat(machine.log().isOutOfSpace()).isTrue();
+    machine.disk.setFull(false);
+    machine.settle();
+
+    assertThat(machine.start().standing()).isEqualTo(Standing.PROVEN);
+    assertThat(journal(BUSY).lastIndex()).isEqualTo(index);
+  }
+
+  private void fillSegmentsQuickly() throws IOException {
+    while (machine.segments().size() < 6) {
+      machine.append(BUSY, 8_000);
+    }
+  }
+
+  private long unwrittenBytes() throws IOException {
+    long fileBytes = 0;
+    for (String segment : machine.segments()) {
+      fileBytes += machine.contents(segment).length;
+    }
+    return Math.max(0, fileBytes - (machine.disk.totalBytes() - machine.disk.freeBytes()));
   }
 
   @Test
@@ -170,9 +215,7 @@ class SharedLogTest {
     machine.disk.setFull(true);
     journal(BUSY).append(1, new byte[100_000]);
     journal(BUSY).sync(() -> synced.set(true));
-    for (int i = 0; i < 1000; i++) {
-      machine.step();
-    }
+    machine.steps(1000);
     assertThat(synced).isFalse();
     assertThat(machine.log().isOutOfSpace()).isTrue();
     assertThat(machine.log().pendingBytes()).isGreaterThan(100_000);

@@ -18,6 +18,8 @@ import java.util.TreeMap;
  * batch is taken for torn; the caller's witness knows whether it had been synced.
  */
 public final class LogRecovery {
+  private static final long NO_BATCH = 0;
+
   private final LogSetup setup;
   private final SegmentFiles files;
   private final LogIndex index = new LogIndex();
@@ -50,18 +52,34 @@ public final class LogRecovery {
       if (!segments.isEmpty() && number != segments.getLast().number() + 1) {
         throw new DamageException("the log segment before " + number + " is missing");
       }
-      scan(files.open(number));
+      segments.add(files.open(number));
+    }
+    for (int i = 0; i < segments.size(); i++) {
+      scan(segments.get(i), i + 1 < segments.size() ? firstBatchOf(segments.get(i + 1)) : NO_BATCH);
     }
     if (segments.isEmpty() || segments.getFirst().isEmpty()) {
       throw new DamageException("the log's first batch is missing");
     }
   }
 
-  private void scan(Segment segment) throws IOException {
-    segments.add(segment);
+  private static long firstBatchOf(Segment segment) throws IOException {
+    long startBytes = Math.min(segment.sizeBytes(), Segment.HEADER_BYTES + BatchHeader.BYTES);
+    ByteBuffer start = ByteBuffer.allocate((int) startBytes);
+    segment.file().read(start, 0);
+    BatchHeader header = BatchHeader.find(start, Segment.HEADER_BYTES, segment.salt());
+    return header == null ? NO_BATCH : header.number();
+  }
+
+  /**
+   * A batch that found the disk full may be tried again in the next segment. The first attempt then
+   * counts for nothing, though it looks whole if all that it could not write was zeros.
+   */
+  private void scan(Segment segment, long firstOfNext) throws IOException {
     ByteBuffer bytes = ByteBuffer.wrap(segment.file().readAll());
     BatchHeader header = BatchHeader.find(bytes, segment.end(), segment.salt());
-    while (header != null && header.hasIntactBody(bytes, segment.end())) {
+    while (header != null
+        && header.number() != firstOfNext
+        && header.hasIntactBody(bytes, segment.end())) {
       if (lastBatch != 0 && header.number() != lastBatch + 1) {
         throw damagedBefore(header, segment);
       }
