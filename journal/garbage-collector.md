@@ -41,3 +41,19 @@ of ZGC's with huge pages where the collector can use them:
 | Parallel | 301,000 | 85 | |
 
 ZGC costs under a tenth more CPU in its better runs, so it stays.
+
+## A heap that grows
+
+When a bulk load began on 64 new virtual machines, their nodes suspected each other about 300 times in half a minute, and
+then never again. Pings were on time, no core had stopped and no pause was long. Sampling `/proc` showed each silent node's
+detector thread asleep in `shmem_fallocate`, for up to 360 ms. ZGC grows its heap from whichever thread needs memory, under
+the lock of the heap's file, and those machines' hosts took 4 ms to supply each new MiB. So the stall comes just when
+the load rises: in a bulk load, a stampede or a first failover.
+
+| option | verdict |
+|---|---|
+| `-Xms` as large as the heap | The JVM took 12.8 s to start with 3 GiB on a new machine, and 3.4 s the second time. A restart has 10 s in all. |
+| Filling the heap with arrays, then dropping them | Not built. The node would run with a full heap meanwhile. |
+| A thread that maps the heap's file and reads it | Chosen, with `-XX:-ZUncommit`. It takes no lock, changes no byte and delays no start. |
+
+Nodes on loopback do without, since five of them would take three quarters of a laptop's memory.

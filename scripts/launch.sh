@@ -17,9 +17,9 @@ launch() {
   case ${1:-} in
     # A pause of 200 ms makes a node's peers suspect it, hence ZGC. The heap is modest because the
     # store's memory is outside it, and five nodes may share a machine. The JVM's statistics file
-    # would make each pause wait for a busy disk.
+    # would make each pause wait for a busy disk, and memory that is given back is slow to get again.
     node) tuning=("${lasting[@]}" -XX:+UseZGC -XX:MaxRAMPercentage=15 -XX:ErgoHeapSizeLimit=3g
-      -XX:+PerfDisableSharedMem -XX:+ExitOnOutOfMemoryError) ;;
+      -XX:-ZUncommit -XX:+PerfDisableSharedMem -XX:+ExitOnOutOfMemoryError) ;;
     bench | demo | faults) tuning=("${lasting[@]}" -XX:MaxGCPauseMillis=15) ;;
     # A driver's pauses would count as its devices' waits.
     drive) tuning=("${lasting[@]}" -XX:+UseZGC -XX:ErgoHeapSizeLimit=3g -XX:+PerfDisableSharedMem) ;;

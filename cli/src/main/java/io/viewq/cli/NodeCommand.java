@@ -57,6 +57,10 @@ final class NodeCommand implements Callable<Integer> {
     Path path = data.orElse(directory.resolve("data"));
     try {
       NodeConfig config = NodeFile.read(directory);
+      // On loopback, the machine's memory is probably shared with the cluster's other nodes.
+      if (!config.address().isLoopback()) {
+        Thread.ofPlatform().daemon().name("heap-claim").start(HeapFile::claimMemory);
+      }
       return Node.start(
           config,
           NodeSecurity.read(directory, config),
