@@ -172,12 +172,18 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
           outbox.send();
           countMemory();
           closeIfDone();
+          if (!closed && hasDeadline()) {
+            loop.watch(this);
+          }
         });
   }
 
+  final boolean hasDeadline() {
+    return awaitsInput() || outbox.blockedBytes() > 0;
+  }
+
   final void checkDeadlines() {
-    boolean midRequest = isServing() && !isFull() && hasPartialRequest();
-    sweepsAwaitingInput = midRequest || phase == Phase.LINGERING ? sweepsAwaitingInput + 1 : 0;
+    sweepsAwaitingInput = awaitsInput() ? sweepsAwaitingInput + 1 : 0;
     sweepsAwaitingReader = outbox.blockedBytes() > 0 ? sweepsAwaitingReader + 1 : 0;
     if (sweepsAwaitingReader > Loop.SWEEPS_OF_PATIENCE) {
       drop(Drop.NOT_READING);
@@ -212,6 +218,10 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
       discardInput();
     }
     channel.config().setAutoRead(!(input.isReadable() && isFull()));
+  }
+
+  private boolean awaitsInput() {
+    return phase == Phase.LINGERING || (isServing() && !isFull() && hasPartialRequest());
   }
 
   private boolean isFull() {

@@ -37,6 +37,10 @@ public final class Loop {
   private final PortMetrics metrics;
   private final Arrivals arrivals;
   private final Set<Connection> connections = new HashSet<>();
+
+  /** Those that may have a deadline. A sweep of all would hold the loop up for milliseconds. */
+  private final Set<Connection> watched = new HashSet<>();
+
   private final List<Connection> answered = new ArrayList<>();
   private final Future<?> sweeps;
   private final CompletableFuture<@Nullable Void> emptied = new CompletableFuture<>();
@@ -95,7 +99,12 @@ public final class Loop {
     channel.pipeline().addLast(connection);
   }
 
+  void watch(Connection connection) {
+    watched.add(connection);
+  }
+
   void forget(Connection connection) {
+    watched.remove(connection);
     connections.remove(connection);
     seats.giveBack();
     completeIfEmptied();
@@ -175,7 +184,8 @@ public final class Loop {
   }
 
   private void sweep() {
-    List.copyOf(connections).forEach(Connection::checkDeadlines);
+    List.copyOf(watched).forEach(Connection::checkDeadlines);
+    watched.removeIf(connection -> !connection.hasDeadline());
   }
 
   private void completeIfEmptied() {
