@@ -1,5 +1,6 @@
 package io.viewq.fleet.link;
 
+import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.OpenSslSessionContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -149,6 +150,7 @@ public final class Credentials {
               .sslProvider(SslProvider.OPENSSL_REFCNT)
               .trustManager(authority.file().toFile())
               .endpointIdentificationAlgorithm("HTTPS")
+              .option(OpenSslContextOption.USE_TASKS, false)
               .build();
       ((OpenSslSessionContext) context.sessionContext()).setSessionCacheEnabled(false);
       return context;

@@ -204,6 +204,7 @@ public final class Tls implements AutoCloseable {
         .sslProvider(SslProvider.OPENSSL_REFCNT)
         .ciphers(CIPHERS)
         .option(OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS, NO_COMPRESSION)
+        .option(OpenSslContextOption.USE_TASKS, false) // They would run on the same thread.
         .build();
   }
 
