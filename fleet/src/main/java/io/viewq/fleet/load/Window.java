@@ -11,21 +11,22 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the many requests that set up or audit a fleet, a bounded number at a time. */
-final class Window {
+public final class Window {
   private final String purpose;
   private final int size;
   private final Duration patience;
   private final Semaphore free;
   private volatile @Nullable Throwable failure;
 
-  Window(String purpose, int size, Duration patience) {
+  public Window(String purpose, int size, Duration patience) {
     this.purpose = purpose;
     this.size = size;
     this.patience = patience;
     free = new Semaphore(size);
   }
 
-  void submit(Supplier<CompletableFuture<?>> request) throws IOException, InterruptedException {
+  public void submit(Supplier<CompletableFuture<?>> request)
+      throws IOException, InterruptedException {
     acquire(1);
     var _ =
         request
@@ -39,7 +40,7 @@ final class Window {
                 });
   }
 
-  void awaitAll() throws IOException, InterruptedException {
+  public void awaitAll() throws IOException, InterruptedException {
     acquire(size);
   }
 

@@ -35,7 +35,9 @@ enum Stampede implements Script {
   WAITING;
 
   private static final int HERD = 8_000;
-  private static final Duration TIME_TO_PARK = Duration.ofSeconds(2);
+
+  /** For claims to park, and for the nodes to get over the herd's arrival and its tasks. */
+  private static final Duration TIME_TO_SETTLE = Duration.ofSeconds(2);
 
   @Override
   public void play(Stage stage) throws IOException, InterruptedException {
@@ -50,11 +52,10 @@ enum Stampede implements Script {
         trial -> {
           try (ViewqClient client = stage.cluster().client();
               Herd herd = new Herd(stage, connector(stage, victim))) {
-            for (Map.Entry<String, Integer> zone : zones(stage).entrySet()) {
-              herd.add(client, zone.getKey(), zone.getValue());
-            }
+            herd.gather(client, zones(stage));
             prepare(herd);
             stage.gauge("connections, with the herd's").count(stage.inspector().countConnections());
+            Thread.sleep(TIME_TO_SETTLE);
             Waits waits = stage.waitsDuring(() -> stampede(stage, herd, trial.harm(victim)));
             stage.gauge("other devices' p99, ms").atMost(50).record(waits.p99Millis());
             herd.audit();
@@ -66,7 +67,6 @@ enum Stampede implements Script {
   private void prepare(Herd herd) throws IOException, InterruptedException {
     if (this == WAITING) {
       herd.claim();
-      Thread.sleep(TIME_TO_PARK);
     } else {
       herd.enqueue();
     }

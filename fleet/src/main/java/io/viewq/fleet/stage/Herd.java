@@ -1,27 +1,32 @@
 package io.viewq.fleet.stage;
 
 import io.viewq.client.ViewqClient;
+import io.viewq.fleet.driver.Driver;
 import io.viewq.fleet.link.Answer;
 import io.viewq.fleet.link.HttpConnector;
 import io.viewq.fleet.link.Link;
 import io.viewq.fleet.link.Operation;
+import io.viewq.fleet.load.Window;
 import io.viewq.protocol.Limits;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
-import java.util.stream.IntStream;
 
 /**
  * HTTP devices that are all connected to one node, and each claim one task. There are as many tasks
  * as devices, so each device must get one, and no two the same.
  */
 public final class Herd implements AutoCloseable {
-  private static final int SESSIONS_AT_A_TIME = 500;
+  private static final int SESSIONS_AT_A_TIME = 64;
 
-  private record Pen(Bulk tasks, List<Link> devices, List<CompletableFuture<Answer>> claims) {}
+  private record Pen(
+      Bulk tasks, Collection<Link> devices, List<CompletableFuture<Answer>> claims) {}
 
   private final Stage stage;
   private final HttpConnector connector;
@@ -33,23 +38,20 @@ public final class Herd implements AutoCloseable {
     this.connector = connector;
   }
 
-  /** Connects devices, and opens their sessions in a zone. */
-  public void add(ViewqClient client, String zone, int devices)
+  /** Connects so many devices for each zone, and opens their sessions. */
+  public void gather(ViewqClient client, Map<String, Integer> devicesByZone)
       throws IOException, InterruptedException {
-    Pen pen =
-        new Pen(
-            new Bulk(client, zone, stage.setup().workload()), new ArrayList<>(), new ArrayList<>());
-    while (pen.devices().size() < devices) {
-      int first = pen.devices().size();
-      List<CompletableFuture<Link>> opening =
-          IntStream.range(first, Math.min(devices, first + SESSIONS_AT_A_TIME))
-              .mapToObj(device -> connector.open(zone, pen.tasks().queue() + "-" + device))
-              .toList();
-      for (CompletableFuture<Link> link : opening) {
-        pen.devices().add(Stage.await("a session", link));
+    Window window = new Window("open the herd's sessions", SESSIONS_AT_A_TIME, Driver.PATIENCE);
+    for (Map.Entry<String, Integer> zone : devicesByZone.entrySet()) {
+      Bulk tasks = new Bulk(client, zone.getKey(), stage.setup().workload());
+      Pen pen = new Pen(tasks, new ConcurrentLinkedQueue<>(), new ArrayList<>());
+      pens.add(pen);
+      for (int device = 0; device < zone.getValue(); device++) {
+        String worker = tasks.queue() + "-" + device;
+        window.submit(() -> connector.open(zone.getKey(), worker).thenAccept(pen.devices()::add));
       }
     }
-    pens.add(pen);
+    window.awaitAll();
   }
 
   /** Enqueues a task for each device, in all zones at once. */
