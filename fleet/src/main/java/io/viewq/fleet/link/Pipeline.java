@@ -22,15 +22,21 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 
 /**
  * One native connection to one node. Unlike the Java client it never retries, routes or holds back,
  * so it shows exactly what the node does with each request.
  */
 public final class Pipeline {
+  /** The ids of poured requests count down from this time, and all others up from 1. */
+  private static final long ORIGIN_NANOS = System.nanoTime();
+
   private final Channel channel;
   private final AtomicLong lastId = new AtomicLong();
   private final Map<Long, CompletableFuture<Reply>> unanswered = new ConcurrentHashMap<>();
+  private Drain drain = (_, _) -> {};
 
   Pipeline(Channel channel) {
     this.channel = channel;
@@ -56,6 +62,24 @@ public final class Pipeline {
     public List<CompletableFuture<Reply>> replies() {
       return replies;
     }
+  }
+
+  /** Is told, on the connection's thread, of each reply to a request that was {@link #pour}ed. */
+  public interface Drain {
+    void answered(Reply reply, long sinceNanos);
+  }
+
+  /**
+   * Sends requests and keeps nothing of them, so that one thread can outrun a node: the time from
+   * which each waits travels as its id. Call it on the connection's thread.
+   *
+   * @param burst is given what takes each request, with that time
+   */
+  public void pour(Consumer<ObjLongConsumer<Request.Builder>> burst, Drain drain) {
+    this.drain = drain;
+    ByteBuf frames = channel.alloc().buffer();
+    burst.accept((request, sinceNanos) -> append(request.setId(ORIGIN_NANOS - sinceNanos), frames));
+    var _ = channel.writeAndFlush(frames, channel.voidPromise());
   }
 
   /** The future completes on an I/O thread, and fails only if the connection is lost. */
@@ -87,9 +111,13 @@ public final class Pipeline {
     long id = lastId.incrementAndGet();
     CompletableFuture<Reply> reply = new CompletableFuture<>();
     unanswered.put(id, reply);
-    byte[] bytes = request.setId(id).build().toByteArray();
-    out.writeInt(bytes.length).writeBytes(bytes);
+    append(request.setId(id), out);
     return reply;
+  }
+
+  private static void append(Request.Builder request, ByteBuf out) {
+    byte[] bytes = request.build().toByteArray();
+    out.writeInt(bytes.length).writeBytes(bytes);
   }
 
   private void failAll() {
@@ -103,7 +131,11 @@ public final class Pipeline {
     protected void channelRead0(ChannelHandlerContext context, ByteBuf frame)
         throws InvalidProtocolBufferException {
       Reply reply = Reply.parseFrom(ByteBufUtil.getBytes(frame));
-      requireNonNull(unanswered.remove(reply.getId())).complete(reply);
+      if (reply.getId() < 0) {
+        drain.answered(reply, ORIGIN_NANOS - reply.getId());
+      } else {
+        requireNonNull(unanswered.remove(reply.getId())).complete(reply);
+      }
     }
 
     @Override

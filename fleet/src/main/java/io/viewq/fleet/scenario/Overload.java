@@ -21,9 +21,11 @@ final class Overload implements Script {
     stage.startFleet();
     Setup setup = stage.setup();
     Duration sample = setup.duration().dividedBy(SAMPLES_PER_DURATION);
+    // The cluster fills the machine, and a thread that needs most of a core would fall behind.
+    int threads = 3 * setup.access().threads();
     stage.trials(
         trial -> {
-          try (Pipelines pipelines = new Pipelines(stage.credentials(), setup.access().threads())) {
+          try (Pipelines pipelines = new Pipelines(stage.credentials(), threads)) {
             Flood flood = new Flood(stage, pipelines);
             // The first round warms up the code that only a saturated node runs.
             flood.saturate(setup.warmup());
@@ -64,10 +66,11 @@ final class Overload implements Script {
   }
 
   private static void scoreFlood(Stage stage, Flood flood) {
-    stage.gauge("refused").atLeast(1).count(flood.refusals().count());
-    stage.gauge("p50 of a refusal, ms").record(flood.refusals().p50Millis());
-    stage.gauge("p99 of a refusal, ms").atMost(100).record(flood.refusals().p99Millis());
-    stage.gauge("p50 of what was served, ms").record(flood.services().p50Millis());
+    Waits refusals = flood.takeRefusals();
+    stage.gauge("refused").atLeast(1).count(refusals.count());
+    stage.gauge("p50 of a refusal, ms").record(refusals.p50Millis());
+    stage.gauge("p99 of a refusal, ms").atMost(100).record(refusals.p99Millis());
+    stage.gauge("p50 of what was served, ms").record(flood.takeServices().p50Millis());
     stage.gauge("answered outcome_unknown").atMost(0).count(flood.undecided());
     stage.gauge("not sent, as the node was not reading").count(flood.unsent());
   }

@@ -6,6 +6,7 @@ import io.viewq.fleet.link.Pipelines;
 import io.viewq.fleet.measure.Figures.Waits;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,9 +14,11 @@ import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Consumer;
-import org.HdrHistogram.ConcurrentHistogram;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
 import org.HdrHistogram.Histogram;
+import org.HdrHistogram.SingleWriterRecorder;
 
 /**
  * Producers that enqueue at each group's sequencer and never retry or back off. A fleet cannot
@@ -29,58 +32,58 @@ public final class Flood {
   private static final int MAX_BURST = 256;
   // Each tick costs a system call for each producer, and half of one is part of each wait.
   private static final Duration TICK = Duration.ofMillis(4);
-  private static final int SIGNIFICANT_DIGITS = 3;
+  private static final int SIGNIFICANT_DIGITS = 2;
 
   private final List<Lane> lanes = new ArrayList<>();
-  private final Histogram refusalMicros = new ConcurrentHistogram(SIGNIFICANT_DIGITS);
-  private final Histogram serviceMicros = new ConcurrentHistogram(SIGNIFICANT_DIGITS);
   private final LongAdder unsent = new LongAdder();
 
   /** One producer's part. It runs on its connection's thread. */
-  private final class Lane {
+  private final class Lane implements Pipeline.Drain {
     final Producer producer;
     final AtomicLong inFlight = new AtomicLong();
     final AtomicLong served = new AtomicLong();
     final AtomicLong undecided = new AtomicLong();
+    final SingleWriterRecorder refusalMicros = new SingleWriterRecorder(SIGNIFICANT_DIGITS);
+    final SingleWriterRecorder serviceMicros = new SingleWriterRecorder(SIGNIFICANT_DIGITS);
     long dueNanos;
 
     Lane(Producer producer) {
       this.producer = producer;
     }
 
-    void saturateUntil(long endNanos) {
-      while (inFlight.get() < SATURATING_WINDOW && System.nanoTime() < endNanos) {
-        send(System.nanoTime());
+    void saturate(ObjLongConsumer<Request.Builder> out) {
+      while (inFlight.get() < SATURATING_WINDOW) {
+        send(out, System.nanoTime());
       }
     }
 
-    void sendWhatIsDue(long gapNanos) {
-      for (int i = 0; i < MAX_BURST && dueNanos <= System.nanoTime(); i++, dueNanos += gapNanos) {
-        if (producer.pipeline().hasRoom()) {
-          send(dueNanos);
+    void sendWhatIsDue(ObjLongConsumer<Request.Builder> out, long gapNanos) {
+      long nowNanos = System.nanoTime();
+      boolean hasRoom = producer.pipeline().hasRoom();
+      for (int i = 0; i < MAX_BURST && dueNanos <= nowNanos; i++, dueNanos += gapNanos) {
+        if (hasRoom) {
+          send(out, dueNanos);
         } else {
           unsent.increment();
         }
       }
     }
 
-    private void send(long sinceNanos) {
+    private void send(ObjLongConsumer<Request.Builder> out, long sinceNanos) {
       inFlight.incrementAndGet();
-      var _ =
-          producer
-              .pipeline()
-              .send(producer.enqueue())
-              .thenAccept(reply -> answered(reply, System.nanoTime() - sinceNanos));
+      out.accept(producer.enqueue(), sinceNanos);
     }
 
-    private void answered(Reply reply, long waitNanos) {
+    @Override
+    public void answered(Reply reply, long sinceNanos) {
+      long waitMicros = (System.nanoTime() - sinceNanos) / 1_000;
       if (!reply.hasFailure()) {
         served.incrementAndGet();
-        serviceMicros.recordValue(waitNanos / 1_000);
+        serviceMicros.recordValue(waitMicros);
       } else if (reply.getFailure().getCode() == ErrorCode.OUTCOME_UNKNOWN) {
         undecided.incrementAndGet();
       } else {
-        refusalMicros.recordValue(waitNanos / 1_000);
+        refusalMicros.recordValue(waitMicros);
       }
       inFlight.decrementAndGet();
     }
@@ -98,16 +101,15 @@ public final class Flood {
 
   /** Sends as fast as the cluster answers. */
   public void saturate(Duration length) throws InterruptedException {
-    long endNanos = System.nanoTime() + length.toNanos();
-    run(length, lane -> lane.saturateUntil(endNanos));
+    run(length, Lane::saturate);
   }
 
   /** Sends at a fixed rate, and drops what a connection has no room for. */
   public void offer(double operationsPerSecond, Duration length) throws InterruptedException {
     long gapNanos = (long) (1e9 * lanes.size() / operationsPerSecond);
-    serviceMicros.reset();
+    lanes.forEach(lane -> lane.serviceMicros.reset());
     lanes.forEach(lane -> lane.dueNanos = System.nanoTime());
-    run(length, lane -> lane.sendWhatIsDue(gapNanos));
+    run(length, (lane, out) -> lane.sendWhatIsDue(out, gapNanos));
   }
 
   public long served() {
@@ -122,13 +124,14 @@ public final class Flood {
     return unsent.sum();
   }
 
-  public Waits refusals() {
-    return Waits.of(refusalMicros);
+  /** Returns the waits of the refusals since the last call. */
+  public Waits takeRefusals() {
+    return take(lane -> lane.refusalMicros);
   }
 
-  /** Returns the waits of what was served since {@link #offer} began. */
-  public Waits services() {
-    return Waits.of(serviceMicros);
+  /** Returns the waits of what was served since {@link #offer} began, or since the last call. */
+  public Waits takeServices() {
+    return take(lane -> lane.serviceMicros);
   }
 
   /** Checks that all that was served was applied once, and nothing that was refused. */
@@ -142,10 +145,18 @@ public final class Flood {
     }
   }
 
-  private void run(Duration length, Consumer<Lane> step) throws InterruptedException {
+  private Waits take(Function<Lane, SingleWriterRecorder> micros) {
+    Histogram all = new Histogram(SIGNIFICANT_DIGITS);
+    lanes.forEach(lane -> all.add(micros.apply(lane).getIntervalHistogram()));
+    return Waits.of(all);
+  }
+
+  private void run(Duration length, BiConsumer<Lane, ObjLongConsumer<Request.Builder>> step)
+      throws InterruptedException {
     List<Future<?>> running = new ArrayList<>();
     for (Lane lane : lanes) {
-      running.add(lane.producer.pipeline().repeat(TICK, () -> step.accept(lane)));
+      Pipeline pipeline = lane.producer.pipeline();
+      running.add(pipeline.repeat(TICK, () -> pipeline.pour(out -> step.accept(lane, out), lane)));
     }
     Thread.sleep(length);
     running.forEach(task -> task.cancel(false));
