@@ -27,6 +27,7 @@ import io.viewq.cli.zone.DeviceCommands;
 import io.viewq.cli.zone.EnqueueCommand;
 import io.viewq.cli.zone.HolderCommand;
 import io.viewq.cli.zone.QueryCommands;
+import io.viewq.cli.zone.ReleaseCommand;
 import io.viewq.cli.zone.SearchCommand;
 import io.viewq.cli.zone.SupervisorCommands;
 import io.viewq.client.OperationId;
@@ -90,7 +91,7 @@ public final class Viewq {
     DeviceCommands.RequeueCommand.class,
     DeviceCommands.ExtendCommand.class,
     SupervisorCommands.CancelCommand.class,
-    SupervisorCommands.ReleaseCommand.class,
+    ReleaseCommand.class,
     SupervisorCommands.UpdateCommand.class,
     SupervisorCommands.ConfigureCommand.class,
     QueryCommands.OperationCommand.class,

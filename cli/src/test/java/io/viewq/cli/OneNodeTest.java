@@ -172,6 +172,7 @@ class OneNodeTest {
         .hasLineCount(2)
         .containsPattern("site-0 .* robot ");
     assertThat(viewq("holder crate").out()).contains("None found");
+    assertThat(viewq("release site-0 t").err()).contains("not overdue", "'robot'");
     assertThat(viewq("release site-0 t --if-holder forklift").exitCode()).isEqualTo(3);
     assertThat(viewq("release site-0 t --if-state overdue").exitCode()).isEqualTo(3);
     assertThat(viewq("release site-0 t --if-holder robot --if-state claimed").out())
@@ -180,6 +181,12 @@ class OneNodeTest {
         .hasSize(5);
     assertThat(viewq("dead site- --limit 2").out()).hasLineCount(4).contains("--after=");
     assertThat(viewq("overdue").out()).contains("None found.");
+    assertThat(viewq("release site-1 t").out()).contains("ready");
+    viewq("claim site-1 pick --lease 1ms");
+    while (!viewq("holder pallet site-").out().contains("overdue")) {
+      Thread.onSpinWait();
+    }
+    assertThat(viewq("release site-1 t").out()).contains("ready");
   }
 
   @Test

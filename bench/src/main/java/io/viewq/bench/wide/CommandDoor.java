@@ -76,7 +76,7 @@ final class CommandDoor implements Door {
           List.of("requeue", write.getRequeue().getTask(), write.getRequeue().getToken());
       case EXTEND -> List.of("extend", write.getExtend().getTask(), write.getExtend().getToken());
       case CANCEL -> List.of("cancel", write.getCancel().getTask());
-      case RELEASE -> List.of("release", write.getRelease().getTask());
+      case RELEASE -> List.of("release", write.getRelease().getTask(), "--if-state=claimed");
       case UPDATE ->
           List.of(
               "update",

@@ -30,7 +30,8 @@ final class FoundText {
   }
 
   private static Table tasks(List<TaskInfo> tasks) {
-    Table table = new Table("ZONE", "QUEUE", "TASK", "ATTEMPT", "HOLDER", "LOCK", "REASON");
+    Table table =
+        new Table("ZONE", "QUEUE", "TASK", "STATE", "ATTEMPT", "HOLDER", "LOCK", "REASON");
     tasks.stream()
         .sorted(Comparator.comparing(TaskInfo::getZone))
         .forEach(
@@ -39,6 +40,7 @@ final class FoundText {
                     task.getZone(),
                     task.getQueue(),
                     task.getId(),
+                    task.getState(),
                     task.getAttempt(),
                     task.getHolder(),
                     task.getLock(),

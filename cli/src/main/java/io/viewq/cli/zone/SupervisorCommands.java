@@ -2,10 +2,7 @@ package io.viewq.cli.zone;
 
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Configure;
-import io.viewq.protocol.wire.Expected;
 import io.viewq.protocol.wire.OnOverdue;
-import io.viewq.protocol.wire.Release;
-import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Update;
 import io.viewq.protocol.wire.Write;
 import java.time.Duration;
@@ -28,38 +25,6 @@ public final class SupervisorCommands {
     @Override
     Write.Builder write() {
       return Write.newBuilder().setCancel(Cancel.newBuilder().setTask(task));
-    }
-  }
-
-  /** {@code viewq release}. */
-  @Command(name = "release", description = "Takes a task from its holder, or revives a dead one.")
-  public static final class ReleaseCommand extends WriteCommand {
-    @Parameters(index = "1", paramLabel = "TASK")
-    private String task;
-
-    @Option(names = "--reason", paramLabel = "TEXT", description = "Kept with the task.")
-    private Optional<String> reason;
-
-    @Option(
-        names = "--if-holder",
-        paramLabel = "WORKER",
-        description = "Only if this worker still holds it.")
-    private Optional<String> holder;
-
-    @Option(
-        names = "--if-state",
-        paramLabel = "STATE",
-        description = "Only if it is still claimed, overdue or dead.")
-    private Optional<TaskState> state;
-
-    @Override
-    Write.Builder write() {
-      Expected.Builder expected = Expected.newBuilder();
-      holder.ifPresent(expected::setHolder);
-      state.ifPresent(expected::setState);
-      Release.Builder release = Release.newBuilder().setTask(task).setExpect(expected);
-      reason.ifPresent(release::setReason);
-      return Write.newBuilder().setRelease(release);
     }
   }
 

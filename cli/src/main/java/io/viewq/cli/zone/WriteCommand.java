@@ -20,7 +20,7 @@ abstract class WriteCommand extends ZoneCommand {
   abstract Write.Builder write();
 
   @Override
-  final Reply replyFrom(Zone zone) {
+  Reply replyFrom(Zone zone) {
     Write write = write().build();
     Operation<Reply> operation = zone.openSession(worker).deadline(timeout).run().write(write);
     String warning =

@@ -22,7 +22,7 @@ abstract class ZoneCommand extends ReplyCommand {
   }
 
   @Override
-  final String explain(ViewqException failure) {
+  String explain(ViewqException failure) {
     return failure instanceof OutcomeUnknownException unknown
         ? unknown.getMessage() + ". " + howToResolve(unknown.id())
         : super.explain(failure);

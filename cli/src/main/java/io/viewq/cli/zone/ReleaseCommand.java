@@ -1,0 +1,78 @@
+package io.viewq.cli.zone;
+
+import io.viewq.client.TaskException;
+import io.viewq.client.ViewqException;
+import io.viewq.client.Zone;
+import io.viewq.protocol.wire.Expected;
+import io.viewq.protocol.wire.Failure;
+import io.viewq.protocol.wire.Release;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.TaskState;
+import io.viewq.protocol.wire.Write;
+import java.util.Optional;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/**
+ * {@code viewq release}. The task may have been claimed anew since the supervisor looked, and
+ * releasing it then would send two devices to one pallet. So a running lease must be asked for.
+ */
+@Command(
+    name = "release",
+    description = "Takes an overdue task from its holder, or revives a dead one.")
+@SuppressWarnings("NullAway.Init") // Picocli sets the fields.
+public final class ReleaseCommand extends WriteCommand {
+  @Parameters(index = "1", paramLabel = "TASK")
+  private String task;
+
+  @Option(names = "--reason", paramLabel = "TEXT", description = "Kept with the task.")
+  private Optional<String> reason;
+
+  @Option(
+      names = "--if-holder",
+      paramLabel = "WORKER",
+      description = "Only if this worker holds it, and then also before it is overdue.")
+  private Optional<String> holder;
+
+  @Option(
+      names = "--if-state",
+      paramLabel = "claimed|overdue|dead",
+      description = "Only if it is in this state.")
+  private Optional<TaskState> state;
+
+  private final Expected.Builder expected = Expected.newBuilder();
+
+  @Override
+  Reply replyFrom(Zone zone) {
+    holder.ifPresent(expected::setHolder);
+    state.ifPresent(expected::setState);
+    if (isUnconditional()) {
+      boolean isDead = ask(zone.task(task)).getTask().getState() == TaskState.DEAD;
+      expected.setState(isDead ? TaskState.DEAD : TaskState.OVERDUE);
+    }
+    return super.replyFrom(zone);
+  }
+
+  @Override
+  Write.Builder write() {
+    Release.Builder release = Release.newBuilder().setTask(task).setExpect(expected);
+    reason.ifPresent(release::setReason);
+    return Write.newBuilder().setRelease(release);
+  }
+
+  @Override
+  String explain(ViewqException failure) {
+    Failure refusal = failure.reply().getFailure();
+    return failure instanceof TaskException
+            && isUnconditional()
+            && refusal.getState() == TaskState.CLAIMED
+        ? "the task is not overdue, so '%s' may be carrying it out. To take it all the same, name that worker with --if-holder."
+            .formatted(refusal.getHolder())
+        : super.explain(failure);
+  }
+
+  private boolean isUnconditional() {
+    return holder.isEmpty() && state.isEmpty();
+  }
+}
