@@ -200,7 +200,9 @@ class ChangingClusterTest {
       assertThat(cluster("rebalance", "--token-file=" + token).exitCode())
           .isEqualTo(ExitCode.DENIED.number());
 
-      assertThat(run("revoke", "0123456789abcdef", "--cluster=" + site()).out())
+      assertThat(run("revoke", "0123456789abcdef", "--cluster=" + site()).err())
+          .contains("nothing was revoked");
+      assertThat(run("revoke", "0123456789abcdef", "--force", "--cluster=" + site()).out())
           .contains("not on record");
       assertThat(run("revoke", "--name=nobody", "--cluster=" + site()).exitCode())
           .isEqualTo(ExitCode.USAGE.number());

@@ -53,6 +53,9 @@ public final class RevokeCommand extends DirectoryCommand {
           "All tokens issued so far to this name, as the directory of --cluster records them.")
   private List<String> names = List.of();
 
+  @Option(names = "--force", description = "Also revoke an id that is not on that record.")
+  private boolean force;
+
   @Override
   void run(DirectoryClient directory) throws IOException, InterruptedException {
     if (ids.isEmpty() && names.isEmpty()) {
@@ -64,12 +67,24 @@ public final class RevokeCommand extends DirectoryCommand {
         Stream.concat(ids.stream(), names.stream().flatMap(name -> idsOf(name, issued).stream()))
             .distinct()
             .toList();
-    long version = commit(directory, Proposal.of(new Change.Revoke(all))).map().version();
     Map<String, String> owners =
         issued.stream().collect(toMap(Entry::id, Entry::name, (first, _) -> first));
+    if (!force && !owners.isEmpty()) {
+      all.forEach(id -> requireOnRecord(id, owners));
+    }
+    long version = commit(directory, Proposal.of(new Change.Revoke(all))).map().version();
     Revoked revoked =
         new Revoked(version, all.stream().map(id -> new Token(id, owners.get(id))).toList());
     output.print(revoked, revoked::print);
+  }
+
+  /** Any id can be revoked, so a typing mistake would leave the stolen token working. */
+  private static void requireOnRecord(String id, Map<String, String> owners) {
+    if (!owners.containsKey(id)) {
+      throw usage(
+          "no token in %s has the id '%s', so nothing was revoked. If it is no typing mistake, add --force."
+              .formatted(IssuedTokens.FILE, id));
+    }
   }
 
   private static List<String> idsOf(String name, List<Entry> issued) {
