@@ -7,29 +7,7 @@ import static io.viewq.protocol.wire.TaskState.OVERDUE;
 import static io.viewq.protocol.wire.TaskState.READY;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.viewq.cli.admin.CanStopCommand;
-import io.viewq.cli.admin.RecoverCommand;
-import io.viewq.cli.admin.StatusCommand;
-import io.viewq.cli.admin.ViewsCommand;
-import io.viewq.cli.backup.BackupCommand;
-import io.viewq.cli.backup.RestoreCommand;
-import io.viewq.cli.backup.ResumeCommand;
-import io.viewq.cli.bench.BenchCommand;
-import io.viewq.cli.bench.DriveCommand;
-import io.viewq.cli.bulk.ImportCommand;
-import io.viewq.cli.cluster.ClusterCommand;
-import io.viewq.cli.cluster.RenewCommand;
-import io.viewq.cli.cluster.RevokeCommand;
-import io.viewq.cli.demo.DemoCommand;
-import io.viewq.cli.faults.FaultsCommand;
 import io.viewq.cli.text.Terminal;
-import io.viewq.cli.zone.DeviceCommands;
-import io.viewq.cli.zone.EnqueueCommand;
-import io.viewq.cli.zone.HolderCommand;
-import io.viewq.cli.zone.QueryCommands;
-import io.viewq.cli.zone.ReleaseCommand;
-import io.viewq.cli.zone.SearchCommand;
-import io.viewq.cli.zone.SupervisorCommands;
 import io.viewq.client.OperationId;
 import io.viewq.fleet.FleetException;
 import io.viewq.fleet.scenario.Scenario;
@@ -53,6 +31,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.Model.UsageMessageSpec;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.TypeConversionException;
 import picocli.CommandLine.UnmatchedArgumentException;
@@ -65,51 +44,6 @@ import picocli.CommandLine.UnmatchedArgumentException;
     versionProvider = Viewq.Version.class,
     scope = CommandLine.ScopeType.INHERIT)
 public final class Viewq {
-  private static final Class<?>[] COMMANDS = {
-    InitCommand.class,
-    TokenCommand.class,
-    NodeCommand.class,
-    UpCommand.class,
-    DemoCommand.class,
-    BenchCommand.class,
-    FaultsCommand.class,
-    DriveCommand.class,
-    StatusCommand.class,
-    ViewsCommand.class,
-    CanStopCommand.class,
-    RecoverCommand.class,
-    BackupCommand.class,
-    RestoreCommand.class,
-    ResumeCommand.class,
-    ClusterCommand.class,
-    RevokeCommand.class,
-    RenewCommand.class,
-    EnqueueCommand.class,
-    ImportCommand.class,
-    DeviceCommands.ClaimCommand.class,
-    DeviceCommands.CompleteCommand.class,
-    DeviceCommands.RequeueCommand.class,
-    DeviceCommands.ExtendCommand.class,
-    SupervisorCommands.CancelCommand.class,
-    ReleaseCommand.class,
-    SupervisorCommands.UpdateCommand.class,
-    SupervisorCommands.ConfigureCommand.class,
-    QueryCommands.OperationCommand.class,
-    QueryCommands.ResolveCommand.class,
-    QueryCommands.TaskCommand.class,
-    QueryCommands.TasksCommand.class,
-    QueryCommands.QueuesCommand.class,
-    QueryCommands.WorkerCommand.class,
-    QueryCommands.LockCommand.class,
-    HolderCommand.class,
-    SearchCommand.ZonesCommand.class,
-    SearchCommand.OverdueCommand.class,
-    SearchCommand.DeadCommand.class,
-    WarmUpCommand.class,
-    CompletionCommand.class,
-    CommandLine.HelpCommand.class,
-  };
-
   // What the JVM makes of the bytes of an argument that the locale cannot decode.
   private static final char UNDECODABLE = '\uFFFD';
 
@@ -155,12 +89,12 @@ public final class Viewq {
   private static CommandLine commandLineFor(String[] args) {
     String name = args.length == 0 ? "" : args[0];
     boolean concernsAll = name.equals("help") || name.equals("completion");
-    List<Class<?>> named =
-        Stream.of(COMMANDS)
-            .filter(type -> type.getAnnotation(Command.class).name().equals(name))
-            .toList();
+    List<Class<?>> all = Topic.allCommands();
+    List<Class<?>> named = all.stream().filter(type -> Topic.nameOf(type).equals(name)).toList();
     CommandLine line = new CommandLine(new Viewq());
-    (concernsAll || named.isEmpty() ? List.of(COMMANDS) : named).forEach(line::addSubcommand);
+    (concernsAll || named.isEmpty() ? all : named).forEach(line::addSubcommand);
+    line.getHelpSectionMap().remove(UsageMessageSpec.SECTION_KEY_COMMAND_LIST_HEADING);
+    line.getHelpSectionMap().put(UsageMessageSpec.SECTION_KEY_COMMAND_LIST, Topic::listAll);
     return line;
   }
 

@@ -35,8 +35,8 @@ public final class QueryCommands {
 
     @Option(
         names = "--state",
-        paramLabel = "STATE",
-        description = "ready (the default), delayed, claimed, overdue or dead.")
+        paramLabel = "ready|delayed|claimed|overdue|dead",
+        description = "Default: ready.")
     private TaskState state = TaskState.READY;
 
     @Option(names = "--limit", paramLabel = "N", description = "Up to 1,000 (default: 100).")

@@ -1,0 +1,117 @@
+package io.viewq.cli;
+
+import io.viewq.cli.admin.CanStopCommand;
+import io.viewq.cli.admin.RecoverCommand;
+import io.viewq.cli.admin.StatusCommand;
+import io.viewq.cli.admin.ViewsCommand;
+import io.viewq.cli.backup.BackupCommand;
+import io.viewq.cli.backup.RestoreCommand;
+import io.viewq.cli.backup.ResumeCommand;
+import io.viewq.cli.bench.BenchCommand;
+import io.viewq.cli.bench.DriveCommand;
+import io.viewq.cli.bulk.ImportCommand;
+import io.viewq.cli.cluster.ClusterCommand;
+import io.viewq.cli.cluster.RenewCommand;
+import io.viewq.cli.cluster.RevokeCommand;
+import io.viewq.cli.demo.DemoCommand;
+import io.viewq.cli.faults.FaultsCommand;
+import io.viewq.cli.zone.DeviceCommands;
+import io.viewq.cli.zone.EnqueueCommand;
+import io.viewq.cli.zone.HolderCommand;
+import io.viewq.cli.zone.QueryCommands;
+import io.viewq.cli.zone.ReleaseCommand;
+import io.viewq.cli.zone.SearchCommand;
+import io.viewq.cli.zone.SupervisorCommands;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Help;
+import picocli.CommandLine.HelpCommand;
+
+/** All commands, as the help groups them. */
+enum Topic {
+  TRY(
+      "Try it",
+      DemoCommand.class,
+      UpCommand.class,
+      BenchCommand.class,
+      FaultsCommand.class,
+      DriveCommand.class),
+  SET_UP(
+      "Set a cluster up",
+      InitCommand.class,
+      NodeCommand.class,
+      TokenCommand.class,
+      RevokeCommand.class,
+      RenewCommand.class),
+  OPERATE(
+      "Look after it",
+      StatusCommand.class,
+      ViewsCommand.class,
+      CanStopCommand.class,
+      ClusterCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
+      ResumeCommand.class,
+      RecoverCommand.class),
+  CHANGE(
+      "Change tasks",
+      EnqueueCommand.class,
+      ImportCommand.class,
+      DeviceCommands.ClaimCommand.class,
+      DeviceCommands.CompleteCommand.class,
+      DeviceCommands.RequeueCommand.class,
+      DeviceCommands.ExtendCommand.class,
+      SupervisorCommands.CancelCommand.class,
+      ReleaseCommand.class,
+      SupervisorCommands.UpdateCommand.class,
+      SupervisorCommands.ConfigureCommand.class,
+      QueryCommands.ResolveCommand.class),
+  READ(
+      "Look into a zone",
+      QueryCommands.TaskCommand.class,
+      QueryCommands.TasksCommand.class,
+      QueryCommands.QueuesCommand.class,
+      QueryCommands.WorkerCommand.class,
+      QueryCommands.LockCommand.class,
+      QueryCommands.OperationCommand.class),
+  SEARCH(
+      "Search all zones",
+      HolderCommand.class,
+      SearchCommand.ZonesCommand.class,
+      SearchCommand.OverdueCommand.class,
+      SearchCommand.DeadCommand.class),
+  SHELL("For your shell", CompletionCommand.class, WarmUpCommand.class, HelpCommand.class);
+
+  private final String heading;
+
+  @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
+  private final List<Class<?>> commands;
+
+  Topic(String heading, Class<?>... commands) {
+    this.heading = heading;
+    this.commands = List.of(commands);
+  }
+
+  static List<Class<?>> allCommands() {
+    return Stream.of(values()).flatMap(topic -> topic.commands.stream()).toList();
+  }
+
+  static String nameOf(Class<?> command) {
+    return command.getAnnotation(Command.class).name();
+  }
+
+  /** Renders the list of commands in the program's own help. */
+  static String listAll(Help help) {
+    return Stream.of(values()).map(topic -> topic.list(help)).collect(Collectors.joining());
+  }
+
+  private String list(Help help) {
+    Map<String, Help> listed = new LinkedHashMap<>(help.subcommands());
+    listed.keySet().retainAll(commands.stream().map(Topic::nameOf).toList());
+    return help.createHeading("%n%s:%n", heading) + help.commandList(listed);
+  }
+}
