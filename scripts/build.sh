@@ -29,8 +29,8 @@ build() {
   echo "viewq: building; the first time takes a minute or two" >&2
   rm -rf "${target:?}/lib"
   touch "$target/built.started"
-  MAVEN_OPTS="${MAVEN_OPTS:-} --sun-misc-unsafe-memory-access=allow" JAVA_HOME=$jdk \
-    mvn --quiet --batch-mode --file "$root/pom.xml" --projects "$module" --also-make \
+  MAVEN_OPTS="${MAVEN_OPTS:-} --sun-misc-unsafe-memory-access=allow -Djansi.noreset=true" \
+    JAVA_HOME=$jdk mvn --quiet --batch-mode --file "$root/pom.xml" --projects "$module" --also-make \
     -Dquick -Dmaven.test.skip package </dev/null >&2
   mv "$target/built.started" "$target/built"
 }

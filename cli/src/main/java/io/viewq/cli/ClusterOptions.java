@@ -12,7 +12,7 @@ import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.ClusterDirectory;
 import io.viewq.server.config.TomlFile;
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -216,6 +216,9 @@ public final class ClusterOptions {
 
   private static String readToken(Path file) {
     try {
+      if (Files.isDirectory(file) || Files.size(file) == 0) {
+        throw usage(file + " holds no token; 'viewq token' issues one");
+      }
       return TomlFile.textOf(file);
     } catch (IOException e) {
       throw usage("cannot read the token: " + FileErrors.describe(e));
@@ -224,10 +227,11 @@ public final class ClusterOptions {
 
   private static ClientFile read(Path directory) {
     Path file = directory.resolve(ClusterDirectory.CLIENT_FILE);
+    if (!Files.isDirectory(directory) || Files.notExists(file)) {
+      throw usage("there is no " + file + "; give --cluster the directory that 'viewq init' wrote");
+    }
     try {
       return TomlFile.read(file, ClusterOptions::parse);
-    } catch (NoSuchFileException _) {
-      throw usage("cannot read " + file + "; give --cluster the directory that 'viewq init' wrote");
     } catch (IOException e) {
       throw usage("cannot read " + FileErrors.describe(e));
     }

@@ -35,7 +35,8 @@ import picocli.CommandLine.Spec;
     description = "Adds the tasks in a JSON Lines or CSV file. It is safe to run again.")
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 public final class ImportCommand implements Callable<Integer> {
-  private static final String RERUN = "Run the same command again: it adds only what is missing.";
+  private static final String RERUN =
+      "Run the same command on the unchanged file: it adds only what is missing.";
 
   /** Each has one thread, and is served by one thread of each node. */
   private static final int CLIENTS = 4;

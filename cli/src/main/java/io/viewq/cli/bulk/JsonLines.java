@@ -1,5 +1,7 @@
 package io.viewq.cli.bulk;
 
+import static io.viewq.dispatch.validation.InvalidRequestException.invalid;
+
 import com.google.protobuf.ByteString;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.protocol.wire.NewTask;
@@ -36,6 +38,9 @@ final class JsonLines implements Source {
   @Override
   public Parsed parse(List<String> cells) throws InvalidRequestException {
     String json = cells.getFirst();
+    if (json.equals("[")) {
+      throw invalid("It opens a JSON array. Give each task one line, as `jq -c '.[]'` does.");
+    }
     if (onlyPayloads) {
       return new Parsed(
           defaults, NewTask.newBuilder().setPayload(ByteString.copyFromUtf8(json)).build());

@@ -33,7 +33,7 @@ final class Narrator {
   void failover(String victim, Failover failover) {
     step(
         """
-        %d groups have a new sequencer. %s left %d operations unanswered, and their
+        %s a new sequencer. %s left %d operations unanswered, and their
         devices sent them again, under the same IDs, to other servers:
 
         %s
@@ -41,7 +41,7 @@ final class Narrator {
         %s
         """
             .formatted(
-                failover.groups(),
+                failover.groups() == 1 ? "1 group has" : failover.groups() + " groups have",
                 victim,
                 failover.replayed().size() + failover.retried().size(),
                 replayed(victim, failover.replayed()),

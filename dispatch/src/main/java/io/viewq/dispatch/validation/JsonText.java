@@ -43,7 +43,9 @@ public final class JsonText {
     }
     String place =
         cause.getLocation() == null ? "" : " at character " + cause.getLocation().getCharOffset();
-    return invalid(subject + " is not valid JSON" + place + ": " + cause.getOriginalMessage());
+    // Jackson ends some messages with a second place, which it has been told to withhold.
+    String why = cause.getOriginalMessage().replaceFirst(" [(][^()\\[]*\\[Source: .*", "");
+    return invalid(subject + " is not valid JSON" + place + ": " + why);
   }
 
   /**

@@ -25,7 +25,7 @@ public final class ClusterDirectory {
           .formatted(AUTHORITY_FILE, ADMIN_TOKEN_FILE);
 
   private static final Pattern NODES_AS_WRITTEN =
-      Pattern.compile("(?m)^nodes = \\[\n(?:  \".*\",\n)*+]\n");
+      Pattern.compile("(?m)^nodes = \\[\\R(?:  \".*\",\\R)*+]\\R");
 
   private ClusterDirectory() {}
 
