@@ -228,7 +228,7 @@ public final class ClusterOptions {
   private static ClientFile read(Path directory) {
     Path file = directory.resolve(ClusterDirectory.CLIENT_FILE);
     if (!Files.isDirectory(directory) || Files.notExists(file)) {
-      throw usage("there is no " + file + "; give --cluster the directory that 'viewq init' wrote");
+      throw usage("cannot read " + file + "; give --cluster the directory that 'viewq init' wrote");
     }
     try {
       return TomlFile.read(file, ClusterOptions::parse);

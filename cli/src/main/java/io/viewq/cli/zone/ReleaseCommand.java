@@ -45,13 +45,21 @@ public final class ReleaseCommand extends WriteCommand {
 
   @Override
   Reply replyFrom(Zone zone) {
-    holder.ifPresent(expected::setHolder);
-    state.ifPresent(expected::setState);
-    if (isUnconditional()) {
-      boolean isDead = ask(zone.task(task)).getTask().getState() == TaskState.DEAD;
-      expected.setState(isDead ? TaskState.DEAD : TaskState.OVERDUE);
+    if (!isUnconditional()) {
+      holder.ifPresent(expected::setHolder);
+      state.ifPresent(expected::setState);
+      return super.replyFrom(zone);
     }
-    return super.replyFrom(zone);
+    try {
+      expected.setState(TaskState.OVERDUE);
+      return super.replyFrom(zone);
+    } catch (TaskException refusal) {
+      if (refusal.reply().getFailure().getState() != TaskState.DEAD) {
+        throw refusal;
+      }
+      expected.setState(TaskState.DEAD);
+      return super.replyFrom(zone);
+    }
   }
 
   @Override
