@@ -169,9 +169,11 @@ public final class Node implements AutoCloseable {
     LOG.info("stopping");
     BooleanSupplier handedOver = host.retire();
     clientPorts.stopAccepting();
-    boolean hasSuccessors = config.cluster().replicas() > 1;
-    if (hasSuccessors && !await(handedOver, HANDOVER_MILLIS)) {
-      LOG.warn("some groups found no other sequencer in time");
+    if (config.cluster().replicas() > 1) {
+      if (!await(handedOver, HANDOVER_MILLIS)) {
+        LOG.warn("some groups found no other sequencer in time");
+      }
+      clientPorts.seeOff();
     }
     clientPorts.close();
     CompletableFuture<Void> checkpoint = host.checkpoint();

@@ -131,6 +131,11 @@ public final class ClientPorts implements AutoCloseable {
     listeners.clear();
   }
 
+  /** Asks native clients to move to other nodes, and serves them for the seconds that takes. */
+  public void seeOff() {
+    connections.seeOff();
+  }
+
   /**
    * Takes no more requests, sends the replies that are due within two seconds, and closes every
    * connection. It does not wait for waiting claims, whose clients retry elsewhere.

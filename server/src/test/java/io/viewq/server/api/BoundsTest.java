@@ -236,6 +236,18 @@ class BoundsTest {
   }
 
   @Test
+  void aClientThatIsAskedToMoveIsStillServed() throws Exception {
+    node = new TestPorts();
+    NativeSocket client = node.greeted();
+
+    CompletableFuture<Void> seenOff = CompletableFuture.runAsync(node.ports::seeOff);
+
+    assertThat(client.receive().getLeaving()).isTrue();
+    assertThat(client.send(ping(1)).receive().hasCluster()).isTrue();
+    seenOff.join();
+  }
+
+  @Test
   void aPortThatIsTakenIsNamed() {
     node = new TestPorts();
 

@@ -150,6 +150,13 @@ public final class NativeConnection extends Connection {
     }
   }
 
+  @Override
+  protected void askToMove() {
+    if (greeted && isServing()) {
+      write(NO_REQUEST, 0, Reply.newBuilder().setLeaving(true).build());
+    }
+  }
+
   /** Answers with this node's preamble in any case, so that a client can tell what is wrong. */
   private void greet(int preamble) {
     output(Integer.BYTES).writeInt(Framing.PREAMBLE);

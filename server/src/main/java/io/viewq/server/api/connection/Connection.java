@@ -1,5 +1,7 @@
 package io.viewq.server.api.connection;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -10,6 +12,8 @@ import io.viewq.group.Invariant;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.server.security.Tls;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -81,6 +85,9 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
 
   /** Tells the client that its unfinished request is dropped, as too slow or for lack of memory. */
   protected abstract void explain(Drop reason);
+
+  /** Asks the client to move to another node and hang up, if the protocol has a way to. */
+  protected void askToMove() {}
 
   protected final Loop loop() {
     return loop;
@@ -192,6 +199,18 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     } else if (sweepsAwaitingInput > Loop.SWEEPS_OF_PATIENCE) {
       dropPartialRequest(Drop.SLOW_REQUEST);
     }
+  }
+
+  final boolean isNative() {
+    return port == Port.NATIVE;
+  }
+
+  /** Asks the client to move, after a delay, and completes once it has gone. For any thread. */
+  final CompletableFuture<@Nullable Void> seeOff(long delayNanos) {
+    CompletableFuture<@Nullable Void> gone = new CompletableFuture<>();
+    var _ = channel.closeFuture().addListener(_ -> gone.complete(null));
+    var _ = channel.eventLoop().schedule(() -> later(this::askToMove), delayNanos, NANOSECONDS);
+    return gone;
   }
 
   final void leave() {

@@ -49,6 +49,11 @@ public final class Connections {
     return requireNonNull(loops.get(thread));
   }
 
+  /** Asks clients to move to other nodes, and serves them while they do. */
+  public void seeOff() {
+    Farewell.bid(loops.values());
+  }
+
   /** Lets each connection send what it owes, for at most {@code grace}, and then closes it. */
   public void close(Duration grace) {
     CompletableFuture<?>[] emptied =

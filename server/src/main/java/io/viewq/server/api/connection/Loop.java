@@ -131,6 +131,11 @@ public final class Loop {
     }
   }
 
+  /** Returns the connections that are open. For any thread. */
+  CompletableFuture<List<Connection>> list() {
+    return CompletableFuture.supplyAsync(() -> List.copyOf(connections), thread);
+  }
+
   CompletableFuture<@Nullable Void> close(Duration grace) {
     execute(
         () -> {

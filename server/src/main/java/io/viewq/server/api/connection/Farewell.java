@@ -1,0 +1,40 @@
+package io.viewq.server.api.connection;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Sends a stopping node's clients elsewhere before it hangs up. One that has no other connection
+ * would otherwise wait for a handshake, behind thousands like it.
+ */
+final class Farewell {
+  /** The other nodes take handshakes at this pace without delaying their own clients. */
+  private static final Duration GAP = Duration.ofNanos(500_000);
+
+  private static final Duration LONGEST_ROUND = Duration.ofSeconds(4);
+  private static final long MOVING_MILLIS = 1_000;
+
+  private Farewell() {}
+
+  /** Asks the clients one by one, and returns when they have gone or have had time to. */
+  static void bid(Collection<Loop> loops) {
+    List<Connection> connections =
+        loops.stream()
+            .map(loop -> loop.list().completeOnTimeout(List.of(), MOVING_MILLIS, MILLISECONDS))
+            .flatMap(listed -> listed.join().stream())
+            .filter(Connection::isNative)
+            .toList();
+    long gapNanos = Math.min(GAP.toNanos(), LONGEST_ROUND.toNanos() / (connections.size() + 1));
+    CompletableFuture<?>[] gone = new CompletableFuture<?>[connections.size()];
+    for (int i = 0; i < gone.length; i++) {
+      gone[i] = connections.get(i).seeOff(i * gapNanos);
+    }
+    long limitNanos = gone.length * gapNanos + MILLISECONDS.toNanos(MOVING_MILLIS);
+    CompletableFuture.allOf(gone).completeOnTimeout(null, limitNanos, NANOSECONDS).join();
+  }
+}
