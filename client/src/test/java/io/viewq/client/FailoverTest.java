@@ -89,6 +89,37 @@ class FailoverTest extends ScriptedTest {
   }
 
   @Test
+  void aNodeThatIsLateButTalksCostsNoHandshakeForLong() throws Exception {
+    Session session = open(cluster.client().standby(false).minHedgeDelay(HEDGE));
+    long startedAt = System.nanoTime();
+    var _ = session.cancel("t").start();
+    cluster.next(copy -> copy.node().number != 1);
+    assertThat(Duration.ofNanos(System.nanoTime() - startedAt))
+        .isGreaterThan(HEDGE.multipliedBy(39));
+  }
+
+  @Test
+  void aLeavingNodeIsLeftOnceItHasAnsweredAndAnotherIsConnected() throws Exception {
+    Session session = open(cluster.client().standby(false));
+    var first = session.cancel("t").start();
+    Received owed = cluster.next();
+    owed.askToMove();
+    while (cluster.node(2).connections() + cluster.node(3).connections() == 0) {
+      Thread.sleep(5);
+    }
+    owed.answer(cancelled());
+    first.get();
+    while (cluster.node(1).connections() > 0) {
+      Thread.sleep(5);
+    }
+
+    var _ = session.cancel("u").start();
+    Received next = cluster.next();
+    assertThat(next.write().getSeq()).isGreaterThan(owed.write().getSeq());
+    assertThat(next.node().number).isIn(2, 3);
+  }
+
+  @Test
   void aLateAnswerToAnEarlierCopyCounts() throws Exception {
     var cancel = open(cluster.client().minHedgeDelay(HEDGE)).cancel("t").start();
     Received first = cluster.next();

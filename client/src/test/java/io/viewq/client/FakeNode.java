@@ -36,6 +36,11 @@ final class FakeNode {
       answer(Replies.failure(code, code.name()).toBuilder());
     }
 
+    void askToMove() {
+      new Received(node, socket, Request.getDefaultInstance())
+          .answer(Reply.newBuilder().setLeaving(true));
+    }
+
     void hangUp() {
       close(socket);
     }

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,7 @@ final class Courier implements Link.Listener {
   static final String CLOSED = "the client was closed";
 
   private static final long TIDY_INTERVAL_MILLIS = 4_000;
+  private static final long PARTING_CHECK_MILLIS = 50;
 
   private final EventLoop loop;
   private final Runnable onFinished;
@@ -50,7 +52,9 @@ final class Courier implements Link.Listener {
 
   void open() {
     loop.addStopHook(stopHook);
-    tidy();
+    // Devices that start together would otherwise open their standbys together ever after.
+    long phaseMillis = ThreadLocalRandom.current().nextLong(TIDY_INTERVAL_MILLIS);
+    loop.schedule(EventLoop.now() + phaseMillis, this::tidy);
   }
 
   void start(Exchange exchange) {
@@ -141,6 +145,23 @@ final class Courier implements Link.Listener {
   }
 
   @Override
+  public void onLeaving(Link link) {
+    loop.schedule(loop.polledAt(), () -> partFrom(link));
+  }
+
+  /** Hangs up once other nodes are connected, so that no request waits for their handshakes. */
+  private void partFrom(Link link) {
+    if (!link.isLeaving()) {
+      return;
+    }
+    if (router.replace(link) && pending.values().stream().noneMatch(e -> e.isDueFrom(link))) {
+      link.onLost("shutting down");
+    } else {
+      loop.schedule(EventLoop.now() + PARTING_CHECK_MILLIS, () -> partFrom(link));
+    }
+  }
+
+  @Override
   public Request mapQuestion() {
     return router.mapQuestion();
   }
@@ -178,7 +199,7 @@ final class Courier implements Link.Listener {
 
   private void onAnswer(Exchange exchange, Reply reply) {
     if (!exchange.isWaitingClaim() && exchange.refusals == 0) {
-      hedgeDelay.onAnswerAfter(loop.polledAt() - exchange.startedAt());
+      hedgeDelay.onAnswer(exchange.startedAt(), loop.polledAt());
     }
     finish(exchange);
     exchange.report(reply);

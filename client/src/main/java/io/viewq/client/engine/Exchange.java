@@ -140,6 +140,11 @@ public final class Exchange {
     }
   }
 
+  /** Whether that node should answer soon. A waiting claim's answer may take minutes. */
+  boolean isDueFrom(Link link) {
+    return state == State.SENT && copy != null && copy.link.equals(link) && !isWaitingClaim();
+  }
+
   /** Whether some node may have taken a copy, or may yet. */
   boolean mayArrive() {
     return earlierCopyMayArrive || (copy != null && copy.mayArrive());

@@ -22,6 +22,9 @@ final class Link implements Connection.Listener {
 
     /** Returns the request for what the client lacks of the map, which serves as a ping. */
     Request mapQuestion();
+
+    /** The node is shutting down, and serves on for a moment. */
+    void onLeaving(Link link);
   }
 
   // It belongs to no exchange.
@@ -47,8 +50,10 @@ final class Link implements Connection.Listener {
 
   private @Nullable Connection connection;
   private boolean greeted;
+  private boolean leaving;
   private boolean pinging;
   private long pingNumber;
+  private long pingedAt;
   private long heardAt;
   // When the node was first asked for something that it can answer at once, since it was heard.
   private long owedSince = EventLoop.NEVER;
@@ -90,6 +95,21 @@ final class Link implements Connection.Listener {
   /** Whether the node owes an answer, and has sent nothing at all for too long. */
   boolean isSilent() {
     return loop.polledAt() >= silentAt();
+  }
+
+  /** Returns how long the node has owed an answer and sent nothing; negative if it owes none. */
+  long owedMillis() {
+    return loop.polledAt() - owedSince;
+  }
+
+  /** Whether it has left even a ping unanswered for that long, so is not just in a view change. */
+  boolean isUnheardFor(long millis) {
+    return isSilent() && pinging && Math.min(owedMillis(), loop.polledAt() - pingedAt) >= millis;
+  }
+
+  /** Whether the node has asked this client to go elsewhere. */
+  boolean isLeaving() {
+    return leaving;
   }
 
   /** Whether the last attempt to connect ended over a certificate or the token. */
@@ -164,6 +184,7 @@ final class Link implements Connection.Listener {
       if (!pinging) {
         pinging = true;
         connection.send(new Frame(listener.mapQuestion()).withId(PING_ID));
+        pingedAt = EventLoop.now();
         pingNumber = connection.lastSent();
       }
     }
@@ -181,7 +202,7 @@ final class Link implements Connection.Listener {
     if (connection == null) {
       return;
     }
-    if (loop.polledAt() - owedSince >= DEAD_AFTER_MILLIS) {
+    if (owedMillis() >= DEAD_AFTER_MILLIS) {
       onLost("silent");
     } else if (loop.polledAt() - wantedAt >= UNWANTED_AFTER_MILLIS) {
       close();
@@ -195,6 +216,7 @@ final class Link implements Connection.Listener {
       connection.close();
       connection = null;
       greeted = false;
+      leaving = false;
       pinging = false;
       owedSince = EventLoop.NEVER;
       listener.onLinkLost();
@@ -218,6 +240,11 @@ final class Link implements Connection.Listener {
     Reply reply = Reply.parser().parseFrom(bytes, offset, length);
     if (reply.getFailure().getCode() == ErrorCode.UNAUTHENTICATED) {
       onUnauthenticated(reply);
+      return;
+    }
+    if (reply.getLeaving()) {
+      leaving = true;
+      listener.onLeaving(this);
       return;
     }
     greeted = true;

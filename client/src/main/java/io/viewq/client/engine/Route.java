@@ -1,5 +1,7 @@
 package io.viewq.client.engine;
 
+import static java.util.Comparator.comparingLong;
+
 import io.viewq.client.io.EventLoop;
 import java.util.Collections;
 import java.util.HashMap;
@@ -7,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses among the nodes that can serve one group. */
@@ -59,10 +62,11 @@ final class Route {
   }
 
   /**
-   * Like {@link #choose}, but deals a crowd of sessions over all the replicas. Each replica applies
-   * every operation, but only one admits and answers it, and that is half of a busy group's work.
+   * Like {@link #chooseReady}, but deals a crowd of sessions over all the replicas. Each replica
+   * applies every operation, but only one admits and answers it, and that is half of a busy group's
+   * work.
    */
-  @Nullable Link chooseFor(String session, long now) {
+  @Nullable Link chooseReadyFor(String session, long now) {
     if (underWay >= CROWD) {
       crowdedUntil = now + CROWDED_MILLIS;
     }
@@ -75,11 +79,11 @@ final class Route {
         return dealt;
       }
     }
-    return choose();
+    return chooseReady();
   }
 
-  /** Returns the best node, however poor, or null if all have just refused a connection. */
-  @Nullable Link choose() {
+  /** Returns the best node that is connected and has nothing against it, if there is one. */
+  @Nullable Link chooseReady() {
     if (sequencer != null && isReady(sequencer)) {
       return sequencer;
     }
@@ -87,21 +91,54 @@ final class Route {
     // A seed may be far from the group, though, and would have to open a link to pass it on.
     boolean trustsReplicas = !replicas.isEmpty() && first(replicas, Link::isInDoubt) == null;
     Link ready = trustsReplicas ? first(replicas, this::isReady) : first(this::isReady);
-    warmUp(ready != null ? Link::wantEventually : Link::want);
     if (ready != null) {
-      return ready;
+      warmUp(Link::wantEventually);
     }
-    Link opening = first(link -> link.isOpen() && isPromising(link));
-    Link promising = opening != null ? opening : first(this::isPromising);
-    return promising != null ? promising : leastBad();
+    return ready;
   }
 
-  /** Counts the connections, if every one is late, so that another node needs a handshake. */
-  long stalledLinks() {
-    List<Link> nodes = replicas.isEmpty() ? seeds : replicas;
-    return first(link -> link.isOpen() && isPromising(link)) == null
-        ? nodes.stream().filter(Link::isOpen).count()
-        : 0;
+  /**
+   * With no node ready, returns the least poor one, though it may take a new connection. Null if
+   * all have just refused one.
+   */
+  @Nullable Link chooseAny() {
+    warmUp(Link::want);
+    Link opening = first(link -> link.isOpen() && isPromising(link));
+    Link promising = opening != null ? opening : first(this::isPromising);
+    return promising != null ? promising : leastBad(Link::isAvailable);
+  }
+
+  /** Likewise, among the connections that there are. */
+  @Nullable Link chooseOpen() {
+    return leastBad(Link::isOpen);
+  }
+
+  int openLinks() {
+    return (int) replicasAndSeeds().filter(Link::isOpen).count();
+  }
+
+  /** Asks the silent nodes for a sign of life, which tells a view change from their death. */
+  void pingSilent() {
+    replicasAndSeeds().filter(Link::isSilent).forEach(Link::ping);
+  }
+
+  /** Whether every connection has left a ping unanswered for that long. */
+  boolean isUnheardFor(long millis) {
+    return first(link -> link.isOpen() && !link.isUnheardFor(millis)) == null;
+  }
+
+  /** Connects to another node unless one is ready, and returns whether one is. */
+  boolean findReady() {
+    if (first(this::isReady) != null) {
+      return true;
+    }
+    if (first(link -> link.isOpen() && isPromising(link)) == null) {
+      Link next = sequencer != null && isPromising(sequencer) ? sequencer : unopenedStandby();
+      if (next != null) {
+        next.want();
+      }
+    }
+    return false;
   }
 
   /** Whether there is a node against which nothing is known. */
@@ -114,7 +151,7 @@ final class Route {
    * them say so, and the rest are failing. One node's bad certificate is only that node's failure.
    */
   @Nullable String rejection() {
-    List<Link> nodes = replicas.isEmpty() ? seeds : replicas;
+    List<Link> nodes = nodes();
     Link rejected = first(nodes, Link::isRejected);
     boolean futile =
         rejected != null
@@ -137,14 +174,25 @@ final class Route {
       want.accept(sequencer);
     }
     if (keepsStandby) {
-      Predicate<Link> fits = link -> !link.equals(sequencer) && isPromising(link);
-      Link standby = first(replicas, fits.and(Link::isOpen));
-      standby = standby != null ? standby : first(replicas, fits.and(link -> !link.isFailing()));
-      standby = standby != null ? standby : first(replicas, fits);
+      Link standby = standby();
       if (standby != null) {
         want.accept(standby);
       }
     }
+  }
+
+  /** One that is late keeps its place, or each hiccup would cost the whole fleet a handshake. */
+  private @Nullable Link standby() {
+    Predicate<Link> open = link -> !link.equals(sequencer) && link.isOpen() && !link.isLeaving();
+    Link standby = first(replicas, open.and(this::isPromising));
+    standby = standby != null ? standby : first(replicas, open);
+    return standby != null ? standby : unopenedStandby();
+  }
+
+  private @Nullable Link unopenedStandby() {
+    Predicate<Link> fits = link -> !link.equals(sequencer) && isPromising(link);
+    Link unblemished = first(replicas, fits.and(link -> !link.isFailing()));
+    return unblemished != null ? unblemished : first(replicas, fits);
   }
 
   private boolean isReady(Link link) {
@@ -154,6 +202,7 @@ final class Route {
   private boolean isPromising(Link link) {
     return link.isAvailable()
         && !link.isSilent()
+        && !link.isLeaving()
         && (avoidedUntil.isEmpty() || avoidedUntil(link) <= EventLoop.now());
   }
 
@@ -162,19 +211,21 @@ final class Route {
   }
 
   // Takes the avoided nodes in turn, and a silent one only if there is no other.
-  private @Nullable Link leastBad() {
-    Link best = null;
-    for (Link link : replicas.isEmpty() ? seeds : replicas) {
-      if (link.isAvailable()
-          && !link.isSilent()
-          && (best == null || avoidedUntil(link) < avoidedUntil(best))) {
-        best = link;
-      }
-    }
-    if (best == null) {
-      best = first(link -> link.isAvailable() && !link.isSilent());
-    }
-    return best != null ? best : first(Link::isAvailable);
+  private @Nullable Link leastBad(Predicate<Link> usable) {
+    Predicate<Link> talks = usable.and(link -> !link.isSilent());
+    Link best = nodes().stream().filter(talks).min(comparingLong(this::avoidedUntil)).orElse(null);
+    best = best != null ? best : first(talks);
+    return best != null
+        ? best
+        : replicasAndSeeds().filter(usable).min(comparingLong(Link::owedMillis)).orElse(null);
+  }
+
+  private Stream<Link> replicasAndSeeds() {
+    return Stream.concat(replicas.stream(), seeds.stream()).distinct();
+  }
+
+  private List<Link> nodes() {
+    return replicas.isEmpty() ? seeds : replicas;
   }
 
   // Any node passes a request on, so the seeds serve when the map's addresses cannot be reached.

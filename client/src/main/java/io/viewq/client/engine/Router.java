@@ -122,6 +122,15 @@ final class Router {
     links.values().forEach(Link::tidy);
   }
 
+  /** Connects the groups that rely on a node to others, and returns whether that is done. */
+  boolean replace(Link leaving) {
+    boolean replaced = true;
+    for (Route route : routes.values()) {
+      replaced &= !route.hasReplica(leaving) || route.findReady();
+    }
+    return replaced;
+  }
+
   void close() {
     links.values().forEach(Link::close);
   }

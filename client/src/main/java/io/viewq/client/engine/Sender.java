@@ -15,7 +15,12 @@ final class Sender {
   // A node that is late but not silent is probably waiting out a view change, as any other would.
   private static final int LIVE_NODE_PATIENCE = 4;
 
-  private static final int HANDSHAKE_PATIENCE = 10;
+  // In hedge delays, before a handshake with a further node: how long the only connection or both
+  // must have ignored a ping, and how long an answer may take from nodes that still talk.
+  private static final int ONE_SILENT_PATIENCE = 4;
+  private static final int TWO_SILENT_PATIENCE = 9;
+  private static final int TALKING_PATIENCE = 40;
+
   private static final int MAX_DOUBLINGS = 4;
   private static final long BLOCKED_PAUSE_MILLIS = 25;
   // The slowest upload that is not mistaken for silence.
@@ -110,8 +115,6 @@ final class Sender {
     }
     if (exchange.copy != null) {
       exchange.copy.abandon();
-      // The cluster may be changing views. The answer to this tells that from another dead node.
-      link.ping();
     }
     Copy copy = Copy.send(exchange.nextCopy(), route, link);
     exchange.setCopy(copy);
@@ -121,9 +124,14 @@ final class Sender {
   }
 
   private @Nullable Link choose(Route route, Exchange exchange) {
-    return exchange.isOrdered()
-        ? route.chooseFor(exchange.request().getWrite().getSession(), loop.polledAt())
-        : route.choose();
+    Link ready =
+        exchange.isOrdered()
+            ? route.chooseReadyFor(exchange.request().getWrite().getSession(), loop.polledAt())
+            : route.chooseReady();
+    if (ready != null) {
+      return ready;
+    }
+    return isTimeForHandshake(exchange, route) ? route.chooseAny() : route.chooseOpen();
   }
 
   private void hedgeIfLate(Exchange exchange, Copy copy) {
@@ -148,24 +156,31 @@ final class Sender {
   private void hedge(Exchange exchange, Copy late) {
     late.route.avoid(late.link);
     Route route = router.routeTo(exchange.request().getZone());
-    Link other = isEarlyForHandshake(exchange, route.stalledLinks()) ? null : route.choose();
+    Link other = choose(route, exchange);
     // Leaving a silent node adds no load to the cluster, so it needs no budget.
     if (other != null && !other.isSilent() && (late.link.isSilent() || withinBudget())) {
       exchange.hedges++;
       send(exchange);
     } else {
+      route.pingSilent();
       alarm.ringBy(loop.polledAt() + BLOCKED_PAUSE_MILLIS);
     }
   }
 
   /**
-   * Several late nodes are more often busy than dead, and a whole fleet's handshakes would make
-   * that last. So a third connection waits, and each further one four times as long.
+   * Late nodes are more often busy than dead, and a whole fleet's handshakes would make that last
+   * for seconds. So a new connection waits, and each one after the third four times as long.
    */
-  private boolean isEarlyForHandshake(Exchange exchange, long stalledLinks) {
-    long patience = HANDSHAKE_PATIENCE * hedgeDelay.millis();
-    return stalledLinks >= 2
-        && loop.polledAt() - exchange.startedAt() < patience << (2 * Math.min(stalledLinks - 2, 2));
+  private boolean isTimeForHandshake(Exchange exchange, Route route) {
+    int open = route.openLinks();
+    if (open == 0 || exchange.refusals > 0) {
+      return true;
+    }
+    long delay = hedgeDelay.millis() << (2 * Math.min(Math.max(0, open - 2), 2));
+    long waitedMillis =
+        loop.polledAt() - exchange.startedAt() - exchange.request().getWrite().getWaitMs();
+    return route.isUnheardFor(delay * (open == 1 ? ONE_SILENT_PATIENCE : TWO_SILENT_PATIENCE))
+        || waitedMillis >= delay * TALKING_PATIENCE;
   }
 
   private void rest(Exchange exchange, long millis) {

@@ -8,12 +8,26 @@ class PacingTest {
   @Test
   void theHedgeDelayIgnoresOneOutlierButLearnsASlowNetwork() {
     HedgeDelay delay = new HedgeDelay(50);
-    delay.onAnswerAfter(5_000);
+    delay.onAnswer(0, 5_000);
     assertThat(delay.millis()).isBetween(50L, 60L);
     for (int i = 0; i < 10; i++) {
-      delay.onAnswerAfter(600);
+      delay.onAnswer(5_000 + 600 * i, 5_600 + 600 * i);
     }
     assertThat(delay.millis()).isGreaterThan(600);
+  }
+
+  @Test
+  void theHedgeDelayForgetsASlowSpellWithinSixAnswers() {
+    HedgeDelay delay = new HedgeDelay(30);
+    long now = 0;
+    for (int i = 0; i < 30; i++, now += 2_000) {
+      delay.onAnswer(now, now + 1_500);
+    }
+    assertThat(delay.millis()).isGreaterThan(1_500);
+    for (int i = 0; i < 6; i++, now += 2_000) {
+      delay.onAnswer(now, now + 3);
+    }
+    assertThat(delay.millis()).isEqualTo(30);
   }
 
   @Test
