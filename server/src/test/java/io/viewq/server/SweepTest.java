@@ -21,7 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class SweepTest implements Clock {
+class SweepTest {
   private static final int[] TASKS_BY_GROUP = {2, 0, 3, 1};
 
   private int groupWithoutQuorum = -1;
@@ -93,7 +93,9 @@ class SweepTest implements Clock {
   private Reply sweep(Search.Builder search) throws InterruptedException {
     RecordingCaller caller = new RecordingCaller();
     Request request = Request.newBuilder().setSearch(search).build();
-    new Sweep(request, caller, TASKS_BY_GROUP.length, this::answer, this).begin();
+    new Sweep(
+            request, caller, TASKS_BY_GROUP.length, this::answer, Clock.following(() -> nowMillis))
+        .begin();
     return caller.await();
   }
 
@@ -113,15 +115,5 @@ class SweepTest implements Clock {
       found.setNext(Integer.toString(next));
     }
     caller.reply(Reply.newBuilder().setFound(found).build());
-  }
-
-  @Override
-  public long monotonicMillis() {
-    return nowMillis;
-  }
-
-  @Override
-  public long wallMillis() {
-    return nowMillis;
   }
 }

@@ -18,14 +18,17 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 
 /** A node's real storage, with the test's own thread as the ordering thread. */
-final class RealNode implements Clock, AutoCloseable {
+final class RealNode implements AutoCloseable {
+  private static final Clock CLOCK =
+      Clock.following(() -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+
   final List<Throwable> failures = new CopyOnWriteArrayList<>();
   final NodeStorage storage;
   private final BlockingQueue<Runnable> ordering = new LinkedBlockingQueue<>();
 
   RealNode(Path directory, Owner owner) throws IOException {
     storage =
-        NodeStorage.open(new StorageConfig(directory, owner), this, ordering::add, failures::add);
+        NodeStorage.open(new StorageConfig(directory, owner), CLOCK, ordering::add, failures::add);
   }
 
   static Checkpoint checkpointAt(long index) {
@@ -55,16 +58,6 @@ final class RealNode implements Clock, AutoCloseable {
         task.run();
       }
     }
-  }
-
-  @Override
-  public long monotonicMillis() {
-    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
-  }
-
-  @Override
-  public long wallMillis() {
-    return System.currentTimeMillis();
   }
 
   @Override

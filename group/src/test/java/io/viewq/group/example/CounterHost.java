@@ -20,7 +20,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
 
 /** All that a group needs of its host, for three counters on one thread. */
-final class CounterHost implements Clock {
+final class CounterHost {
   private static final List<NodeId> NODES = List.of(new NodeId(1), new NodeId(2), new NodeId(3));
 
   private final SplittableRandom random = new SplittableRandom(1);
@@ -35,7 +35,7 @@ final class CounterHost implements Clock {
     Environment environment =
         new Environment(
             new Incarnation(random.nextLong(), random.nextLong()),
-            this,
+            Clock.following(() -> nowMillis),
             random.split(),
             new MemoryJournal(events::add),
             transportFrom(self),
@@ -83,15 +83,5 @@ final class CounterHost implements Clock {
         return true;
       }
     };
-  }
-
-  @Override
-  public long monotonicMillis() {
-    return nowMillis;
-  }
-
-  @Override
-  public long wallMillis() {
-    return nowMillis;
   }
 }

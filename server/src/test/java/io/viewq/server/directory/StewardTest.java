@@ -27,7 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Two stewards and the register that they share, with the group's order made by hand. */
-class StewardTest implements Clock, Group, Register.Seat, Register.Listener {
+class StewardTest implements Group, Register.Seat, Register.Listener {
   private final ClusterConfig cluster = TestClusters.cluster(4, 2, 3);
   private final Queue<byte[]> multicasts = new ArrayDeque<>();
   private final Register register =
@@ -37,8 +37,8 @@ class StewardTest implements Clock, Group, Register.Seat, Register.Listener {
           this,
           Checkpoint.ORIGIN,
           Register.Content.NONE);
-  private final Steward first = new Steward(new Editor(cluster), this, call -> call.accept(this));
-  private final Steward second = new Steward(new Editor(cluster), this, call -> call.accept(this));
+  private final Steward first = steward();
+  private final Steward second = steward();
   private Topology map = Topology.of(cluster);
   private long nowMillis;
 
@@ -112,6 +112,11 @@ class StewardTest implements Clock, Group, Register.Seat, Register.Listener {
     return verdict;
   }
 
+  private Steward steward() {
+    return new Steward(
+        new Editor(cluster), Clock.following(() -> nowMillis), call -> call.accept(this));
+  }
+
   private void step() {
     first.step(map);
     second.step(map);
@@ -139,16 +144,6 @@ class StewardTest implements Clock, Group, Register.Seat, Register.Listener {
   @Override
   public void multicast(byte[] message) {
     multicasts.add(message);
-  }
-
-  @Override
-  public long monotonicMillis() {
-    return nowMillis;
-  }
-
-  @Override
-  public long wallMillis() {
-    return nowMillis;
   }
 
   @Override

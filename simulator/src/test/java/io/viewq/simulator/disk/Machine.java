@@ -21,7 +21,7 @@ import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
 /** One node's storage on a simulated disk, with its threads' tasks run in a seeded order. */
-final class Machine implements Clock, SavedState {
+final class Machine implements SavedState {
   static final Owner OWNER = new Owner("test", new NodeId(1));
 
   final RandomGenerator random;
@@ -53,7 +53,13 @@ final class Machine implements Clock, SavedState {
   DataDirectory start(Owner owner) throws IOException {
     threads.forEach(Deque::clear);
     LogHost host =
-        new LogHost(ordering::add, writer::add, reader::add, janitor::add, this, failures::add);
+        new LogHost(
+            ordering::add,
+            writer::add,
+            reader::add,
+            janitor::add,
+            Clock.following(() -> nowMillis),
+            failures::add);
     DataDirectory directory =
         DataDirectory.open(
             new DataDirectory.Setup(owner, disk, witness, this, random, LogLimits.TINY, host));
@@ -135,16 +141,6 @@ final class Machine implements Clock, SavedState {
       file.write(ByteBuffer.wrap(new byte[] {(byte) (contents(path)[offset] ^ 1)}), offset);
       file.sync();
     }
-  }
-
-  @Override
-  public long monotonicMillis() {
-    return nowMillis;
-  }
-
-  @Override
-  public long wallMillis() {
-    return nowMillis;
   }
 
   @Override

@@ -76,7 +76,7 @@ final class ApplyBench {
       }
       List<List<ByteBuffer>> deliveries = node.replicas.stream().map(ApplyBench::order).toList();
       nanos += Meter.threadNanos();
-      write(deliveries, node.monotonicMillis(), log);
+      write(deliveries, node.nowMillis(), log);
     }
     return nanos;
   }

@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** A node's dispatchers on its real store, with its caches and checkpoints but no group layer. */
-final class BenchNode implements Clock, AutoCloseable {
+final class BenchNode implements AutoCloseable {
   private static final long CHECKPOINT_MILLIS = 5_000;
   private static final NodeId SENDER = new NodeId(1);
 
@@ -31,7 +31,9 @@ final class BenchNode implements Clock, AutoCloseable {
     Replica(int group, long cacheBytes) {
       DispatchConfig config =
           new DispatchConfig(Long.MAX_VALUE, group, 600_000, 86_400_000, cacheBytes);
-      dispatcher = new Dispatcher(config, stores.store(group), this, BenchNode.this, _ -> {});
+      dispatcher =
+          new Dispatcher(
+              config, stores.store(group), this, Clock.following(() -> nowMillis), _ -> {});
       dispatcher.statusChanged(new Status(Status.Role.SEQUENCER, SENDER, true, true, 0, ""));
     }
 
@@ -98,16 +100,6 @@ final class BenchNode implements Clock, AutoCloseable {
   }
 
   @Override
-  public long monotonicMillis() {
-    return nowMillis;
-  }
-
-  @Override
-  public long wallMillis() {
-    return nowMillis;
-  }
-
-  @Override
   public void close() {
     stores.close();
   }
@@ -120,5 +112,9 @@ final class BenchNode implements Clock, AutoCloseable {
       longestWriteBackNanos = Math.max(longestWriteBackNanos, Meter.threadNanos() - startNanos);
     }
     flushed = stores.flush();
+  }
+
+  long nowMillis() {
+    return nowMillis;
   }
 }
