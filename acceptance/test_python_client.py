@@ -2,11 +2,11 @@
 
 import collections
 import os
+import re
 import signal
 import ssl
 import subprocess
 import threading
-import tomllib
 import unittest
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -44,8 +44,8 @@ class PythonClientTest(unittest.TestCase):
             with viewq.Client(nodes, ca=ca, token=self.token, cluster_id=cluster_id) as client:
                 return client.zone("unused").queues()
 
-        settings = tomllib.loads(Path(self.cluster.ca or "").with_name("client.toml").read_text())
-        self.assertEqual(queues(settings["cluster_id"]), [])
+        settings = (self.cluster.directory / "client.toml").read_text()
+        self.assertEqual(queues(re.findall(r'cluster_id = "(.*)"', settings)[0]), [])
         with self.assertRaisesRegex(viewq.AccessError, "wrong_cluster"):
             queues("0123456789abcdef")
 

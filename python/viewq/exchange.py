@@ -158,8 +158,8 @@ class Exchange:
     def _end_round(self) -> float:
         """Returns the pause after as many failures as there are nodes."""
         if 2 * self._distrusted > self._failures and not self._copies:
-            distrust = "Most nodes fail TLS, or are another cluster's. Check the client's settings."
-            raise self._unless_in_doubt(AccessError("unauthenticated", f"{distrust} {self._trouble}"))
+            distrust = "Most nodes fail TLS, or are another cluster's. Check the settings. "
+            raise self._unless_in_doubt(AccessError("unauthenticated", distrust + self._trouble))
         self._failures = self._distrusted = 0
         self._backoff_s = min(2 * self._backoff_s, _MAX_BACKOFF_S)
         return self._backoff_s
