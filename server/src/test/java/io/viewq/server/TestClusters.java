@@ -31,9 +31,12 @@ public final class TestClusters {
   }
 
   public static ClusterConfig cluster(int nodes, int groups, int replicas, Protection protection) {
-    String subnet = "127.%d.%d.".formatted(1 + RANDOM.nextInt(250), RANDOM.nextInt(250));
+    String host = "127.%d.%%d.%%d".formatted(1 + RANDOM.nextInt(250));
+    int subnet = RANDOM.nextInt(230);
     List<Address> addresses =
-        IntStream.rangeClosed(1, nodes).mapToObj(n -> new Address(subnet + n, 17_400)).toList();
+        IntStream.range(0, nodes)
+            .mapToObj(n -> new Address(host.formatted(subnet + n / 250, 1 + n % 250), 17_400))
+            .toList();
     Duration window = Duration.ofMinutes(10);
     return new ClusterConfig(
         RANDOM.nextLong(), addresses, groups, replicas, window, window, protection);

@@ -13,7 +13,7 @@ public final class MapFile {
 
   private final Disk disk;
 
-  MapFile(Disk disk) {
+  public MapFile(Disk disk) {
     this.disk = disk;
   }
 

@@ -3,6 +3,7 @@ package io.viewq.server.directory;
 import io.viewq.group.Clock;
 import io.viewq.group.Group;
 import io.viewq.server.config.ConfigException;
+import io.viewq.server.topology.Change;
 import io.viewq.server.topology.Editor;
 import io.viewq.server.topology.Proposal;
 import io.viewq.server.topology.Topology;
@@ -99,7 +100,8 @@ final class Steward {
     try {
       Topology edited = editor.apply(map, each.proposal());
       if (edited.equals(map) || each.proposal().dryRun()) {
-        each.verdict().complete(new Verdict.Accepted(edited));
+        boolean isReport = each.proposal().change() instanceof Change.Report;
+        each.verdict().complete(isReport ? new Verdict.Noted() : new Verdict.Accepted(edited));
       }
     } catch (ConfigException e) {
       each.verdict().complete(new Verdict.Refused(String.valueOf(e.getMessage())));

@@ -10,6 +10,10 @@ public sealed interface Verdict {
   @JsonTypeName("accepted")
   record Accepted(Topology map) implements Verdict {}
 
+  /** A node's report is in the map. Hundreds may come at once, so none gets a copy of that. */
+  @JsonTypeName("noted")
+  record Noted() implements Verdict {}
+
   /** The change is mistaken or unsafe. */
   @JsonTypeName("refused")
   record Refused(String reason) implements Verdict {}

@@ -59,6 +59,16 @@ class StewardTest implements Group, Register.Seat, Register.Listener {
   }
 
   @Test
+  void aReportIsAnsweredWithoutTheMap() {
+    CompletableFuture<Verdict> verdict = new CompletableFuture<>();
+    first.take(Proposal.of(new Change.Started(new NodeId(1))), verdict);
+    first.barrierPassed(1);
+    step();
+
+    assertThat(verdict.join()).isEqualTo(new Verdict.Noted());
+  }
+
+  @Test
   void aVersionThatWasLostIsOfferedAgain() {
     CompletableFuture<Verdict> verdict = drain(first, 1);
     step();

@@ -72,6 +72,7 @@ final class DirectoryPages {
     return switch (verdict) {
       case Verdict.Accepted(Topology map) ->
           page(new MapPage(backend.administration().map().settings(), map));
+      case Verdict.Noted() -> throw new IllegalStateException("only a node makes reports");
       case Verdict.Refused(String reason) -> Errors.changeRefused(reason);
       case Verdict.Unavailable() ->
           Errors.of(

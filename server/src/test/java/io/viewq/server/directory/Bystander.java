@@ -1,0 +1,71 @@
+package io.viewq.server.directory;
+
+import io.viewq.group.NodeId;
+import io.viewq.server.SystemClock;
+import io.viewq.server.config.NodeConfig;
+import io.viewq.server.loop.IoLoop;
+import io.viewq.server.peer.Connection;
+import io.viewq.server.peer.Identity;
+import io.viewq.server.peer.PeerPort;
+import io.viewq.server.peer.Purpose;
+import io.viewq.server.topology.Change;
+import io.viewq.server.topology.Topology;
+import io.viewq.storage.MapFile;
+import io.viewq.storage.disk.RealDisk;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * A node's {@link Directory} and peer port without the rest, so that a thousand fit in a process.
+ * It reports the founding of some groups as their sequencer would.
+ */
+final class Bystander implements AutoCloseable {
+  static final int REPORT_MILLIS = 200;
+
+  final NodeId name;
+  final Directory directory;
+  private final RealDisk disk;
+  private final PeerPort port;
+  private volatile CompletableFuture<Void> silence = CompletableFuture.completedFuture(null);
+
+  Bystander(NodeConfig config, Path home, List<Integer> groups, Consumer<Throwable> failed)
+      throws IOException {
+    name = config.self();
+    disk = new RealDisk(home);
+    MapCache cache =
+        new MapCache(config, new MapSeed(home, config.cluster().name()), new MapFile(disk));
+    Identity identity = new Identity(config, name.number(), null, cache);
+    directory = new Directory(identity, cache, null, new SystemClock(), failed);
+    directory.every(REPORT_MILLIS, () -> groups.forEach(this::report));
+    directory.every(REPORT_MILLIS, () -> silence.join());
+    IoLoop loop = directory.acceptor().loop();
+    PeerPort.Acceptor hangUp = new PeerPort.Acceptor(loop, Connection::close);
+    port =
+        PeerPort.open(
+            identity, use -> use == Purpose.DIRECTORY ? directory.acceptor() : hangUp, failed);
+    directory.start(_ -> {});
+  }
+
+  /** Stops its thread, with its connections open, until the future is complete. */
+  void silenceUntil(CompletableFuture<Void> end) {
+    silence = end;
+  }
+
+  @Override
+  public void close() throws IOException {
+    silence.complete(null);
+    port.close();
+    directory.close();
+    disk.close();
+  }
+
+  private void report(int group) {
+    Topology map = directory.map();
+    if (map.isPublished() && !map.group(group).founded()) {
+      directory.report(new Change.Moved(group, map.group(group).assignment().lineup()));
+    }
+  }
+}
