@@ -177,7 +177,7 @@ public final class FaultRun {
       recorder.add(new Settled(recorder.nowNanos()));
       require(traffic.readEverything(RECOVERY_LIMIT), "some node did not answer the final reads");
       stop(watching);
-      watcher.awaitAgreement(setup.replicas(), AGREEMENT_LIMIT);
+      watcher.awaitAgreement(setup, AGREEMENT_LIMIT);
     } catch (FleetException e) {
       recorder.add(new Trouble(recorder.nowNanos(), String.valueOf(e.getMessage())));
     } finally {

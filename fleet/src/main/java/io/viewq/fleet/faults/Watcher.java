@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 
 import io.viewq.fleet.FleetException;
 import io.viewq.fleet.history.Entry.Replica;
+import io.viewq.fleet.history.Entry.Setup;
 import io.viewq.fleet.history.Entry.View;
 import io.viewq.fleet.history.Recorder;
 import io.viewq.fleet.link.Credentials;
@@ -17,6 +18,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -54,7 +61,7 @@ final class Watcher {
   void watch() {
     try {
       while (true) {
-        survey();
+        survey(_ -> true);
         Thread.sleep(INTERVAL);
       }
     } catch (InterruptedException _) {
@@ -79,40 +86,65 @@ final class Watcher {
     }
   }
 
-  /** Records all replicas until those of each group are at one position, or the time is up. */
-  void awaitAgreement(int replicas, Duration limit) throws InterruptedException {
+  /**
+   * Records each group's replicas until they are at one position, or the time is up. Timers still
+   * move the groups on, so there may be no moment at which all of them rest.
+   */
+  void awaitAgreement(Setup setup, Duration limit) throws InterruptedException {
     long deadlineNanos = recorder.nowNanos() + limit.toNanos();
-    while (!agree(survey(), replicas) && recorder.nowNanos() < deadlineNanos) {
+    Set<Integer> open = new HashSet<>(IntStream.rangeClosed(0, setup.directory()).boxed().toList());
+    while (!open.isEmpty() && recorder.nowNanos() < deadlineNanos) {
+      survey(open::contains).stream()
+          .collect(groupingBy(Replica::group))
+          .forEach(
+              (group, reports) -> {
+                if (areLevel(reports, setup.replicas())) {
+                  open.remove(group);
+                }
+              });
       Thread.sleep(POLL);
     }
   }
 
-  private static boolean agree(List<Replica> reports, int replicas) {
-    return reports.stream()
-        .collect(groupingBy(report -> List.of(report.group(), report.delivered())))
-        .values()
-        .stream()
-        .allMatch(alike -> alike.size() == replicas);
+  private static boolean areLevel(List<Replica> reports, int replicas) {
+    return reports.size() == replicas
+        && reports.stream().map(Replica::delivered).distinct().count() == 1;
   }
 
-  private synchronized List<Replica> survey() throws InterruptedException {
+  /** Asks all nodes at once, so that their answers are from nearly the same moment. */
+  private synchronized List<Replica> survey(IntPredicate groups) throws InterruptedException {
+    List<Future<List<GroupPage>>> answers;
+    try (ExecutorService askers = Executors.newVirtualThreadPerTaskExecutor()) {
+      answers =
+          askers.invokeAll(
+              nodes.stream().<Callable<List<GroupPage>>>map(node -> () -> pagesOf(node)).toList());
+    }
     List<Replica> reports = new ArrayList<>();
     for (int node = 1; node <= nodes.size(); node++) {
-      Address address = nodes.get(node - 1);
-      for (String path : pagesOfReplicas(address)) {
-        Optional<JsonNode> page = get(address, path);
-        if (page.isEmpty()) {
-          break;
+      for (GroupPage page : answers.get(node - 1).resultNow()) {
+        if (groups.test(page.group())) {
+          reports.add(report(node, page));
         }
-        reports.add(report(node, JSON.treeToValue(page.get(), GroupPage.class)));
       }
     }
     reports.forEach(recorder::add);
     return reports;
   }
 
+  private List<GroupPage> pagesOf(Address node) throws InterruptedException {
+    List<GroupPage> pages = new ArrayList<>();
+    for (String path : pathsOfReplicas(node)) {
+      Optional<JsonNode> page = get(node, path);
+      if (page.isEmpty()) {
+        break;
+      }
+      pages.add(JSON.treeToValue(page.get(), GroupPage.class));
+    }
+    return pages;
+  }
+
   /** The directory's comes last, since a node may have no replica of it. */
-  private List<String> pagesOfReplicas(Address address) throws InterruptedException {
+  private List<String> pathsOfReplicas(Address address) throws InterruptedException {
     Optional<JsonNode> node = get(address, "/v1/node");
     if (node.isEmpty()) {
       return List.of();

@@ -34,7 +34,10 @@ final class Crew {
           } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
           } catch (RuntimeException e) {
-            recorder.add(new Trouble(recorder.nowNanos(), "a client failed: " + e));
+            // Otherwise the run has been called off, and these would bury the reason for that.
+            if (!threads.isShutdown()) {
+              recorder.add(new Trouble(recorder.nowNanos(), "a client failed: " + e));
+            }
           } finally {
             running.decrementAndGet();
           }
