@@ -46,6 +46,11 @@ The sequencer that orders a group's first step is one of its founders, and has s
 It may be the only one, so every replica now has a veto, where before only the candidate checked. The mark also mends
 a case that nobody had listed: a group that lost all its disks in a larger cluster used to start again, empty and silent.
 
+A review with real processes broke the first version. A node was drained before its first start, so the command wrote
+a map in which its group was still new. The group was founded and moved, the node was installed again from those files,
+and it served the group empty without asking anybody. The command now writes only maps in which every group is marked,
+and a node renews a file that lacks a mark.
+
 The file is written only for a move. Written always, it would also catch a forgotten `--data` on every node, but all that an
 unchanged cluster stores is meant to be in its data directories.
 

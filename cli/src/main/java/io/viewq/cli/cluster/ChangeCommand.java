@@ -58,7 +58,8 @@ abstract class ChangeCommand extends DirectoryCommand {
   /** A host that is installed afresh from these files must not take the cluster for a new one. */
   private static void seed(Path files, MapPage made) throws IOException {
     for (NodeId node : ClusterDirectory.nodesIn(files)) {
-      new MapSeed(files.resolve(node.toString()), made.settings().clusterId()).write(made.map());
+      new MapSeed(files.resolve(node.toString()), made.settings().clusterId())
+          .writeIfAllFounded(made.map());
     }
   }
 }

@@ -89,10 +89,15 @@ public final class MapCache implements Supplier<Topology> {
     }
   }
 
-  /** Whether the node, if it lost its data, could take a group that has moved for a new one. */
+  /**
+   * Whether the node, if it lost its data, could take a group for a new one: one that has moved, or
+   * one that its seed calls new.
+   */
   private boolean isSeedBehind() {
     return IntStream.range(0, seeded.groups().size())
-        .anyMatch(group -> map.group(group).hasSetOut() && !seeded.group(group).founded());
+        .filter(group -> !seeded.group(group).founded())
+        .mapToObj(map::group)
+        .anyMatch(group -> group.hasSetOut() || (group.founded() && seeded.isPublished()));
   }
 
   private boolean renewSeed() {

@@ -1,6 +1,7 @@
 package io.viewq.server.directory;
 
 import io.viewq.server.config.ConfigException;
+import io.viewq.server.topology.Placement;
 import io.viewq.server.topology.Topology;
 import io.viewq.server.topology.TopologyJson;
 import io.viewq.storage.disk.RealDisk;
@@ -31,8 +32,18 @@ public final class MapSeed {
     this.cluster = cluster;
   }
 
+  /**
+   * Replaces the seed in a directory from which hosts are installed, unless a group has yet to be
+   * founded. Nobody would renew that seed, so it would permit the founding for ever.
+   */
+  public void writeIfAllFounded(Topology map) throws IOException {
+    if (map.groups().stream().allMatch(Placement::founded)) {
+      write(map);
+    }
+  }
+
   /** Replaces the seed, atomically and durably. A node and an operator may do so at once. */
-  public void write(Topology map) throws IOException {
+  void write(Topology map) throws IOException {
     String draft = NAME + "." + UUID.randomUUID();
     try (RealDisk disk = new RealDisk(home)) {
       try {

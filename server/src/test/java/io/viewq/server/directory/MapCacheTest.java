@@ -21,6 +21,7 @@ import io.viewq.storage.identity.Owner;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -36,19 +37,53 @@ class MapCacheTest {
     Topology added = after(before, new Change.Add(List.of(new Change.Newcomer(NEWCOMER, ""))));
     Topology removed = after(added, new Change.Remove(List.of(new NodeId(4))));
     NodeConfig node = MapPage.of(cluster, added).configAt(NEWCOMER);
-    Owner owner = new Owner(cluster.name(), node.self());
+    withCache(
+        node,
+        new MapSeed(disk, cluster.name()),
+        disk,
+        cache -> {
+          assertThat(cache.offer(packed(before))).isFalse();
+          assertThat(cache.offer(packed(added))).isTrue();
+          assertThat(cache.offer(packed(removed))).isTrue();
+          assertThat(cache.get().find(node.self())).isEmpty();
+        });
+  }
 
+  @Test
+  void aSeedNeverGoesOnCallingAFoundedGroupNew(@TempDir Path disk, @TempDir Path home)
+      throws IOException {
+    Topology early = founding(1, Topology.of(cluster));
+    Topology whole = founding(0, early);
+    MapSeed seed = new MapSeed(home, cluster.name());
+    seed.writeIfAllFounded(early);
+    assertThat(seed.read()).isEmpty();
+
+    seed.write(early);
+    NodeConfig node = new NodeConfig(new NodeId(1), cluster);
+    withCache(
+        node,
+        seed,
+        disk,
+        cache -> {
+          cache.offer(packed(whole));
+          cache.save();
+        });
+    assertThat(seed.read()).contains(whole);
+  }
+
+  private void withCache(NodeConfig node, MapSeed seed, Path disk, ThrowingConsumer<MapCache> use)
+      throws IOException {
+    Owner owner = new Owner(cluster.name(), node.self());
     try (NodeStorage storage =
         NodeStorage.open(new StorageConfig(disk, owner), new SystemClock(), _ -> {}, _ -> {})) {
-      MapCache cache = new MapCache(node, new MapSeed(disk, cluster.name()), storage.mapFile());
-
-      assertThat(cache.offer(packed(before))).isFalse();
-      assertThat(cache.offer(packed(added))).isTrue();
-      assertThat(cache.offer(packed(removed))).isTrue();
-      assertThat(cache.get().find(node.self())).isEmpty();
+      use.accept(new MapCache(node, seed, storage.mapFile()));
     } finally {
       MappedWitness.delete(owner);
     }
+  }
+
+  private Topology founding(int group, Topology map) {
+    return after(map, new Change.Moved(group, map.group(group).assignment().lineup()));
   }
 
   private Topology after(Topology map, Change change) {
