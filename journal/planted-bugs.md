@@ -33,6 +33,27 @@ seeds, because `StabilityChecker` counted voters without asking whether they wer
 survived 400, because nothing compared a restarted log with what its incarnation had acknowledged. With those
 rules they fall at seeds 1 and 5.
 
+## What moving rosters had loosened
+
+The author of moves also rewrote the checkers. A second reader compared them with the old ones, and found four that had
+become more lenient than moves require. With all four tightened, 3,000 fresh seeds passed, so none had hidden a fault.
+
+| the checkers had come to | now |
+|---|---|
+| Compare incarnations without their tenure, and forget a replica's promises when it departed | They learn the tenure from the state record. |
+| Accept an entry on half of an even roster | Only if a later view that releases a seat is itself on a majority. |
+| Count any member without a seat as present in the next view | Only when a group of one finishes a move. |
+| Take the roster's size from the view under test | The first view has the founding size, and seats follow wishes that were really made. |
+
+The scenarios of moves let a write take 200 ms, the time after which it would be resent; 20 and 50 ms had been tried first.
+Over 200 seeds each, the longest write of a move had a median of 7 ms. The worst were 52 ms without a handover and 109 ms with one.
+
+## Holes in the simulated disk
+
+The simulated disk charged a sparse file for its whole length, so no write inside a segment could find the disk full. Once
+it could, a test showed the log calling itself damaged: a batch that lacked only trailing zeros was whole on the disk, and its
+second attempt began the next segment. 1,000 seeds of `LogCrashTest` did not find that; reading the code did.
+
 ## How a bug is planted
 
 A switch in the shipped code could be thrown by accident. A patch stops applying when a line near it changes or
