@@ -4,6 +4,7 @@ import io.viewq.fleet.check.Ledger;
 import io.viewq.fleet.link.Link;
 import io.viewq.fleet.link.Operation;
 import io.viewq.fleet.load.Shift.Pace;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -31,6 +32,11 @@ final class Device {
     if (owed.getAndIncrement() == 0) {
       send(shift, dueNanos);
     }
+  }
+
+  /** Uses its connection, and changes nothing. */
+  CompletableFuture<?> read() {
+    return link.count(zone.queues().getFirst());
   }
 
   boolean isBusy() {

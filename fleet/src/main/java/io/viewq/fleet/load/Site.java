@@ -33,6 +33,8 @@ final class Site {
   private static final int OPENINGS_IN_FLIGHT = 32;
   private static final int BATCHES_IN_FLIGHT = 32;
   private static final int BATCH_PAYLOAD_BYTES = 1 << 20;
+  // Well within the ten minutes for which a Java client keeps unused connections.
+  private static final Duration LONGEST_IDLENESS = Duration.ofMinutes(4);
   // Few enough that claims often meet a held lock, and enough that locked tasks do not pile up.
   private static final int LOCKS_PER_HOLDER = 2;
 
@@ -99,7 +101,12 @@ final class Site {
     long rounds =
         Math.ceilDiv(zones.stream().mapToLong(this::backlogPerQueue).max().orElse(0), batch);
     long[] loaded = new long[zones.size()];
+    long touchedNanos = System.nanoTime();
     for (long round = 1; round <= rounds; round++) {
+      if (System.nanoTime() - touchedNanos > LONGEST_IDLENESS.toNanos()) {
+        touchedNanos = System.nanoTime();
+        keepConnections();
+      }
       for (int i = 0; i < zones.size(); i++) {
         Zone zone = zones.get(i);
         long backlog = backlogPerQueue(zone);
@@ -123,6 +130,18 @@ final class Site {
         window.submit(
             () -> link(zone).count(queue).thenAccept(counts -> ledger.counted(queue, counts)));
       }
+    }
+    window.awaitAll();
+  }
+
+  /**
+   * Idle clients close their connections. Thousands in one process cannot all open them again when
+   * the load begins: their handshakes time each other out, and never end.
+   */
+  private void keepConnections() throws IOException, InterruptedException {
+    Window window = new Window("keep the devices connected", OPENINGS_IN_FLIGHT, patience);
+    for (Device device : devices) {
+      window.submit(device::read);
     }
     window.awaitAll();
   }
