@@ -4,6 +4,7 @@ import io.viewq.client.ViewqClient;
 import io.viewq.fleet.FleetException;
 import io.viewq.fleet.driver.Driver;
 import io.viewq.fleet.stage.Bulk;
+import io.viewq.fleet.stage.Gauge;
 import io.viewq.fleet.stage.Script;
 import io.viewq.fleet.stage.Stage;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.time.Instant;
 /** A million delayed tasks in the busiest zone come due at the same moment. */
 final class ComingDue implements Script {
   private static final int TASKS = 1_000_000;
+  private static final int LATEST_MILLIS = 1_000;
 
   @Override
   public void play(Stage stage) throws IOException, InterruptedException {
@@ -30,8 +32,12 @@ final class ComingDue implements Script {
             }
             Thread.sleep(Duration.between(Instant.now(), due));
             Stage.Condition allReady = () -> bulk.counts().getReady() == tasks;
+            Gauge untilReady = stage.gauge("all tasks ready after, ms").atMost(LATEST_MILLIS);
             Wave.scoreClaims(
-                stage, group, () -> Stage.await("the tasks", Driver.PATIENCE, allReady));
+                stage,
+                group,
+                untilReady,
+                () -> Stage.await("the tasks", Driver.PATIENCE, allReady));
           }
         });
   }

@@ -1,13 +1,17 @@
 package io.viewq.fleet.scenario;
 
+import io.viewq.client.ViewqClient;
 import io.viewq.fleet.cluster.Inspector;
+import io.viewq.fleet.cluster.LocalCluster;
 import io.viewq.fleet.cluster.LocalNode;
 import io.viewq.fleet.link.Pipeline;
 import io.viewq.fleet.link.Pipelines;
 import io.viewq.fleet.measure.Figures.Waits;
+import io.viewq.fleet.stage.Ballast;
 import io.viewq.fleet.stage.Groups;
 import io.viewq.fleet.stage.Producer;
 import io.viewq.fleet.stage.Script;
+import io.viewq.fleet.stage.Setup;
 import io.viewq.fleet.stage.Stage;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
@@ -35,14 +39,13 @@ final class Rebuild implements Script {
     List<LocalNode> replicas = stage.groups().replicasOf(stage.groups().busiest());
     LocalNode wiped = replicas.getLast();
     LocalNode donor = replicas.get(1);
-    // Results from the middle of the window are long out of memory, and outlast a slow rebuild.
-    Duration half = stage.setup().duration().dividedBy(2);
+    Duration duration = stage.setup().duration();
     stage.trials(
         trial -> {
           try (Pipelines pipelines = new Pipelines(stage.credentials(), 1)) {
-            Thread.sleep(half);
             List<Original> originals = enqueueInEachGroup(stage, pipelines.open(wiped.address()));
-            Waits normal = stage.waitsDuring(() -> Thread.sleep(half));
+            fillWindow(stage); // This also drives the originals' results out of memory.
+            Waits normal = stage.waitsDuring(() -> Thread.sleep(duration));
             long storeBytes = wiped.storeBytes("*");
             trial.kill(wiped);
             wiped.wipe();
@@ -52,6 +55,16 @@ final class Rebuild implements Script {
             replay(stage, originals, pipelines.open(wiped.address()));
           }
         });
+  }
+
+  /** Adds the results that the fleet has had no time for, and lets the stores come to rest. */
+  private static void fillWindow(Stage stage) throws IOException, InterruptedException {
+    Setup setup = stage.setup();
+    long operations = LocalCluster.Shape.DEFAULT.retryWindow().toSeconds() * setup.rate();
+    try (ViewqClient client = stage.cluster().client()) {
+      Ballast.add(client, setup.workload(), operations);
+    }
+    Thread.sleep(setup.rest());
   }
 
   private static void rebuild(Stage stage, LocalNode wiped, LocalNode donor, long storeBytes)

@@ -29,7 +29,7 @@ public enum Scenario {
   STAMPEDE_WAITING(Stampede.WAITING, 3, "2s"),
   FLUSH_BACKLOG(new FlushBacklog(), 5, "2s"),
   DEDUP_GROWTH(new DedupGrowth(), 1, "30m"),
-  REBUILD(new Rebuild(), 1, "10m"),
+  REBUILD(new Rebuild(), 1, "30s"),
   GROW(new Grow(), 1, "30m"),
   OVERLOAD(new Overload(), 1, "1m"),
   WAVE(new Wave(), 3, "1s"),

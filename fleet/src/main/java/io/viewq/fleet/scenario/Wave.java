@@ -4,6 +4,7 @@ import io.viewq.client.ViewqClient;
 import io.viewq.fleet.link.Operation.Verb;
 import io.viewq.fleet.measure.Figures.Waits;
 import io.viewq.fleet.stage.Bulk;
+import io.viewq.fleet.stage.Gauge;
 import io.viewq.fleet.stage.Script;
 import io.viewq.fleet.stage.Stage;
 import java.io.IOException;
@@ -24,14 +25,18 @@ final class Wave implements Script {
         _ -> {
           try (ViewqClient client = stage.cluster().client()) {
             Bulk wave = new Bulk(client, stage.groups().zoneIn(group), stage.setup().workload());
-            scoreClaims(stage, group, () -> wave.enqueue(tasks, Instant.now()));
+            scoreClaims(
+                stage,
+                group,
+                stage.gauge("all tasks ready after, ms"),
+                () -> wave.enqueue(tasks, Instant.now()));
             stage.check(wave.counts().getReady() == tasks, "the wave's tasks are not all ready");
           }
         });
   }
 
   /** Measures a group's claims during a surge, and for a second at least. */
-  static void scoreClaims(Stage stage, int group, Stage.Action surge)
+  static void scoreClaims(Stage stage, int group, Gauge untilReady, Stage.Action surge)
       throws IOException, InterruptedException {
     Waits claims =
         stage.waitsDuring(
@@ -41,7 +46,7 @@ final class Wave implements Script {
               surge.run();
               Duration length = Duration.between(start, Instant.now());
               Thread.sleep(SHORTEST_SURGE.minus(length));
-              stage.gauge("all tasks ready after, ms").count(length.toMillis());
+              untilReady.count(length.toMillis());
             });
     stage.gauge("p99 of the group's claims, ms").atMost(50).record(claims.p99Millis());
   }
