@@ -20,6 +20,11 @@ final class Filing {
   /** Saves the task and enters it under its queue and state. */
   void file(Task task, long nowMillis) {
     tables.live().changed(task);
+    place(task, nowMillis);
+  }
+
+  /** Like {@link #file}, for a new task, which the caller then saves. */
+  void place(Task task, long nowMillis) {
     TaskQueue queue = tables.queues().of(task);
     tables.queues().addToCount(queue, task.state, 1);
     switch (task.state) {

@@ -9,7 +9,7 @@ import java.util.Arrays;
 
 /** The board's one row of counters and marks, which also names the format of all its rows. */
 final class Ledger {
-  private static final int FORMAT = 6;
+  private static final int FORMAT = 7;
 
   final long keepFinishedMillis;
 

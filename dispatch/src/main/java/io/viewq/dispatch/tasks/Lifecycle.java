@@ -16,8 +16,8 @@ final class Lifecycle {
   }
 
   void create(Task task, ByteString payload, long delayMillis, long nowMillis) {
-    add(task, payload, delayMillis, nowMillis);
-    tables.live().packIfAmong(tables.queues().of(task).count(task.state), task);
+    place(task, delayMillis, nowMillis);
+    tables.live().create(task, payload, tables.queues().of(task).count(task.state));
   }
 
   /**
@@ -25,8 +25,8 @@ final class Lifecycle {
    * overflows the cache long before any one of them does.
    */
   void createInBulk(Task task, ByteString payload, long delayMillis, long nowMillis) {
-    add(task, payload, delayMillis, nowMillis);
-    tables.live().packIfAmong(tables.live().count(), task);
+    place(task, delayMillis, nowMillis);
+    tables.live().create(task, payload, tables.live().count());
   }
 
   void claim(Task task, String worker, long leaseMillis, long nowMillis) {
@@ -95,10 +95,10 @@ final class Lifecycle {
     enterQueue(task, 0, nowMillis);
   }
 
-  private void add(Task task, ByteString payload, long delayMillis, long nowMillis) {
+  private void place(Task task, long delayMillis, long nowMillis) {
     tables.births().note(task.key);
-    tables.live().create(task, payload);
-    enterQueue(task, delayMillis, nowMillis);
+    beginWaiting(task, delayMillis, nowMillis);
+    filing.place(task, nowMillis);
   }
 
   private void bury(Task task, long nowMillis) {
@@ -132,13 +132,18 @@ final class Lifecycle {
   }
 
   private void enterQueue(Task task, long delayMillis, long nowMillis) {
+    beginWaiting(task, delayMillis, nowMillis);
+    filing.file(task, nowMillis);
+  }
+
+  /** A ready task goes behind those whose delays have ended, and ahead of the other delayed. */
+  private void beginWaiting(Task task, long delayMillis, long nowMillis) {
     task.ticket = tables.ledger().nextTicket();
-    if (delayMillis > 0) {
-      enter(task, TaskState.DELAYED, Deadlines.after(nowMillis, delayMillis), nowMillis);
-    } else {
-      // Behind the tasks whose delays have ended, and ahead of those whose delays have not.
-      enter(task, TaskState.READY, tables.ledger().delaysEndedMillis, nowMillis);
-    }
+    task.state = delayMillis > 0 ? TaskState.DELAYED : TaskState.READY;
+    task.dueMillis =
+        delayMillis > 0
+            ? Deadlines.after(nowMillis, delayMillis)
+            : tables.ledger().delaysEndedMillis;
   }
 
   private void enter(Task task, TaskState state, long dueMillis, long nowMillis) {

@@ -41,13 +41,18 @@ final class LiveTasks {
     return Linked.row(tasks.peek(entry.target()), entry.target());
   }
 
-  void create(Task task, ByteString payload) {
+  /** A task that waits among so many that it would not stay in the cache does not enter it. */
+  void create(Task task, ByteString payload, long among) {
     if (payload.size() <= INLINE_PAYLOAD_BYTES) {
       task.inlinePayload = payload;
     } else {
       payloads.create(Keys.payload(task.zone, task.id()), payload);
     }
-    tasks.create(task.key, task);
+    if (tasks.wouldOverflow(among, task.key, task)) {
+      tasks.pack(task.key, task);
+    } else {
+      tasks.create(task.key, task);
+    }
   }
 
   long count() {
@@ -56,13 +61,6 @@ final class LiveTasks {
 
   void changed(Task task) {
     tasks.put(task.key, task);
-  }
-
-  /** Takes a task out of the cache if it waits among so many that it would not stay there. */
-  void packIfAmong(long waiting, Task task) {
-    if (tasks.wouldOverflow(waiting, task.key, task)) {
-      tasks.pack(task.key, task);
-    }
   }
 
   void delete(Task task) {

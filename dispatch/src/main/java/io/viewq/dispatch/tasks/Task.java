@@ -113,37 +113,62 @@ final class Task {
     return info;
   }
 
+  /** A row begins with the state, and a bit for each group of fields that most tasks do without. */
   private static final class Codec implements RowCodec<Task> {
+    private static final int STATE = 0b111;
+    private static final int HAS_PRIORITY = 1 << 3;
+    private static final int HAS_DUE_TIME = 1 << 4;
+    private static final int HAS_OPTIONS = 1 << 5;
+    private static final int HAS_HISTORY = 1 << 6;
+
     @Override
     public void write(Task task, RowWriter out) {
-      out.text(task.queue)
-          .unsigned(task.state.getNumber())
-          .signed(task.priority)
-          .unsigned(task.attempt)
-          .flag(task.cancelRequested)
+      boolean hasOptions = task.lock != null || task.replyTo != null;
+      boolean hasHistory =
+          task.attempt > 0 || task.cancelRequested || task.holder != null || task.reason != null;
+      out.unsigned(
+              task.state.getNumber()
+                  | (task.priority != 0 ? HAS_PRIORITY : 0)
+                  | (task.dueMillis != 0 ? HAS_DUE_TIME : 0)
+                  | (hasOptions ? HAS_OPTIONS : 0)
+                  | (hasHistory ? HAS_HISTORY : 0))
+          .text(task.queue)
           .unsigned(task.ticket)
-          .unsigned(task.dueMillis)
-          .optionalText(task.lock)
-          .optionalText(task.replyTo)
-          .optionalText(task.holder)
-          .optionalText(task.reason)
           .optionalBytes(task.inlinePayload);
+      if (task.priority != 0) {
+        out.signed(task.priority);
+      }
+      if (task.dueMillis != 0) {
+        out.unsigned(task.dueMillis);
+      }
+      if (hasOptions) {
+        out.optionalText(task.lock).optionalText(task.replyTo);
+      }
+      if (hasHistory) {
+        out.unsigned(task.attempt).flag(task.cancelRequested);
+        out.optionalText(task.holder).optionalText(task.reason);
+      }
     }
 
     @Override
     public Task read(Key key, RowReader in) {
+      int bits = in.unsignedInt();
       Task task = new Task(key, in.text());
-      task.state = RowReader.present(TaskState.forNumber(in.unsignedInt()));
-      task.priority = in.signed();
-      task.attempt = in.unsignedInt();
-      task.cancelRequested = in.flag();
+      task.state = RowReader.present(TaskState.forNumber(bits & STATE));
       task.ticket = in.unsigned();
-      task.dueMillis = in.unsigned();
-      task.lock = in.optionalText();
-      task.replyTo = in.optionalText();
-      task.holder = in.optionalText();
-      task.reason = in.optionalText();
       task.inlinePayload = in.optionalBytes();
+      task.priority = (bits & HAS_PRIORITY) == 0 ? 0 : in.signed();
+      task.dueMillis = (bits & HAS_DUE_TIME) == 0 ? 0 : in.unsigned();
+      if ((bits & HAS_OPTIONS) != 0) {
+        task.lock = in.optionalText();
+        task.replyTo = in.optionalText();
+      }
+      if ((bits & HAS_HISTORY) != 0) {
+        task.attempt = in.unsignedInt();
+        task.cancelRequested = in.flag();
+        task.holder = in.optionalText();
+        task.reason = in.optionalText();
+      }
       return task;
     }
 

@@ -4,8 +4,12 @@ import static io.viewq.dispatch.tasks.TestBoard.task;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.protocol.wire.Enqueue;
+import io.viewq.protocol.wire.NewTask;
+import java.util.Collections;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BirthsTest {
   private final TestBoard board = new TestBoard(60_000, 1 << 20);
@@ -38,6 +42,15 @@ class BirthsTest {
     board.enqueue("pick", task("x"));
     board.cancel("x");
     board.writeBack();
+
+    assertThat(creates()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {20_000, 40_000})
+  void aTaskKeepsItHoweverManyHaveBeenCreatedSince(int others) {
+    board.enqueue("pick", task("x"));
+    board.enqueue("pick", Collections.nCopies(others, task()).toArray(NewTask.Builder[]::new));
 
     assertThat(creates()).isFalse();
   }
