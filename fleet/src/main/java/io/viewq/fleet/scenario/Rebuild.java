@@ -64,6 +64,7 @@ final class Rebuild implements Script {
     try (ViewqClient client = stage.cluster().client()) {
       Ballast.add(client, setup.workload(), operations);
     }
+    stage.gauge("operations that its results stand for").count(operations);
     Thread.sleep(setup.rest());
   }
 

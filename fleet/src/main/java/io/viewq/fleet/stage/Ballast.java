@@ -26,10 +26,10 @@ public final class Ballast {
   private static final int RESULT_BYTES = 36;
 
   /** More than a block, so that no two copies of it are compressed together. */
-  private static final int PAYLOAD_BYTES = 64 << 10;
+  private static final int PAYLOAD_BYTES = 128 << 10;
 
-  private static final int CLAIMS_PER_SESSION = 100;
-  private static final int SESSIONS_AT_ONCE = 32;
+  private static final int CLAIMS_PER_SESSION = 50;
+  private static final int SESSIONS_AT_ONCE = 128;
 
   private Ballast() {}
 
