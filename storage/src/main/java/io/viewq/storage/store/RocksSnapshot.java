@@ -26,19 +26,24 @@ final class RocksSnapshot implements Snapshot {
   private final Catalog.Head head;
   private final Executor sender;
   private final Throttle throttle;
-  private final org.rocksdb.Snapshot frozen;
+  private final CompletableFuture<org.rocksdb.Snapshot> frozen;
   private final Deque<Table> tablesLeft;
   private byte[] nextKey = FIRST_KEY;
   private long chunks;
   private boolean closed;
 
-  RocksSnapshot(Database database, Catalog.Head head, List<Table> tables, StoreThreads threads) {
+  RocksSnapshot(
+      Database database,
+      CompletableFuture<org.rocksdb.Snapshot> frozen,
+      Catalog.Head head,
+      List<Table> tables,
+      StoreThreads threads) {
     this.database = database;
     this.head = head;
     this.tablesLeft = new ArrayDeque<>(tables);
     this.sender = threads.sender();
     this.throttle = threads.throttle();
-    this.frozen = database.rocks().getSnapshot();
+    this.frozen = frozen;
   }
 
   @Override
@@ -48,7 +53,7 @@ final class RocksSnapshot implements Snapshot {
 
   @Override
   public CompletableFuture<Optional<byte[]>> next() {
-    return CompletableFuture.supplyAsync(this::readChunk, sender);
+    return frozen.thenApplyAsync(_ -> readChunk(), sender);
   }
 
   private synchronized Optional<byte[]> readChunk() {
@@ -73,7 +78,7 @@ final class RocksSnapshot implements Snapshot {
   /** Adds rows until the table or the room ends, and returns the room that is left. */
   private int readTable(List<Chunk.Row> rows, int roomBytes) {
     Table table = tablesLeft.getFirst();
-    ReadOptions options = new ReadOptions().setSnapshot(frozen).setFillCache(false);
+    ReadOptions options = new ReadOptions().setSnapshot(frozen.join()).setFillCache(false);
     int leftBytes = roomBytes;
     try (Cursor cursor =
         new RocksCursor(
@@ -95,13 +100,13 @@ final class RocksSnapshot implements Snapshot {
 
   @Override
   public void close() {
-    sender.execute(this::release);
+    var _ = frozen.thenAcceptAsync(this::release, sender);
   }
 
-  private synchronized void release() {
+  private synchronized void release(org.rocksdb.Snapshot taken) {
     if (!closed) {
       closed = true;
-      database.rocks().releaseSnapshot(frozen);
+      database.rocks().releaseSnapshot(taken);
     }
   }
 }

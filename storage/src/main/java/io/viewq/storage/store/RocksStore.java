@@ -102,9 +102,12 @@ final class RocksStore implements Store {
     return freeze(Chunk.TABLES.stream().filter(table -> table != Table.RESULTS).toList());
   }
 
+  /** Takes its turn among the writes, so that the group need not wait for them. */
   private Snapshot freeze(List<Table> tables) {
-    lastWrite.join();
-    return new RocksSnapshot(database, head, tables, threads);
+    CompletableFuture<org.rocksdb.Snapshot> frozen =
+        lastWrite.thenApply(_ -> database.rocks().getSnapshot());
+    lastWrite = frozen.thenRun(() -> {});
+    return new RocksSnapshot(database, frozen, head, tables, threads);
   }
 
   @Override

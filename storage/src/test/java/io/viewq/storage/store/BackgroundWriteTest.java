@@ -7,6 +7,7 @@ import io.viewq.dispatch.store.Store;
 import io.viewq.dispatch.store.Table;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Restore;
+import io.viewq.group.Snapshot;
 import io.viewq.storage.disk.IoThreads;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -82,6 +83,24 @@ class BackgroundWriteTest {
         assertThat(cursor.next()).isTrue();
         assertThat(cursor.value()).isEqualTo(OLD);
         assertThat(cursor.next()).isFalse();
+      }
+    }
+  }
+
+  @Test
+  @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aSnapshotTakesItsTurnAmongTheWritesWithoutWaiting() throws IOException {
+    try (Database database = new Database(root, true, 64 << 20, _ -> {})) {
+      RocksStore store = storeOn(database);
+      store.write(at(1), changes -> changes.put(Table.ROWS, key(0), OLD));
+      try (Snapshot snapshot = store.snapshot()) {
+        store.write(at(2), changes -> changes.put(Table.ROWS, key(0), NEW));
+        heldBack.removeFirst().run();
+        heldBack.removeFirst().run();
+
+        assertThat(Chunk.decode(snapshot.next().join().orElseThrow()).rows())
+            .map(Chunk.Row::value)
+            .containsExactly(OLD);
       }
     }
   }
