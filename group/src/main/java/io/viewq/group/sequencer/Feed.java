@@ -21,6 +21,7 @@ final class Feed {
   private final GroupLog log;
   private final Epoch epoch;
   private final Progress replica;
+  private final ReplayPace pace;
   private final Deque<Batch> unacknowledged = new ArrayDeque<>();
 
   private long resumedAfter;
@@ -43,6 +44,7 @@ final class Feed {
     this.log = local.log();
     this.epoch = epoch;
     this.replica = replica;
+    pace = new ReplayPace(log.last());
     resumedAfter = common;
     next = common + 1;
   }
@@ -69,8 +71,10 @@ final class Feed {
     awaitedIndex = Math.max(awaitedIndex, index);
   }
 
-  /** Passes on news of stability that was not urgent and found no entries to travel with. */
-  void tick() {
+  /** Runs the timers. {@code isShort} says that the replicas in step are no majority. */
+  void tick(boolean isShort) {
+    pace.tick(log.last(), log.isInMemory(next) ? 0 : log.last() - next + 1, isShort);
+    // News of stability that was not urgent, and found no entries to travel with.
     owesNews |= sentStable < Math.min(log.stable(), next - 1);
   }
 
@@ -123,13 +127,14 @@ final class Feed {
     if (log.isInMemory(next)) {
       return log.batchFrom(next);
     }
-    if (readAhead.isEmpty() && !reading) {
+    if (readAhead.isEmpty() && !reading && pace.allowsRead()) {
       long from = next;
       reading = true;
       log.readFrom(
           from,
           entries -> {
             reading = false;
+            pace.read(entries.size());
             readAhead = from == next ? entries : List.of();
           });
     }

@@ -69,7 +69,13 @@ final class Replicas {
   /** Runs the timers. The view that releases a member may need that member to become stable. */
   void tick(View latest) {
     all.forEach(Progress::tick);
-    feeds.forEach(Feed::tick);
+    int inStep = 0;
+    for (Progress replica : all) {
+      inStep += replica.isInStep() && replica.votesIn(latest) ? 1 : 0;
+    }
+    for (Feed feed : feeds) {
+      feed.tick(inStep < latest.lineup().majority());
+    }
     if (latest.index() > local.log().stable()) {
       unstableAt = local.awake().now();
     } else if (all.size() > needed.size() && local.awake().since(unstableAt) > FAREWELL_MILLIS) {
