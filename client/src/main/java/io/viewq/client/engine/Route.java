@@ -108,9 +108,10 @@ final class Route {
     return promising != null ? promising : leastBad(Link::isAvailable);
   }
 
-  /** Likewise, among the connections that there are. */
+  /** Likewise, among the connections that there are, and if it can be, past their handshakes. */
   @Nullable Link chooseOpen() {
-    return leastBad(Link::isOpen);
+    Link established = leastBad(Link::isEstablished);
+    return established != null ? established : leastBad(Link::isOpen);
   }
 
   int openLinks() {

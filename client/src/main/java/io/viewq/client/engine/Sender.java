@@ -15,10 +15,9 @@ final class Sender {
   // A node that is late but not silent is probably waiting out a view change, as any other would.
   private static final int LIVE_NODE_PATIENCE = 4;
 
-  // In hedge delays, before a handshake with a further node: how long the only connection or both
-  // must have ignored a ping, and how long an answer may take from nodes that still talk.
-  private static final int ONE_SILENT_PATIENCE = 4;
-  private static final int TWO_SILENT_PATIENCE = 9;
+  // In hedge delays, before a handshake with a further node: how long every connection must have
+  // ignored a ping, and how long an answer may take from nodes that still talk.
+  private static final int SILENT_PATIENCE = 9;
   private static final int TALKING_PATIENCE = 40;
 
   private static final int MAX_DOUBLINGS = 4;
@@ -157,8 +156,9 @@ final class Sender {
     late.route.avoid(late.link);
     Route route = router.routeTo(exchange.request().getZone());
     Link other = choose(route, exchange);
+    boolean isWorthIt = other != null && !other.equals(late.link) && !other.isSilent();
     // Leaving a silent node adds no load to the cluster, so it needs no budget.
-    if (other != null && !other.isSilent() && (late.link.isSilent() || withinBudget())) {
+    if (isWorthIt && (late.link.isSilent() || withinBudget())) {
       exchange.hedges++;
       send(exchange);
     } else {
@@ -179,8 +179,7 @@ final class Sender {
     long delay = hedgeDelay.millis() << (2 * Math.min(Math.max(0, open - 2), 2));
     long waitedMillis =
         loop.polledAt() - exchange.startedAt() - exchange.request().getWrite().getWaitMs();
-    return route.isUnheardFor(delay * (open == 1 ? ONE_SILENT_PATIENCE : TWO_SILENT_PATIENCE))
-        || waitedMillis >= delay * TALKING_PATIENCE;
+    return route.isUnheardFor(delay * SILENT_PATIENCE) || waitedMillis >= delay * TALKING_PATIENCE;
   }
 
   private void rest(Exchange exchange, long millis) {
