@@ -225,8 +225,10 @@ public final class BenchCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     TemporaryOptions options = temporary == null ? new TemporaryOptions() : temporary;
     LocalCluster.Shape shape = checked(() -> shaping.apply(options));
-    try (LocalCluster cluster =
-        LocalCluster.temporary(Launcher.current(), checked(options::parent), shape)) {
+    // A heap that grows stalls its node. One on loopback claims no memory ahead, though a node with
+    // a machine of its own does; with 100 GB or more, this lets it have all from the start.
+    Launcher launcher = Launcher.current().withJavaOptions("-XX:InitialRAMPercentage=3");
+    try (LocalCluster cluster = LocalCluster.temporary(launcher, checked(options::parent), shape)) {
       progress().printf("Starting %d nodes with %d groups%n", shape.nodes(), shape.groups());
       return on(cluster, job);
     }
