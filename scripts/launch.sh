@@ -14,15 +14,20 @@ launch() {
   local cache=$lib/viewq.aot
   local lasting=(-XX:+UseCompactObjectHeaders -Dio.netty.leakDetection.level=disabled)
   local brief=(-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -XX:-UsePerfData)
+  # By default the optimising compiler leaves out whatever has not happened yet, such as a failover.
+  # A hundred of the hottest methods then fell back to the interpreter just when one came.
+  local steady=(-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0 -XX:-UseTypeSpeculation)
+  # Given up to twelve threads, it would take that many cores from the work at each surprise.
+  if (($(nproc) > 4)); then steady+=(-XX:CICompilerCount=3); fi
   case ${1:-} in
     # A pause of 200 ms makes a node's peers suspect it, hence ZGC. The heap is modest because the
     # store's memory is outside it, and five nodes may share a machine. The JVM's statistics file
     # would make each pause wait for a busy disk, and memory that is given back is slow to get again.
-    node) tuning=("${lasting[@]}" -XX:+UseZGC -XX:MaxRAMPercentage=15 -XX:ErgoHeapSizeLimit=3g
+    node) tuning=("${lasting[@]}" "${steady[@]}" -XX:+UseZGC -XX:MaxRAMPercentage=15 -XX:ErgoHeapSizeLimit=3g
       -XX:-ZUncommit -XX:+PerfDisableSharedMem -XX:+ExitOnOutOfMemoryError) ;;
     bench | demo | faults) tuning=("${lasting[@]}" -XX:MaxGCPauseMillis=15) ;;
     # A driver's pauses would count as its devices' waits.
-    drive) tuning=("${lasting[@]}" -XX:+UseZGC -XX:ErgoHeapSizeLimit=3g -XX:+PerfDisableSharedMem) ;;
+    drive) tuning=("${lasting[@]}" "${steady[@]}" -XX:+UseZGC -XX:ErgoHeapSizeLimit=3g -XX:+PerfDisableSharedMem) ;;
     backup | restore) tuning=(-XX:+UseParallelGC -XX:-UsePerfData -Xmx384m -Dviewq.log=warn) ;;
     import) tuning=(-XX:+UseParallelGC -XX:-UsePerfData -XX:MaxNewSize=768m) ;;
     warm-up) tuning=("${brief[@]}" -XX:AOTCacheOutput="$cache.new") ;;

@@ -61,6 +61,7 @@ final class NodeCommand implements Callable<Integer> {
       if (!config.address().isLoopback()) {
         Thread.ofPlatform().daemon().name("heap-claim").start(HeapFile::claimMemory);
       }
+      Preload.groupProtocol();
       return Node.start(
           config,
           NodeSecurity.read(directory, config),
