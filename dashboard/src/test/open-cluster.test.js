@@ -64,8 +64,11 @@ test("users' text stays text", async (t) => {
   const shown = MARKUP.replace("\u202e", "\\u202e");
 
   await sees(page, "#queues", shown);
+  await page.setViewportSize({ width: 400, height: 1000 });
   await find(page, MARKUP);
-  await page.locator("#found").getByRole("button", { name: "Release" }).first().click();
+  const button = page.locator("#found").getByRole("button", { name: "Release" }).first();
+  assert.ok(((await button.boundingBox())?.x ?? Infinity) < 400, "long names hide the button");
+  await button.click();
   await sees(page, "dialog", `Release ${shown} in ${shown}?`);
   assert.equal(await page.locator("img").count(), 1);
   await page.locator("dialog").getByRole("button", { name: "Release" }).click();
