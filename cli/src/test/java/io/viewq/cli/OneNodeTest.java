@@ -172,7 +172,7 @@ class OneNodeTest {
         .hasLineCount(2)
         .containsPattern("site-0 .* robot ");
     assertThat(viewq("holder crate").out()).contains("None found");
-    assertThat(viewq("release site-0 t").err()).contains("not overdue", "'robot'");
+    assertThat(viewq("release site-0 t").err()).contains("held by 'robot'", "--if-holder");
     assertThat(viewq("release site-0 t --if-holder forklift").exitCode()).isEqualTo(3);
     assertThat(viewq("release site-0 t --if-state overdue").exitCode()).isEqualTo(3);
     assertThat(viewq("release site-0 t --if-holder robot --if-state claimed").out())
@@ -187,6 +187,17 @@ class OneNodeTest {
       Thread.onSpinWait();
     }
     assertThat(viewq("release site-1 t").out()).contains("ready");
+  }
+
+  @Test
+  void jsonCannotMoveTheCursorEither() {
+    String payload = "\"\u009b2J\u202e\"";
+    viewq("enqueue sly q " + payload + " --id t");
+
+    String json = viewq("task sly t --json").out();
+
+    assertThat(json).isASCII();
+    assertThat(Json.MAPPER.readTree(json).get("payload")).isEqualTo(Json.MAPPER.readTree(payload));
   }
 
   @Test

@@ -19,7 +19,7 @@ public final class Output {
   public void print(Object facts, Consumer<PrintWriter> words) {
     PrintWriter out = spec.commandLine().getOut();
     if (json) {
-      out.println(Json.MAPPER.writeValueAsString(facts));
+      out.println(Terminal.escapeInJson(Json.MAPPER.writeValueAsString(facts)));
     } else {
       words.accept(out);
     }

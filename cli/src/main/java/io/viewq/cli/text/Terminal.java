@@ -4,26 +4,24 @@ import java.io.PrintWriter;
 import java.util.List;
 import java.util.Locale;
 import java.util.StringJoiner;
+import java.util.function.IntPredicate;
 
 /** Keeps users' text from moving the cursor, starting lines or reordering what is around it. */
 public final class Terminal {
+  private static final int DELETE = 0x7f;
+
   private Terminal() {}
 
   /** Writes control and invisible characters as JSON would escape them. */
   public static String escape(String text) {
-    StringBuilder escaped = new StringBuilder(text.length());
-    text.codePoints()
-        .forEach(
-            point -> {
-              if (isPlain(point)) {
-                escaped.appendCodePoint(point);
-              } else {
-                for (char unit : Character.toChars(point)) {
-                  escaped.append("\\u%04x".formatted((int) unit));
-                }
-              }
-            });
-    return escaped.toString();
+    return escape(text, Terminal::isPlain);
+  }
+
+  /**
+   * Returns equal JSON. Beyond ASCII it has such characters only in strings, which may escape them.
+   */
+  public static String escapeInJson(String json) {
+    return escape(json, point -> point < DELETE || isPlain(point));
   }
 
   /** Prints a failure or a warning. */
@@ -47,6 +45,20 @@ public final class Terminal {
       }
     }
     return text.toString();
+  }
+
+  private static String escape(String text, IntPredicate isKept) {
+    StringBuilder escaped = new StringBuilder(text.length());
+    for (int point : text.codePoints().toArray()) {
+      if (isKept.test(point)) {
+        escaped.appendCodePoint(point);
+      } else {
+        for (char unit : Character.toChars(point)) {
+          escaped.append("\\u%04x".formatted((int) unit));
+        }
+      }
+    }
+    return escaped.toString();
   }
 
   private static boolean isPlain(int point) {

@@ -1,8 +1,10 @@
 package io.viewq.cli.zone;
 
+import io.viewq.cli.text.Terminal;
 import io.viewq.client.TaskException;
 import io.viewq.client.ViewqException;
 import io.viewq.client.Zone;
+import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Expected;
 import io.viewq.protocol.wire.Failure;
 import io.viewq.protocol.wire.Release;
@@ -71,13 +73,16 @@ public final class ReleaseCommand extends WriteCommand {
 
   @Override
   String explain(ViewqException failure) {
+    if (failure.code() != ErrorCode.TASK_UNAVAILABLE) {
+      return super.explain(failure);
+    }
     Failure refusal = failure.reply().getFailure();
-    return failure instanceof TaskException
-            && isUnconditional()
-            && refusal.getState() == TaskState.CLAIMED
-        ? "the task is not overdue, so '%s' may be carrying it out. To take it all the same, name that worker with --if-holder."
-            .formatted(refusal.getHolder())
-        : super.explain(failure);
+    return "the task was not released, since it is "
+        + Terminal.word(refusal.getState())
+        + (refusal.hasHolder() ? " and held by '%s'.".formatted(refusal.getHolder()) : ".")
+        + (isUnconditional() && refusal.getState() == TaskState.CLAIMED
+            ? " To take it before it is overdue, name that worker with --if-holder."
+            : "");
   }
 
   private boolean isUnconditional() {

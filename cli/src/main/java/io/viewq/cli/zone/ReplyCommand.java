@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.viewq.cli.ClusterOptions;
 import io.viewq.cli.CommandException;
 import io.viewq.cli.ExitCode;
+import io.viewq.cli.text.Terminal;
 import io.viewq.client.Call;
 import io.viewq.client.NoAnswerException;
 import io.viewq.client.OutcomeUnknownException;
@@ -64,7 +65,7 @@ abstract class ReplyCommand implements Runnable {
   private void print(Reply reply) {
     PrintWriter out = spec.commandLine().getOut();
     if (json) {
-      out.print(new String(ReplyJson.bodyOf(reply), UTF_8));
+      out.print(Terminal.escapeInJson(new String(ReplyJson.bodyOf(reply), UTF_8)));
     } else {
       new ReplyText(out).print(reply);
     }
