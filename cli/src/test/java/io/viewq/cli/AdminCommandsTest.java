@@ -83,6 +83,16 @@ class AdminCommandsTest extends CommandTest {
   }
 
   @Test
+  void aReplicaThatTheMapDoesNotKnowYetCounts() {
+    serve();
+    ScriptedNode asked = nodes.getFirst();
+    asked.map =
+        asked.map.toBuilder().setGroups(0, GroupPlacement.newBuilder().addReplicas(1)).build();
+
+    assertThat(viewq("can-stop n2 n3 --json").out()).contains("\"endangered\":[{\"group\":0");
+  }
+
+  @Test
   void statusSaysWhatAGroupWaitsFor() {
     Outcome outcome = viewq("status");
     assertThat(outcome.exitCode()).isEqualTo(4);

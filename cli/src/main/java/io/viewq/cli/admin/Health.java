@@ -1,15 +1,11 @@
 package io.viewq.cli.admin;
 
-import static java.util.stream.Collectors.toMap;
-
 import io.viewq.cli.admin.NodeReport.Replica;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.NodeAddress;
 import io.viewq.server.topology.Majority;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -61,22 +57,27 @@ record Health(String clusterId, List<Node> nodes, List<Group> groups, Group dire
   record Unready(String node, String reason) {}
 
   static Health of(ClusterMap map, List<NodeReport> reports, List<NodeReport> directory) {
-    Map<Integer, NodeReport> byNumber =
-        reports.stream().collect(toMap(report -> report.address().getNumber(), report -> report));
     return new Health(
         map.getClusterId(),
         reports.stream().map(report -> node(map, report)).toList(),
         IntStream.range(0, map.getGroupsCount())
-            .mapToObj(
-                group ->
-                    group(
-                        group,
-                        map.getGroups(group).getReplicasList().stream()
-                            .sorted()
-                            .map(number -> Objects.requireNonNull(byNumber.get(number)))
-                            .toList()))
+            .mapToObj(group -> group(group, rosterOf(group, map, reports)))
             .toList(),
         group(map.getGroupsCount(), directory));
+  }
+
+  /**
+   * The map may be behind, so a node that says it votes counts too. Otherwise it would seem free to
+   * stop. A roster that is too long only makes the group look weaker.
+   */
+  private static List<NodeReport> rosterOf(int group, ClusterMap map, List<NodeReport> reports) {
+    List<Integer> placed = map.getGroups(group).getReplicasList();
+    return reports.stream()
+        .filter(
+            node ->
+                placed.contains(node.address().getNumber())
+                    || node.replicaOf(group).filter(Replica::ready).isPresent())
+        .toList();
   }
 
   List<Group> waiting() {
@@ -105,8 +106,7 @@ record Health(String clusterId, List<Node> nodes, List<Group> groups, Group dire
     List<String> ready = new ArrayList<>();
     List<Unready> notReady = new ArrayList<>();
     for (NodeReport node : roster) {
-      Replica replica =
-          node.replicas().stream().filter(found -> found.group() == group).findAny().orElse(null);
+      Replica replica = node.replicaOf(group).orElse(null);
       if (replica == null) {
         notReady.add(new Unready(node.name(), node.answered() ? "no replica" : node.problem()));
       } else if (!replica.ready()) {

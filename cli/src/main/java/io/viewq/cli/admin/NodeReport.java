@@ -2,6 +2,7 @@ package io.viewq.cli.admin;
 
 import io.viewq.protocol.wire.NodeAddress;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,10 @@ record NodeReport(NodeAddress address, String problem, List<Replica> replicas) {
 
   String name() {
     return "n" + address.getNumber();
+  }
+
+  Optional<Replica> replicaOf(int group) {
+    return replicas.stream().filter(replica -> replica.group() == group).findAny();
   }
 
   boolean answered() {
