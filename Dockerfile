@@ -11,6 +11,6 @@ ENV PATH=/opt/viewq/bin:$PATH
 RUN useradd --system --uid 740 viewq && install --directory --owner viewq /var/lib/viewq
 USER viewq
 VOLUME /var/lib/viewq
-EXPOSE 7400-7402
+EXPOSE 7400 7401 7402
 ENTRYPOINT ["viewq"]
 CMD ["node", "/etc/viewq", "--data", "/var/lib/viewq"]
