@@ -34,9 +34,11 @@
         <include>examples/**</include>
         <include>journal/**</include>
         <include>monitoring/alerts.yml</include>
+        <include>protocol/src/main/protobuf/viewq.proto</include>
         <include>python/pyproject.toml</include>
         <include>python/viewq/*.py</include>
         <include>python/viewq/py.typed</include>
+        <include>server/src/main/resources/web/openapi.yaml</include>
       </includes>
     </fileSet>
   </fileSets>
