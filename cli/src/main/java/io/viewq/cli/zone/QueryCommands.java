@@ -90,14 +90,16 @@ public final class QueryCommands {
     }
   }
 
+  abstract static class AboutAnOperation extends ZoneCommand {
+    @Parameters(index = "1", paramLabel = "SESSION:SEQ", description = "The operation's ID.")
+    OperationId id;
+  }
+
   /** {@code viewq operation}. */
   @Command(
       name = "operation",
       description = "Tells whether an operation has happened, and changes nothing.")
-  public static final class OperationCommand extends ZoneCommand {
-    @Parameters(index = "1", paramLabel = "SESSION:SEQ", description = "The operation's ID.")
-    private OperationId id;
-
+  public static final class OperationCommand extends AboutAnOperation {
     @Override
     Reply replyFrom(Zone zone) {
       return ask(zone.operation(id));
@@ -108,10 +110,7 @@ public final class QueryCommands {
   @Command(
       name = "resolve",
       description = "Tells whether an operation happened, and rules it out if it has not.")
-  public static final class ResolveCommand extends ZoneCommand {
-    @Parameters(index = "1", paramLabel = "SESSION:SEQ", description = "The operation's ID.")
-    private OperationId id;
-
+  public static final class ResolveCommand extends AboutAnOperation {
     @Override
     Reply replyFrom(Zone zone) {
       return ask(zone.resolve(id));
