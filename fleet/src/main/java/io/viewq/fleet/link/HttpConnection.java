@@ -95,6 +95,16 @@ final class HttpConnection {
     return call.result();
   }
 
+  /** Turns to the next node, unless it has left the first by itself. */
+  void leaveFirstNode() {
+    loop.execute(
+        () -> {
+          if (node == 0) {
+            failOver();
+          }
+        });
+  }
+
   private void attempt() {
     isInFlight = true;
     deadlines.set(expiry, PATIENCE.plus(claimWait));

@@ -66,6 +66,11 @@ public final class HttpConnector implements Connector {
         .thenCompose(own -> HttpLink.open(connection, own.authorization(), zone, worker));
   }
 
+  /** Has each connection give up the first node of its route, and retry what it has under way. */
+  public void leaveFirstNodes() {
+    connections.forEach(HttpConnection::leaveFirstNode);
+  }
+
   @Override
   public void close() {
     var _ = loops.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();

@@ -25,8 +25,8 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
- * A node dies with a fifth of the devices on it. Each has a claim under way over HTTP, and retries
- * it at once on a new connection. The other devices use HTTP too, on the other nodes.
+ * A node dies with a fifth of the devices on it. Each at once makes a new connection, and sends a
+ * claim over HTTP. The other devices use HTTP too, on the other nodes.
  */
 enum Stampede implements Script {
   SPREAD,
@@ -76,6 +76,7 @@ enum Stampede implements Script {
       throws IOException, InterruptedException {
     Instant death = Instant.now();
     victim.killWithoutWaiting();
+    herd.bolt();
     if (this == WAITING) {
       herd.enqueue();
     } else {

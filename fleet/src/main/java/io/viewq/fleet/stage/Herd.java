@@ -75,6 +75,14 @@ public final class Herd implements AutoCloseable {
     }
   }
 
+  /**
+   * Has all devices leave their node at the same moment. A killed process would take up to a second
+   * to close their sockets, which spreads a herd out.
+   */
+  public void bolt() {
+    connector.leaveFirstNodes();
+  }
+
   public void awaitAnswers() throws IOException, InterruptedException {
     for (Pen pen : pens) {
       for (CompletableFuture<Answer> answer : pen.claims()) {
