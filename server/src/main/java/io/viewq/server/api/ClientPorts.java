@@ -112,7 +112,8 @@ public final class ClientPorts implements AutoCloseable {
     try {
       ports.listen(
           httpAddress,
-          (channel, loop) -> new HttpConnection(channel, loop, new Gate(tokens), backend, api),
+          (channel, loop) ->
+              new HttpConnection(channel, loop, new Gate(tokens), ports.handshakes, backend, api),
           HttpConnection.plainTextRefusal());
       ports.listen(
           new InetSocketAddress(address, port + Framing.PORT_OFFSET),

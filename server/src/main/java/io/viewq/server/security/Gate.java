@@ -20,6 +20,13 @@ public final class Gate {
     this.verifier = verifier;
   }
 
+  /** Checks a token's signature ahead of {@link #present}, and admits nobody. For any thread. */
+  public void expect(String token) {
+    if (verifier != null && token.length() <= MAX_TOKEN_CHARS) {
+      var _ = verifier.verify(token, null);
+    }
+  }
+
   /** Takes a token in place of the last. The empty one stands for none. */
   @SuppressWarnings("ReferenceEquality")
   public Grant present(String token) throws InvalidRequestException {

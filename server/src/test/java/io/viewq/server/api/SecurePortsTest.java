@@ -120,6 +120,18 @@ class SecurePortsTest {
   }
 
   @Test
+  void aRequestDoesNotPassOneWhoseTokenIsBeingChecked() throws IOException {
+    open(MANY, LONG);
+    HttpSocket client = new HttpSocket(secure(node.port, "TLSv1.3"));
+
+    client.send(
+        HttpSocket.head("GET /metrics", bearer(Role.DEVICE)) + HttpSocket.head("GET /live"));
+
+    assertThat(client.receive().status()).isEqualTo(403);
+    assertThat(client.receive().status()).isEqualTo(200);
+  }
+
+  @Test
   void nothingBehindARefusedTokenIsServed() throws Exception {
     open(MANY, LONG);
     for (Request.Builder first : List.of(ping(1), authenticate("a.b.c"))) {

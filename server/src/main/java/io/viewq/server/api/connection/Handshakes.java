@@ -26,12 +26,14 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 
 /**
  * Runs clients' TLS handshakes on threads of their own, and only then moves each connection to a
  * loop that serves requests. However many clients arrive, those that are connected lose no time.
  */
-public final class Handshakes implements AutoCloseable {
+public final class Handshakes implements Executor, AutoCloseable {
 
   /** Every TLS connection begins with this byte, and no HTTP or native one does. */
   private static final byte HANDSHAKE_RECORD = 0x16;
@@ -75,6 +77,16 @@ public final class Handshakes implements AutoCloseable {
         acceptor,
         threads,
         channel -> channel.pipeline().addLast(new Handshake(channel, protocol, plainRefusal)));
+  }
+
+  /** Runs other costly work for a new connection. Once the threads have ended, the caller does. */
+  @Override
+  public void execute(Runnable work) {
+    try {
+      threads.execute(work);
+    } catch (RejectedExecutionException _) {
+      work.run();
+    }
   }
 
   /** Closes the connections that have not finished their handshakes. */
@@ -159,12 +171,16 @@ public final class Handshakes implements AutoCloseable {
     }
 
     /** Runs in a later pass than the hello came in, so that a hang-up behind that is seen. */
+    @SuppressWarnings("ThreadPriorityCheck") // Only waits depend on it.
     private void begin() {
       if (channel.isActive()) {
         List<Object> hello = takeEarly();
         channel.pipeline().addFirst(tls.acceptClient(channel.alloc()));
         hello.forEach(channel.pipeline()::fireChannelRead);
         channel.pipeline().fireChannelReadComplete();
+        // Where cores are short, the other threads go first. A low priority would not do: a thread
+        // that starves in Java code holds up the collector's next pause, and so the whole node.
+        Thread.yield();
       }
     }
 

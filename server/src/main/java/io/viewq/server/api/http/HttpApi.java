@@ -145,7 +145,7 @@ public final class HttpApi {
     return new Endpoint(HttpMethod.GET, (_, _) -> new Route.Pending(page.get()));
   }
 
-  private static String tokenOf(Received received) {
+  static String tokenOf(Received received) {
     String header = received.head().headers().get(HttpHeaderNames.AUTHORIZATION, "");
     return header.regionMatches(/* ignoreCase= */ true, 0, BEARER, 0, BEARER.length())
         ? header.substring(BEARER.length()).strip()

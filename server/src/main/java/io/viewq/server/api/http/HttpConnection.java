@@ -20,6 +20,7 @@ import io.viewq.server.api.connection.Loop;
 import io.viewq.server.api.connection.Port;
 import io.viewq.server.security.Gate;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** One HTTP connection. It serves one request at a time, so pipelined ones keep their order. */
@@ -35,9 +36,21 @@ public final class HttpConnection extends Connection {
 
   private boolean currentWaits;
 
-  public HttpConnection(SocketChannel channel, Loop loop, Gate gate, Backend backend, HttpApi api) {
+  /** Where the first request's token is checked; null from then on, and if there are no tokens. */
+  private @Nullable Executor tokenChecks;
+
+  private int bytesAwaitingCheck;
+
+  public HttpConnection(
+      SocketChannel channel,
+      Loop loop,
+      Gate gate,
+      @Nullable Executor tokenChecks,
+      Backend backend,
+      HttpApi api) {
     super(channel, loop, Port.HTTP);
     this.gate = gate;
+    this.tokenChecks = tokenChecks;
     this.backend = backend;
     this.api = api;
   }
@@ -75,7 +88,7 @@ public final class HttpConnection extends Connection {
 
   @Override
   protected int partialRequestBytes() {
-    return reader.heldBytes();
+    return reader.heldBytes() + bytesAwaitingCheck;
   }
 
   @Override
@@ -102,6 +115,23 @@ public final class HttpConnection extends Connection {
   private void serve(Received received) {
     current = received.head();
     currentWaits = false;
+    Executor elsewhere = tokenChecks;
+    tokenChecks = null;
+    if (elsewhere == null) {
+      route(received);
+      return;
+    }
+    // A signature costs more than a request, and a stampede brings thousands.
+    bytesAwaitingCheck = received.body().length;
+    elsewhere.execute(
+        () -> {
+          gate.expect(HttpApi.tokenOf(received));
+          later(() -> route(received));
+        });
+  }
+
+  private void route(Received received) {
+    bytesAwaitingCheck = 0;
     try {
       switch (api.route(received, gate)) {
         case Route.Call(Request request) -> submit(request);
