@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,7 @@ final class Database implements AutoCloseable {
   private final EnvOptions fileWrites;
   private final IngestExternalFileOptions ingestOptions;
   private final Consumer<Throwable> failed;
+  private final LongAdder rowBytesPut = new LongAdder();
   private volatile boolean closing;
 
   Database(Path directory, boolean create, long memoryBytes, Consumer<Throwable> failed)
@@ -85,6 +87,11 @@ final class Database implements AutoCloseable {
 
   long bytesWritten() {
     return tuning.bytesWritten();
+  }
+
+  /** Counts the values put in {@link Table#ROWS}. */
+  LongAdder rowBytesPut() {
+    return rowBytesPut;
   }
 
   private static List<ColumnFamilyDescriptor> descriptors(RocksTuning tuning) {

@@ -8,11 +8,13 @@ import org.jspecify.annotations.Nullable;
 final class Flusher {
   private final Database database;
   private final Executor thread;
+  private final CompactionGear gear;
   private @Nullable CompletableFuture<Void> waiting;
 
   Flusher(Database database, Executor thread) {
     this.database = database;
     this.thread = thread;
+    this.gear = new CompactionGear(database);
   }
 
   synchronized CompletableFuture<Void> flush() {
@@ -26,6 +28,7 @@ final class Flusher {
     synchronized (this) {
       waiting = null;
     }
+    gear.review();
     database.flush();
   }
 }
