@@ -1,6 +1,8 @@
 package io.viewq.dispatch.store;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +51,20 @@ public final class Rows<V> {
   public @Nullable V peek(Key key) {
     Slot<V> slot = find(key);
     return slot == null ? load(key) : slot.row;
+  }
+
+  /** Whether none of the keys has a row. Leaves the cache as it is. */
+  public boolean lacksAll(List<Key> keys) {
+    List<Key> unknown = new ArrayList<>(keys.size());
+    for (Key key : keys) {
+      Slot<V> slot = find(key);
+      if (slot != null ? slot.row != null : !census.isAllCached() && packed.get(key) != null) {
+        return false;
+      } else if (slot == null) {
+        unknown.add(key);
+      }
+    }
+    return census.isAllCached() || cache.store.lacksAll(table, unknown);
   }
 
   /** Sets the row, or records that it was changed in place. */

@@ -3,6 +3,7 @@ package io.viewq.dispatch.store;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Restore;
 import io.viewq.group.Snapshot;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,11 @@ public interface Store {
   Checkpoint checkpoint();
 
   byte @Nullable [] get(Table table, byte[] key);
+
+  /** Whether {@link #get} would find none of the keys. */
+  default boolean lacksAll(Table table, List<Key> keys) {
+    return keys.stream().allMatch(key -> get(table, key.bytes()) == null);
+  }
 
   /**
    * Opens a cursor over the keys in {@code [from, to)}. It may not show the latest writes, since

@@ -11,6 +11,8 @@ import io.viewq.dispatch.store.Rows;
 import io.viewq.dispatch.store.Table;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskState;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +51,7 @@ final class FinishedTasks {
   }
 
   @Nullable TaskInfo find(Key task, long nowMillis) {
-    long oldest = Math.max(ledger.oldestGeneration, oldestNeeded(nowMillis));
+    long oldest = oldestKept(nowMillis);
     for (long generation = ledger.newestGeneration; generation >= oldest; generation--) {
       Finished row = rows.peek(Keys.finished(generation, task));
       if (row != null) {
@@ -57,6 +59,24 @@ final class FinishedTasks {
       }
     }
     return null;
+  }
+
+  /**
+   * Whether it is sure that none is remembered. One that has only just been forgotten may count.
+   */
+  boolean lacksAll(List<Key> tasks, long nowMillis) {
+    for (long generation = ledger.newestGeneration;
+        generation >= oldestKept(nowMillis);
+        generation--) {
+      List<Key> keys = new ArrayList<>(tasks.size());
+      for (Key task : tasks) {
+        keys.add(Keys.finished(generation, task));
+      }
+      if (!rows.lacksAll(keys)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   TaskInfo require(String zone, String id, long nowMillis) throws Refusal {
@@ -93,6 +113,10 @@ final class FinishedTasks {
 
   private boolean isEmpty() {
     return ledger.oldestGeneration > ledger.newestGeneration;
+  }
+
+  private long oldestKept(long nowMillis) {
+    return Math.max(ledger.oldestGeneration, oldestNeeded(nowMillis));
   }
 
   private long oldestNeeded(long nowMillis) {

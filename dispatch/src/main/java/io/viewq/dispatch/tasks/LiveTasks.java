@@ -8,6 +8,7 @@ import io.viewq.dispatch.store.RowReader;
 import io.viewq.dispatch.store.RowWriter;
 import io.viewq.dispatch.store.Rows;
 import io.viewq.dispatch.store.Table;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of unfinished tasks and their payloads. */
@@ -30,6 +31,10 @@ final class LiveTasks {
   /** Leaves the cache as it is. */
   boolean has(Key task) {
     return tasks.peek(task) != null;
+  }
+
+  boolean lacksAll(List<Key> keys) {
+    return tasks.lacksAll(keys);
   }
 
   Task get(IndexEntry entry) {

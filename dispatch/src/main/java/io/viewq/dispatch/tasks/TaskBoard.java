@@ -1,6 +1,7 @@
 package io.viewq.dispatch.tasks;
 
 import io.viewq.dispatch.store.Changes;
+import io.viewq.dispatch.store.Key;
 import io.viewq.dispatch.store.RowCache;
 import io.viewq.dispatch.store.Store;
 import io.viewq.protocol.Limits;
@@ -9,6 +10,8 @@ import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.WorkerInfo;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,16 +65,17 @@ public final class TaskBoard {
 
   /**
    * Looks up the ids of an enqueue that this replica is about to send, to spare the others that.
-   * Returns the last ticket if all are free now, and otherwise 0.
+   * Returns the last ticket if all are surely free now, and otherwise 0.
    */
   public long checkIds(String zone, Enqueue enqueue, long nowMillis) {
-    for (int i = 0; i < enqueue.getTasksCount(); i++) {
-      NewTask task = enqueue.getTasks(i);
-      if (task.hasId() && tables.isTaken(Keys.task(zone, task.getId()), nowMillis)) {
-        return 0;
+    List<Key> keys = new ArrayList<>(enqueue.getTasksCount());
+    for (NewTask task : enqueue.getTasksList()) {
+      if (task.hasId()) {
+        keys.add(Keys.task(zone, task.getId()));
       }
     }
-    return tables.ledger().lastTicket();
+    boolean areFree = tables.live().lacksAll(keys) && tables.finished().lacksAll(keys, nowMillis);
+    return areFree ? tables.ledger().lastTicket() : 0;
   }
 
   /** Answers a valid read, without {@code position}. */

@@ -8,6 +8,8 @@ import io.viewq.dispatch.store.Table;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Restore;
 import io.viewq.group.Snapshot;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -48,16 +50,38 @@ final class RocksStore implements Store {
 
   @Override
   public byte @Nullable [] get(Table table, byte[] key) {
-    if (!pending.isEmpty()) {
-      Key sought = Key.wrap(key);
-      for (PendingWrite write : pending) {
-        PendingWrite.Row row = write.get(table, sought);
-        if (row != null) {
-          return row.value();
-        }
+    PendingWrite.Row row = pending.isEmpty() ? null : pendingRow(table, Key.wrap(key));
+    return row != null ? row.value() : database.get(table, head.space().qualify(key));
+  }
+
+  @Override
+  public boolean lacksAll(Table table, List<Key> keys) {
+    List<byte[]> unknown = new ArrayList<>(keys.size());
+    for (Key key : keys) {
+      PendingWrite.Row row = pendingRow(table, key);
+      if (row == null) {
+        unknown.add(head.space().qualify(key.bytes()));
+      } else if (row.value() != null) {
+        return false;
       }
     }
-    return database.get(table, head.space().qualify(key));
+    unknown.sort(Arrays::compareUnsigned);
+    for (int i = RangeProbe.countAbsent(database, table, unknown); i < unknown.size(); i++) {
+      if (database.get(table, unknown.get(i)) != null) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private PendingWrite.@Nullable Row pendingRow(Table table, Key key) {
+    for (PendingWrite write : pending) {
+      PendingWrite.Row row = write.get(table, key);
+      if (row != null) {
+        return row;
+      }
+    }
+    return null;
   }
 
   @Override

@@ -1,8 +1,10 @@
 package io.viewq.storage.store;
 
+import static java.util.stream.Collectors.partitioningBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.dispatch.store.Cursor;
+import io.viewq.dispatch.store.Key;
 import io.viewq.dispatch.store.Store;
 import io.viewq.dispatch.store.Table;
 import io.viewq.group.Checkpoint;
@@ -14,8 +16,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -60,6 +65,49 @@ class BackgroundWriteTest {
       assertThat(store.lastWrite()).isCompleted();
       checkSecondWrite(store);
     }
+  }
+
+  @Test
+  void manyKeysAreRuledOutJustAsLookUpsWould() throws IOException {
+    Random random = new Random(1);
+    try (Database database = new Database(root, true, 64 << 20, _ -> {})) {
+      RocksStore store = storeOn(database);
+      for (int round = 0; round < 40; round++) {
+        int stride = 1 << random.nextInt(10);
+        boolean deletes = random.nextBoolean();
+        List<Key> changed = numberedKeys(random.nextInt(5_000), stride, 1 + random.nextInt(300));
+        store.write(
+            Checkpoint.ORIGIN,
+            changes -> {
+              changed.forEach(key -> changes.put(Table.ROWS, key.bytes(), OLD));
+              if (deletes) {
+                changed.stream().skip(1).forEach(key -> changes.delete(Table.ROWS, key.bytes()));
+              }
+            });
+        checkRulingOut(store, random);
+        heldBack.removeFirst().run();
+        checkRulingOut(store, random);
+      }
+    }
+  }
+
+  /** Asks for keys that are all absent, and then for those and one more, which is there. */
+  private static void checkRulingOut(RocksStore store, Random random) {
+    Map<Boolean, List<Key>> byAbsence =
+        numberedKeys(random.nextInt(5_000), 1 + random.nextInt(8), 500).stream()
+            .collect(partitioningBy(key -> store.get(Table.ROWS, key.bytes()) == null));
+    List<Key> absent = byAbsence.get(true);
+    assertThat(store.lacksAll(Table.ROWS, absent)).isTrue();
+    for (Key present : byAbsence.get(false)) {
+      List<Key> keys = Stream.concat(Stream.of(present), absent.stream()).toList();
+      assertThat(store.lacksAll(Table.ROWS, keys)).isFalse();
+    }
+  }
+
+  private static List<Key> numberedKeys(int first, int stride, int count) {
+    return IntStream.range(0, count)
+        .mapToObj(i -> Key.tagged(1).number(first + (long) i * stride).build())
+        .toList();
   }
 
   private static void checkSecondWrite(RocksStore store) {
