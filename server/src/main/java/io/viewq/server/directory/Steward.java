@@ -40,6 +40,7 @@ final class Steward {
   private final List<Waiting> waiting = new ArrayList<>();
   private long lastBarrier;
   private long passedBarrier;
+  private long offeredBarrier;
   private long offeredVersion;
   private long offeredMillis = Long.MIN_VALUE / 2;
 
@@ -71,7 +72,7 @@ final class Steward {
         waiting.stream()
             .filter(each -> each.barrier() <= passedBarrier && !settle(each, map))
             .toList();
-    if (!open.isEmpty() && sinceOfferMillis() >= spacingMillis(map)) {
+    if (!open.isEmpty() && sinceOfferMillis() >= spacingMillis(map, open.getFirst())) {
       offer(Editor.publish(applyAll(open, map)));
     }
   }
@@ -83,9 +84,14 @@ final class Steward {
     }
   }
 
-  /** A node takes longer to read a larger map, and all groups of a new cluster report at once. */
-  private static int spacingMillis(Topology map) {
-    return Math.clamp(map.nodes().size(), LEAST_SPACING_MILLIS, MOST_SPACING_MILLIS);
+  /**
+   * A node takes longer to read a larger map, and all groups of a new cluster report at once. But a
+   * proposal whose version lost to another replica's has waited its turn.
+   */
+  private int spacingMillis(Topology map, Waiting oldest) {
+    return oldest.barrier() <= offeredBarrier
+        ? LEAST_SPACING_MILLIS
+        : Math.clamp(map.nodes().size(), LEAST_SPACING_MILLIS, MOST_SPACING_MILLIS);
   }
 
   private boolean isOffering(Topology map) {
@@ -122,6 +128,7 @@ final class Steward {
   }
 
   private void offer(Topology next) {
+    offeredBarrier = passedBarrier;
     offeredVersion = next.version();
     offeredMillis = clock.monotonicMillis();
     byte[] message = new Register.Content(next.version(), TopologyJson.pack(next)).encode();

@@ -20,10 +20,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Two stewards and the register that they share, with the group's order made by hand. */
@@ -37,10 +39,11 @@ class StewardTest implements Group, Register.Seat, Register.Listener {
           this,
           Checkpoint.ORIGIN,
           Register.Content.NONE);
-  private final Steward first = steward();
-  private final Steward second = steward();
+  private final Steward first = steward(cluster);
+  private final Steward second = steward(cluster);
   private Topology map = Topology.of(cluster);
   private long nowMillis;
+  private long lastBarrier;
 
   @Test
   void ofTwoChangesThatAreSafeOnlyAloneOneIsRefused() {
@@ -66,6 +69,26 @@ class StewardTest implements Group, Register.Seat, Register.Listener {
     step();
 
     assertThat(verdict.join()).isEqualTo(new Verdict.Noted());
+  }
+
+  @Test
+  void aThousandNodesFoundingsShareFewVersionsAndNoneWaitsLong() {
+    ClusterConfig large = TestClusters.cluster(1_000, 640, 5);
+    map = Topology.of(large);
+    List<Steward> stewards = Stream.generate(() -> steward(large)).limit(5).toList();
+    List<CompletableFuture<Long>> waits = new ArrayList<>();
+
+    // The stewards get their reports at the same moments, so that their offers always collide.
+    for (; nowMillis < 3_000; nowMillis += 50) {
+      for (int i = 0; i < 100 && waits.size() < large.groups(); i++) {
+        waits.add(reportFounding(stewards.get(i % stewards.size()), waits.size()));
+      }
+      stewards.forEach(steward -> steward.step(map));
+      deliverAll();
+    }
+
+    assertThat(waits).allMatch(wait -> wait.getNow(Long.MAX_VALUE) < 2_000);
+    assertThat(map.version()).isLessThanOrEqualTo(1 + 2 * stewards.size());
   }
 
   @Test
@@ -122,9 +145,18 @@ class StewardTest implements Group, Register.Seat, Register.Listener {
     return verdict;
   }
 
-  private Steward steward() {
-    return new Steward(
-        new Editor(cluster), Clock.following(() -> nowMillis), call -> call.accept(this));
+  private Steward steward(ClusterConfig of) {
+    return new Steward(new Editor(of), Clock.following(() -> nowMillis), call -> call.accept(this));
+  }
+
+  /** Returns how long the report waits for its verdict. */
+  private CompletableFuture<Long> reportFounding(Steward steward, int group) {
+    CompletableFuture<Verdict> verdict = new CompletableFuture<>();
+    steward.take(
+        Proposal.of(new Change.Moved(group, map.group(group).assignment().lineup())), verdict);
+    steward.barrierPassed(lastBarrier);
+    long takenMillis = nowMillis;
+    return verdict.thenApply(_ -> nowMillis - takenMillis);
   }
 
   private void step() {
@@ -167,7 +199,9 @@ class StewardTest implements Group, Register.Seat, Register.Listener {
   }
 
   @Override
-  public void barrier(long barrier) {}
+  public void barrier(long barrier) {
+    lastBarrier = barrier;
+  }
 
   @Override
   public void barrierPassed(long barrier) {}
