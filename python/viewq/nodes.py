@@ -30,6 +30,7 @@ class Nodes:
         self._order = random.sample(self._given, len(self._given))
         self._favoured: set[str] = set()
         self._idle: list[tuple[str, http.client.HTTPConnection]] = []
+        self._max_idle = _MAX_IDLE_CONNECTIONS
         self._mean_s = 0.0
         self._deviation_s = 0.0
 
@@ -86,10 +87,11 @@ class Nodes:
     def give_back(self, address: str, connection: http.client.HTTPConnection) -> None:
         with self._lock:
             self._idle.insert(0, (address, connection))
-            if len(self._idle) > _MAX_IDLE_CONNECTIONS:
+            if len(self._idle) > self._max_idle:
                 self._idle.pop()[1].close()
 
     def close(self) -> None:
         with self._lock:
+            self._max_idle = 0  # A discovery may still be under way.
             while self._idle:
                 self._idle.pop()[1].close()
