@@ -32,6 +32,8 @@ final class Site {
   // Each may take two handshakes, and a client that waits long for those dials more nodes.
   private static final int OPENINGS_IN_FLIGHT = 32;
   private static final int BATCHES_IN_FLIGHT = 32;
+  // A busy group serves batches last, and refuses them in no particular order.
+  private static final int BULK_PATIENCE = 4;
   private static final int BATCH_PAYLOAD_BYTES = 1 << 20;
   // Well within the ten minutes for which a Java client keeps unused connections.
   private static final Duration LONGEST_IDLENESS = Duration.ofMinutes(4);
@@ -96,7 +98,8 @@ final class Site {
 
   void preload() throws IOException, InterruptedException {
     int batch = Math.min(BATCH_PAYLOAD_BYTES / workload.payloadBytes(), Limits.TASKS_PER_REQUEST);
-    Window window = new Window("enqueue the backlog", BATCHES_IN_FLIGHT, patience);
+    Window window =
+        new Window("enqueue the backlog", BATCHES_IN_FLIGHT, patience.multipliedBy(BULK_PATIENCE));
     // The zones fill in step, or the busiest would be left to finish alone, with most groups idle.
     long rounds =
         Math.ceilDiv(zones.stream().mapToLong(this::backlogPerQueue).max().orElse(0), batch);

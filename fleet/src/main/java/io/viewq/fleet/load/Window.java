@@ -27,7 +27,7 @@ public final class Window {
 
   public void submit(Supplier<CompletableFuture<?>> request)
       throws IOException, InterruptedException {
-    acquire(1);
+    acquire();
     var _ =
         request
             .get()
@@ -40,12 +40,15 @@ public final class Window {
                 });
   }
 
+  /** Its patience is for each answer, since many fleets may share a slow group. */
   public void awaitAll() throws IOException, InterruptedException {
-    acquire(size);
+    for (int i = 0; i < size; i++) {
+      acquire();
+    }
   }
 
-  private void acquire(int permits) throws IOException, InterruptedException {
-    if (!free.tryAcquire(permits, patience.toNanos(), NANOSECONDS)) {
+  private void acquire() throws IOException, InterruptedException {
+    if (!free.tryAcquire(patience.toNanos(), NANOSECONDS)) {
       throw new FleetException(
           "could not %s: the cluster gave no answer in %d s"
               .formatted(purpose, patience.toSeconds()));
