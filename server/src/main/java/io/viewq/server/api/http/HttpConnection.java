@@ -1,5 +1,7 @@
 package io.viewq.server.api.http;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -25,11 +27,13 @@ import org.jspecify.annotations.Nullable;
 
 /** One HTTP connection. It serves one request at a time, so pipelined ones keep their order. */
 public final class HttpConnection extends Connection {
+  private static final byte[] CONTINUE = "HTTP/1.1 100 Continue\r\n\r\n".getBytes(US_ASCII);
+
   private final Gate gate;
   private final Backend backend;
   private final HttpApi api;
   private final RequestReader reader =
-      new RequestReader(() -> Response.writeContinue(this::output));
+      new RequestReader(() -> output(CONTINUE.length).writeBytes(CONTINUE));
 
   /** The request that is being served. */
   private @Nullable HttpRequest current;
@@ -60,9 +64,8 @@ public final class HttpConnection extends Connection {
     Response response =
         Errors.of(
             ErrorCode.INVALID_REQUEST, "This port takes only TLS. Use https://, not http://.");
-    ByteBuf bytes = Unpooled.buffer();
-    response.writeHead(bytes::ensureWritable, /* keepAlive= */ false);
-    return ByteBufUtil.getBytes(bytes.writeBytes(response.body()));
+    return ByteBufUtil.getBytes(
+        Unpooled.wrappedBuffer(response.head(/* keepAlive= */ false), response.body()));
   }
 
   @Override
@@ -164,9 +167,9 @@ public final class HttpConnection extends Connection {
     if (request != null && !HttpUtil.isKeepAlive(request)) {
       finish();
     }
-    response.writeHead(this::output, isServing());
-    if (request == null || !request.method().equals(HttpMethod.HEAD)) {
-      output(response.body().length).writeBytes(response.body());
-    }
+    boolean isHead = request != null && request.method().equals(HttpMethod.HEAD);
+    byte[] head = response.head(isServing());
+    int bodyBytes = isHead ? 0 : response.body().length;
+    output(head.length + bodyBytes).writeBytes(head).writeBytes(response.body(), 0, bodyBytes);
   }
 }

@@ -2,9 +2,7 @@ package io.viewq.server.api.http;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import java.util.function.IntFunction;
 
 /**
  * An HTTP response. Nothing in its head comes from a client.
@@ -30,18 +28,13 @@ record Response(HttpResponseStatus status, String headers, byte[] body) {
     return new Response(HttpResponseStatus.OK, JSON, json);
   }
 
-  static void writeContinue(IntFunction<ByteBuf> output) {
-    write(output, "HTTP/1.1 100 Continue\r\n\r\n");
-  }
-
   Response with(String header, String value) {
     return new Response(status, headers + header + ": " + value + "\r\n", body);
   }
 
   /** A cached read would not be linearizable, so no response may be stored. */
-  void writeHead(IntFunction<ByteBuf> output, boolean keepAlive) {
-    write(
-        output,
+  byte[] head(boolean keepAlive) {
+    String head =
         "HTTP/1.1 "
             + status.code()
             + " "
@@ -52,10 +45,7 @@ record Response(HttpResponseStatus status, String headers, byte[] body) {
             + body.length
             + "\r\nCache-Control: no-store\r\nConnection: "
             + (keepAlive ? "keep-alive" : "close")
-            + "\r\n\r\n");
-  }
-
-  private static void write(IntFunction<ByteBuf> output, String text) {
-    output.apply(text.length()).writeBytes(text.getBytes(US_ASCII));
+            + "\r\n\r\n";
+    return head.getBytes(US_ASCII);
   }
 }
