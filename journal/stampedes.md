@@ -29,11 +29,23 @@ Half is BoringSSL's arithmetic. It includes the post-quantum key exchange that N
 The first requests, with their tokens' checks, cost the serving loops about a fifth of what the handshakes cost.
 The bench's side of a connection costs more than the node's, so on one machine the bench is a large part of the figure.
 
-## A herd that never gets through
+## A herd that never got through
 
-With 8,000 devices on one node of five, and all 32 cores busy, one trial took 4.3 s, and another had not ended when
-its run was stopped. The devices give up after 2 s and connect again, so once a round takes longer, its work is wasted.
-A node now looks for a hang-up before it begins a handshake. Whether the node or the bench was the limit is not known.
+At full size, `stampede-one-node` once took 4.3 s, once never ended, and once never reached its first trial. The
+suspect was the limit of 20,000 files. The hang before the trial came again at the first try, and was profiled as it
+hung. It was the bench's, and the search turned up three more faults.
+
+| fault | evidence | cure |
+|---|---|---|
+| One thread of a driver timed its own devices out | Each thread has 5,300 devices. After a slow start one was making handshakes for as long as it was watched, while each node's handshakes took a fifth of a core and 35,000 sockets lay in `TIME_WAIT`. At 0.5 to 0.9 ms each, a round took longer than the 2 s timeout. The bench would have waited two hours. | Timeouts count ticks of the thread, so its own lag is not held against a node. The bench waits two minutes. |
+| Linux ran out of even ports | `connect` tries those first. In a loop of 16,000 connections to one address, each took 50 µs up to the 14,000th, and 700 µs from there on. | On loopback, devices come from many addresses. |
+| Timeouts had piled devices on the refuge | One node had 9,700 of them where 8,000 belonged. A herd would have made 17,700, against 17,500 places, and it has nowhere else to go. | The herd runs to the emptiest node. A full node now says so in its log. |
+| A node could run out of files itself | With `ulimit -n 512` and a crowd of clients it halted: `log/unused: Too many open files`. It kept an eighth from clients, and needs about 100. The store could take 4,096 at any limit. | The store gets a sixteenth, and the rest of the node at least 512. |
+
+Which of the first three stopped the herd in the other run is not known; none has hung since.
+
+The scenario was also too kind. A killed process closes 8,000 sockets over most of a second, and the herd came as they
+closed. Now all leave at the moment of the kill.
 
 ## The Java client
 
