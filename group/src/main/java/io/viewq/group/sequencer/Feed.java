@@ -9,6 +9,7 @@ import io.viewq.group.message.Message;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Streams the sequencer's log to one other replica, a window at a time, from memory or disk. */
 final class Feed {
@@ -24,11 +25,16 @@ final class Feed {
   private final ReplayPace pace;
   private final Deque<Batch> unacknowledged = new ArrayDeque<>();
 
+  // Made ahead: the first run of a lambda would cost the sequencer its compiled code.
+  private final Consumer<List<Entry>> onRead = this::onRead;
+
+
   private long resumedAfter;
   private long next;
   private long unacknowledgedBytes;
   private List<Entry> readAhead = List.of();
   private boolean reading;
+  private long readingFrom;
   private boolean needsSnapshot;
   private long snapshotIndex;
 
@@ -128,17 +134,17 @@ final class Feed {
       return log.batchFrom(next);
     }
     if (readAhead.isEmpty() && !reading && pace.allowsRead()) {
-      long from = next;
       reading = true;
-      log.readFrom(
-          from,
-          entries -> {
-            reading = false;
-            pace.read(entries.size());
-            readAhead = from == next ? entries : List.of();
-          });
+      readingFrom = next;
+      log.readFrom(next, onRead);
     }
     return readAhead;
+  }
+
+  private void onRead(List<Entry> entries) {
+    reading = false;
+    pace.read(entries.size());
+    readAhead = readingFrom == next ? entries : List.of();
   }
 
   private void append(List<Entry> entries, long round, long wantedIndex) {
