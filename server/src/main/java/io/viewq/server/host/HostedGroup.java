@@ -32,6 +32,7 @@ public final class HostedGroup {
   private final Dispatcher dispatcher;
   private final ReplicaHost replica;
 
+  private long ticks;
   private volatile Checkpoint delivered = Checkpoint.ORIGIN;
   private volatile Stranded stranded = Stranded.NONE;
 
@@ -134,9 +135,9 @@ public final class HostedGroup {
     strand.askForTurn(Haste.URGENT);
   }
 
-  /** For the ordering thread. */
+  /** For the ordering thread. Groups count differently, so that idle ones rest in turn. */
   void tick() {
-    toDispatcher.tick();
+    toDispatcher.tick(++ticks + number());
   }
 
   private void endTurn() {
