@@ -57,3 +57,16 @@ the load rises: in a bulk load, a stampede or a first failover.
 | A thread that maps the heap's file and reads it | Chosen, with `-XX:-ZUncommit`. It takes no lock, changes no byte and delays no start. |
 
 Nodes on loopback do without, since five of them would take three quarters of a laptop's memory.
+
+After the rewrite, profiles showed little but cache misses, so collectors with compressed pointers and huge pages were tried
+again, under `bench/compare` on an otherwise idle machine. The load ran on Parallel in Shenandoah's saturated runs, which alone made no
+difference that showed.
+
+| collector | saturation, operations a second | CPU-s per million | claim p99 at 30,000 a second, ms |
+|---|---|---|---|
+| ZGC | 537,000; 597,000; 621,000 | 40; 36; 35 | 6.8; 7.3; 7.4 |
+| The same, with huge pages for code and for `malloc` | 613,000 | 34 | |
+| Generational Shenandoah, huge pages | 504,000; 499,000; 503,000 | 45; 44; 45 | 7.4; 8.2; 7.4 |
+
+In one pair of runs on a busy machine, Parallel with huge pages took 30 CPU-seconds per million against ZGC's 37. So a
+collector that stops the world would be about a sixth cheaper, and its pauses rule it out.

@@ -77,9 +77,37 @@ One strand applies all of a group's operations, and on the sequencer's node it a
 53% of its time. A client with 256 operations under way in a group now deals its sessions over the five replicas.
 `bench/compare` went from 154,000 and 171,000 operations a second to 235,000 and 249,000.
 
-## Not built
+## A second attempt on 30,000 a second
 
-- Applying on the client threads would save two of ten wake-ups. But a stalled disk would then silence `/live`,
-  the inspection pages and the timeouts.
-- Sending at once to only two followers, and to the others every few milliseconds, would halve the system calls.
-  But each write would wait for the slowest of three disks, and not the third fastest of five.
+A profile of one node had the ordering thread at 0.6 to 0.8 cores, the apply threads at 0.5, the client threads at 0.4
+and the log's writer at 0.2. Sleeping, waking and sockets were a third of the first, a fifth of the second and over half of
+the third. The rest is the protocol's own work, on one operation at a time and with cold caches: each of 64 groups
+has only 470 a second, so nothing is batched. A pass already makes one write for each peer, with the appends and the
+acknowledgements of all groups in it.
+
+These are from `bench/compare --workloads fixed_rate` on an otherwise idle machine, one run each unless more are given.
+
+| change | CPU-s per million | claim p50, ms | p99 |
+|---|---|---|---|
+| None | 356; 350; 344; 344 | 1.95; 1.88; 1.85; 1.87 | 6.8; 7.3; 7.4; 7.2 |
+| The whole heap touched at the start | 336; 342; 340 | 1.78; 1.89; 1.89 | 6.5; 7.3; 7.3 |
+| The data in memory, while the host was busier | 409 | 1.54 | 7.3 |
+| No checkpoint during the run | 327 | 1.87 | 5.4 |
+| One client thread | 321 | 1.77 | 7.0 |
+| A client thread takes the turn itself, if the strand is free | 339 | 1.75 | 6.7 |
+| Two followers hear at once, and the other two every 2 ms | 347 | 2.45 | 9.2 |
+| The last, no checkpoint, long runs on followers, and the ordering thread takes turns too | 279 | 1.93 | 7.2 |
+
+None was kept.
+
+- **Fewer followers on the fast path** was expected to halve the system calls, since each node then had two busy links
+  and not four. The CPU stayed the same, and each write waited for the slowest of three disks.
+- **Fewer hops** saved 0.1 ms. A stalled disk would then silence `/live`, the inspection pages and the timeouts.
+- **All of it together** is still 1.7 cores a node, and puts the store on the thread that orders messages.
+- **Rarer checkpoints** would be paid for at each restart.
+- **Direct writes to the log** were timed in C, with five processes that each appended 3,000 bytes at a time. A sync's median
+  was 248 and 287 µs through the page cache, 252 and 266 with `O_DIRECT`, and 260 and 277 with `O_DSYNC` too.
+
+The tail is not the disk's, since it is as long without one, nor the heap's first touch. A quarter of it goes with
+checkpoints. The likeliest reason for both is this guest's kernel, which packs light threads onto few cores and ticks
+every 4 ms, so that they wait behind any thread that computes for long. That was not proved.
