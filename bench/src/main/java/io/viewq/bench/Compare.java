@@ -6,7 +6,9 @@ import io.viewq.bench.load.Result;
 import io.viewq.bench.load.Timing;
 import io.viewq.bench.systems.Contender;
 import io.viewq.fleet.cluster.LocalCluster;
+import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -25,6 +27,9 @@ import picocli.CommandLine.Option;
           + " the PATH."
     })
 public final class Compare implements Callable<Integer> {
+  private static final int STEAL_COLUMN = 8;
+  private static final double TICKS_PER_SECOND = 100;
+
   @Option(names = "--systems", split = ",", description = "Of ${COMPLETION-CANDIDATES}.")
   private List<Contender> systems = List.of(Contender.values());
 
@@ -68,9 +73,10 @@ public final class Compare implements Callable<Integer> {
     for (int round = 0; round < rounds; round++) {
       for (Workload workload : workloads) {
         for (Contender system : systems) {
+          double stolenBefore = stolenSeconds();
           Result result = workload.run(system, data, timing);
           scoreboard.add(workload, system, result);
-          report(workload, system, result);
+          report(workload, system, result, stolenSeconds() - stolenBefore);
         }
       }
     }
@@ -78,9 +84,9 @@ public final class Compare implements Callable<Integer> {
     return scoreboard.meetsAllTargets() ? 0 : 1;
   }
 
-  private void report(Workload workload, Contender system, Result result) {
+  private void report(Workload workload, Contender system, Result result, double stolenSeconds) {
     out.printf(
-        "%s %s: %s a second, %s CPU-s per million, p50 %s, p99 %s, %d errors, %d wrong%n",
+        "%s %s: %s a second, %s CPU-s per million, p50 %s, p99 %s, %d errors, %d wrong, %.1f s stolen%n",
         workload,
         system,
         format(result.operationsPerSecond()),
@@ -88,6 +94,15 @@ public final class Compare implements Callable<Integer> {
         format(result.claimP50Millis()),
         format(result.claimP99Millis()),
         result.errors(),
-        result.wrongClaims());
+        result.wrongClaims(),
+        stolenSeconds);
+  }
+
+  /**
+   * Returns how long this machine's cores have waited for their host, which spoils a run's tail.
+   */
+  private static double stolenSeconds() throws IOException {
+    String allCores = Files.readAllLines(Path.of("/proc/stat")).getFirst();
+    return Long.parseLong(allCores.split(" +", -1)[STEAL_COLUMN]) / TICKS_PER_SECOND;
   }
 }
