@@ -41,10 +41,6 @@ final class Admission {
         && (shared.of(request).hasRoomToSpare() || fitsIn(ASSURED_HEAP_BYTES / 2, request));
   }
 
-  boolean isEmpty() {
-    return heapBytes == 0;
-  }
-
   boolean hasRoomToWait() {
     return own.hasRoomToWait() && shared.hasRoomToWait();
   }

@@ -105,11 +105,6 @@ public final class Dispatcher implements Application {
     return waiters.hasAny();
   }
 
-  /** Whether it only follows: it has no request, and no task's timer to run. Ticks may be rare. */
-  public boolean isIdle() {
-    return !service.hasCalls() && !standing.isSequencer();
-  }
-
   /** Gives away the claims that are waiting, unanswered, for a replica that is about to leave. */
   public void passWaitsTo(BiConsumer<ValidRequest, Caller> other) {
     service.passWaitsTo(other);

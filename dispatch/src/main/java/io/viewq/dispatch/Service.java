@@ -178,10 +178,6 @@ final class Service {
     allotment.setClaimed(!flights.isEmpty());
   }
 
-  boolean hasCalls() {
-    return !admission.isEmpty();
-  }
-
   /** Whether {@link #drain} has left reads for its next call. */
   boolean hasReadsToAnswer() {
     return !standing.isRestoring() && reads.hasPassed();

@@ -32,17 +32,6 @@ class WaitingClaimsTest extends GroupScenario {
   }
 
   @Test
-  void onlyAFollowerWithoutRequestsIsIdle() {
-    waiters(b, 1);
-    assertThat(List.of(a, b, c))
-        .map(replica -> replica.dispatcher.isIdle())
-        .containsExactly(false, false, true);
-
-    a.send(manager.enqueue("x"));
-    assertThat(b.dispatcher.isIdle()).isTrue();
-  }
-
-  @Test
   void oneTaskWakesOneWaiterOnEachReplicaAndTheLosersKeepTheirPlace() {
     List<Client> onB = waiters(b, 50);
     List<Client> onC = waiters(c, 50);

@@ -32,7 +32,6 @@ public final class HostedGroup {
   private final Dispatcher dispatcher;
   private final ReplicaHost replica;
 
-  private long ticks;
   private volatile Checkpoint delivered = Checkpoint.ORIGIN;
   private volatile Stranded stranded = Stranded.NONE;
 
@@ -135,9 +134,9 @@ public final class HostedGroup {
     strand.askForTurn(Haste.URGENT);
   }
 
-  /** For the ordering thread. Groups count differently, so that idle ones rest in turn. */
+  /** For the ordering thread. */
   void tick() {
-    toDispatcher.tick(++ticks + number());
+    toDispatcher.tick();
   }
 
   private void endTurn() {

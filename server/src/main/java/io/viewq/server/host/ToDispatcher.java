@@ -22,14 +22,10 @@ import java.util.function.Function;
  */
 final class ToDispatcher implements Application {
   /**
-   * Deliveries that nobody here waits for gather up to this size, or until the next tick. Applying
-   * is mostly waiting for memory, and a long run of them finds its sessions and tasks in the
-   * processor's cache. A request that comes meanwhile has a few milliseconds of work ahead of it.
+   * Deliveries that nobody here waits for gather up to this size, or until the next tick. That
+   * spares a follower most wake-ups, and a request that comes meanwhile has little ahead of it.
    */
-  private static final int GATHERED_BYTES = 256 << 10;
-
-  /** An idle dispatcher gets one tick in this many. */
-  private static final int IDLE_TICKS = 5;
+  private static final int GATHERED_BYTES = 4 << 10;
 
   private final Dispatcher dispatcher;
   private final Strand strand;
@@ -41,7 +37,6 @@ final class ToDispatcher implements Application {
 
   private long gatheredBytes;
   private volatile boolean hasWaitingClaims;
-  private volatile boolean isIdle;
 
   ToDispatcher(
       Dispatcher dispatcher,
@@ -59,17 +54,14 @@ final class ToDispatcher implements Application {
     leisurelyTurn = endOfPass.item(() -> askForTurn(Haste.LEISURELY));
   }
 
-  /** Runs the dispatcher's timers, and all that has gathered, unless it may rest. */
-  void tick(long number) {
-    if (!isIdle || number % IDLE_TICKS == 0) {
-      strand.addEvent(dispatcher::tick);
-      askForTurn(Haste.LEISURELY);
-    }
+  /** Runs the dispatcher's timers, and all that has gathered. */
+  void tick() {
+    strand.addEvent(dispatcher::tick);
+    askForTurn(Haste.LEISURELY);
   }
 
-  /** Learns how soon the next turns are needed. For the end of the dispatcher's turns. */
+  /** Learns whether any delivery may now end a wait. For the end of the dispatcher's turns. */
   void turnEnded() {
-    isIdle = dispatcher.isIdle();
     // Set before the check: a delivery that is added after the check sees it.
     hasWaitingClaims = dispatcher.hasWaitingClaims();
     if (hasWaitingClaims && strand.hasEvents()) {

@@ -11,11 +11,7 @@ import org.jspecify.annotations.Nullable;
  * may call it, and must keep what it adds within bounds.
  */
 public final class Strand {
-  private static final int EVENTS_PER_URGENT_TURN = 64;
-
-  /** Within one turn, later events find in the processor's cache what earlier ones fetched. */
-  private static final int EVENTS_PER_LEISURELY_TURN = 1_024;
-
+  private static final int EVENTS_PER_TURN = 64;
   private static final int REQUESTS_PER_TURN = 1_024;
 
   private final Workers workers;
@@ -57,8 +53,7 @@ public final class Strand {
 
   /** What a turn leaves over is as urgent as the turn was. */
   void takeTurn(Haste haste, Progress progress) {
-    int mostEvents = haste == Haste.URGENT ? EVENTS_PER_URGENT_TURN : EVENTS_PER_LEISURELY_TURN;
-    boolean hasMore = run(events, mostEvents, progress);
+    boolean hasMore = run(events, EVENTS_PER_TURN, progress);
     hasMore |= run(requests, REQUESTS_PER_TURN, progress);
     endOfTurn.run();
     progress.step();
