@@ -100,6 +100,12 @@ public final class Encoder {
     return this;
   }
 
+  /** Forgets what was written, and keeps its room. */
+  public Encoder clear() {
+    size = 0;
+    return this;
+  }
+
   public byte[] toArray() {
     return Arrays.copyOf(bytes, size);
   }

@@ -14,6 +14,7 @@ final class Copy {
 
   final long id;
   final Request request;
+  final int bytes;
   final Route route;
   final Link link;
   final long sentAt = EventLoop.now();
@@ -24,6 +25,7 @@ final class Copy {
   private Copy(Frame frame, Route route, Link link, Connection connection) {
     this.id = frame.id();
     this.request = frame.request();
+    this.bytes = frame.size();
     this.route = route;
     this.link = link;
     this.connection = connection;

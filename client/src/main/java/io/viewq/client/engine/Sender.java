@@ -137,7 +137,7 @@ final class Sender {
   private void hedgeIfLate(Exchange exchange, Copy copy) {
     long patience =
         (hedgeDelay.millis() << Math.min(exchange.hedges, MAX_DOUBLINGS))
-            + copy.request.getSerializedSize() / UPLOAD_BYTES_PER_MILLI;
+            + copy.bytes / UPLOAD_BYTES_PER_MILLI;
     long suspectAt = copy.sentAt + patience;
     if (loop.polledAt() < suspectAt) {
       alarm.ringBy(suspectAt);

@@ -37,7 +37,7 @@ public final class Frame {
     return request;
   }
 
-  int size() {
+  public int size() {
     return Integer.BYTES + messageSize();
   }
 

@@ -36,6 +36,12 @@ public final class Follower {
     ackedStanding = local.state().standing();
   }
 
+  public  static final int DIRECT = Integer.getInteger("x.direct", 0);
+  private final long[] others = new long[6];
+  public void onAck(NodeId from, Message.Ack ack) {
+    if (ack.epoch().equals(sequencer.epoch())) others[from.number()] = Math.max(others[from.number()], ack.match());
+  }
+
   public Leader leader() {
     return sequencer;
   }
@@ -81,6 +87,12 @@ public final class Follower {
   public void step(boolean fit, long snapshotIndex) {
     // Holding acknowledgements back closes the sequencer's window until the application catches up.
     long held = log.isBacklogged() ? ackedMatch : Math.min(match, log.synced());
+    if (DIRECT > 0) {
+      others[local.self().number()] = held;
+      long[] sorted = others.clone();
+      java.util.Arrays.sort(sorted);
+      log.stabilize(Math.min(match, sorted[sorted.length - 3]));
+    }
     Standing standing = local.state().standing();
     if (!owesAck && !owesMismatch && held == ackedMatch && standing == ackedStanding) {
       return;
@@ -96,6 +108,18 @@ public final class Follower {
     local.send(
         sequencer.node(),
         owesMismatch ? new Message.Mismatch(ack, log.summary(), snapshotIndex) : ack);
+    if (DIRECT > 0 && !owesMismatch) {
+      long told = 0;
+      for (long i = Math.max(ackedMatch, log.stable()) + 1; i <= held; i++) {
+        if (log.isInMemory(i) && log.entry(i) instanceof io.viewq.group.log.Entry.Messages m) {
+          NodeId to = m.bundle().node();
+          if (!to.equals(sequencer.node()) && !to.equals(local.self()) && (told & 1L << to.number()) == 0) {
+            told |= 1L << to.number();
+            local.send(to, ack);
+          }
+        }
+      }
+    }
     ackedMatch = held;
     ackedStanding = standing;
     owesAck = false;

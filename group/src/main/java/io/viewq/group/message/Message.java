@@ -1,5 +1,6 @@
 package io.viewq.group.message;
 
+import io.viewq.group.Encoder;
 import io.viewq.group.Epoch;
 import io.viewq.group.Incarnation;
 import io.viewq.group.NodeId;
@@ -110,7 +111,11 @@ public sealed interface Message {
       implements Message {}
 
   default byte[] encode() {
-    return MessageCodec.encode(this);
+    return writeTo(new Encoder(0)).toArray();
+  }
+
+  default Encoder writeTo(Encoder out) {
+    return MessageCodec.encode(this, out);
   }
 
   /**

@@ -34,7 +34,6 @@ import java.util.List;
 /** The wire format of {@link Message}: a version, a kind, then the record's fields in order. */
 final class MessageCodec {
   private static final int VERSION = 1;
-  private static final int HEADER_BYTES = 96;
 
   /** The order is part of the wire format. */
   private enum Kind {
@@ -62,8 +61,8 @@ final class MessageCodec {
 
   private MessageCodec() {}
 
-  static byte[] encode(Message message) {
-    Encoder out = new Encoder(HEADER_BYTES + bulkBytes(message)).number(VERSION);
+  static Encoder encode(Message message, Encoder out) {
+    out.number(VERSION);
     switch (message) {
       case Submit m -> {
         out.choice(Kind.SUBMIT).epoch(m.epoch()).number(m.viewId()).number(m.inherited());
@@ -100,7 +99,7 @@ final class MessageCodec {
         }
       }
     }
-    return out.toArray();
+    return out;
   }
 
   static Message decode(ByteBuffer bytes) {
@@ -136,15 +135,6 @@ final class MessageCodec {
   }
 
   /** Sizes the buffer once for the messages that carry data. */
-  private static int bulkBytes(Message message) {
-    return switch (message) {
-      case Submit m -> m.bundle().size();
-      case Append m -> GroupLog.sizeOf(m.entries()) + 4 * m.entries().size();
-      case Chunk(_, _, _, byte[] bytes) when bytes != null -> bytes.length;
-      default -> 0;
-    };
-  }
-
   /** A bundle is checked here, once, so that no replica can fail on it at delivery. */
   private static Bundle submittedBundle(Decoder in) {
     Bundle bundle = new Bundle(in.node(), in.number(), in.number(), ByteBuffer.wrap(in.bytes()));

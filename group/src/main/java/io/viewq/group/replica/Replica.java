@@ -130,6 +130,7 @@ public final class Replica implements Group {
       case Message.BarrierReply reply -> barriers.onReply(reply);
       case Message.Attestation attestation -> crossCheck.onAttestation(from, attestation);
       case Message.Submit submit when !submit.bundle().allMatch(application::canTake) -> {}
+      case Message.Ack ack when phase instanceof Following(Follower f) -> f.onAck(from, ack);
       case Message.Chunk chunk -> receiver.onChunk(chunk);
       case Message.ChunkRequest request when !receiver.isCommitting() ->
           donor.onRequest(from, request);

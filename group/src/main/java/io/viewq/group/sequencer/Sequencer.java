@@ -36,6 +36,7 @@ public final class Sequencer {
 
   private View view;
   private long ableAt;
+  private long toldSynced;
 
   /**
    * Installs a flush's view.
@@ -131,6 +132,19 @@ public final class Sequencer {
     replicas
         .own()
         .update(new Message.Ack(epoch, rounds.current(), incarnation, standing, log.synced(), 0));
+    if (io.viewq.group.member.Follower.DIRECT > 0) {
+      long told = 0;
+      for (long i = Math.max(toldSynced, log.stable()) + 1; i <= log.synced(); i++) {
+        if (log.entry(i) instanceof Entry.Messages m) {
+          NodeId to = m.bundle().node();
+          if (!to.equals(local.self()) && (told & 1L << to.number()) == 0) {
+            told |= 1L << to.number();
+            local.send(to, new Message.Ack(epoch, rounds.current(), incarnation, standing, log.synced(), 0));
+          }
+        }
+      }
+      toldSynced = log.synced();
+    }
     log.stabilize(quorums.stableIndex());
 
     long confirmedRound = quorums.confirmedRound();
@@ -166,7 +180,7 @@ public final class Sequencer {
     while (!intake.isEmpty() && hasRoom(reserveMatch)) {
       Bundle bundle = intake.next();
       log.append(stamp.on(bundle));
-      awaits(bundle.node(), log.last());
+      if (io.viewq.group.member.Follower.DIRECT == 0) awaits(bundle.node(), log.last());
     }
   }
 

@@ -22,7 +22,7 @@ final class Checkpointer {
   /** How often the host calls {@link #tick}; also the rest between two groups' turns. */
   static final int TICK_MILLIS = 10;
 
-  private static final int INTERVAL_MILLIS = 5_000;
+  private static final int INTERVAL_MILLIS = Integer.getInteger("x.checkpoint", 5_000);
 
   private final Surroundings node;
   private final IoLoop loop;

@@ -67,7 +67,7 @@ public final class Host implements AutoCloseable {
     loop.every(
         LogGuard.PERIOD_MILLIS, new LogGuard(node.log()::isCrowded, suspicions(), groups)::check);
     loop.every(WaitLog.PERIOD_MILLIS, new WaitLog(groups)::check);
-    loop.every(Dispatcher.TICK_MILLIS, tenants::tickDispatchers);
+    loop.every(Dispatcher.TICK_MILLIS / Tenants.STAGGER, tenants::tickDispatchers);
     loop.every(SAMPLE_MILLIS, () -> groups.forEach(HostedGroup::sample));
     loop.every(COUNT_STRANDED_MILLIS, () -> groups.forEach(HostedGroup::countStranded));
   }

@@ -105,11 +105,13 @@ public final class HostedGroup {
     if (!waiting.tryTake(bytes)) {
       return false;
     }
+    if (!offered) offered = true;
     strand.addRequest(
         () -> {
           waiting.giveBack(bytes);
           dispatcher.submit(request, caller);
         });
+    if (Strand.INLINE > 0) strand.takeTurnHere(); else
     strand.askForTurn(Haste.URGENT);
     return true;
   }
@@ -136,9 +138,14 @@ public final class HostedGroup {
 
   /** For the ordering thread. */
   void tick() {
+    ticks++;
+    if (offered) { offered = false; offeredTick = ticks; }
+    if ((ticks + number()) % REST == 0 || ticks - offeredTick < 100 || status().role() != Status.Role.FOLLOWER)
     toDispatcher.tick();
   }
 
+  static final int REST = Integer.getInteger("x.rest", 1);
+  long ticks, offeredTick = -100; volatile boolean offered;
   private void endTurn() {
     dispatcher.drain();
     toReplica.handOverTo(replica);

@@ -1,5 +1,6 @@
 package io.viewq.server.host;
 
+import io.viewq.group.Encoder;
 import io.viewq.group.NodeId;
 import io.viewq.group.message.Message;
 import io.viewq.group.message.Transport;
@@ -36,8 +37,10 @@ final class OrderingThread {
   private final List<ReplicaHost> replicas = new ArrayList<>();
   private final @Nullable ReplicaHost[] byGroup;
 
-  OrderingThread(IoLoop loop, Surroundings node) {
+  /** Grows to fit the largest message, which {@link Message#MAX_BYTES} bounds. */
+  private final Encoder encoder = new Encoder(0);
 
+  OrderingThread(IoLoop loop, Surroundings node) {
     this.loop = loop;
     this.byGroup = new ReplicaHost[node.cluster().directory() + 1];
     this.suspicions = new Suspicions(node.self(), loop, this::tellGroups);
@@ -89,8 +92,8 @@ final class OrderingThread {
       public void send(NodeId to, Message message) {
         Link link = mesh.linkTo(to);
         if (link != null) {
-          byte[] bytes = message.encode();
-          link.send(Short.BYTES + bytes.length).writeShort(group).writeBytes(bytes);
+          ByteBuffer bytes = message.writeTo(encoder.clear()).toBuffer();
+          link.send(Short.BYTES + bytes.remaining()).writeShort(group).writeBytes(bytes);
         }
       }
 

@@ -89,8 +89,11 @@ final class Tenants {
         });
   }
 
+  static final int STAGGER = Integer.getInteger("x.stagger", 1);
+  long turn;
   void tickDispatchers() {
-    groups.forEach(HostedGroup::tick);
+    turn++;
+    for (HostedGroup g : groups) if (g.number() % STAGGER == turn % STAGGER) g.tick();
   }
 
   /** A group's only replica keeps its waiting claims until there is another to take them. */

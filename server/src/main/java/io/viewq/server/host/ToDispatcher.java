@@ -25,7 +25,7 @@ final class ToDispatcher implements Application {
    * Deliveries that nobody here waits for gather up to this size, or until the next tick. That
    * spares a follower most wake-ups, and a request that comes meanwhile has little ahead of it.
    */
-  private static final int GATHERED_BYTES = 4 << 10;
+  private static final int GATHERED_BYTES = Integer.getInteger("x.gather", 4) << 10;
 
   private final Dispatcher dispatcher;
   private final Strand strand;
@@ -131,6 +131,7 @@ final class ToDispatcher implements Application {
 
   private void askForTurn(Haste haste) {
     gatheredBytes = 0;
+    if (haste == Haste.URGENT && Strand.INLINE == 2) strand.takeTurnHere(); else
     strand.askForTurn(haste);
   }
 

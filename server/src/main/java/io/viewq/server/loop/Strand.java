@@ -38,6 +38,8 @@ public final class Strand {
     requests.add(request);
   }
 
+  public  static final int INLINE = Integer.getInteger("x.inline", 0);
+  public void takeTurnHere() { workers.runHere(this); }
   public boolean hasEvents() {
     return !events.isEmpty();
   }

@@ -106,6 +106,25 @@ public final class Workers implements AutoCloseable {
     wake(helper);
   }
 
+  void runHere(Strand strand) {
+    boolean mine;
+    synchronized (this) {
+      mine = !strand.isRunning && strand.wanted == null;
+      if (mine) strand.isRunning = true;
+    }
+    if (!mine) { strand.askForTurn(Haste.URGENT); return; }
+    strand.takeTurn(Haste.URGENT, new Progress());
+    Worker helper;
+    synchronized (this) {
+      long now = System.nanoTime();
+      strand.isRunning = false;
+      Haste again = strand.wanted;
+      if (again != null) enqueue(strand, again, now);
+      helper = takeHelper(now);
+    }
+    wake(helper);
+  }
+
   private void enqueue(Strand strand, Haste haste, long nowNanos) {
     lineOf(haste).turns.add(new Turn(strand, haste, nowNanos + haste.patienceNanos));
   }

@@ -66,6 +66,8 @@ public final class Link {
   private final Listener listener;
   private final Agenda.Item flush;
   private Future<?> checks;
+  static final int LAZY = Integer.getInteger("x.lazy", 0);
+  private boolean lazySet;
   private boolean isResting;
 
   private @Nullable ByteBuf chunk;
@@ -112,6 +114,9 @@ public final class Link {
     }
     sentSinceCheck = true;
     endRest();
+    if (LAZY > 0 && theirs.purpose() == Purpose.DATA && Math.abs(theirs.from().number() - theirs.to().number()) % 5 / 2 == 1) {
+      if (!lazySet) { lazySet = true; loop.after(LAZY, () -> { lazySet = false; flush.markDue(); }); }
+    } else
     flush.markDue();
     return chunk.writeInt(bytes);
   }
