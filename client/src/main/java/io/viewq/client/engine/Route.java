@@ -88,9 +88,7 @@ final class Route {
       return sequencer;
     }
     // Another node is one hop slower, which is better than waiting for a handshake that may hang.
-    // A seed may be far from the group, though, and would have to open a link to pass it on.
-    boolean trustsReplicas = !replicas.isEmpty() && first(replicas, Link::isInDoubt) == null;
-    Link ready = trustsReplicas ? first(replicas, this::isReady) : first(this::isReady);
+    Link ready = shunsSeeds() ? first(replicas, this::isReady) : first(this::isReady);
     if (ready != null) {
       warmUp(Link::wantEventually);
     }
@@ -110,7 +108,8 @@ final class Route {
 
   /** Likewise, among the connections that there are, and if it can be, past their handshakes. */
   @Nullable Link chooseOpen() {
-    Link established = leastBad(Link::isEstablished);
+    boolean shunsSeeds = shunsSeeds();
+    Link established = leastBad(link -> link.isEstablished() && (!shunsSeeds || hasReplica(link)));
     return established != null ? established : leastBad(Link::isOpen);
   }
 
@@ -194,6 +193,11 @@ final class Route {
     Predicate<Link> fits = link -> !link.equals(sequencer) && isPromising(link);
     Link unblemished = first(replicas, fits.and(link -> !link.isFailing()));
     return unblemished != null ? unblemished : first(replicas, fits);
+  }
+
+  /** A seed may be far from the group, and would have to open a link to pass a request on. */
+  private boolean shunsSeeds() {
+    return !replicas.isEmpty() && first(replicas, Link::isInDoubt) == null;
   }
 
   private boolean isReady(Link link) {
