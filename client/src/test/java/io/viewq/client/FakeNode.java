@@ -36,7 +36,9 @@ final class FakeNode {
       answer(Replies.failure(code, code.name()).toBuilder());
     }
 
+    /** Like a real node, it takes no connections from then on. */
     void askToMove() {
+      close(node.listener);
       new Received(node, socket, Request.getDefaultInstance())
           .answer(Reply.newBuilder().setLeaving(true));
     }
@@ -49,6 +51,7 @@ final class FakeNode {
   final int number;
   volatile boolean silent;
   volatile int preamble = Framing.PREAMBLE;
+  private volatile boolean isKilled;
   private final ServerSocket listener;
   private final Consumer<Received> script;
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
@@ -77,6 +80,7 @@ final class FakeNode {
   }
 
   void kill() {
+    isKilled = true;
     close(listener);
     sockets.forEach(FakeNode::close);
   }
@@ -99,7 +103,7 @@ final class FakeNode {
       socket.setTcpNoDelay(true);
       send(socket, ByteBuffer.allocate(4).putInt(preamble).array());
       boolean greeted = in.readInt() == Framing.PREAMBLE;
-      while (greeted && !listener.isClosed()) {
+      while (greeted && !isKilled) {
         script.accept(new Received(this, socket, Request.parseFrom(in.readNBytes(in.readInt()))));
       }
     } catch (IOException closed) {

@@ -28,7 +28,6 @@ final class Feed {
   // Made ahead: the first run of a lambda would cost the sequencer its compiled code.
   private final Consumer<List<Entry>> onRead = this::onRead;
 
-
   private long resumedAfter;
   private long next;
   private long unacknowledgedBytes;
