@@ -32,7 +32,7 @@ import java.util.List;
 
 /** The wire format of {@link Message}: a version, a kind, then the record's fields in order. */
 final class MessageCodec {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
   /** The order is part of the wire format. */
   private enum Kind {

@@ -121,10 +121,10 @@ final class MessageCodecTest {
   @Test
   void unknownVersionIsNamed() {
     byte[] bytes = ACK.encode();
-    bytes[0] = 2;
+    bytes[0] = 99;
     assertThatIllegalArgumentException()
         .isThrownBy(() -> decode(bytes))
-        .withMessage("a group message has format version 2; this program reads 1");
+        .withMessage("a group message has format version 99; this program reads 2");
   }
 
   @Test

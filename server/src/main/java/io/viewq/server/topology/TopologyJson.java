@@ -32,7 +32,7 @@ import tools.jackson.databind.ser.std.ToStringSerializer;
  * and on disk it is <em>packed</em>: a format version and gzip, which also gives it a checksum.
  */
 public final class TopologyJson {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
   /** Several times what the largest cluster needs. */
   private static final int MAX_BYTES = 16 << 20;

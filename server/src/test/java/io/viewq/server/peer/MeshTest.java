@@ -173,7 +173,7 @@ class MeshTest {
     assertThatThrownBy(() -> two.check(two.hello(two.self(), Purpose.DATA)))
         .hasMessage("it calls itself n2");
     assertThatThrownBy(() -> Hello.decode(Unpooled.copyInt(Hello.PREAMBLE + 1)))
-        .hasMessageContaining("version 2");
+        .hasMessageContaining("speaks version " + (Hello.VERSION + 1));
   }
 
   @Test
