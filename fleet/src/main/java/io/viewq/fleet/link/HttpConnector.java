@@ -66,6 +66,11 @@ public final class HttpConnector implements Connector {
         .thenCompose(own -> HttpLink.open(connection, own.authorization(), zone, worker));
   }
 
+  /** Lets these devices use only the cores that nothing else on this machine wants. */
+  public void runAtLowPriority() {
+    loops.forEach(loop -> loop.execute(Niceness::lowerThisThread));
+  }
+
   /** Has each connection give up the first node of its route, and retry what it has under way. */
   public void leaveFirstNodes() {
     connections.forEach(HttpConnection::leaveFirstNode);

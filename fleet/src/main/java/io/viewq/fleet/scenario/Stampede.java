@@ -98,9 +98,12 @@ enum Stampede implements Script {
             .mapToObj(device -> List.of(victim.address(), refuges.get(device % refuges.size())))
             .toList();
     Duration wait = Duration.ofMillis(this == WAITING ? Limits.WAIT_MILLIS : 0);
-    // A real herd makes its handshakes on thousands of processors, and must not be the limit here.
+    // A real herd makes its handshakes on thousands of processors of its own. So this one must
+    // neither be the limit, nor take the cores of the nodes and the other devices.
     int threads = 2 * stage.setup().access().threads();
-    return new HttpConnector(routes, stage.credentials(), wait, threads);
+    HttpConnector connector = new HttpConnector(routes, stage.credentials(), wait, threads);
+    connector.runAtLowPriority();
+    return connector;
   }
 
   private Map<String, Integer> zones(Stage stage) {
