@@ -12,7 +12,7 @@ import java.util.SequencedSet;
  * thousands come together. So they get only a slice of each of the thread's passes, and the
  * connections that are further on get the rest.
  *
- * <p>It runs on that thread. The limit on open files bounds it.
+ * <p>It runs on that thread. {@link Seats} bounds it.
  */
 final class Arrivals {
   private static final long SLICE_NANOS = MICROSECONDS.toNanos(500);
@@ -37,6 +37,12 @@ final class Arrivals {
 
   void remove(Runnable step) {
     waiting.remove(step);
+  }
+
+  void takeAll() {
+    while (!waiting.isEmpty()) {
+      waiting.removeFirst().run();
+    }
   }
 
   private void takeSlice() {

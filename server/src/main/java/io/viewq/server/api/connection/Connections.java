@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.util.concurrent.EventExecutor;
@@ -11,6 +13,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.time.Duration;
 import java.util.IdentityHashMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** All of a node's client connections, and the bounds that they share. */
 public final class Connections {
@@ -20,27 +23,45 @@ public final class Connections {
   }
 
   final EventLoopGroup threads;
-  final Seats seats;
   final PortMetrics metrics;
 
+  private final Seats seats;
   private final IdentityHashMap<EventExecutor, Loop> loops = new IdentityHashMap<>();
 
   public Connections(EventLoopGroup threads, PortLimits limits, PrometheusRegistry registry) {
     this.threads = threads;
-    seats = new Seats(limits.connections());
+    Allowance open = new Allowance(limits.connections());
     Allowance buffers = new Allowance(limits.bufferedBytes());
-    metrics = new PortMetrics(registry, seats, buffers);
+    metrics = new PortMetrics(registry, open, buffers);
+    seats = new Seats(open, metrics);
     for (EventExecutor thread : threads) {
-      loops.put(thread, new Loop(thread, limits, seats, buffers, metrics));
+      loops.put(thread, new Loop(thread, limits, buffers, metrics));
     }
   }
 
   /** Returns a port without TLS. */
   public ServerBootstrap plain(EventLoopGroup acceptor, Factory protocol) {
-    return AcceptPacer.port(acceptor, threads, channel -> admit(channel, protocol));
+    Consumer<SocketChannel> inTurn =
+        channel -> loopOn(channel.eventLoop()).receive(() -> admit(channel, protocol));
+    return port(acceptor, threads, inTurn).childOption(ChannelOption.AUTO_READ, false);
   }
 
-  /** Serves a new channel, or closes it if there are too many. Call it on the channel's loop. */
+  /** Returns a port whose connections are each given to the taker, on one of its threads. */
+  ServerBootstrap port(
+      EventLoopGroup acceptor, EventLoopGroup takers, Consumer<SocketChannel> taker) {
+    return new ServerBootstrap()
+        .group(acceptor, takers)
+        .handler(seats)
+        .childHandler(
+            new ChannelInitializer<SocketChannel>() {
+              @Override
+              protected void initChannel(SocketChannel channel) {
+                taker.accept(channel);
+              }
+            });
+  }
+
+  /** Serves a new channel. Call it on the channel's loop. */
   void admit(SocketChannel channel, Factory protocol) {
     loopOn(channel.eventLoop()).admit(channel, protocol);
   }

@@ -73,7 +73,7 @@ public final class Handshakes implements Executor, AutoCloseable {
    */
   public ServerBootstrap secure(
       EventLoopGroup acceptor, Connections.Factory protocol, byte[] plainRefusal) {
-    return AcceptPacer.port(
+    return connections.port(
         acceptor,
         threads,
         channel -> channel.pipeline().addLast(new Handshake(channel, protocol, plainRefusal)));
@@ -123,9 +123,7 @@ public final class Handshakes implements Executor, AutoCloseable {
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
       desk.inProgress.add(this);
-      if (!connections.seats.take()) {
-        drop(Drop.TOO_MANY_CONNECTIONS);
-      } else if (desk.inProgress.size() > maxPerThread) {
+      if (desk.inProgress.size() > maxPerThread) {
         desk.inProgress.getFirst().drop(Drop.SLOW_HANDSHAKE);
       }
     }
@@ -238,7 +236,6 @@ public final class Handshakes implements Executor, AutoCloseable {
       deadline.cancel(false);
       desk.inProgress.remove(this);
       desk.unbegun.remove(beginning);
-      connections.seats.giveBack();
       return true;
     }
   }

@@ -31,7 +31,6 @@ public final class Loop {
 
   private final EventExecutor thread;
   private final PortLimits limits;
-  private final Seats seats;
   private final Allowance buffers;
   private final ReplyBacklog backlog;
   private final PortMetrics metrics;
@@ -49,15 +48,9 @@ public final class Loop {
   /** A stack linked through the exchanges themselves, so bounded by the requests in flight. */
   private final AtomicReference<@Nullable Exchange> newestReply = new AtomicReference<>();
 
-  Loop(
-      EventExecutor thread,
-      PortLimits limits,
-      Seats seats,
-      Allowance buffers,
-      PortMetrics metrics) {
+  Loop(EventExecutor thread, PortLimits limits, Allowance buffers, PortMetrics metrics) {
     this.thread = thread;
     this.limits = limits;
-    this.seats = seats;
     this.buffers = buffers;
     this.backlog = new ReplyBacklog(limits.bufferedBytes() / BACKLOG_DIVISOR);
     this.metrics = metrics;
@@ -88,15 +81,14 @@ public final class Loop {
   }
 
   void admit(SocketChannel channel, Connections.Factory protocol) {
-    if (!seats.take() || closing) {
-      seats.giveBack();
-      metrics.dropped(Drop.TOO_MANY_CONNECTIONS);
+    if (closing || !channel.isActive()) {
       var _ = channel.close();
       return;
     }
     Connection connection = protocol.create(channel, this);
     connections.add(connection);
     channel.pipeline().addLast(connection);
+    channel.config().setAutoRead(true);
   }
 
   void watch(Connection connection) {
@@ -106,7 +98,6 @@ public final class Loop {
   void forget(Connection connection) {
     watched.remove(connection);
     connections.remove(connection);
-    seats.giveBack();
     completeIfEmptied();
   }
 
@@ -141,6 +132,7 @@ public final class Loop {
         () -> {
           closing = true;
           sweeps.cancel(false);
+          arrivals.takeAll();
           dismissInTurn(grace.dividedBy(2));
           Runnable cutOff = () -> List.copyOf(connections).forEach(Connection::close);
           var _ = thread.schedule(cutOff, grace.toNanos(), NANOSECONDS);

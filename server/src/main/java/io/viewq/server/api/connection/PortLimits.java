@@ -27,7 +27,7 @@ public record PortLimits(
 
   private static final int MAX_CONNECTIONS = 100_000;
 
-  /** For the log, the peers, and the connections that are yet to be turned away. */
+  /** For the log, the peers and the JVM itself. */
   private static final int OWN_FILES = 512;
 
   private static final long MAX_BUFFERED_BYTES = 256L << 20;

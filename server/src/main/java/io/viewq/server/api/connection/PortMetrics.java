@@ -30,7 +30,7 @@ public final class PortMetrics {
   private final Map<ErrorCode, AtomicReferenceArray<@Nullable DistributionDataPoint>> byOutcome =
       new EnumMap<>(ErrorCode.class);
 
-  PortMetrics(PrometheusRegistry registry, Seats seats, Allowance buffers) {
+  PortMetrics(PrometheusRegistry registry, Allowance seats, Allowance buffers) {
     for (ErrorCode code : ErrorCode.values()) {
       byOutcome.put(code, new AtomicReferenceArray<>(Port.values().length * VERBS));
     }

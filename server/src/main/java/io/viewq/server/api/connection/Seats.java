@@ -2,50 +2,55 @@ package io.viewq.server.api.connection;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.concurrent.atomic.AtomicLong;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Counts a node's client connections, and tells its operator when no more fit. For any thread. */
-final class Seats {
+/**
+ * Counts each client connection from its accept to its close, and turns away those that do not fit.
+ * It runs on the one thread that accepts for all ports.
+ *
+ * <p>Accepting never pauses. A herd is larger than the kernel's backlog, and a client that finds
+ * that full tries again only after a second. So connections wait in {@link Arrivals} instead.
+ */
+@ChannelHandler.Sharable
+final class Seats extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(Seats.class);
   private static final long WARNING_GAP_NANOS = SECONDS.toNanos(30);
 
-  private final int limit;
-  private final Allowance taken;
-  private final AtomicLong nextWarningNanos = new AtomicLong(System.nanoTime());
+  private final Allowance seats;
+  private final PortMetrics metrics;
+  private long nextWarningNanos = System.nanoTime();
 
-  Seats(int limit) {
-    this.limit = limit;
-    this.taken = new Allowance(limit);
+  Seats(Allowance seats, PortMetrics metrics) {
+    this.seats = seats;
+    this.metrics = metrics;
   }
 
-  /** Returns whether there was a seat. It must be given back in either case. */
-  boolean take() {
-    boolean wasFree = taken.take(1);
-    if (!wasFree) {
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object accepted) {
+    Channel channel = (Channel) accepted;
+    if (seats.take(1)) {
+      var _ = channel.closeFuture().addListener(_ -> seats.giveBack(1));
+      context.fireChannelRead(channel);
+    } else {
+      seats.giveBack(1);
+      channel.unsafe().closeForcibly(); // It has no event loop yet.
+      metrics.dropped(Drop.TOO_MANY_CONNECTIONS);
       warn();
     }
-    return wasFree;
-  }
-
-  void giveBack() {
-    taken.giveBack(1);
-  }
-
-  long used() {
-    return taken.used();
   }
 
   private void warn() {
-    long nowNanos = System.nanoTime();
-    long dueNanos = nextWarningNanos.get();
-    if (nowNanos - dueNanos >= 0
-        && nextWarningNanos.compareAndSet(dueNanos, nowNanos + WARNING_GAP_NANOS)) {
+    if (System.nanoTime() - nextWarningNanos >= 0) {
+      nextWarningNanos = System.nanoTime() + WARNING_GAP_NANOS;
       LOG.warn(
-          "turning clients away: all {} connections are in use; raise the limit on open files"
-              + " (ulimit -Hn), or add nodes",
-          limit);
+          "turning clients away, with {} connected: raise the limit on open files (ulimit -Hn), or"
+              + " add nodes",
+          seats.used());
     }
   }
 }
