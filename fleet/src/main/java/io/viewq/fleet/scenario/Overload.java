@@ -23,6 +23,8 @@ final class Overload implements Script {
     Duration sample = setup.duration().dividedBy(SAMPLES_PER_DURATION);
     // The cluster fills the machine, and a thread that needs most of a core would fall behind.
     int threads = 3 * setup.access().threads();
+    // Before any flood, whose after-effects would else count as normal.
+    Waits normal = stage.waitsDuring(() -> Thread.sleep(sample));
     stage.trials(
         trial -> {
           try (Pipelines pipelines = new Pipelines(stage.credentials(), threads)) {
@@ -32,7 +34,6 @@ final class Overload implements Script {
             double capacity = servedPerSecond(stage, flood, () -> flood.saturate(sample));
             stage.gauge("capacity, operations a second").record(capacity);
             Thread.sleep(RECOVERY);
-            Waits normal = stage.waitsDuring(() -> Thread.sleep(sample));
 
             double extra = FACTOR * capacity - setup.rate();
             Gauge served = stage.gauge("served, % of capacity").atLeast(80);
