@@ -56,4 +56,5 @@ the load rises: in a bulk load, a stampede or a first failover.
 | Filling the heap with arrays, then dropping them | Not built. The node would run with a full heap meanwhile. |
 | A thread that maps the heap's file and reads it | Chosen, with `-XX:-ZUncommit`. It takes no lock, changes no byte and delays no start. |
 
-Nodes on loopback do without, since five of them would take three quarters of a laptop's memory.
+Nodes on loopback do without, since five of them would take three quarters of a laptop's memory. Containers and network namespaces
+share a machine too, so any node stops claiming once half of the machine's memory is in use.

@@ -9,6 +9,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.List;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -19,12 +20,13 @@ import org.slf4j.LoggerFactory;
 final class HeapFile {
   private static final String NAME = "/memfd:java_heap";
   private static final long STEP_BYTES = 2 << 20;
+  private static final Path MEMORY_REPORT = Path.of("/proc/meminfo");
 
   private HeapFile() {}
 
   /**
-   * Has the kernel supply all of the file's memory now, by reading it, which needs no such lock.
-   * {@code -Xms} would have the same effect, but the node could not start until it was done.
+   * Has the kernel supply the file's memory now, by reading it, which needs no such lock. {@code
+   * -Xms} would have the same effect, but the node could not start until it was done.
    */
   static void claimMemory() {
     try (DirectoryStream<Path> open = Files.newDirectoryStream(Path.of("/proc/self/fd"))) {
@@ -42,6 +44,18 @@ final class HeapFile {
     }
   }
 
+  /** Nodes that share a machine, as containers without limits do, must not use it up while idle. */
+  static boolean isHalfAvailable(List<String> memoryReport) {
+    return 2 * amount("MemAvailable:", memoryReport) > amount("MemTotal:", memoryReport);
+  }
+
+  private static long amount(String label, List<String> memoryReport) {
+    return memoryReport.stream()
+        .filter(line -> line.startsWith(label))
+        .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
+        .sum();
+  }
+
   private static boolean isHeap(Path descriptor) throws IOException {
     try {
       return Files.readSymbolicLink(descriptor).toString().startsWith(NAME);
@@ -54,7 +68,9 @@ final class HeapFile {
   private static void read(Path file) throws IOException {
     try (FileChannel heap = FileChannel.open(file)) {
       long size = heap.size();
-      for (long offset = 0; offset < size; offset += STEP_BYTES) {
+      for (long offset = 0;
+          offset < size && isHalfAvailable(Files.readAllLines(MEMORY_REPORT));
+          offset += STEP_BYTES) {
         try (Arena step = Arena.ofConfined()) {
           heap.map(READ_ONLY, offset, Math.min(STEP_BYTES, size - offset), step).load();
         }
