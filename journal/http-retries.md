@@ -26,6 +26,9 @@ client pays a thread for each request to avoid both.
 A kill was expected to be far quicker than a freeze. On that busy machine it held up all four clients
 much alike, so that time was the cluster's.
 
+A third run, on eight cores that other work kept very busy, gave the recipe a median of 486 ms and the Java client 619 when
+the sequencer was frozen, and 174 and 180 ms when it was killed. Their worst were 1,493 and 1,005 ms, and 576 and 465.
+
 With at most three copies open, the client at first closed the oldest. Then a transfer that needed longer
 than three hedge delays, such as 4 MiB over weak Wi-Fi, could never have finished. Now the oldest stays.
 

@@ -37,17 +37,41 @@ waits count from when a request was due, so those of refusals are partly the gen
 | A fixed window of 1,024, and throttles | 72 | 307 | 4,440 | 1,192 | 0 |
 | **As chosen** | 78 | 56 | 476 | 267 | 42 |
 
-The cause of those view changes was not found, and the nodes' logs were not kept. Their number is what one failover
-of a node's 21 groups and its return would give, and the 131 `outcome_unknown` that came with them suggest a stall of
-seconds. An apply thread then counted as stuck after one second; it now has five. But four more runs, for 30 to 60 s at
-190,000 to 940,000 operations a second offered, changed no view, though three had the old limit. None had an allocation
-stall, and the longest safepoint in two of them was 38 ms.
+Those view changes are one failover of a node's 21 groups and its return; [see below](#view-changes).
 
 Earlier, when the same cluster's capacity was 58,000 and the
 generator kept up, it served 97% and changed no view; refusals had a p50 of 7 ms and a p99 of 74 ms.
 
 The window costs nothing at saturation. With 8,192 devices on that cluster, it served 85,690 operations a second
 against 82,860 without it, and 63,827 against 60,818 in one zone.
+
+## Slow refusals were the generator's
+
+At full size a refusal's p99 was 2.9 s, and later 752 ms. Counting each half second by kind showed that a refused request
+had waited about 30 ms for the node, and 20 to 440 ms to be sent. The generator kept a future for each request, so its
+collector paused for 30 to 90 ms twice a second, and its six threads got half a core each among the nodes' threads.
+It now keeps nothing, as the time travels in the request's id, and has three times the threads. At 770,000 requests a
+second it was then 3 to 7 ms late, and the p99 was 119 ms on 24 saturated cores.
+
+The throttles make 99.7% of the refusals. The slow ones, of 2 to 3 s, are requests that were queued and then ran out
+of time: under 0.1%. Finding the session without decoding the request would spare the client threads a tenth at most.
+
+The scenario took its normal p99 two seconds after saturating the cluster. That was once 53 ms, and made any recovery
+look good. It is now taken before the first flood.
+
+## View changes
+
+They came again in two runs with `-Xlog:safepoint` on, and each time one node had been stopped by its JVM.
+
+| nodes | view changes | the silent node's time to reach a safepoint |
+|---|---|---|
+| Three, each on two cores that other work also used | 21 | 369 ms |
+| Five, sharing 24 cores with the load | 26, in the first flood | 179 ms |
+
+ZGC's pauses take microseconds, but each waits until all threads in Java code have stopped, and heartbeats wait with it.
+With `-XX:+SafepointTimeout`, the threads that were over 30 ms late were apply and client threads, and a profile of those
+moments showed ordinary work. So they were probably waiting for a core. The second stall also came as the heap grew,
+which [can stall a node by itself](garbage-collector.md#a-heap-that-grows).
 
 ## What failed
 

@@ -19,13 +19,14 @@ Each row is seven trials.
 
 Threads of their own were not enough. Each finished connection became a task for a serving loop, with its token's
 first check and its first request, and Netty runs all tasks before it reads a socket again. Replies waited in the
-same line. Pacing accepts buys little that shows here; it is what keeps a bigger herd in the kernel's backlog. A lower
-priority gained nothing, and was not kept.
+same line. A lower priority gained nothing, and was not kept. Pacing accepts bought little here, and did harm
+[at full size](#at-full-size).
 
 ## The handshake's cost
 
 In a profile of the handshake threads, 11% was zlib: Netty compressed the certificate anew for each client. That is off.
 Half is BoringSSL's arithmetic. It includes the post-quantum key exchange that Netty prefers, which stays on.
+In memory, a node's side took 190 to 300 µs with it and 125 to 190 µs without, and a device's side 320 to 580 µs.
 The first requests, with their tokens' checks, cost the serving loops about a fifth of what the handshakes cost.
 The bench's side of a connection costs more than the node's, so on one machine the bench is a large part of the figure.
 
@@ -46,6 +47,33 @@ Which of the first three stopped the herd in the other run is not known; none ha
 
 The scenario was also too kind. A killed process closes 8,000 sockets over most of a second, and the herd came as they
 closed. Now all leave at the moment of the kill.
+
+## At full size
+
+Five nodes and all 40,000 devices keep 14 of 24 cores busy, and a stampede adds about 10 core-seconds. So for a second
+every thread waits for a core as long as it runs. In a cluster's first stampede the compilers also took 9 to 10 cores, a
+quarter of that in the bench; `stampede-spread` then gave 2,238 ms and a p99 of 363, against 1,033 and 150 the second time.
+The launcher's options now keep compiled code through a first fault.
+
+These are trials of `stampede-one-node` with the kill left out, taken in turns on one cluster. *Aside* means that a first
+token's signature is checked on the handshake threads, which yield after each handshake. The checks had been 16% of the
+serving loops' time.
+
+| | all answered, ms | other devices' p99, ms |
+|---|---|---|
+| Neither | 1,610\*; 1,531\* | 85; 90 |
+| Aside | 1,236; 1,344 | 115; 103 |
+| Aside, and the herd's threads yield too | 1,317; 1,322 | 179; 81 |
+| The herd's threads at nice 19 | 1,394; 1,363 | 68; 55 |
+| **Aside, and the herd's threads at nice 19** | 2,218 (the first); 1,805; 1,244 | 49; 58; 29 |
+
+So much of the others' wait was the herd's own handshakes, which real devices make on their own processors. The herd now
+runs at nice 10. The gain from the work put aside is near the noise, and partly that of no overflow. The node's handshake threads keep their priority,
+since a thread that waits for a core in Java code [holds up the collector's pauses](overload.md#view-changes).
+
+At \* the kernel's backlog of 4,096 overflowed, and 1,300 and 1,895 devices tried again a second later; so did 204 in one more trial.
+That was the pacing of accepts, which is gone; commit `a92249f` still has it. Handshakes now wait in the node, newest first.
+That order is reasoned, not measured: the oldest client is the one about to give up.
 
 ## The Java client
 
