@@ -28,6 +28,7 @@ final class Route {
   private final Map<Link, Long> avoidedUntil = new HashMap<>();
   private List<Link> replicas = Collections.emptyList();
   private @Nullable Link sequencer;
+  private @Nullable Link lastServer;
   private int sequencerNumber;
   private int underWay;
   private long crowdedUntil = Long.MIN_VALUE;
@@ -88,11 +89,19 @@ final class Route {
       return sequencer;
     }
     // Another node is one hop slower, which is better than waiting for a handshake that may hang.
-    Link ready = shunsSeeds() ? first(replicas, this::isReady) : first(this::isReady);
+    Link ready = readyStandIn();
     if (ready != null) {
       warmUp(Link::wantEventually);
     }
     return ready;
+  }
+
+  private @Nullable Link readyStandIn() {
+    // A node that speaks again after a silence has yet to catch up, so what works is kept.
+    if (lastServer != null && hasReplica(lastServer) && isReady(lastServer)) {
+      return lastServer;
+    }
+    return shunsSeeds() ? first(replicas, this::isReady) : first(this::isReady);
   }
 
   /**
@@ -166,6 +175,7 @@ final class Route {
 
   void onServedBy(Link link) {
     avoidedUntil.remove(link);
+    lastServer = link;
   }
 
   /** Opens, or keeps open, the links to the sequencer and to a standby. */
