@@ -168,7 +168,7 @@ public final class Handshakes implements Executor, AutoCloseable {
       early.forEach(ReferenceCountUtil::release);
     }
 
-    /** Runs in a later pass than the hello came in, so that a hang-up behind that is seen. */
+    /** Runs once all that has arrived is read, so a client that has hung up costs nothing. */
     @SuppressWarnings("ThreadPriorityCheck") // Only waits depend on it.
     private void begin() {
       if (channel.isActive()) {

@@ -126,11 +126,9 @@ public final class HttpConnection extends Connection {
     }
     // A signature costs more than a request, and a stampede brings thousands.
     bytesAwaitingCheck = received.body().length;
-    elsewhere.execute(
-        () -> {
-          gate.expect(HttpApi.tokenOf(received));
-          later(() -> route(received));
-        });
+    var _ =
+        CompletableFuture.runAsync(() -> gate.expect(HttpApi.tokenOf(received)), elsewhere)
+            .whenComplete((_, _) -> later(() -> route(received)));
   }
 
   private void route(Received received) {
