@@ -70,3 +70,6 @@ difference that showed.
 
 In one pair of runs on a busy machine, Parallel with huge pages took 30 CPU-seconds per million against ZGC's 37. So a
 collector that stops the world would be about a sixth cheaper, and its pauses rule it out.
+
+Nodes on loopback do without, since five of them would take three quarters of a laptop's memory. Containers and network namespaces
+share a machine too, so any node stops claiming once half of the machine's memory is in use.

@@ -28,6 +28,7 @@ final class Route {
   private final Map<Link, Long> avoidedUntil = new HashMap<>();
   private List<Link> replicas = Collections.emptyList();
   private @Nullable Link sequencer;
+  private @Nullable Link lastServer;
   private int sequencerNumber;
   private int underWay;
   private long crowdedUntil = Long.MIN_VALUE;
@@ -88,13 +89,19 @@ final class Route {
       return sequencer;
     }
     // Another node is one hop slower, which is better than waiting for a handshake that may hang.
-    // A seed may be far from the group, though, and would have to open a link to pass it on.
-    boolean trustsReplicas = !replicas.isEmpty() && first(replicas, Link::isInDoubt) == null;
-    Link ready = trustsReplicas ? first(replicas, this::isReady) : first(this::isReady);
+    Link ready = readyStandIn();
     if (ready != null) {
       warmUp(Link::wantEventually);
     }
     return ready;
+  }
+
+  private @Nullable Link readyStandIn() {
+    // A node that speaks again after a silence has yet to catch up, so what works is kept.
+    if (lastServer != null && hasReplica(lastServer) && isReady(lastServer)) {
+      return lastServer;
+    }
+    return shunsSeeds() ? first(replicas, this::isReady) : first(this::isReady);
   }
 
   /**
@@ -110,7 +117,8 @@ final class Route {
 
   /** Likewise, among the connections that there are, and if it can be, past their handshakes. */
   @Nullable Link chooseOpen() {
-    Link established = leastBad(Link::isEstablished);
+    boolean shunsSeeds = shunsSeeds();
+    Link established = leastBad(link -> link.isEstablished() && (!shunsSeeds || hasReplica(link)));
     return established != null ? established : leastBad(Link::isOpen);
   }
 
@@ -167,6 +175,7 @@ final class Route {
 
   void onServedBy(Link link) {
     avoidedUntil.remove(link);
+    lastServer = link;
   }
 
   /** Opens, or keeps open, the links to the sequencer and to a standby. */
@@ -194,6 +203,11 @@ final class Route {
     Predicate<Link> fits = link -> !link.equals(sequencer) && isPromising(link);
     Link unblemished = first(replicas, fits.and(link -> !link.isFailing()));
     return unblemished != null ? unblemished : first(replicas, fits);
+  }
+
+  /** A seed may be far from the group, and would have to open a link to pass a request on. */
+  private boolean shunsSeeds() {
+    return !replicas.isEmpty() && first(replicas, Link::isInDoubt) == null;
   }
 
   private boolean isReady(Link link) {
