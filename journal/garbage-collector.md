@@ -42,6 +42,19 @@ of ZGC's with huge pages where the collector can use them:
 
 ZGC costs under a tenth more CPU in its better runs, so it stays.
 
+After the rewrite, profiles showed little but cache misses, so collectors with compressed pointers and huge pages were tried
+again, under `bench/compare` on an otherwise idle machine. The load ran on Parallel in Shenandoah's saturated runs, which alone made no
+difference that showed.
+
+| collector | saturation, operations a second | CPU-s per million | claim p99 at 30,000 a second, ms |
+|---|---|---|---|
+| ZGC | 537,000; 597,000; 621,000 | 40; 36; 35 | 6.8; 7.3; 7.4 |
+| The same, with huge pages for code and for `malloc` | 613,000 | 34 | |
+| Generational Shenandoah, huge pages | 504,000; 499,000; 503,000 | 45; 44; 45 | 7.4; 8.2; 7.4 |
+
+In one pair of runs on a busy machine, Parallel with huge pages took 30 CPU-seconds per million against ZGC's 37. So a
+collector that stops the world would be about a sixth cheaper, and its pauses rule it out.
+
 ## A heap that grows
 
 When a bulk load began on 64 new virtual machines, their nodes suspected each other about 300 times in half a minute, and
@@ -55,21 +68,6 @@ the load rises: in a bulk load, a stampede or a first failover.
 | `-Xms` as large as the heap | The JVM took 12.8 s to start with 3 GiB on a new machine, and 3.4 s the second time. A restart has 10 s in all. |
 | Filling the heap with arrays, then dropping them | Not built. The node would run with a full heap meanwhile. |
 | A thread that maps the heap's file and reads it | Chosen, with `-XX:-ZUncommit`. It takes no lock, changes no byte and delays no start. |
-
-Nodes on loopback do without, since five of them would take three quarters of a laptop's memory.
-
-After the rewrite, profiles showed little but cache misses, so collectors with compressed pointers and huge pages were tried
-again, under `bench/compare` on an otherwise idle machine. The load ran on Parallel in Shenandoah's saturated runs, which alone made no
-difference that showed.
-
-| collector | saturation, operations a second | CPU-s per million | claim p99 at 30,000 a second, ms |
-|---|---|---|---|
-| ZGC | 537,000; 597,000; 621,000 | 40; 36; 35 | 6.8; 7.3; 7.4 |
-| The same, with huge pages for code and for `malloc` | 613,000 | 34 | |
-| Generational Shenandoah, huge pages | 504,000; 499,000; 503,000 | 45; 44; 45 | 7.4; 8.2; 7.4 |
-
-In one pair of runs on a busy machine, Parallel with huge pages took 30 CPU-seconds per million against ZGC's 37. So a
-collector that stops the world would be about a sixth cheaper, and its pauses rule it out.
 
 Nodes on loopback do without, since five of them would take three quarters of a laptop's memory. Containers and network namespaces
 share a machine too, so any node stops claiming once half of the machine's memory is in use.
