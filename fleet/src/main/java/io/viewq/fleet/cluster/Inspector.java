@@ -7,6 +7,10 @@ import java.net.http.HttpClient;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -72,36 +76,24 @@ public final class Inspector {
   /** Returns, by group, the newest view that any node has delivered. */
   public Map<Integer, View> views() throws InterruptedException {
     Map<Integer, View> newest = new TreeMap<>();
-    for (Address node : nodes) {
-      for (Replica replica : replicasOn(node)) {
-        if (replica.view() != null) {
-          newest.merge(replica.group(), replica.view(), (a, b) -> a.id() >= b.id() ? a : b);
-        }
-      }
-    }
+    sightings().forEach((group, seen) -> newest.put(group, newestOf(seen)));
     return newest;
   }
 
   /** Returns the views that a group has had since the given one, of its last hundred. */
   public List<ViewChange> changesSince(int group, View since) throws InterruptedException {
-    Map<Long, ViewChange> changes = new TreeMap<>();
-    for (Address node : nodes) {
-      get(node, "/v1/node/groups/" + group, History.class).stream()
-          .flatMap(history -> history.views().stream())
-          .filter(view -> view.id() > since.id())
-          .forEach(view -> changes.put(view.id(), view));
-    }
-    return List.copyOf(changes.values());
+    return changesAt(nodes, group, since);
   }
 
   /** Returns, by group, the views since an earlier result of {@link #views}. */
   public Map<Integer, List<ViewChange>> changesSince(Map<Integer, View> before)
       throws InterruptedException {
     Map<Integer, List<ViewChange>> changes = new TreeMap<>();
-    for (Map.Entry<Integer, View> now : views().entrySet()) {
-      View then = before.get(now.getKey());
-      if (then != null && then.id() != now.getValue().id()) {
-        changes.put(now.getKey(), changesSince(now.getKey(), then));
+    for (Map.Entry<Integer, Map<Address, View>> now : sightings().entrySet()) {
+      int group = now.getKey();
+      View then = before.get(group);
+      if (then != null && then.id() != newestOf(now.getValue()).id()) {
+        changes.put(group, changesAt(now.getValue().keySet(), group, then));
       }
     }
     return changes;
@@ -130,6 +122,37 @@ public final class Inspector {
   public double lastFlushMillis(int group) throws InterruptedException {
     String series = "viewq_group_last_flush_seconds{group=\"" + group + "\"}";
     return 1e3 * values(series::equals).stream().mapToDouble(Double::doubleValue).max().orElse(0);
+  }
+
+  /** Returns, by group, the last view of each node that has one. */
+  private Map<Integer, Map<Address, View>> sightings() throws InterruptedException {
+    Map<Integer, Map<Address, View>> sightings = new TreeMap<>();
+    for (Address node : nodes) {
+      for (Replica replica : replicasOn(node)) {
+        if (replica.view() != null) {
+          sightings
+              .computeIfAbsent(replica.group(), _ -> new LinkedHashMap<>())
+              .put(node, replica.view());
+        }
+      }
+    }
+    return sightings;
+  }
+
+  private static View newestOf(Map<Address, View> seen) {
+    return Collections.max(seen.values(), Comparator.comparingLong(View::id));
+  }
+
+  private List<ViewChange> changesAt(Collection<Address> asked, int group, View since)
+      throws InterruptedException {
+    Map<Long, ViewChange> changes = new TreeMap<>();
+    for (Address node : asked) {
+      get(node, "/v1/node/groups/" + group, History.class).stream()
+          .flatMap(history -> history.views().stream())
+          .filter(view -> view.id() > since.id())
+          .forEach(view -> changes.put(view.id(), view));
+    }
+    return List.copyOf(changes.values());
   }
 
   private List<Double> values(Predicate<String> series) throws InterruptedException {
