@@ -8,7 +8,7 @@ itself and save the last trip. The Java client goes to the sequencer, so only ot
 
 ## Both ways
 
-The second way was built only far enough to time it. Each replica, the sequencer included, sent a copy of its
+The second way was built only far enough to time it (commit 7fdda0a). Each replica, the sequencer included, sent a copy of its
 acknowledgement to the sender of each entry that it had newly synced. The sender took the third highest for stable, and
 the sequencer no longer hurried the news to it. It ignored who may vote, so it was right only while no view changed.
 

@@ -81,6 +81,20 @@ Each alternative was run once, so small differences mean nothing.
 The runs with large payloads also showed RocksDB slowing all writes to 16 MB/s whenever three memtables
 waited. It does so only if it may have more than three, so it now may not.
 
+## Long runs on followers
+
+At saturation the apply threads are half of a node's CPU, and a session's row is nearly a quarter of theirs. A follower applies
+4 KiB at a time, so each session has left the processor's cache before its next operation. Commit 4591543 let an idle
+follower gather 256 KiB, or 250 ms, and apply up to 1,024 deliveries in a turn. The guess was a sixth less CPU.
+
+| `bench/compare`, 64 queues, in turn on an idle machine | operations a second | CPU-s per million |
+|---|---|---|
+| **4 KiB, or 50 ms** | 525,000; 529,000; 577,000 | 41.6; 42.0; 37.9 |
+| 256 KiB, or 250 ms | 546,000; 545,000; 555,000 | 39.7; 40.2; 37.8 |
+
+That is within the spread, and an earlier form gained nothing at 30,000 a second. An heir would have had up to 250 ms of
+deliveries to apply before its first answer, so it was taken out.
+
 ## What is left
 
 A follower's thread mostly waits for three things: the session (20%), the task that a claim takes (15%) and

@@ -86,6 +86,7 @@ has only 470 a second, so nothing is batched. A pass already makes one write for
 acknowledgements of all groups in it.
 
 These are from `bench/compare --workloads fixed_rate` on an otherwise idle machine, one run each unless more are given.
+Commit 7fdda0a has the changes.
 
 | change | CPU-s per million | claim p50, ms | p99 |
 |---|---|---|---|
