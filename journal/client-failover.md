@@ -31,8 +31,33 @@ aborting B while A is undecided would let C, which names only B, overtake A.
 Hedging every late answer doubles the load on a cluster that is already behind, and during a view
 change, when every replica is late, sends each device round all five. So lateness is judged twice. A
 node that has sent nothing at all is left after one hedge delay, outside the retry budget. A node that
-still talks gets four, within it. Each resend carries a ping, which is what shows the standby to be
-alive while it waits out the flush.
+still talks gets four, within it. If the standby is late too it is pinged, which shows it to be
+alive while it waits out the flush. At first every resend carried a ping, which tripled the messages of a stall.
+
+## When to dial
+
+A late node was avoided for 2 s, so a client whose two nodes were late had none left, and dialled a third for its
+next request. After a failover, with one connection, it did so after 120 ms. At 17,000 clients that
+[turned any stall into three seconds](first-failover.md). Where a request goes and whether to dial are now two decisions:
+
+| evidence | then | now |
+|---|---|---|
+| A node talks, but is late | Dial after 4 hedge delays, or 10 with two connections | After 40. A node that talks passes a request on or refuses it, so another seldom helps |
+| Every connection is silent | After 1, or 10 with two | After 9, counted from an unanswered ping. A first try allowed a lone connection 4, and a stall of 250 ms still cost 1.5 s |
+| A standby is late | Another is chosen, and dialled within 20 s | It stays the standby |
+
+The price is paid by a client without a standby: a silent node costs it 300 ms and a handshake.
+
+TCP's estimate of the hedge delay needs dozens of answers to forget a slow spell, such as a fleet's start. A killed node's sockets
+stay open for hundreds of milliseconds, so the longest wait is that of the client with the longest delay. The estimate is now
+held to three times the slowest recent answer.
+
+## A node that leaves
+
+A client replaces a lost connection at a random moment in the next 20 s. In a rolling restart the next node stopped sooner than that,
+and took the last connection of thousands of clients at once: 2,245 ms. Replacing connections sooner only moves the handshakes
+into the failover. So a stopping node tells its clients, one every half millisecond, and serves them until they have
+connected elsewhere and hung up. A stop takes 4.5 s at full size, and no longer than before without clients.
 
 ## Timers and cost
 

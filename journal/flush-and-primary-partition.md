@@ -50,3 +50,18 @@ Details that were decided while building it:
   Two more scenarios failed beside it: a recovery from empty disks waited for all five replicas to found
   the group, and a token that the recovery had lost was given out again. So a recovery founds the group,
   and tokens and session numbers leap with the era.
+
+## What the cap on unstable data buys
+
+`flush-backlog` freezes the sequencer first, so its backlog is never ordered, and it cannot show the failure. A scratch
+version froze three followers for 450 ms instead, the successor among them, while enqueues poured in through the fourth. It then killed the
+sequencer and woke the three. That node admitted 20,000 to 25,000 of the 50,000. One build had no cap: neither the group's
+window of 1 MiB nor the dispatcher's.
+
+| build | from suspicion to the new view, on the slowest member, ms |
+|---|---|
+| Without the cap | 343; 2,074; 644; 223 |
+| With it | 165; 133; 81; 144 |
+
+Without it, all that was ordered must be copied to the successor and on to a majority before the view. Five nodes shared eight cores with
+other work, at a load average of about 70, so only the difference means anything. In the slowest trial all 50,000 were refused.

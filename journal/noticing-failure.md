@@ -77,8 +77,7 @@ failover. It stays at 200: the longest gap with pauses was 179 ms.
 
 The worst moment of a kill is often the node's return, not its death: in 8 of 20 trials the longest wait came as
 the survivors began to send it the log. The first failover of a cluster's life was also its slowest, at 330 ms
-against a median of 80. Code that has not been compiled yet, and memory that has not been touched (20 µs a page on
-those virtual machines), are the suspects; they have not been told apart.
+against a median of 80. [Compiled code, the heap's growth and the replay](first-failover.md) each turned out to have a part.
 
 When a machine was cut off, three trials had a few devices that waited 600 to 770 ms while the rest waited about 290,
 with no stall in the pings. A lost packet on a client's only live connection, followed by the patience before a third
