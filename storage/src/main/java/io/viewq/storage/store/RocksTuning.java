@@ -30,6 +30,12 @@ final class RocksTuning implements AutoCloseable {
   /** Each read after a range delete sorts all of the memtable's range deletes again. */
   private static final int MAX_MEMTABLE_RANGE_DELETES = 2048;
 
+  /**
+   * Twice RocksDB's default for level 0. A bulk load flushes 15 files during one compaction, and a
+   * rebuild ingests as many. Slowed writes hold up the apply threads, and so the devices.
+   */
+  private static final int FILES_THAT_SLOW_WRITES = 40;
+
   /** On a quiet node, deletes reach the rows that they cover after about this long. */
   private static final long MAX_FILE_AGE_SECONDS = 3600;
 
@@ -94,7 +100,10 @@ final class RocksTuning implements AutoCloseable {
 
   ColumnFamilyOptions table(Table table) {
     return switch (table) {
-      case ROWS -> filtered(blocks(4));
+      case ROWS ->
+          filtered(blocks(4))
+              .setLevel0SlowdownWritesTrigger(FILES_THAT_SLOW_WRITES)
+              .setLevel0StopWritesTrigger(FILES_THAT_SLOW_WRITES + FILES_THAT_SLOW_WRITES / 2);
       // Pages repeat their tasks' ids, and only entropy coding shrinks random ones.
       case INDEXES ->
           filtered(blocks(4)).setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION);
