@@ -37,8 +37,10 @@ launch() {
       if is_newer "$cache" "$lib"/*.jar; then tuning+=(-XX:AOTCache="$cache" -Xlog:disable); fi
       ;;
   esac
-  # A scenario's own devices meet the failover too.
-  if [[ ${1:-} == bench && $* == *--scenario* ]]; then tuning+=("${steady[@]}"); fi
+  # A scenario's own devices meet the failover too, and its pauses would count as their waits.
+  if [[ ${1:-} == bench && $* == *--scenario* ]]; then
+    tuning=("${lasting[@]}" "${steady[@]}" -XX:+UseZGC -XX:+PerfDisableSharedMem)
+  fi
   # The optimising compiler would take half of a lone core for a minute, and requests would wait.
   if [[ ${1:-} == node ]] && has_one_core; then tuning+=(-XX:TieredStopAtLevel=1); fi
   if [[ -t 2 ]]; then tuning+=(-Dviewq.terminal=true); fi
