@@ -6,8 +6,10 @@ import io.viewq.group.RosterStatus;
 import io.viewq.simulator.observe.Observation.Erased;
 import io.viewq.simulator.observe.ReplicaId;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
@@ -17,11 +19,16 @@ import java.util.TreeMap;
 final class Tenancy {
   static final int REVIEW_MILLIS = 100;
 
+  /**
+   * As on a real node, a link outlives its need, so that a replica that leaves is fed to the end.
+   */
+  private static final int PARTING_MILLIS = 3_000;
+
   private final NodeProcess process;
   private final Node node;
   private final NavigableMap<Integer, GroupHost> hosts = new TreeMap<>();
   private final Set<Integer> dropping = new HashSet<>();
-  private final Set<NodeId> neighbours = new HashSet<>();
+  private final Map<NodeId, Long> lastNeededMillis = new HashMap<>();
 
   Tenancy(NodeProcess process) {
     this.process = process;
@@ -38,11 +45,11 @@ final class Tenancy {
 
   /** A real node has links only to the peers of its replicas. */
   boolean isNeighbour(NodeId other) {
-    return neighbours.contains(other);
+    return lastNeededMillis.containsKey(other);
   }
 
   List<NodeId> neighbours() {
-    return neighbours.stream().sorted().toList();
+    return lastNeededMillis.keySet().stream().sorted().toList();
   }
 
   /** Whether a replica runs here, or anything of one is stored. */
@@ -66,7 +73,7 @@ final class Tenancy {
 
   /** Brings the replicas in line with what the node knows. */
   void follow() {
-    neighbours.clear();
+    lastNeededMillis.values().removeIf(millis -> nowMillis() - millis > PARTING_MILLIS);
     for (int group = 0; group < node.cluster.setup().groups(); group++) {
       if (!dropping.contains(group) && (holds(group) || node.assignment(group).names(node.id()))) {
         follow(group, hosts.computeIfAbsent(group, process::startGroup));
@@ -77,7 +84,7 @@ final class Tenancy {
   private void follow(int group, GroupHost host) {
     host.replica().assign(node.assignment(group));
     RosterStatus status = host.rosterStatus();
-    neighbours.addAll(status.peers());
+    status.peers().forEach(peer -> lastNeededMillis.put(peer, nowMillis()));
     if (status.departed()) {
       hosts.remove(group);
       dropping.add(group);
@@ -85,6 +92,10 @@ final class Tenancy {
       // Behind all that the dispatcher has yet to do, so that no save follows the erasure.
       process.applying.execute(() -> process.ordering.execute(() -> dropJournal(group)));
     }
+  }
+
+  private long nowMillis() {
+    return node.world.scheduler().nowMillis();
   }
 
   private void dropJournal(int group) {

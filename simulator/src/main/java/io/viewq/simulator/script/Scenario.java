@@ -36,6 +36,9 @@ import java.util.stream.Stream;
  * methods that say so. A stopped node stays down until it is started.
  */
 public final class Scenario {
+  /** No story should depend on it, and {@code -Dviewq.seed=N} tries another. */
+  private static final long SEED = Long.getLong("viewq.seed", 1);
+
   public static final NodeId A = new NodeId(1);
   public static final NodeId B = new NodeId(2);
   public static final NodeId C = new NodeId(3);
@@ -61,7 +64,7 @@ public final class Scenario {
   public Scenario(Setup setup) {
     boolean tracing = System.getProperty("viewq.trace") != null;
     world =
-        new World(1, tracing ? new Trace.Printing(0, System.out::println) : Trace.Printing.NONE);
+        new World(SEED, tracing ? new Trace.Printing(0, System.out::println) : Trace.Printing.NONE);
     simulation = new Simulation(world, setup, Habits.PLAIN);
     cluster = simulation.cluster();
     world.watch(observed::add);

@@ -5,6 +5,7 @@ import static io.viewq.simulator.script.Scenario.A;
 import static io.viewq.simulator.script.Scenario.B;
 import static io.viewq.simulator.script.Scenario.C;
 import static java.time.Duration.ofMillis;
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.group.Epoch;
@@ -16,7 +17,9 @@ import io.viewq.group.message.Message.Wedge;
 import io.viewq.simulator.cluster.Interception;
 import io.viewq.simulator.cluster.Packet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -69,15 +72,21 @@ final class LateMessageScenariosTest extends DeviceStory {
         "C has tried every follower in vain",
         () -> requests.stream().map(Packet::to).distinct().count() == 3);
     old.lift();
+    Map<NodeId, Packet> oneToEach =
+        requests.stream().collect(toMap(Packet::to, it -> it, (first, _) -> first, TreeMap::new));
     story.crash(C);
     story.start(C);
     Packet second =
         story.awaitSent("a copy runs", packets().of(Chunk.class, it -> it.chunk() == 2));
 
-    old.release();
+    oneToEach.values().forEach(story::inject);
     story.runFor(ofMillis(900));
+    long present = ((Chunk) second.message()).transfer();
+    assertThat(oneToEach).containsKey(second.from());
+    assertThat(story.sent(packets().of(Chunk.class, it -> it.bytes() == null)))
+        .extracting(last -> ((Chunk) last.message()).transfer())
+        .containsOnly(present);
     assertThat(snapshotsInstalledOn(C)).hasSize(1);
-    assertThat(requests.getLast().to()).isEqualTo(second.from());
     story.finish();
   }
 

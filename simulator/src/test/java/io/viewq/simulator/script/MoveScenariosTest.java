@@ -75,9 +75,14 @@ final class MoveScenariosTest extends MoveStory {
   void aLeaverStillAnswersWhatWasOrderedBeforeItsRelease() {
     story.wish(A, B, C, D, F);
     setCutFromRegistry(true, E);
-    story.awaitLogged(E, view -> view.cause() == Cause.SEATED);
+    story.awaitSent("F is seated", packets().carrying(Cause.SEATED));
     Interception slow = story.intercept(packets().to(E));
-    Copy write = story.send(manager.prepare(Verbs.enqueue(Queues.PICK, Verbs.task("x"))), E);
+    Interception acks = story.intercept(packets().of(Message.Ack.class));
+    Copy write =
+        story.send(
+            manager.prepare(Verbs.enqueue(Queues.PICK, Session.newTask("x").toBuilder())), E);
+    story.runUntil("x is ordered", () -> story.logs().holdersOf("x").contains(A));
+    acks.release();
     awaitDelivered(Cause.RELEASED);
     slow.lift();
 

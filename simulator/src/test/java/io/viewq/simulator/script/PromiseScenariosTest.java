@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.group.Epoch;
 import io.viewq.group.NodeId;
+import io.viewq.group.View;
 import io.viewq.group.message.Message.Ack;
 import io.viewq.group.message.Message.Append;
 import io.viewq.group.message.Message.Fetch;
@@ -142,6 +143,23 @@ final class PromiseScenariosTest {
 
     assertThat(story.sent(packets().from(D).of(Fetch.class))).isEmpty();
     assertThat(story.sent(packets().from(D).of(Append.class))).isEmpty();
+    story.finish();
+  }
+
+  @Test
+  void aColdStartCountsOnlyPromisesThatHeldAtOneMoment() {
+    story.reboot(A, B, C, D, E);
+    story.favour(A);
+    Interception toD = story.intercept(packets().to(D).of(Wedge.class));
+    story.start(A, B, C, D);
+    story.awaitSent("C promises", packets().from(C).of(Promise.class, this::isNew));
+    story.runFor(ofMillis(20));
+    story.reboot(C);
+    toD.release();
+    story.awaitSent("D promises", packets().from(D).of(Promise.class, this::isNew));
+    story.runFor(ofSeconds(3));
+
+    assertThat(story.sent(packets().carrying(View.Cause.COLD_START))).isEmpty();
     story.finish();
   }
 
