@@ -99,8 +99,7 @@ deliveries to apply before its first answer, so it was taken out.
 
 A follower's thread mostly waits for three things: the session (20%), the task that a claim takes (15%) and
 the one that a completion names (10%). The replica that answers takes about twice as long, and a fifth of
-that is its look-ups of ids. In a bulk load they are three quarters. Untried:
+that is its look-ups of ids. [A bulk load](bulk-load.md#compaction-and-the-look-ups) avoids most of them. Untried:
 
-- A stored high-water mark for each stem of ids such as `order-1234`, above which no look-up is needed.
 - Building replies and encoding messages on other threads, which would help one hot queue.
 - A deep backlog costs each task a put, a read and a delete. Tasks could be stored in their index pages.

@@ -52,6 +52,53 @@ tasks instead would send a busy short queue to the store whenever its group has 
 The last is one run, and would affect every other load, so it was not kept. The largest cost left is looking up
 each new id, which is half of the apply threads' time.
 
+## Compaction, and the look-ups
+
+A profile of five nodes that were loading 10 million tasks gave compaction 32% of their CPU, the apply threads 28%, flushes 13% and
+the store's writers 8%. Half of the apply threads' part was RocksDB's search for ids that it lacked.
+
+Four flushes of a load are twice the size of the first level, so each compaction went straight on to rewrite the last. These are
+single runs of `scripts/bench-apply -Dbacklog=10000000 -Dpayload=200 -Drate=30000` side by side, with the store in memory:
+
+| first level, and flushes for each compaction | compaction, µs a task loaded | then µs an operation | MiB written in all |
+|---|---|---|---|
+| 256 MiB, 4 | 5.1 | 3.8 | 9,687 |
+| 1 GiB, 4 | 2.6 | 12.3 | 7,448 |
+| 2 GiB, 8 | 1.7 | 16.6 | 7,179 |
+
+Wide levels suit a load and not a fleet, so the store changes between the first and the last by the rate of writing (`CompactionGear`).
+Some of the gain is only put off until the load ends. With wide levels, 20 million tasks reached RocksDB's limit of 20 files in level 0
+twice, and slowed writes; the limit is now 40.
+
+| for the look-ups | verdict |
+|---|---|
+| A high-water mark for each stem of ids | Not built. A row for each stem is a row for each UUID, and a fixed table fills with old stems' marks for good. |
+| **Sort a batch's ids, seek once and walk** (`RangeProbe`) | RocksDB's share of the apply threads fell from 48% to 14%. Random ids end the walk after about 32 rows, and are looked up as before. |
+| **Two Bloom filters for the latest tasks** (`Births`) | By calculation, followers looked up 6% more ids for each batch in flight in their group, and now under 1% in all. |
+
+Old and new in turn, three times, on 32 quiet cores with 8 million tasks a load:
+
+| | tasks a second | CPU µs a task, on each node | bystander's longest wait, ms |
+|---|---|---|---|
+| Java client, before | 256,000; 439,000; 400,000 | 16.4; 12.4; 13.2 | 579; 359; 270 |
+| After | 450,000; 321,000; 293,000 | 9.5; 9.9; 9.8 | 336; 511; 562 |
+| Import, before | 168,000; 176,000; 156,000 | 14.9; 13.2; 13.1 | 710; 903; 1,450 |
+| After | 200,000; 189,000; 183,000 | 10.5; 11.3; 10.6 | 2,744; 4,961; 1,450 |
+
+The CPU fell by a quarter, but the rate did not follow it. The one disk takes up to 1.6 GB a second, and stalls for seconds. Views changed in
+one import before and in two after, whose longest waits were worse. The limit of 20 files may be why; these runs were made before it was raised.
+
+## Scattered priorities
+
+A million tasks in one queue cost a follower 30 µs each with random priorities, and 7.6 in order, even with a cache that could hold the whole
+index. Each task changes a leaf of its own, and a write-back encodes and stores them all. Nothing was built, on these estimates:
+
+| option | entries written for each task, now about 45 |
+|---|---|
+| Buffers in the lowest branches | About 11 at a million, but 300 once the branches outgrow the cache |
+| Buffers at every level | About 11 at a million, and no gain at ten million without narrower branches |
+| A small tree in front, swept into the large one | About 11 at a million and 31 at ten, and every look-up asks both |
+
 ## The importer
 
 Its one main thread spent 1.9 µs on each task, which alone would have capped it near the goal. Now that thread only

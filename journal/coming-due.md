@@ -48,3 +48,13 @@ many: once for each lock that has a ready task, a more urgent one just due, and 
 
 A lease in a queue that requeues may free a lock, bury its task, cancel it or send a reply. Those are still ended one by one.
 So are the queues' alarms, which wake waiting claims and count overdue tasks.
+They take 9 µs a task and 12 µs a queue.
+
+## Measured
+
+`coming-due` at full size on 32 quiet cores, alternating the versions:
+
+| | until all are ready, s | p99 of the group's claims, ms |
+|---|---|---|
+| Moving each task | 21.5; 19.7; 19.2 | 81; 94; 102 |
+| Moving the time | 0.43; 0.43; 0.42 | 13; 10; 11 |

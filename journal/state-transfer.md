@@ -49,6 +49,30 @@ With load averages of 40 to 117, and a normal p99 of 41 to 135 ms, that says lit
 An ingested file is durable at once, while the catalog's mark of an unfinished generation was only in the memtable.
 A crash between the two would leave rows for the next snapshot to inherit, so the mark is flushed first.
 
+## At full size
+
+The scenario used to wait ten minutes for its results. It now makes the same bytes from a few large ones in 40 s.
+
+With 6.7 GiB, on 24 busy cores, the node voted after 57.5 s. It took 9 s to start, 36 s to copy all groups but the busiest, 4 s more for that one's
+1.2 GiB, and 9 s to replay what that group had logged meanwhile. Starting with the largest group would hide most of the last two, and is untried.
+The p99 of 5 times normal has not been traced. The cores were full, the node was compiling, and it rewrote much of what it had ingested.
+
+That is because compactions make files that span the groups still to come, whose own files then cannot go to the last level. A harness copied 2,396 MiB
+in 64 groups between two stores, while writing to the groups that had arrived:
+
+| | MiB rewritten, groups in order | in a mixed order |
+|---|---|---|
+| As it is | 2,155 | 4,270 |
+| Tiny upper levels, to keep the small writes out of the last | | 6,140 and 9,229 |
+| Compactions end a file with each group | 127 | 2,147 |
+
+The last was not kept. It cannot be turned off while the store is open, and makes every later compaction write and sync a file for each
+group, of which there may be 4,096. With 64 that cost 0.5 µs an operation. It first seemed to cost 13, which was probably `fallocate` on a file system in memory.
+
+Sending the donor's own table files was not built: they mix groups and hold deleted rows, and the results are in blob files.
+
+A donor's apply thread used to wait for the store's pending writes before each snapshot. The snapshot now takes its turn among them.
+
 ## Two late or bad messages
 
 A donor kept one donation for each receiver, so a late first request of an abandoned transfer closed the present

@@ -4,8 +4,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The claims that are not in the indexes yet, oldest first. A claimed task belongs in three, and
- * one that is completed at once would be entered and removed without anyone having looked.
+ * The claims that are not in the indexes yet, oldest first. A claimed task belongs in two, and one
+ * that is completed at once would be entered and removed without anyone having looked.
  *
  * <p>Whoever needs those indexes calls {@link #settle} first, and so does a write-back. Until then
  * these tasks are unwritten rows, which stay in the cache.

@@ -124,7 +124,7 @@ public final class TaskBoard {
     return timers.nextMillis();
   }
 
-  /** Ends a bounded number of the delays and leases that are due, and drops old finished tasks. */
+  /** Does a bounded part of the work of ending timers, and drops old finished tasks. */
   public void runTimers(long nowMillis) {
     cache.trim();
     timers.run(nowMillis);
