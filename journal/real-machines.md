@@ -1,0 +1,43 @@
+# Runs on many machines
+
+The figures are in [scale.md](../docs/scale.md#on-real-machines). This is what it took to get them, and what is still not understood.
+
+## Telling a stall from a false suspicion
+
+Earlier runs blamed the network for suspicions that nobody could explain. This time each machine logged pings to its peers, a
+real-time thread on each core logged when that core had stopped, and the detector thread's state was sampled from `/proc`.
+The first suspicion came with no slow ping at all. That led to [the heap's growth](garbage-collector.md#a-heap-that-grows), which had looked like a
+slow network or a cold compiler. The same bulk load on the same 64 machines then changed no view in 18 minutes, though their memory had by then been
+touched once.
+
+## The load was the hard part
+
+| what happened | why | what changed |
+|---|---|---|
+| A load machine spent four minutes opening 13,000 sessions | It had 16,384 ports, and 11,000 sockets in `TIME_WAIT` for each node. `connect` became slow, so clients thought their nodes late and dialled more | Fewer such sockets are kept |
+| After 200 million tasks were loaded, the fleet never started, and the run was lost | Its clients had closed their connections after ten idle minutes. 8,000 on each machine then dialled at once, and their handshakes timed each other out | Each device reads every four minutes while the backlog loads |
+| Four of ten load machines gave up on their backlog | Each wanted its last 32 batches answered within 30 s, from the same few saturated groups | The patience is for each answer, and longer |
+| A driver would have needed 38 processes for 64 nodes | It allowed each client a socket to every node | Six |
+
+The second is also true of a real process with thousands of clients and little CPU: the client has no limit on handshakes across clients.
+
+Percentiles cannot be merged, so each report now has a histogram for every minute. Having every bench poll every node for
+failovers does not scale, and the dashboard's survey keeps only 100 events, so on a large cluster the times of faults are given.
+
+## One law for all zones does not scale
+
+With Zipf's law over 2,560 zones, the first has 12% of the load: 47,000 devices on one sequencer, however many machines there are. Ten times a
+warehouse is ten or a hundred sites, each skewed within itself, hence `--site`.
+
+## What is left
+
+- **Cold claims.** With 200 million tasks, half of an apply thread's time was in RocksDB's `Get`: one for the claimed task, and two to rule out
+  a new id. Over half of that was in finding and testing filter partitions. A group does these one at a time, and the busiest read its disk 900 times a second.
+  The head of a queue is known in advance, so its tasks could be read ahead on another thread. That has not been built.
+- **A healthy sequencer resigned.** One machine was starved for 20 s, and kept losing and regaining its links. Its group failed over, and 4.7 s later
+  the new sequencer resigned, 0.6 s after it had trusted that machine again. The other three followers suspected nobody else. The group waited under
+  half a second. The cause was not found.
+- **`viewq views` on a busy large cluster.** It gave up with "no node answered /v1/overview: silent" four times of four on 90 saturated one-core nodes,
+  and once on the 64.
+- **Batches from many producers.** Fifteen loaders on one saturated group had three of four batches refused, and the last finished 4.5 minutes after the first.
+- **One-core nodes suspect each other as they start**, for the first few seconds. In one run of five that cost a handover.
