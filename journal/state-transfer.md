@@ -53,7 +53,7 @@ A crash between the two would leave rows for the next snapshot to inherit, so th
 
 The scenario used to wait ten minutes for its results. It now makes the same bytes from a few large ones in 40 s.
 
-With 6.7 GiB, on 24 busy cores, the node voted after 57.5 s. It took 9 s to start, 36 s to copy all groups but the busiest, 4 s more for that one's
+With 6.7 GiB, on 24 busy cores, the node voted after 57.5 s. It took 6 s to start, 39 s to copy all groups but the busiest, 4 s more for that one's
 1.2 GiB, and 9 s to replay what that group had logged meanwhile. Starting with the largest group would hide most of the last two, and is untried.
 The p99 of 5 times normal has not been traced. The cores were full, the node was compiling, and it rewrote much of what it had ingested.
 

@@ -35,6 +35,7 @@ class QuarantineTest {
 
     List<ClaimedTask> renewed = board.board.worker(board.zone, board.worker, 100).getHeldList();
     assertThat(ids(renewed)).containsExactlyInAnyOrderElementsOf(ids(held));
+    assertThat(board.board.stranded().overdue()).isEqualTo(Math.ceilDiv(QUEUES, 2));
     for (int i = 0; i < QUEUES; i++) {
       assertThat(board.claim(1, "q" + i)).isEmpty();
       assertThat(board.state("held" + i))
