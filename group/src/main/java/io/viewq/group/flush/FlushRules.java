@@ -51,6 +51,9 @@ public final class FlushRules {
   /** The answers do not suffice, and the group waits for what this says. */
   record Wait(Lineup lineup, String forWhat) implements Verdict {}
 
+  private static final String LOST_DATA =
+      "a replica that has its data, since the group is not new; or an operator's recovery";
+
   private final NodeId self;
   private final NavigableMap<NodeId, Report> answers;
   private final Optional<String> foundingAwaits;
@@ -61,7 +64,7 @@ public final class FlushRules {
   private FlushRules(Local local, NavigableMap<NodeId, Report> answers) {
     this.self = local.self();
     this.answers = answers;
-    foundingAwaits = local.whereabouts().foundingAwaits().or(this::doubtOfAnother);
+    foundingAwaits = local.whereabouts().foundingAwaits();
     recorded =
         answers.values().stream()
             .map(Report::recorded)
@@ -89,7 +92,8 @@ public final class FlushRules {
       String whole =
           "all of %s, since none of %s remembers the group".formatted(ascending(lineup), present);
       boolean areAllPresent = present.size() == lineup.replicas().size();
-      return new Wait(lineup, areAllPresent ? foundingAwaits.orElse(whole) : whole);
+      String word = isKnownFounded() ? LOST_DATA : foundingAwaits.orElse(whole);
+      return new Wait(lineup, areAllPresent ? word : whole);
     }
     LogOutline log = logOf(holder.get());
     Optional<String> lack = lackOfMembers(log);
@@ -132,6 +136,7 @@ public final class FlushRules {
     boolean isDeferred = log.lastView() == null && foundingAwaits.isPresent();
     if (present.size() == lineup.replicas().size()
         && !isDeferred
+        && !(nothingToLose && isKnownFounded())
         && !isOutdated(log)
         && lackOfMembers(log).isEmpty()
         && (nothingToLose || seated(log, FlushRules::hasSeatedDisk).size() >= lineup.majority())) {
@@ -143,11 +148,8 @@ public final class FlushRules {
   }
 
   /** One host is enough: it may be the only one that saw the group begin to move away. */
-  private Optional<String> doubtOfAnother() {
-    return answers.keySet().stream()
-        .filter(node -> !reportOf(node).mayBeNew())
-        .findFirst()
-        .map("%s to agree that the group is new; its status says why it does not"::formatted);
+  private boolean isKnownFounded() {
+    return answers.values().stream().anyMatch(Report::knownFounded);
   }
 
   /** Among equal logs the candidate's own wins, which saves fetching it. */

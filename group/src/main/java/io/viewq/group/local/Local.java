@@ -65,7 +65,7 @@ public record Local(
         willing,
         log.summary(),
         whereabouts.assignment().lineup(),
-        whereabouts.foundingAwaits().isEmpty(),
+        whereabouts.isKnownFounded(),
         groupClock.timeReading(),
         groupClock.elapsedReading(),
         groupClock.servedAtMillis());

@@ -21,6 +21,7 @@ public final class Whereabouts {
 
   private Assignment assignment;
   private Optional<String> foundingAwaits = Optional.empty();
+  private boolean isKnownFounded;
   private boolean isDismissed;
 
   Whereabouts(NodeId self, GroupLog log, Assignment assignment) {
@@ -48,6 +49,14 @@ public final class Whereabouts {
 
   public void deferFounding(Optional<String> forWhat) {
     foundingAwaits = forWhat;
+  }
+
+  public boolean isKnownFounded() {
+    return isKnownFounded;
+  }
+
+  public void forbidFounding() {
+    isKnownFounded = true;
   }
 
   /** Returns the newest lineup heard of, which may never become stable. */

@@ -204,7 +204,7 @@ final class MessageCodec {
   private static Encoder write(Encoder out, Report report) {
     out.incarnation(report.incarnation()).choice(report.standing()).epoch(report.promised());
     write(out.flag(report.willing()), report.log()).lineup(report.recorded());
-    out.flag(report.mayBeNew()).epoch(report.time().epoch()).number(report.time().timeMillis());
+    out.flag(report.knownFounded()).epoch(report.time().epoch()).number(report.time().timeMillis());
     out.epoch(report.elapsed().epoch()).number(report.elapsed().timeMillis());
     return out.number(report.servedAtMillis());
   }

@@ -10,7 +10,7 @@ import io.viewq.group.log.LogOutline;
  *
  * @param willing whether it would be the candidate
  * @param recorded the lineup that its host has on record
- * @param mayBeNew whether its host would take empty logs for those of a new group
+ * @param knownFounded whether its host has on record that the group has been founded
  * @param time group time, which a restart forgets
  * @param elapsed group time plus downtime, which the wall clock carries through a restart
  */
@@ -21,7 +21,7 @@ public record Report(
     boolean willing,
     LogOutline log,
     Lineup recorded,
-    boolean mayBeNew,
+    boolean knownFounded,
     Reading time,
     Reading elapsed,
     long servedAtMillis) {

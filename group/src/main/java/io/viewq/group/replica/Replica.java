@@ -276,13 +276,21 @@ public final class Replica implements Group {
   }
 
   /**
-   * Keeps any replica from founding the group with this one, and says what it waits for; an empty
+   * Keeps this replica from founding the group on empty logs, and says what it waits for; an empty
    * value allows that again. Empty logs look the same whether the group is new or lives elsewhere,
    * so a host that is unsure calls this before the first {@link #drain}. {@link #recover} overrides
    * it.
    */
   public void deferFounding(Optional<String> forWhat) {
     local.whereabouts().deferFounding(forWhat);
+  }
+
+  /**
+   * Says that the group has been founded, so that no replica founds it again with this one's help.
+   * {@link #recover} overrides it.
+   */
+  public void forbidFounding() {
+    local.whereabouts().forbidFounding();
   }
 
   /** Passes on the failure detector's suspicion of a peer, or of this node's own disk. */

@@ -119,22 +119,17 @@ public final class Directory implements AutoCloseable {
 
   /**
    * Says what the group must wait for if all its replicas are empty, or nothing if it may then be
-   * founded. Only a published map can show that it never has been.
+   * founded. Only a published map can show whether it has been.
    *
    * @param followed the map that this node's replicas have been told
    */
   public Optional<String> foundingAwaits(int group, Topology followed) {
     boolean isDirectory = group == cluster.directory();
-    if (followed.isPublished() && (isDirectory || followed.group(group).founded())) {
-      return Optional.of(
-          "a replica that has its data, since it is not new; if none is left, see 'viewq %s'"
-              .formatted(isDirectory ? "cluster recover" : "recover"));
-    }
     if (!isDirectory && cluster.isRestored()) {
       return Optional.of(
           "'viewq restore' on one of its nodes, since the cluster begins from a backup");
     }
-    if (isDirectory ? isClusterNew() : followed.isPublished()) {
+    if (followed.isPublished() || (isDirectory && isClusterNew())) {
       return Optional.empty();
     }
     List<NodeId> absent = rollCall.absent();

@@ -72,12 +72,19 @@ final class Mover {
       if (status.departed()) {
         tenants.evict(host);
       } else {
-        host.peek().deferFounding(node.directory().foundingAwaits(host.group(), map));
+        guardFounding(host);
         peers.addAll(status.peers());
         report(host, status.lineup());
       }
     }
     link(peers);
+  }
+
+  private void guardFounding(ReplicaHost host) {
+    if (map.showsFounded(host.group())) {
+      host.peek().forbidFounding();
+    }
+    host.peek().deferFounding(node.directory().foundingAwaits(host.group(), map));
   }
 
   private void link(Set<NodeId> peers) {

@@ -62,6 +62,11 @@ public record Topology(
     return version > 1;
   }
 
+  /** Whether the group is known to have served. The directory has, if it made this version. */
+  public boolean showsFounded(int group) {
+    return group == groups.size() - 1 ? isPublished() : group(group).founded();
+  }
+
   public Optional<Member> find(NodeId node) {
     return nodes.stream().filter(member -> member.node().equals(node)).findFirst();
   }

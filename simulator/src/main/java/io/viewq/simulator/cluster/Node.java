@@ -111,9 +111,9 @@ public final class Node {
     return host(group).map(host -> host.replica().recover()).orElse(false);
   }
 
-  /** Has the running process doubt that the group is new, or stop doubting. */
-  public void deferFounding(int group, Optional<String> forWhat) {
-    host(group).orElseThrow().replica().deferFounding(forWhat);
+  /** Tells the running process that the group is on record as founded. */
+  public void forbidFounding(int group) {
+    host(group).orElseThrow().replica().forbidFounding();
   }
 
   /** Sets what happens whenever the process ends or fails to start. */

@@ -18,7 +18,6 @@ import io.viewq.simulator.cluster.Setup;
 import io.viewq.simulator.observe.Observation.Multicast;
 import io.viewq.simulator.observe.Observation.ViewDelivered;
 import java.util.List;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -98,16 +97,32 @@ final class FoundingScenariosTest {
 
   /** E is the last to be a candidate, but may be the only one who knows that the group lives on. */
   @Test
-  void oneHostThatDoubtsKeepsAllFromFoundingTheGroup() {
+  void oneHostsRecordKeepsAllFromFoundingTheGroup() {
     story.start(E);
-    story.node(E).deferFounding(0, Optional.of("news of the group"));
+    story.node(E).forbidFounding(0);
     story.start(A, B, C, D);
     story.runFor(ofSeconds(10));
 
     assertThat(story.views()).isEmpty();
-    assertThat(story.node(A).status(0).waitingFor()).contains("n5 to agree");
-    story.node(E).deferFounding(0, Optional.empty());
-    assertFoundedOnce();
+    assertThat(story.node(A).status(0).waitingFor()).contains("not new");
+  }
+
+  /** As when two founders that stopped in the first moments return long after the others left. */
+  @Test
+  void theRecordAlsoOutweighsAFirstViewThatFoundedNothing() {
+    Interception lost = story.intercept(packets().to(C, D, E).carrying(Cause.FULL_ROSTER));
+    story.start(A, B, C, D, E);
+    story.awaitLogged(B, it -> it.cause() == Cause.FULL_ROSTER);
+    story.runFor(ofMillis(20));
+    story.crash(A, B);
+    story.runFor(ofSeconds(1));
+    lost.lift();
+
+    story.node(E).forbidFounding(0);
+    story.start(A, B);
+    story.runFor(ofSeconds(10));
+
+    assertThat(story.views()).isEmpty();
   }
 
   private void interruptAt(Cause cause, Mishap mishap) {
