@@ -120,6 +120,25 @@ class FailoverTest extends ScriptedTest {
   }
 
   @Test
+  void aNodeThatHasBeenAwayIsLeftToCatchUp() throws Exception {
+    Session session = open(cluster.client().minHedgeDelay(HEDGE));
+    cluster.node(1).silent = true;
+    var first = session.cancel("t").start();
+    Received stale = cluster.next(copy -> copy.node().number == 1);
+    cluster.next(copy -> copy.node().number != 1).answer(cancelled());
+    first.get();
+
+    Thread.sleep(2_200); // Longer than a node is avoided for one late answer.
+    cluster.node(1).silent = false;
+    stale.answer(cancelled());
+    Thread.sleep(HEDGE.toMillis());
+
+    var _ = session.cancel("u").start();
+    Received next = cluster.next(copy -> copy.write().getSeq() > stale.write().getSeq());
+    assertThat(next.node().number).isIn(2, 3);
+  }
+
+  @Test
   void aLateAnswerToAnEarlierCopyCounts() throws Exception {
     var cancel = open(cluster.client().minHedgeDelay(HEDGE)).cancel("t").start();
     Received first = cluster.next();

@@ -36,6 +36,11 @@ final class Link implements Connection.Listener {
   private static final int TLS_HANDSHAKE_ALLOWANCE = 8;
   private static final long HANDSHAKE_SPREAD_MILLIS = 20_000;
   private static final long MIN_RECONNECT_MILLIS = 50;
+
+  // After a silence this long a node has lost its roles, and takes seconds to catch up.
+  private static final long ABSENCE_MILLIS = 1_000;
+  private static final long CATCH_UP_MILLIS = 6_000;
+
   private static final long DEAD_AFTER_MILLIS = 10_000;
   private static final long UNWANTED_AFTER_MILLIS = 12_000;
   private static final long KEEP_ALIVE_MILLIS = 20_000;
@@ -57,6 +62,7 @@ final class Link implements Connection.Listener {
   private long heardAt;
   // When the node was first asked for something that it can answer at once, since it was heard.
   private long owedSince = EventLoop.NEVER;
+  private long behindUntil;
   private long wantedAt;
   private long opensAt = EventLoop.NEVER;
   private int failures;
@@ -105,6 +111,11 @@ final class Link implements Connection.Listener {
   /** Whether it has left even a ping unanswered for that long, so is not just in a view change. */
   boolean isUnheardFor(long millis) {
     return isSilent() && pinging && Math.min(owedMillis(), loop.polledAt() - pingedAt) >= millis;
+  }
+
+  /** Returns until when a node that has been away is probably still catching up. */
+  long behindUntil() {
+    return behindUntil;
   }
 
   /** Whether the node has asked this client to go elsewhere. */
@@ -231,6 +242,9 @@ final class Link implements Connection.Listener {
 
   @Override
   public void onSignOfLife() {
+    if (owedMillis() >= ABSENCE_MILLIS && greeted && isSilent()) {
+      behindUntil = loop.polledAt() + CATCH_UP_MILLIS;
+    }
     heardAt = loop.polledAt();
     owedSince = EventLoop.NEVER;
   }

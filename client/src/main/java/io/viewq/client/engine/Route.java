@@ -215,14 +215,16 @@ final class Route {
   }
 
   private boolean isPromising(Link link) {
-    return link.isAvailable()
-        && !link.isSilent()
-        && !link.isLeaving()
-        && (avoidedUntil.isEmpty() || avoidedUntil(link) <= EventLoop.now());
+    return link.isAvailable() && !link.isSilent() && !link.isLeaving() && !isAvoided(link);
+  }
+
+  private boolean isAvoided(Link link) {
+    long until = avoidedUntil(link);
+    return until != 0 && until > EventLoop.now();
   }
 
   private long avoidedUntil(Link link) {
-    return avoidedUntil.getOrDefault(link, 0L);
+    return Math.max(link.behindUntil(), avoidedUntil.getOrDefault(link, 0L));
   }
 
   // Takes the avoided nodes in turn, and a silent one only if there is no other.
