@@ -34,6 +34,11 @@ warehouse is ten or a hundred sites, each skewed within itself, hence `--site`.
 - **Cold claims.** With 200 million tasks, half of an apply thread's time was in RocksDB's `Get`: one for the claimed task, and two to rule out
   a new id. Over half of that was in finding and testing filter partitions. A group does these one at a time, and the busiest read its disk 900 times a second.
   The head of a queue is known in advance, so its tasks could be read ahead on another thread. That has not been built.
+- **A fast bulk load leaves its compaction for the devices to wait for.** With wider upper levels and zones that fill in step, 200 million tasks loaded
+  in half the time. But the load ended with 23 files in level 0 and nearly twice the store's size on disk, so that enqueues were refused for a moment. With
+  2 GiB of cache the node then read its disk 8,000 times a second, against 1,500 in the earlier run, and fell 66 s behind. The two changes were not tried apart,
+  and level 0 has since been allowed to grow further. That load also stalled on the 600 MiB heap 45,000 times, against 400.
+- **A restart** spent 6 s before its storage was open, with 1 GiB of log to read from a cold disk, and 3.5 s in its groups' replay.
 - **A healthy sequencer resigned.** One machine was starved for 20 s, and kept losing and regaining its links. Its group failed over, and 4.7 s later
   the new sequencer resigned, 0.6 s after it had trusted that machine again. The other three followers suspected nobody else. The group waited under
   half a second. The cause was not found.
