@@ -57,6 +57,10 @@ Each row includes those above it. These are single runs, the rows marked * besid
 The first `two-silent` trial cost 1,434 ms. The clients that had lost both their nodes dialled after 370 ms, and then queued for
 a second behind the two handshake threads that each driver had just been limited to. They now get a quarter of the cores. When the two nodes
 woke, clients went back to them although they were five seconds behind, and waited up to 1,273 ms. A client now keeps the replica that serves it.
+That was not enough: a later `silent` trial cost 574 ms at the node's return, since clients still hedged to it. They now leave it 6 s to catch up.
+
+A `two-silent` trial straight after a rolling restart cost 3,879 ms, nearly all of it handshakes, which took 6 to 8 cores in the drivers and 3 in the nodes.
+Clients choose standbys among the nodes that have not lately failed, which probably had gathered them on one node. That is not mended.
 
 Growing from five nodes to ten went from 9,126 ms and 13 failovers to 1,138 ms and none, with no change to the moves. The worst second was
 that in which the five new JVMs joined. All 24 cores were busy, 55 more threads were waiting, and the busiest sequencer's ordering thread ran for 30 ms in
