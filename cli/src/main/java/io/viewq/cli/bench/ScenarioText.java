@@ -32,9 +32,11 @@ record ScenarioText(PrintWriter out) {
             .formatted(setup.rate(), setup.workload().devices(), setup.workload().zones()));
     row(
         "connections",
-        "%,d open after the warm-up; %,d %s; driver processes: %d"
+        "%s; %,d %s; driver processes: %d"
             .formatted(
-                outcome.connections(),
+                outcome.connections() == 0
+                    ? "not counted"
+                    : "%,d open after the warm-up".formatted(outcome.connections()),
                 setup.access().connections(),
                 setup.access().http() ? "HTTP clients" : "Java clients",
                 outcome.drivers()));

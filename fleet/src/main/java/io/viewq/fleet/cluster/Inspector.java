@@ -23,6 +23,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** Asks nodes, local or remote, about their groups. Nodes that do not answer are passed over. */
 public final class Inspector {
   private static final Duration PATIENCE = Duration.ofSeconds(2);
+  private static final int MOST_NODES_POLLED = 16;
 
   private static final String FAILOVER = "failover";
   private static final Set<String> CAUSES_WITHOUT_FLUSH =
@@ -65,8 +66,9 @@ public final class Inspector {
     this.nodes = nodes;
   }
 
-  public int countNodes() {
-    return nodes.size();
+  /** Whether each of many benches may ask each node: they ask in turn, and wait for the silent. */
+  public boolean isCheapToPoll() {
+    return nodes.size() <= MOST_NODES_POLLED;
   }
 
   public boolean isReady(Address node) throws InterruptedException {

@@ -21,8 +21,6 @@ final class External implements Script {
   private static final Duration LEAD = Duration.ofSeconds(1);
   // Failovers that are closer together than this are taken for one fault.
   private static final Duration SHORTEST_TRIAL = Duration.ofSeconds(10);
-  // Every bench polls every node, and waits for each that is silent.
-  private static final int MOST_NODES_WATCHED = 16;
 
   @Override
   public void play(Stage stage) throws IOException, InterruptedException {
@@ -35,7 +33,7 @@ final class External implements Script {
 
   private static void markFailovers(Stage stage) throws InterruptedException {
     Inspector inspector = stage.inspector();
-    if (inspector.countNodes() > MOST_NODES_WATCHED) {
+    if (!inspector.isCheapToPoll()) {
       Thread.sleep(stage.setup().duration());
       return;
     }

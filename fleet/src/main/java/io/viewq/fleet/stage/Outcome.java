@@ -11,7 +11,8 @@ import java.util.List;
  *
  * @param complaints wrong or missing answers, and anything else that broke the run
  * @param tasks what became of the fleet's tasks; a complaint says if the cluster counts otherwise
- * @param connections those that the nodes had open from clients after the warm-up
+ * @param connections those that the nodes had open from clients after the warm-up, or 0 if the
+ *     nodes were too many to ask
  * @param drivers the processes that ran the fleet
  * @param trialsMillis when each trial began
  */

@@ -124,7 +124,7 @@ public final class Stage {
     Thread.sleep(setup.warmup());
     // A cold cluster may have fallen behind, which is no part of any trial.
     drivers.awaitAnswers(System.nanoTime(), SETTLE_LIMIT);
-    connections = inspector.countConnections();
+    connections = inspector.isCheapToPoll() ? inspector.countConnections() : 0;
     Thread.sleep(Instant.now().until(setup.measureFrom()));
     warmMillis = System.currentTimeMillis();
   }
