@@ -1,0 +1,123 @@
+package io.viewq.cli;
+
+import static io.viewq.cli.Sample.viewq;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.cli.Sample.Exchange;
+import io.viewq.cli.SampleClient.Question;
+import io.viewq.fleet.cluster.Launcher;
+import io.viewq.fleet.cluster.LocalCluster;
+import io.viewq.fleet.cluster.LocalNode;
+import io.viewq.fleet.cluster.Ports;
+import io.viewq.server.config.Address;
+import io.viewq.server.config.NodeFile;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * What any release has stored must open whole in this version. When this fails, teach the code to
+ * read the old format: a released {@link Sample} is never written again.
+ */
+@Timeout(180)
+class CompatibilityTest {
+  @TempDir private Path scratch;
+
+  static List<Path> releases() throws IOException {
+    try (Stream<Path> zips = Files.list(Sample.SHELF)) {
+      return zips.sorted().toList();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("releases")
+  void aNodeGoesOnFromItsFilesAsIfItHadNeverStopped(Path release) throws Exception {
+    Sample sample = Sample.unpack(release, scratch.resolve("sample"));
+    Path site = sample.site();
+    // A machine has one witness for each node of a cluster, so builds that share it take turns.
+    try (FileChannel turn = FileChannel.open(lockFile(), CREATE, WRITE);
+        var _ = turn.lock();
+        LocalCluster cluster = open(onAFreePort(site))) {
+      LocalNode node = cluster.node("n1");
+      node.forgetWitness();
+      cluster.start();
+      try (SampleClient client = new SampleClient(site, node.address())) {
+        replay(sample.transcript().tasks(), client);
+        replay(sample.transcript().rest(), client);
+        // The directory would mend an unreadable map, so only the log shows one.
+        assertThat(Files.readString(node.log())).contains("(UNPROVEN").doesNotContain("unreadable");
+
+        viewq("token", site, "--role admin --name newcomer --out", site.resolve("new.token"));
+        assertThat(client.ask(Question.get("/v1/whoami").with("new.token")).status())
+            .isEqualTo(200);
+        assertThat(IssuedTokens.in(site))
+            .extracting(IssuedTokens.Entry::name)
+            .contains("stolen", "newcomer");
+        viewq("renew", site, "n1");
+      } finally {
+        discard(node);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("releases")
+  void aBackupRestores(Path release) throws Exception {
+    Sample sample = Sample.unpack(release, scratch.resolve("sample"));
+    Path site = scratch.resolve("restored");
+    String options = sample.transcript().initOptions();
+    viewq("init", site, "--for-restore", options, "--nodes", Ports.free(1).getFirst());
+    viewq("restore", sample.backup(), site);
+
+    try (LocalCluster cluster = open(site)) {
+      LocalNode node = cluster.node("n1");
+      cluster.start();
+      try (SampleClient client = new SampleClient(site, node.address())) {
+        viewq("resume --cluster", site);
+        replay(sample.transcript().tasks(), client);
+      } finally {
+        discard(node);
+      }
+    }
+  }
+
+  private static void replay(List<Exchange> exchanges, SampleClient client) throws Exception {
+    assertThat(exchanges).isNotEmpty();
+    for (Exchange exchange : exchanges) {
+      assertThat(client.ask(exchange.question()).essence())
+          .as("%s", exchange.question())
+          .isEqualTo(exchange.answer().essence());
+    }
+  }
+
+  private static Path onAFreePort(Path site) throws IOException {
+    Path home = site.resolve("n1");
+    Address old = NodeFile.read(home).address();
+    Address free = Ports.free(1).getFirst();
+    Path file = home.resolve(NodeFile.NAME);
+    Files.writeString(file, Files.readString(file).replace(old.toString(), free.toString()));
+    return site;
+  }
+
+  private static Path lockFile() {
+    return LocalCluster.SCRATCH.resolve("viewq-samples-" + System.getProperty("user.name"));
+  }
+
+  private static LocalCluster open(Path site) throws IOException {
+    return LocalCluster.open(Launcher.current().shortLived(), site);
+  }
+
+  private static void discard(LocalNode node) throws IOException {
+    node.kill();
+    node.forgetWitness();
+  }
+}

@@ -1,0 +1,93 @@
+package io.viewq.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.cli.SampleClient.Answer;
+import io.viewq.cli.SampleClient.Question;
+import io.viewq.fleet.cluster.Directories;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * What one release stored, unpacked in a directory: a secure cluster of one node as a crash left
+ * it, a backup of the same moment, and what that node went on to answer. Its keys guard nothing.
+ */
+record Sample(Path root) {
+  /** Has a zip file for each release. Relative to this module. */
+  static final Path SHELF = Path.of("src/test/resources/releases");
+
+  record Exchange(Question question, Answer answer) {}
+
+  /**
+   * What the node was asked, in order.
+   *
+   * @param tasks the reads that a restored cluster must answer alike
+   * @param rest all else, writes included
+   */
+  record Transcript(String initOptions, List<Exchange> tasks, List<Exchange> rest) {}
+
+  static Sample unpack(Path zip, Path root) throws IOException {
+    try (FileSystem archive = FileSystems.newFileSystem(zip)) {
+      copy(archive.getPath("sample"), root);
+    }
+    return new Sample(root);
+  }
+
+  void pack(Path zip) throws IOException {
+    try (FileSystem archive = FileSystems.newFileSystem(zip, Map.of("create", "true"))) {
+      copy(root, archive.getPath("sample"));
+    }
+  }
+
+  /** Returns the directory that {@code viewq init} wrote. */
+  Path site() {
+    return root.resolve("site");
+  }
+
+  Path backup() {
+    return root.resolve("backup");
+  }
+
+  Transcript transcript() {
+    return JsonMapper.shared().readValue(transcriptFile(), Transcript.class);
+  }
+
+  void write(Transcript transcript) {
+    JsonMapper.shared().writerWithDefaultPrettyPrinter().writeValue(transcriptFile(), transcript);
+  }
+
+  /** Runs a command, whose words are split at spaces, and returns its output. */
+  static String viewq(Object... words) {
+    CommandTest.Outcome outcome =
+        CommandTest.run(
+            Stream.of(words)
+                .flatMap(
+                    word ->
+                        word instanceof String text
+                            ? Stream.of(text.split(" ", -1))
+                            : Stream.of(word.toString()))
+                .toArray(String[]::new));
+    assertThat(outcome.exitCode()).as(outcome.err()).isZero();
+    return outcome.out();
+  }
+
+  private Path transcriptFile() {
+    return root.resolve("transcript.json");
+  }
+
+  /** Unlike {@link Directories#copy}, it crosses file systems. */
+  private static void copy(Path from, Path to) throws IOException {
+    try (Stream<Path> paths = Files.walk(from)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, to.resolve(from.relativize(path).toString()));
+      }
+    }
+  }
+}

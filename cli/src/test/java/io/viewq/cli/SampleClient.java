@@ -1,0 +1,85 @@
+package io.viewq.cli;
+
+import io.viewq.fleet.link.Credentials;
+import io.viewq.server.config.Address;
+import io.viewq.server.config.ClusterDirectory;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Talks HTTPS to one node, and follows no map: a sample's names a port that is not ours. */
+final class SampleClient implements AutoCloseable {
+  /**
+   * A GET if it has no body, and else a POST.
+   *
+   * @param tokenFile in the cluster's directory
+   * @param operation the operation's ID, or empty
+   */
+  record Question(String tokenFile, String path, String operation, String body) {
+    static Question get(String path) {
+      return post(path, "", "");
+    }
+
+    static Question post(String path, String operation, String body) {
+      return new Question(ClusterDirectory.ADMIN_TOKEN_FILE, path, operation, body);
+    }
+
+    Question with(String otherTokenFile) {
+      return new Question(otherTokenFile, path, operation, body);
+    }
+  }
+
+  record Answer(int status, JsonNode body) {
+    /** Returns it without what a restart, or other wording, may change. */
+    Answer essence() {
+      ObjectNode rest = (ObjectNode) body.deepCopy();
+      // Only a replayed write keeps its first position.
+      if (!rest.has("replayed") || rest.has("session")) {
+        rest.remove("position");
+      }
+      if (rest.path("error") instanceof ObjectNode error) {
+        error.remove("message");
+      }
+      rest.path("held").forEach(claim -> ((ObjectNode) claim).remove("lease_ms"));
+      return new Answer(status, rest);
+    }
+  }
+
+  private final Path site;
+  private final Address node;
+  private final HttpClient http;
+
+  SampleClient(Path site, Address node) throws IOException {
+    this.site = site;
+    this.node = node;
+    this.http = Credentials.ofOperator(site).httpClient();
+  }
+
+  Answer ask(Question question) throws IOException, InterruptedException {
+    String token = Files.readString(site.resolve(question.tokenFile())).strip();
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(URI.create("https://" + node + question.path()))
+            .header("Authorization", "Bearer " + token);
+    if (!question.operation().isEmpty()) {
+      request.header("Idempotency-Key", question.operation());
+    }
+    if (!question.body().isEmpty()) {
+      request.POST(HttpRequest.BodyPublishers.ofString(question.body()));
+    }
+    HttpResponse<String> response =
+        http.send(request.build(), HttpResponse.BodyHandlers.ofString());
+    return new Answer(response.statusCode(), JsonMapper.shared().readTree(response.body()));
+  }
+
+  @Override
+  public void close() {
+    http.shutdownNow();
+  }
+}

@@ -1,0 +1,263 @@
+package io.viewq.cli;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.cli.SampleClient.Answer;
+import io.viewq.cli.SampleClient.Question;
+import io.viewq.protocol.Zones;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * The work that fills a {@link Sample}, and the questions that show all of it. A release that
+ * stores something new adds it here.
+ *
+ * <p>Bodies have apostrophes for quotes. Leases and delays last a day of the group's time, which
+ * stands still while no node runs.
+ */
+final class SampleStory {
+  static final int GROUPS = 2;
+
+  private static final List<String> STATES =
+      List.of("ready", "delayed", "claimed", "overdue", "dead");
+  private static final int BACKLOG = 600;
+
+  private final SampleClient client;
+  private final List<Question> reads = new ArrayList<>();
+  private final List<Question> retries = new ArrayList<>();
+  private final List<Zone> zones = new ArrayList<>();
+
+  SampleStory(SampleClient client) {
+    this.client = client;
+  }
+
+  /** Fills a zone in each group. */
+  void begin() throws Exception {
+    for (int group = 0; group < GROUPS; group++) {
+      Zone filled = new Zone(zoneIn(group, "stored-é"));
+      filled.fill();
+      filled.addBacklog();
+    }
+  }
+
+  /** Writes enough for the log to be trimmed, and leaves little of it in the store. */
+  void outgrowTheLog() throws Exception {
+    Worker filler = new Worker(zoneIn(0, "filler"), "filler");
+    for (int i = 0; i < 40; i++) {
+      String id = "filler-" + i;
+      filler.send(
+          "enqueue",
+          "{'queue': 'q', 'tasks': [{'id': '%s', 'payload': '%s'}]}",
+          id,
+          "x".repeat(30_000));
+      filler.send("cancel", "{'task': '%s'}", id);
+    }
+  }
+
+  /** Changes what is stored, and fills one more zone in each group. */
+  void goOn() throws Exception {
+    for (Zone filled : List.copyOf(zones)) {
+      filled.finish("held-too");
+      filled.office.write("update", "{'task': 'plain', 'priority': 3}");
+      new Zone(zoneIn(Zones.groupOf(filled.zone, GROUPS), "logged")).fill();
+    }
+  }
+
+  List<Question> readsOfTasks() {
+    return Stream.concat(
+            reads.stream(),
+            Stream.of("/v1/queues", "/v1/tasks?state=overdue", "/v1/tasks?state=dead")
+                .map(Question::get))
+        .toList();
+  }
+
+  /** Retries every write, and then goes on with the old sessions, claims and tokens. */
+  List<Question> sequel() {
+    List<Question> all = new ArrayList<>(retries);
+    zones.forEach(filled -> all.addAll(filled.sequel()));
+    all.addAll(readsOfTasks());
+    return all;
+  }
+
+  private final class Zone {
+    private final String zone;
+    private final Worker office;
+    private final Worker superseded;
+    private final Worker robot;
+    private final Map<String, Long> tokens = new HashMap<>();
+
+    Zone(String zone) throws Exception {
+      this.zone = zone;
+      office = new Worker(zone, "office");
+      superseded = new Worker(zone, "robot");
+      superseded.write("claim", "{'queues': ['pick']}");
+      robot = new Worker(zone, "robot");
+      zones.add(this);
+    }
+
+    void fill() throws Exception {
+      office.write("configure", "{'queue': 'pick', 'lease_ms': 86400000, 'max_attempts': 2}");
+      office.write("configure", "{'queue': 'stopped', 'paused': true, 'on_overdue': 'requeue'}");
+      office.write("enqueue", "{'queue': 'stopped', 'tasks': [{'payload': null}]}");
+      JsonNode enqueued =
+          office.write(
+              "enqueue",
+              """
+              {'queue': 'pick', 'tasks': [
+                {'id': 'plain', 'payload': {'bin': 'Å-17', 'kg': 1.10}},
+                {'id': 'urgent', 'payload': 1, 'priority': -9007199254740991},
+                {'id': 'idle', 'payload': 2, 'priority': 7, 'reply_to': 'outcomes'},
+                {'id': 'delayed', 'payload': 3, 'delay_ms': 86400000},
+                {'id': 'requeued', 'payload': 4},
+                {'id': 'released', 'payload': 5},
+                {'id': 'moved', 'payload': 6},
+                {'id': 'held', 'payload': 7, 'lock': 'pallet-7', 'reply_to': 'outcomes'},
+                {'id': 'locked-out', 'payload': 8, 'lock': 'pallet-7', 'priority': -1},
+                {'id': 'held-too', 'payload': 9, 'lock': 'pallet-8'},
+                {'id': 'unwanted', 'payload': 10},
+                {'id': 'overdue', 'payload': 11, 'lock': 'pallet-9'},
+                {'id': 'dead', 'payload': 12, 'reply_to': 'outcomes'},
+                {'id': 'completed', 'payload': 13, 'reply_to': 'outcomes'},
+                {'id': 'cancelled', 'payload': 14}]}
+              """);
+      enqueued.path("tasks").forEach(task -> read("tasks/" + task.path("id").asString()));
+
+      for (String task :
+          List.of("requeued", "released", "held", "held-too", "unwanted", "dead", "completed")) {
+        claim(task, 86_400_000);
+      }
+      claim("overdue", 1);
+      asHolder("requeue", "requeued", "'delay_ms': 86400000, 'priority': 2, 'reason': 'jammed'");
+      asHolder("extend", "held", "'lease_ms': 172800000");
+      asHolder("requeue", "dead", "'reason': 'first try'");
+      claim("dead", 86_400_000);
+      asHolder("requeue", "dead", "'reason': 'no such bin'");
+      finish("completed");
+      office.write(
+          "release", "{'task': 'released', 'reason': 'lost', 'expect': {'holder': 'robot'}}");
+      office.write("update", "{'task': 'moved', 'queue': 'stopped', 'priority': 1}");
+      office.write("cancel", "{'task': 'cancelled'}");
+      office.write("cancel", "{'task': 'unwanted'}");
+
+      Question refused = robot.next("claim", "{'task': 'locked-out'}");
+      assertThat(client.ask(refused).status()).isEqualTo(409);
+      Question aborted = robot.next("claim", "{'task': 'urgent'}");
+      succeed(Question.post(path(zone, "resolve"), aborted.operation(), "{}"));
+      retries.addAll(List.of(refused, aborted));
+
+      read("queues");
+      Stream.of("pallet-7", "pallet-8", "pallet-9").forEach(lock -> read("locks/" + lock));
+      Stream.of("stopped", "outcomes")
+          .forEach(queue -> read("queues/" + queue + "/tasks?state=ready"));
+      for (String state : STATES) {
+        Question listing = read("queues/pick/tasks?state=" + state);
+        while (succeed(listing).path("tasks").isEmpty()) {
+          Thread.sleep(10); // Until the lease has run out.
+        }
+      }
+    }
+
+    /** Enough tasks for several pages of an index, and a result too large to be kept inline. */
+    void addBacklog() throws Exception {
+      String tasks =
+          IntStream.range(0, BACKLOG)
+              .mapToObj(i -> "{'id': 'b%d', 'payload': %d, 'priority': %d}".formatted(i, i, i % 3))
+              .collect(joining(","));
+      office.write("enqueue", "{'queue': 'backlog', 'tasks': [%s]}", tasks);
+      office.write("claim", "{'queues': ['backlog'], 'max': 100, 'lease_ms': 86400000}");
+      office.send("enqueue", "{'queue': 'q', 'tasks': [{'payload': '%s'}]}", "y".repeat(260_000));
+      new Worker(zone, "lifter").write("claim", "{'queues': ['q'], 'lease_ms': 86400000}");
+      read("queues/backlog/tasks?state=ready&limit=1000");
+    }
+
+    void finish(String task) throws Exception {
+      asHolder("complete", task, "'result': {'picked': 3}");
+    }
+
+    List<Question> sequel() {
+      String held = "{'task': '%s', 'token': %d}";
+      return List.of(
+          Question.get(path(zone, "workers/robot")),
+          Question.get(path(zone, "operations/" + robot.session + ":1")),
+          Question.post(path(zone, "cancel"), robot.session + ":1", "{\"task\": \"plain\"}"),
+          superseded.next("claim", "{'queues': ['pick']}"),
+          office.next("enqueue", "{'queue': 'pick', 'tasks': [{'id': 'completed', 'payload': 0}]}"),
+          robot.next("claim", "{'queues': ['stopped', 'pick'], 'max': 100}").with("robot.token"),
+          robot.next("complete", held, "released", tokens.get("released")),
+          robot.next("complete", held, "overdue", tokens.get("overdue")),
+          robot.next("complete", held, "held", tokens.get("held")),
+          robot.next("requeue", held, "unwanted", tokens.get("unwanted")),
+          office.next("release", "{'task': 'dead'}"),
+          robot.next("claim", "{'queues': ['pick'], 'max': 100}"));
+    }
+
+    private void claim(String task, int leaseMillis) throws Exception {
+      JsonNode claims = robot.write("claim", "{'task': '%s', 'lease_ms': %d}", task, leaseMillis);
+      tokens.put(task, claims.at("/tasks/0/token").asLong());
+    }
+
+    private void asHolder(String verb, String task, String fields) throws Exception {
+      robot.write(verb, "{'task': '%s', 'token': %d, %s}", task, tokens.get(task), fields);
+    }
+
+    private Question read(String resource) {
+      reads.add(Question.get(path(zone, resource)));
+      return reads.getLast();
+    }
+  }
+
+  @SuppressWarnings("AnnotateFormatMethod")
+  private final class Worker {
+    private final String zone;
+    private final String session;
+    private int lastSeq;
+
+    Worker(String zone, String name) throws Exception {
+      this.zone = zone;
+      Question open =
+          Question.post(
+              path(zone, "sessions"), "boot-" + retries.size(), "{\"worker\": \"" + name + "\"}");
+      session = succeed(open).path("session").asString();
+      retries.add(open);
+    }
+
+    /** Makes a write that will be retried. */
+    JsonNode write(String verb, String body, Object... arguments) throws Exception {
+      retries.add(next(verb, body, arguments));
+      return succeed(retries.getLast());
+    }
+
+    void send(String verb, String body, Object... arguments) throws Exception {
+      succeed(next(verb, body, arguments));
+    }
+
+    Question next(String verb, String body, Object... arguments) {
+      String json = body.formatted(arguments).replace('\'', '"');
+      return Question.post(path(zone, verb), session + ":" + ++lastSeq, json);
+    }
+  }
+
+  private JsonNode succeed(Question question) throws Exception {
+    Answer answer = client.ask(question);
+    assertThat(answer.status()).as("%s: %s", question, answer).isEqualTo(200);
+    return answer.body();
+  }
+
+  private static String zoneIn(int group, String prefix) {
+    return Stream.iterate(0, i -> i + 1)
+        .map(i -> prefix + "-" + i)
+        .filter(zone -> Zones.groupOf(zone, GROUPS) == group)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static String path(String zone, String resource) {
+    return "/v1/zones/" + zone + "/" + resource;
+  }
+}
