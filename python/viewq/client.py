@@ -1,8 +1,10 @@
 """Where a program begins."""
 
+import contextlib
 import os
 import ssl
 from collections.abc import Callable, Sequence
+from pathlib import Path
 
 from viewq.nodes import Nodes
 from viewq.transport import Transport
@@ -36,7 +38,7 @@ class Client:
             raise ValueError("A token must not travel in plain text. Pass the cluster's `ca` too.")
         addresses = nodes.split(",") if isinstance(nodes, str) else nodes
         if ca is not None and not isinstance(ca, ssl.SSLContext):
-            ca = ssl.create_default_context(cafile=ca)
+            ca = _trusting(ca)
         self._nodes = Nodes([address.strip() for address in addresses], ca)
         self._transport = Transport(
             self._nodes, lambda: _credentials(token, cluster_id), timeout_s, discover
@@ -54,6 +56,15 @@ class Client:
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+
+def _trusting(authority: str | os.PathLike[str]) -> ssl.SSLContext:
+    """Reads the file here, since the errors of `ssl` do not name it."""
+    pem = Path(authority).read_text(encoding="ascii", errors="ignore")
+    if pem:  # Given nothing, a context would trust the system's authorities.
+        with contextlib.suppress(ssl.SSLError):
+            return ssl.create_default_context(cadata=pem)
+    raise ValueError(f"{authority} holds no certificate in PEM, or a damaged one.")
 
 
 def _credentials(token: str | Callable[[], str], cluster_id: str) -> dict[str, str]:

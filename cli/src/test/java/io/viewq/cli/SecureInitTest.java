@@ -99,6 +99,30 @@ class SecureInitTest {
   }
 
   @Test
+  void pemFilesMayBeUntidyAndAKeyBesideACertificateIsNotPublished() throws Exception {
+    Path own = Files.createDirectory(scratch.resolve("own"));
+    selfSign(own, "db.example");
+    String certificate = Files.readString(own.resolve("n1.pem"));
+    String key = Files.readString(own.resolve("n1.key"));
+    String saved = "\uFEFF" + (certificate.strip() + key).replace("\n", "  \r\n");
+    for (String file : List.of("ca.pem", "n1.pem", "n1.key")) {
+      Files.writeString(own.resolve(file), saved);
+    }
+    String flag = "--certificates=" + own;
+
+    assertThat(init("c", "db.example:7400", flag).err()).isEmpty();
+    for (String file : List.of("ca.pem", "n1/ca.pem", "n1/node.pem")) {
+      assertThat(scratch.resolve("c").resolve(file)).hasContent(certificate);
+    }
+    Files.writeString(own.resolve("n1.key"), key.replace("RSA PRIVATE", "ENCRYPTED PRIVATE"));
+    assertThat(init("d", "db.example:7400", flag).err()).contains("n1.key is encrypted");
+    Files.writeString(own.resolve("n1.pem"), certificate.substring(0, 200));
+    assertThat(init("d", "db.example:7400", flag).err()).contains("n1.pem is damaged or cut short");
+    Files.write(own.resolve("ca.pem"), new byte[] {0x30, (byte) 0x82});
+    assertThat(init("d", "db.example:7400", flag).err()).contains("ca.pem holds no certificate");
+  }
+
+  @Test
   void mistakesAreNamed() {
     init("plain", "127.0.0.1:7400", "--groups=1");
     String plain = scratch.resolve("plain").toString();

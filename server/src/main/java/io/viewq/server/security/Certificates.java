@@ -47,7 +47,7 @@ public interface Certificates {
     return new Certificates() {
       @Override
       public String authority() throws IOException {
-        return Files.readString(directory.resolve(ClusterDirectory.AUTHORITY_FILE));
+        return Pem.certificatesIn(directory.resolve(ClusterDirectory.AUTHORITY_FILE));
       }
 
       @Override
@@ -60,7 +60,7 @@ public interface Certificates {
         Path chain = directory.resolve(node.self() + ".pem");
         Path key = directory.resolve(node.self() + ".key");
         Tls.load(node, directory.resolve(ClusterDirectory.AUTHORITY_FILE), chain, key).close();
-        return new Issued(Files.readString(chain), Files.readString(key));
+        return new Issued(Pem.certificatesIn(chain), Pem.keyIn(key));
       }
     };
   }

@@ -5,7 +5,6 @@ import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.NodeConfig;
 import java.io.IOException;
 import java.math.BigInteger;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
@@ -57,7 +56,7 @@ final class OwnAuthority implements Certificates {
     X509Certificate own = Pem.readCertificate(certificateFile);
     keys = new KeyPair(own.getPublicKey(), Pem.readPrivateKey(keyFile, "EC"));
     name = X500Name.getInstance(own.getSubjectX500Principal().getEncoded());
-    certificate = Files.readString(certificateFile);
+    certificate = Pem.certificatesIn(certificateFile);
   }
 
   /** Makes a new one. */

@@ -1,8 +1,11 @@
 package io.viewq.server.security;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.viewq.server.config.ConfigException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.StringReader;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +17,8 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.security.spec.X509EncodedKeySpec;
+import java.util.ArrayList;
+import java.util.List;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.util.encoders.DecoderException;
 import org.bouncycastle.util.io.pem.PemObject;
@@ -21,6 +26,8 @@ import org.bouncycastle.util.io.pem.PemReader;
 
 /** Keys and certificates as PEM text. */
 final class Pem {
+  private static final String BEGIN = "-----BEGIN ";
+
   private Pem() {}
 
   /** Returns the key in PKCS #8. */
@@ -54,13 +61,52 @@ final class Pem {
 
   /** Returns the file's first certificate. */
   static X509Certificate readCertificate(Path file) throws IOException {
-    try {
-      return (X509Certificate)
-          CertificateFactory.getInstance("X.509")
-              .generateCertificate(new ByteArrayInputStream(read(file)));
-    } catch (GeneralSecurityException e) {
-      throw new ConfigException(file + " holds no certificate", e);
+    return readCertificates(file).getFirst();
+  }
+
+  /** Returns the file's certificates as tidy text, without any key that stood beside them. */
+  static String certificatesIn(Path file) throws IOException {
+    StringBuilder text = new StringBuilder();
+    for (X509Certificate certificate : readCertificates(file)) {
+      text.append(of(certificate));
     }
+    return text.toString();
+  }
+
+  /** Returns the file's private key as tidy text, in the format that it had. */
+  static String keyIn(Path file) throws IOException {
+    PemObject key =
+        blocksIn(file).stream()
+            .filter(block -> block.getType().endsWith("PRIVATE KEY"))
+            .findFirst()
+            .orElseThrow(() -> new ConfigException(file + " holds no private key in PEM"));
+    // The older formats say in a header that they are encrypted.
+    if (key.getType().startsWith("ENCRYPTED") || !key.getHeaders().isEmpty()) {
+      throw new ConfigException(
+          file + " is encrypted; 'openssl pkey' writes it without a password");
+    }
+    return write(key);
+  }
+
+  private static List<X509Certificate> readCertificates(Path file) throws IOException {
+    List<X509Certificate> certificates = new ArrayList<>();
+    try {
+      CertificateFactory factory = CertificateFactory.getInstance("X.509");
+      for (PemObject block : blocksIn(file)) {
+        if (block.getType().endsWith("CERTIFICATE")) {
+          certificates.add(
+              (X509Certificate)
+                  factory.generateCertificate(new ByteArrayInputStream(block.getContent())));
+        }
+      }
+    } catch (GeneralSecurityException e) {
+      throw damaged(file, e);
+    }
+    if (certificates.isEmpty()) {
+      throw new ConfigException(
+          file + " holds no certificate in PEM, which begins with -----BEGIN CERTIFICATE-----");
+    }
+    return certificates;
   }
 
   private static String write(Object content) throws IOException {
@@ -72,11 +118,28 @@ final class Pem {
   }
 
   private static byte[] read(Path file) throws IOException {
-    try (PemReader reader = new PemReader(Files.newBufferedReader(file))) {
-      PemObject first = reader.readPemObject();
-      return first == null ? new byte[0] : first.getContent();
-    } catch (DecoderException e) {
-      throw new ConfigException(file + " is damaged", e);
+    List<PemObject> blocks = blocksIn(file);
+    return blocks.isEmpty() ? new byte[0] : blocks.getFirst().getContent();
+  }
+
+  private static List<PemObject> blocksIn(Path file) throws IOException {
+    // The reader would pass over a block that follows a byte-order mark, or a joined file's last
+    // line.
+    String text = Files.readString(file, ISO_8859_1).replace(BEGIN, "\n" + BEGIN);
+    List<PemObject> blocks = new ArrayList<>();
+    try (PemReader reader = new PemReader(new StringReader(text))) {
+      for (PemObject block = reader.readPemObject();
+          block != null;
+          block = reader.readPemObject()) {
+        blocks.add(block);
+      }
+    } catch (DecoderException | IOException e) {
+      throw damaged(file, e);
     }
+    return blocks;
+  }
+
+  private static ConfigException damaged(Path file, Exception cause) {
+    return new ConfigException(file + " is damaged or cut short; copy it again", cause);
   }
 }

@@ -1,5 +1,7 @@
 package io.viewq.server.security;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -18,7 +20,9 @@ import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.ConfigException;
 import io.viewq.server.config.NodeConfig;
-import java.io.File;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.Certificate;
@@ -64,14 +68,15 @@ public final class Tls implements AutoCloseable {
   private final ReadWriteLock lock = new ReentrantReadWriteLock();
   private Contexts contexts;
 
-  private Tls(ClusterConfig cluster, File authority, File chain, File key) throws SSLException {
+  private Tls(ClusterConfig cluster, String authority, String chain, String key)
+      throws SSLException {
     this.cluster = cluster;
     SslContext fromClients =
-        build(SslContextBuilder.forServer(chain, key).protocols(TLS_1_3, TLS_1_2));
+        build(SslContextBuilder.forServer(stream(chain), stream(key)).protocols(TLS_1_3, TLS_1_2));
     SslContext fromPeers =
         build(
-            SslContextBuilder.forServer(chain, key)
-                .trustManager(authority)
+            SslContextBuilder.forServer(stream(chain), stream(key))
+                .trustManager(stream(authority))
                 .clientAuth(ClientAuth.REQUIRE)
                 .protocols(TLS_1_3));
     // Both ends check the other's name by one rule, in objectionTo, once they know who it claims to
@@ -79,8 +84,8 @@ public final class Tls implements AutoCloseable {
     SslContext toPeers =
         build(
             SslContextBuilder.forClient()
-                .keyManager(chain, key)
-                .trustManager(authority)
+                .keyManager(stream(chain), stream(key))
+                .trustManager(stream(authority))
                 .endpointIdentificationAlgorithm(null)
                 .protocols(TLS_1_3));
     contexts = new Contexts(fromClients, fromPeers, toPeers);
@@ -91,16 +96,19 @@ public final class Tls implements AutoCloseable {
    *
    * @throws ConfigException unless its peers would accept it with them
    */
-  static Tls load(NodeConfig node, Path authority, Path chain, Path key) {
+  static Tls load(NodeConfig node, Path authority, Path chain, Path key) throws IOException {
     for (Path file : List.of(authority, chain, key)) {
       if (!Files.isReadable(file)) {
         throw new ConfigException(
             "%s needs %s, which is missing or unreadable".formatted(node.self(), file));
       }
     }
+    String authorities = Pem.certificatesIn(authority);
+    String certificates = Pem.certificatesIn(chain);
+    String privateKey = Pem.keyIn(key);
     String problem;
     try {
-      Tls tls = new Tls(node.cluster(), authority.toFile(), chain.toFile(), key.toFile());
+      Tls tls = new Tls(node.cluster(), authorities, certificates, privateKey);
       problem = tls.rehearse(node);
       if (problem == null) {
         return tls;
@@ -196,6 +204,10 @@ public final class Tls implements AutoCloseable {
     while (!from.outboundMessages().isEmpty()) {
       to.writeInbound(from.outboundMessages().remove());
     }
+  }
+
+  private static InputStream stream(String pem) {
+    return new ByteArrayInputStream(pem.getBytes(US_ASCII));
   }
 
   private static SslContext build(SslContextBuilder builder) throws SSLException {
