@@ -114,6 +114,14 @@ class OneNodeTest {
   }
 
   @Test
+  void aDataFramesWholeNumberIsReadButNoAmbiguousOne() throws IOException {
+    String options = "--zone frame --queue q";
+    assertThat(load("frame.csv", "id,priority\na,1.000\n", options).err()).contains("'1.000'");
+    load("frame.csv", "id,priority\na,20.0\n", options);
+    assertThat(viewq("task frame a --json").out()).contains("\"priority\":20,");
+  }
+
+  @Test
   void aTotalIsNotATask() throws IOException {
     assertThat(load("sum.csv", "bin,kg\nA,1\nTotal,1\n", "--zone sum --queue q").err())
         .contains("line 3 looks like a total");

@@ -123,8 +123,12 @@ final class Columns {
 
   private long integer(String field, List<String> cells) throws InvalidRequestException {
     String digits = cell(field, cells);
+    if (digits == null) {
+      return 0;
+    }
     try {
-      return digits == null ? 0 : Long.parseLong(digits);
+      // Data frames write 1.0 in a column that has gaps. 1.000 might be a thousand.
+      return Long.parseLong(digits, 0, digits.length() - (digits.endsWith(".0") ? 2 : 0), 10);
     } catch (NumberFormatException e) {
       throw invalid(
           "`%s` is '%.40s'. Give a whole number, in digits only.".formatted(field, digits));
