@@ -2,6 +2,7 @@ package io.viewq.cli;
 
 import static io.viewq.cli.CommandException.usage;
 
+import io.viewq.cli.text.Output;
 import io.viewq.client.AccessException;
 import io.viewq.client.NoAnswerException;
 import io.viewq.client.ViewqClient;
@@ -144,37 +145,13 @@ public final class ClusterOptions {
   }
 
   /** Finds the cluster for a command that goes on to ask its nodes over HTTP. */
-  public Reached reach() {
-    ClusterMap map = mapFrom(client());
-    Credentials credentials = credentials().forCluster(map.getClusterId());
-    if (isFromOutsider(map)) {
-      map = mapFrom(credentials.javaClient(othersIn(map)).build());
+  public Reached reach(Output output) throws InterruptedException {
+    ClusterMap first;
+    try (ViewqClient client = client()) {
+      first = reach(client);
     }
-    if (isFromOutsider(map)) {
-      throw new CommandException(
-          ExitCode.UNAVAILABLE,
-          "n%d is new or has been removed, so it does not know the cluster; name another node with --nodes"
-              .formatted(map.getNode()));
-    }
-    return new Reached(map, credentials);
-  }
-
-  private static ClusterMap mapFrom(ViewqClient client) {
-    try (client) {
-      return reach(client);
-    }
-  }
-
-  /** A new node has no groups in its map at first, and a removed node's map is never updated. */
-  private static boolean isFromOutsider(ClusterMap map) {
-    return map.getVersion() == 0 || othersIn(map).size() == map.getNodesCount();
-  }
-
-  private static List<String> othersIn(ClusterMap map) {
-    return map.getNodesList().stream()
-        .filter(node -> node.getNumber() != map.getNode())
-        .map(node -> new Address(node.getHost(), node.getPort()).toString())
-        .toList();
+    Credentials credentials = credentials().forCluster(first.getClusterId());
+    return new Reached(NewestMap.from(first, credentials, output::warn), credentials);
   }
 
   /** Returns the cluster's map, or fails soon if no node answers. */

@@ -2,11 +2,20 @@ package io.viewq.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.group.Epoch;
+import io.viewq.group.NodeId;
+import io.viewq.group.Roster;
 import io.viewq.group.Status;
 import io.viewq.group.Status.Role;
+import io.viewq.group.View;
+import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.GroupPlacement;
+import io.viewq.server.api.Backend.SeenView;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -93,6 +102,56 @@ class AdminCommandsTest extends CommandTest {
   }
 
   @Test
+  void aNodeThatWasRemovedWhileDeadDoesNotSpeakForTheCluster() throws IOException {
+    ScriptedNode added = new ScriptedNode();
+    nodes.add(added);
+    ClusterMap.Builder newer = nodes.getFirst().map.toBuilder().setVersion(2).removeNodes(0);
+    newer.addNodes(newer.getNodes(0).toBuilder().setNumber(4).setPort(added.port));
+    newer.setGroups(0, GroupPlacement.newBuilder().addAllReplicas(List.of(2, 3, 4)));
+    for (int number = 2; number <= 4; number++) {
+      nodes.get(number - 1).map = newer.setNode(number).build();
+    }
+
+    Outcome outcome = viewq("status");
+    assertThat(outcome.err()).contains("n1 is not in the cluster's map");
+    assertThat(outcome.out()).contains("n4").doesNotContain("n1");
+  }
+
+  @Test
+  void aMapThatNoOtherNodeConfirmsIsCalledSo() {
+    nodes.getLast().close();
+    assertThat(viewq("status").err()).isEmpty();
+    nodes.get(1).close();
+    assertThat(viewq("status").err()).contains("too few nodes answered");
+  }
+
+  @Test
+  void viewsWaitsForASlowSurveyButOnlyUntilItsTimeout() {
+    nodes.getFirst().recentViews = List.of(failover("n9 went silent"));
+    nodes.getFirst().onReadingMap = () -> LockSupport.parkNanos(Duration.ofMillis(2_200).toNanos());
+
+    assertThat(viewq("views").out()).contains("n9 went silent");
+    assertThat(viewq("views --timeout 100ms").exitCode()).isEqualTo(4);
+  }
+
+  @Test
+  void viewsHearsFromAClusterOfMoreThanOneRound() {
+    ScriptedNode asked = nodes.getFirst();
+    ScriptedNode last = nodes.getLast();
+    ClusterMap.Builder large = asked.map.toBuilder().removeNodes(2);
+    for (int number = 3; number <= 101; number++) {
+      large.addNodes(large.getNodes(0).toBuilder().setNumber(number).setPort(last.port));
+    }
+    asked.map = large.build();
+    last.map = large.setNode(101).build();
+    last.recentViews = List.of(failover("n100 went silent"));
+
+    Outcome outcome = viewq("views");
+    assertThat(outcome.out()).contains("n100 went silent");
+    assertThat(outcome.err()).contains("nodes did not report");
+  }
+
+  @Test
   void statusSaysWhatAGroupWaitsFor() {
     Outcome outcome = viewq("status");
     assertThat(outcome.exitCode()).isEqualTo(4);
@@ -114,6 +173,25 @@ class AdminCommandsTest extends CommandTest {
     assertThat(viewq("recover").exitCode()).isZero();
     assertThat(viewq("recover --yes").out()).contains("nothing to recover");
     assertThat(recoveries).hasValue(1);
+  }
+
+  private static SeenView failover(String reason) {
+    List<NodeId> members = List.of(new NodeId(1));
+    Roster roster = Roster.vacant(members);
+    return new SeenView(
+        new View(
+            2,
+            7,
+            Epoch.NONE,
+            members.getFirst(),
+            members,
+            roster,
+            View.Cause.FAILOVER,
+            reason,
+            true,
+            0,
+            0),
+        1);
   }
 
   private void serve() {

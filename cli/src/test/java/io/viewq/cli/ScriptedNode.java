@@ -47,6 +47,8 @@ final class ScriptedNode implements Backend, AutoCloseable {
   volatile Status status = Status.STARTING;
   volatile boolean isDirectoryBehind;
   volatile Runnable onRecover = () -> {};
+  volatile Runnable onReadingMap = () -> {};
+  volatile List<SeenView> recentViews = List.of();
   volatile Request lastRequest;
 
   /** The answer to all but the opening of a session; null for none. */
@@ -89,7 +91,7 @@ final class ScriptedNode implements Backend, AutoCloseable {
   @Override
   public CompletableFuture<List<ReplicaState>> replicas() {
     return CompletableFuture.completedFuture(
-        List.of(new ReplicaState(0, status, Checkpoint.ORIGIN, List.of())));
+        List.of(new ReplicaState(0, status, Checkpoint.ORIGIN, recentViews)));
   }
 
   @Override
@@ -124,9 +126,11 @@ final class ScriptedNode implements Backend, AutoCloseable {
   private final class ScriptedDirectory implements Administration {
     @Override
     public MapPage map() {
+      onReadingMap.run();
       // Ports that the system chose may be too close together for a cluster's.
       List<Address> addresses =
           map.getNodesList().stream()
+              .limit(5)
               .map(node -> new Address("127.0.0." + node.getNumber(), 7400))
               .toList();
       Duration any = Duration.ofMinutes(10);

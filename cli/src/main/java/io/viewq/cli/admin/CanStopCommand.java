@@ -45,8 +45,8 @@ public final class CanStopCommand implements Callable<Integer> {
   @Mixin private Output output;
 
   @Override
-  public Integer call() {
-    try (Nodes nodes = Nodes.of(cluster)) {
+  public Integer call() throws InterruptedException {
+    try (Nodes nodes = Nodes.of(cluster.reach(output))) {
       Health health = nodes.survey();
       List<String> stopping =
           names.stream().flatMap(name -> find(health, name).stream()).distinct().toList();

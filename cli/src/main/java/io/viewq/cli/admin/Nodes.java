@@ -30,7 +30,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Asks a cluster's nodes, over HTTP, what each of them knows by itself. */
 final class Nodes implements AutoCloseable {
-  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+  static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   /** A thousand handshakes at once would take this process so long that nodes seemed silent. */
   private static final int AT_ONCE = 32;
@@ -53,8 +53,7 @@ final class Nodes implements AutoCloseable {
     this.map = map;
   }
 
-  static Nodes of(ClusterOptions cluster) {
-    ClusterOptions.Reached reached = cluster.reach();
+  static Nodes of(ClusterOptions.Reached reached) {
     return new Nodes(reached.map(), reached.credentials());
   }
 
@@ -81,7 +80,8 @@ final class Nodes implements AutoCloseable {
 
   /** The clients' map leaves the directory out, so the whole map says where it is. */
   private List<CompletableFuture<NodeReport>> askDirectory() {
-    JsonNode page = ask(List.of(map.getNode()), "/v1/cluster/map", JsonNode.class).getFirst();
+    JsonNode page =
+        ask(List.of(map.getNode()), "/v1/cluster/map", JsonNode.class, TIMEOUT).getFirst();
     List<NodeId> roster =
         TopologyJson.MAPPER.treeToValue(page, MapPage.class).map().replicasOf(map.getGroupsCount());
     return map.getNodesList().stream()
@@ -98,11 +98,11 @@ final class Nodes implements AutoCloseable {
   /**
    * Asks those nodes at once for a page, and returns the answers, of which there is at least one.
    */
-  <T> List<T> ask(List<Integer> numbers, String path, Class<T> page) {
+  <T> List<T> ask(List<Integer> numbers, String path, Class<T> page, Duration timeout) {
     List<CompletableFuture<T>> asked =
         map.getNodesList().stream()
             .filter(node -> numbers.contains(node.getNumber()))
-            .map(node -> fetch(request(node, path), page))
+            .map(node -> fetch(request(node, path).timeout(timeout), page))
             .toList();
     List<T> answers = new ArrayList<>();
     String problem = "";
@@ -156,7 +156,7 @@ final class Nodes implements AutoCloseable {
   }
 
   private <T> CompletableFuture<T> fetch(HttpRequest.Builder request, Class<T> page) {
-    return sendInTurn(request.timeout(TIMEOUT).build())
+    return sendInTurn(request.build())
         .thenApply(
             response -> {
               if (response.statusCode() == 401 || response.statusCode() == 403) {
@@ -184,7 +184,7 @@ final class Nodes implements AutoCloseable {
   }
 
   private HttpRequest.Builder request(NodeAddress node, String path) {
-    return credentials.request(new Address(node.getHost(), node.getPort()), path);
+    return credentials.request(new Address(node.getHost(), node.getPort()), path).timeout(TIMEOUT);
   }
 
   private static List<NodeReport> await(List<CompletableFuture<NodeReport>> reports) {

@@ -49,7 +49,7 @@ public final class RecoverCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     PrintWriter out = output.progress();
-    try (Nodes nodes = Nodes.of(cluster)) {
+    try (Nodes nodes = Nodes.of(cluster.reach(output))) {
       Health health = nodes.survey();
       if (health.waiting().isEmpty()) {
         String hint =

@@ -24,8 +24,8 @@ public final class StatusCommand implements Callable<Integer> {
   @Mixin private Output output;
 
   @Override
-  public Integer call() {
-    try (Nodes nodes = Nodes.of(cluster)) {
+  public Integer call() throws InterruptedException {
+    try (Nodes nodes = Nodes.of(cluster.reach(output))) {
       Health health = nodes.survey();
       output.print(health, out -> print(out, health));
       return (health.waiting().isEmpty() ? ExitCode.OK : ExitCode.UNAVAILABLE).number();

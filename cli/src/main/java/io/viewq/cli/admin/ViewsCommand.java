@@ -3,11 +3,13 @@ package io.viewq.cli.admin;
 import static io.viewq.cli.CommandException.usage;
 
 import io.viewq.cli.ClusterOptions;
+import io.viewq.cli.ExitCode;
 import io.viewq.cli.text.Output;
 import io.viewq.cli.text.Table;
 import io.viewq.cli.text.Terminal;
 import io.viewq.protocol.Zones;
 import io.viewq.protocol.wire.ClusterMap;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
@@ -16,6 +18,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -25,15 +28,10 @@ import picocli.CommandLine.Option;
     name = "views",
     description = "Tells why views changed: lately in the whole cluster, or in one group.")
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
-public final class ViewsCommand implements Runnable {
+public final class ViewsCommand implements Callable<Integer> {
   private static final DateTimeFormatter TIME =
       DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ssxxx", Locale.ROOT)
           .withZone(ZoneId.systemDefault());
-
-  /** Part of {@code GET /v1/overview}, newest first. */
-  private record Timeline(List<Event> events) {}
-
-  private record Event(long atMs, String cause, String reason, List<Integer> groups) {}
 
   /** Part of {@code GET /v1/node/groups/G}, oldest first. */
   private record History(int group, long delivered, List<View> views) {}
@@ -54,26 +52,39 @@ public final class ViewsCommand implements Runnable {
   @Option(names = "--zone", paramLabel = "ZONE", description = "The same, for this zone's group.")
   private Optional<String> zone;
 
+  @Option(
+      names = "--timeout",
+      defaultValue = "30s",
+      paramLabel = "DURATION",
+      description =
+          "How long the survey of the whole cluster may take (default: ${DEFAULT-VALUE}).")
+  private Duration timeout;
+
   @Mixin private Output output;
 
   @Override
-  public void run() {
+  public Integer call() throws InterruptedException {
     if (group.isPresent() && zone.isPresent()) {
       throw usage("give --group or --zone, not both");
     }
-    try (Nodes nodes = Nodes.of(cluster)) {
+    if (!timeout.isPositive()) {
+      throw usage("--timeout must be longer than 0");
+    }
+    try (Nodes nodes = Nodes.of(cluster.reach(output))) {
       int groups = nodes.map().getGroupsCount();
-      group
-          .or(() -> zone.map(name -> Zones.groupOf(name, groups)))
-          .ifPresentOrElse(number -> printHistory(nodes, number), () -> printTimeline(nodes));
+      Optional<Integer> chosen = group.or(() -> zone.map(name -> Zones.groupOf(name, groups)));
+      if (chosen.isPresent()) {
+        printHistory(nodes, chosen.get());
+      } else {
+        print(Timeline.survey(nodes, timeout, output::warn));
+      }
+      return ExitCode.OK.number();
     }
   }
 
-  private void printTimeline(Nodes nodes) {
-    Timeline timeline =
-        nodes.ask(List.of(nodes.map().getNode()), "/v1/overview", Timeline.class).getFirst();
+  private void print(Timeline timeline) {
     Table table = new Table("TIME", "CAUSE", "REASON", "GROUPS");
-    for (Event event : timeline.events().reversed()) {
+    for (Timeline.Event event : timeline.events().reversed()) {
       table.row(
           TIME.format(Instant.ofEpochMilli(event.atMs())),
           event.cause(),
@@ -94,7 +105,8 @@ public final class ViewsCommand implements Runnable {
             nodes.ask(
                 map.getGroups(number).getReplicasList(),
                 "/v1/node/groups/" + number,
-                History.class),
+                History.class,
+                Nodes.TIMEOUT),
             Comparator.comparingLong(History::delivered));
     Table table = new Table("GROUP", "VIEW", "POSITION", "MEMBERS", "SEQUENCER", "CAUSE", "REASON");
     for (View view : history.views()) {

@@ -75,7 +75,7 @@ public final class BackupCommand implements Callable<Integer> {
       throw CommandException.usage(target + " exists; each backup needs a new directory");
     }
     Instant began = Instant.now().truncatedTo(ChronoUnit.SECONDS);
-    ClusterOptions.Reached reached = cluster.reach();
+    ClusterOptions.Reached reached = cluster.reach(output);
     ClusterMap map = reached.map();
     try (Draft draft = new Draft(target);
         Download download = new Download(map, reached.credentials());

@@ -35,7 +35,7 @@ abstract class DirectoryCommand implements Callable<Integer> {
 
   @Override
   public final Integer call() throws IOException, InterruptedException {
-    ClusterOptions.Reached reached = cluster.reach();
+    ClusterOptions.Reached reached = cluster.reach(output);
     try (DirectoryClient directory =
         new DirectoryClient(addresses(reached.map()), reached.credentials(), PATIENCE)) {
       run(directory);

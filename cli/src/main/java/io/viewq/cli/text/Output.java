@@ -25,6 +25,11 @@ public final class Output {
     }
   }
 
+  /** Says on standard error why the result may mislead. */
+  public void warn(String doubt) {
+    Terminal.complain(spec.commandLine().getErr(), doubt);
+  }
+
   /** Returns where to say what happens on the way to the result. */
   public PrintWriter progress() {
     return json ? spec.commandLine().getErr() : spec.commandLine().getOut();
