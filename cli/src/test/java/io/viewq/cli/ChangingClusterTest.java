@@ -178,7 +178,11 @@ class ChangingClusterTest {
     await(() -> run("status", "--cluster=" + site()).out().matches("(?s).*directory +waiting.*"));
     succeed(cluster("recover"));
 
-    succeed(cluster("replace", "n3", address(4)));
+    Path clientFile = site().resolve("client.toml");
+    Files.writeString(clientFile, Files.readString(clientFile).replace("[\n", "["));
+    Outcome replaced = cluster("replace", "n3", address(4));
+    succeed(replaced);
+    assertThat(replaced.err()).contains("keep it current yourself");
     assertThat(mapAt(2).revoked()).containsExactly(revoked);
   }
 

@@ -69,6 +69,8 @@ class SecureInitTest {
           .isEqualTo("rw-------");
       assertThat(created.toString() + issued).doesNotContain(Files.readString(file).strip());
     }
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(cluster.resolve("n2"))))
+        .isEqualTo("rwx------");
     assertThat(cluster.resolve("n2").toFile().list())
         .containsExactlyInAnyOrder("node.toml", "ca.pem", "node.pem", "node.key", "token.pub");
   }

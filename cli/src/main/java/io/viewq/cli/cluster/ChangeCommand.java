@@ -48,8 +48,10 @@ abstract class ChangeCommand extends DirectoryCommand {
     MapPage made = commit(directory, new Proposal(change(), /* dryRun= */ false, force));
     Optional<Path> files = cluster.directory();
     if (files.isPresent()) {
-      ClusterDirectory.listNodes(
-          files.get(), made.staying().stream().map(Member::address).toList());
+      if (!ClusterDirectory.listNodes(
+          files.get(), made.staying().stream().map(Member::address).toList())) {
+        output.warn("'nodes' in client.toml has been edited, so keep it current yourself");
+      }
       seed(files.get(), made);
     }
     follow(directory, made);

@@ -4,8 +4,10 @@ import io.viewq.group.NodeId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -55,9 +57,16 @@ public final class ClusterDirectory {
 
   /** Writes one node's settings, but no keys, and returns its directory. */
   public static Path add(Path directory, NodeConfig node) throws IOException {
-    Path home = Files.createDirectories(directory.resolve(node.self().toString()));
+    Path home = createHome(directory, node.self());
     NodeFile.write(home, node);
     return home;
+  }
+
+  /** A node's directory is private, since by default it also holds the tasks, unencrypted. */
+  public static Path createHome(Path directory, NodeId node) throws IOException {
+    return Files.createDirectories(
+        Files.createDirectories(directory).resolve(node.toString()),
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
   }
 
   /** Returns the nodes that have a directory in the cluster's, in ascending order. */
@@ -72,14 +81,17 @@ public final class ClusterDirectory {
     }
   }
 
-  /** Lists other nodes in the file for clients, unless someone has rewritten that list. */
-  public static void listNodes(Path directory, List<Address> nodes) throws IOException {
+  /**
+   * Lists other nodes in the file for clients. Returns false if someone has rewritten that list.
+   */
+  public static boolean listNodes(Path directory, List<Address> nodes) throws IOException {
     Path file = directory.resolve(CLIENT_FILE);
-    Files.writeString(
-        file,
-        NODES_AS_WRITTEN
-            .matcher(Files.readString(file))
-            .replaceFirst(NodeFile.nodesSetting(nodes)));
+    Matcher listed = NODES_AS_WRITTEN.matcher(Files.readString(file));
+    if (!listed.find()) {
+      return false;
+    }
+    Files.writeString(file, listed.replaceFirst(NodeFile.nodesSetting(nodes)));
+    return true;
   }
 
   private static boolean isEmptyDirectory(Path path) throws IOException {

@@ -46,7 +46,7 @@ public final class SecureDirectory {
   /** Writes the directory of a node that is being added, and returns it. */
   public static Path add(Path directory, NodeConfig node, Certificates certificates)
       throws IOException {
-    Path home = Files.createDirectories(directory.resolve(node.self().toString()));
+    Path home = ClusterDirectory.createHome(directory, node.self());
     writeKeys(
         home,
         certificates.authority(),
