@@ -130,8 +130,8 @@ class AdminCommandsTest extends CommandTest {
     nodes.getFirst().recentViews = List.of(failover("n9 went silent"));
     nodes.getFirst().onReadingMap = () -> LockSupport.parkNanos(Duration.ofMillis(2_200).toNanos());
 
-    assertThat(viewq("views").out()).contains("n9 went silent");
     assertThat(viewq("views --timeout 100ms").exitCode()).isEqualTo(4);
+    assertThat(viewq("views").out()).contains("n9 went silent");
   }
 
   @Test
