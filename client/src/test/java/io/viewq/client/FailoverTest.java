@@ -1,8 +1,10 @@
 package io.viewq.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.viewq.client.FakeNode.Received;
+import io.viewq.client.io.BusyHandshakes;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Failure;
@@ -11,8 +13,11 @@ import io.viewq.protocol.wire.SessionOpened;
 import io.viewq.protocol.wire.TaskState;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.Test;
 
 class FailoverTest extends ScriptedTest {
@@ -190,6 +195,63 @@ class FailoverTest extends ScriptedTest {
     assertThat(cluster.node(1).connections()).isEqualTo(devices);
     assertThat(IntStream.rangeClosed(1, 5).map(n -> cluster.node(n).connections()).sum())
         .isEqualTo(2 * devices);
+  }
+
+  @Test
+  void standbysAreSpreadEvenlyAndNotOnTheSuccessor() throws Exception {
+    int devices = 900;
+    for (int i = 0; i < devices; i++) {
+      open(cluster.client());
+    }
+    while (cluster.node(2).connections() + cluster.node(3).connections() < devices) {
+      Thread.sleep(5);
+    }
+    // Five standard deviations either way.
+    assertThat(cluster.node(2).connections()).isBetween(375, 525);
+  }
+
+  @Test
+  void anOverloadedNodeThatIsThenLateCostsNoHandshakeForLong() throws Exception {
+    Session session = open(cluster.client().standby(false).minHedgeDelay(HEDGE));
+    long startedAt = System.nanoTime();
+    var _ = session.cancel("t").start();
+    cluster.next().refuse(ErrorCode.OVERLOADED);
+    cluster.next(copy -> copy.node().number != 1);
+    assertThat(Duration.ofNanos(System.nanoTime() - startedAt))
+        .isGreaterThan(HEDGE.multipliedBy(39));
+  }
+
+  @Test
+  void aClientGoesBackToTheStandbyThatItDrew() throws Exception {
+    int devices = 40;
+    // In the old map no client can draw node 3, as if it had been down.
+    cluster.placeOn(1, 2);
+    List<ViewqClient> clients = Stream.generate(cluster.client()::build).limit(devices).toList();
+    clients.forEach(client -> client.zone("dock").openSession("robot").run());
+    while (cluster.node(2).connections() < devices) {
+      Thread.sleep(5);
+    }
+
+    cluster.placeOn(1, 2, 3);
+    for (ViewqClient client : clients) {
+      client.describeCluster().run();
+      client.zone("dock").openSession("robot").run();
+    }
+    while (cluster.node(3).connections() == 0) {
+      Thread.sleep(5);
+    }
+    assertThat(cluster.node(2).connections()).as("kept meanwhile").isEqualTo(devices);
+  }
+
+  @Test
+  void aWaitForThisProcessIsNotHeldAgainstANode() throws Exception {
+    ViewqClient client =
+        cluster.client().tls(SSLContext.getDefault()).minHedgeDelay(Duration.ofMillis(5)).build();
+    try (var _ = new BusyHandshakes()) {
+      assertThatThrownBy(() -> client.describeCluster().deadline(Duration.ofMillis(500)).run())
+          .isInstanceOf(NoAnswerException.class)
+          .hasMessageNotContaining("silent");
+    }
   }
 
   @Test

@@ -25,7 +25,7 @@ final class FakeCluster implements AutoCloseable {
 
   private final List<FakeNode> nodes = new ArrayList<>();
   private final BlockingQueue<Received> inbox = new LinkedBlockingQueue<>();
-  private final ClusterMap map;
+  private volatile ClusterMap map;
   private final IoThreads threads = new IoThreads(2);
   final AtomicInteger openings = new AtomicInteger();
   volatile Consumer<Received> script = inbox::add;
@@ -42,6 +42,12 @@ final class FakeCluster implements AutoCloseable {
         builder
             .addGroups(GroupPlacement.newBuilder().addAllReplicas(List.of(1, 2, 3)).setSequencer(1))
             .build();
+  }
+
+  /** Gives the group these replicas. */
+  void placeOn(Integer... replicas) {
+    GroupPlacement.Builder placement = map.getGroups(0).toBuilder().clearReplicas();
+    map = map.toBuilder().setGroups(0, placement.addAllReplicas(List.of(replicas))).build();
   }
 
   FakeNode node(int number) {

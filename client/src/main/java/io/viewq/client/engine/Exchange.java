@@ -51,6 +51,8 @@ public final class Exchange {
   int hedges;
   int refusals;
   @Nullable String lastRefusal;
+  // Whether its latest copy was refused by a node that cannot serve the group, as another may.
+  boolean isTurnedAway;
 
   // Neighbours in the session's order, among its undecided operations.
   @Nullable Exchange predecessor;

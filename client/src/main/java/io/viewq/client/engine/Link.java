@@ -41,6 +41,7 @@ final class Link implements Connection.Listener {
   private static final long ABSENCE_MILLIS = 1_000;
   private static final long CATCH_UP_MILLIS = 6_000;
 
+  private static final long RECOVERY_MILLIS = 20_000;
   private static final long DEAD_AFTER_MILLIS = 10_000;
   private static final long UNWANTED_AFTER_MILLIS = 12_000;
   private static final long KEEP_ALIVE_MILLIS = 20_000;
@@ -93,6 +94,18 @@ final class Link implements Connection.Listener {
     return greeted;
   }
 
+  /** Returns until when its handshake waited for its turn in this process. */
+  long heldUpUntil() {
+    return connection == null ? 0 : connection.heldUpUntil();
+  }
+
+  /** Puts its handshake ahead of those that no request waits for. */
+  void hurry() {
+    if (connection != null) {
+      connection.hurry();
+    }
+  }
+
   /** Whether it is open, or may be opened now. */
   boolean isAvailable() {
     return isOpen() || loop.polledAt() >= reconnectAt;
@@ -105,7 +118,7 @@ final class Link implements Connection.Listener {
 
   /** Returns how long the node has owed an answer and sent nothing; negative if it owes none. */
   long owedMillis() {
-    return loop.polledAt() - owedSince;
+    return loop.polledAt() - blamedSince();
   }
 
   /** Whether it has left even a ping unanswered for that long, so is not just in a view change. */
@@ -136,6 +149,11 @@ final class Link implements Connection.Listener {
   /** Whether it has failed since the node last answered, or is silent now. */
   boolean isInDoubt() {
     return lastFailure != null || isSilent();
+  }
+
+  /** Whether it has failed so recently that the node may well be down, or still starting. */
+  boolean hasFailedLately() {
+    return lastFailure != null && loop.polledAt() - reconnectAt < RECOVERY_MILLIS;
   }
 
   boolean uses(Connection other) {
@@ -178,6 +196,7 @@ final class Link implements Connection.Listener {
   /** Sends a request, and returns the connection that carries it. */
   Connection send(Frame frame) {
     Connection open = want();
+    open.hurry();
     open.send(frame);
     if (frame.request().getWrite().getWaitMs() == 0) {
       expectAnswer();
@@ -210,7 +229,7 @@ final class Link implements Connection.Listener {
 
   /** Closes a connection that is dead or no longer wanted, and keeps any other alive. */
   void tidy() {
-    if (connection == null) {
+    if (connection == null || connection.isInLine()) {
       return;
     }
     if (owedMillis() >= DEAD_AFTER_MILLIS) {
@@ -320,7 +339,11 @@ final class Link implements Connection.Listener {
   private long silentAt() {
     return owedSince == EventLoop.NEVER
         ? EventLoop.NEVER
-        : owedSince + hedgeDelay.millis() * (greeted ? 1 : handshakeAllowance());
+        : blamedSince() + hedgeDelay.millis() * (greeted ? 1 : handshakeAllowance());
+  }
+
+  private long blamedSince() {
+    return Math.max(owedSince, heldUpUntil());
   }
 
   private int handshakeAllowance() {

@@ -117,9 +117,15 @@ final class Route {
 
   /** Likewise, among the connections that there are, and if it can be, past their handshakes. */
   @Nullable Link chooseOpen() {
+    replicas.forEach(Link::hurry);
     boolean shunsSeeds = shunsSeeds();
     Link established = leastBad(link -> link.isEstablished() && (!shunsSeeds || hasReplica(link)));
     return established != null ? established : leastBad(Link::isOpen);
+  }
+
+  /** Returns until when a handshake with one of the nodes waited for its turn in this process. */
+  long heldUpUntil() {
+    return replicasAndSeeds().mapToLong(Link::heldUpUntil).max().orElse(0);
   }
 
   int openLinks() {
@@ -188,6 +194,17 @@ final class Route {
       if (standby != null) {
         want.accept(standby);
       }
+    }
+  }
+
+  /**
+   * Goes back, in time, to the standby that this client drew. Otherwise a fleet's standbys would
+   * gather on the nodes that have failed least, or have stood in as sequencers, and fail together.
+   */
+  void restoreStandby() {
+    Link drawn = first(replicas, link -> !link.equals(sequencer));
+    if (keepsStandby && drawn != null && !drawn.hasFailedLately()) {
+      drawn.wantEventually();
     }
   }
 

@@ -1,5 +1,7 @@
 package io.viewq.client.engine;
 
+import static java.util.Comparator.comparingLong;
+
 import io.viewq.client.io.EventLoop;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.GroupPlacement;
@@ -11,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -35,7 +38,7 @@ final class Router {
   private final int givenSeeds;
   private final Route bootstrap;
   // Spreads the clients' standbys, and so their failovers, evenly over the replicas.
-  private final int rotation = ThreadLocalRandom.current().nextInt(1 << 16);
+  private final int lot = ThreadLocalRandom.current().nextInt(1 << 16);
   private final KnownMap map = new KnownMap();
   private int mapVersion;
 
@@ -108,7 +111,7 @@ final class Router {
     seeds.subList(givenSeeds, seeds.size()).clear();
     List<NodeAddress> nodes = map.nodes();
     for (int i = 0; i < Math.min(SPARE_SEEDS, nodes.size()); i++) {
-      Link link = linkTo(nodes.get((rotation + i) % nodes.size()).getNumber());
+      Link link = linkTo(nodes.get((lot + i) % nodes.size()).getNumber());
       if (link != null && !seeds.contains(link)) {
         seeds.add(link);
       }
@@ -118,7 +121,10 @@ final class Router {
   /** Keeps open the links that routes in use need, and closes the others. */
   void tidy() {
     routes.values().removeIf(route -> loop.polledAt() - route.usedAt > ROUTE_LIFETIME_MILLIS);
-    routes.values().forEach(route -> route.warmUp(Link::wantEventually));
+    for (Route route : routes.values()) {
+      route.warmUp(Link::wantEventually);
+      route.restoreStandby();
+    }
     links.values().forEach(Link::tidy);
   }
 
@@ -151,13 +157,14 @@ final class Router {
 
   private void place(Route route, GroupPlacement placement) {
     List<Link> replicas = new ArrayList<>();
-    for (int node : placement.getReplicasList()) {
+    List<Integer> nodes = new ArrayList<>(placement.getReplicasList());
+    nodes.sort(comparingLong(this::rankOf));
+    for (int node : nodes) {
       Link link = linkTo(node);
       if (link != null) {
         replicas.add(link);
       }
     }
-    Collections.rotate(replicas, rotation);
     route.setReplicas(replicas);
     boolean isNew = route.mapVersion == 0;
     route.mapVersion = mapVersion;
@@ -168,6 +175,11 @@ final class Router {
       onSequencerHint(route, likelySequencer(placement));
     }
     route.warmUp(isNew ? Link::want : Link::wantEventually);
+  }
+
+  /** Each client has an order of its own for the nodes, which outlasts changes of the map. */
+  private long rankOf(int node) {
+    return new SplittableRandom(((long) lot << Integer.SIZE) + node).nextLong();
   }
 
   /** A node knows the sequencers of few groups but its own. Mostly it is the first replica. */

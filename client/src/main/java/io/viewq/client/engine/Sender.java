@@ -22,6 +22,8 @@ final class Sender {
 
   private static final int MAX_DOUBLINGS = 4;
   private static final long BLOCKED_PAUSE_MILLIS = 25;
+  private static final long LONGEST_BLOCKED_PAUSE_MILLIS = 250;
+  private static final int BLOCKED_PAUSE_DIVISOR = 12;
   // The slowest upload that is not mistaken for silence.
   private static final int UPLOAD_BYTES_PER_MILLI = 1_024;
 
@@ -91,6 +93,7 @@ final class Sender {
     exchange.refusals++;
     exchange.lastRefusal = failure.getMessage();
     boolean othersMayServe = code == ErrorCode.NO_QUORUM || code == ErrorCode.OUTCOME_UNKNOWN;
+    exchange.isTurnedAway = othersMayServe;
     if (othersMayServe) {
       copy.route.avoid(copy.link);
     }
@@ -117,6 +120,7 @@ final class Sender {
     }
     Copy copy = Copy.send(exchange.nextCopy(), route, link);
     exchange.setCopy(copy);
+    exchange.isTurnedAway = false;
     exchange.state = State.SENT;
     alarm.ringBy(copy.sentAt + hedgeDelay.millis());
     return true;
@@ -163,8 +167,16 @@ final class Sender {
       send(exchange);
     } else {
       route.pingSilent();
-      alarm.ringBy(loop.polledAt() + BLOCKED_PAUSE_MILLIS);
+      alarm.ringBy(loop.polledAt() + blockedPauseMillis(late));
     }
+  }
+
+  /** Thousands of clients that all look often would take the cores that their handshakes need. */
+  private long blockedPauseMillis(Copy late) {
+    long lateMillis = loop.polledAt() - late.sentAt - late.waitMillis();
+    return Math.max(
+        BLOCKED_PAUSE_MILLIS,
+        Math.min(LONGEST_BLOCKED_PAUSE_MILLIS, lateMillis / BLOCKED_PAUSE_DIVISOR));
   }
 
   /**
@@ -173,12 +185,13 @@ final class Sender {
    */
   private boolean isTimeForHandshake(Exchange exchange, Route route) {
     int open = route.openLinks();
-    if (open == 0 || exchange.refusals > 0) {
+    if (open == 0 || exchange.isTurnedAway) {
       return true;
     }
     long delay = hedgeDelay.millis() << (2 * Math.min(Math.max(0, open - 2), 2));
-    long waitedMillis =
-        loop.polledAt() - exchange.startedAt() - exchange.request().getWrite().getWaitMs();
+    long dueAt = exchange.startedAt() + exchange.request().getWrite().getWaitMs();
+    // While one handshake waits for this process, another would only join the same line.
+    long waitedMillis = loop.polledAt() - Math.max(dueAt, route.heldUpUntil());
     return route.isUnheardFor(delay * SILENT_PATIENCE) || waitedMillis >= delay * TALKING_PATIENCE;
   }
 

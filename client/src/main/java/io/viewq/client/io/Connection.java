@@ -1,11 +1,13 @@
 package io.viewq.client.io;
 
+import io.viewq.client.io.Handshakes.Step;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
+import java.util.concurrent.atomic.AtomicBoolean;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
@@ -38,6 +40,11 @@ public final class Connection {
   private @Nullable TlsChannel tls;
   // Set once connected.
   private @Nullable SelectionKey key;
+  // Set while the handshake waits for its turn in this process.
+  private @Nullable Runnable beginning;
+  private final AtomicBoolean mayBegin = new AtomicBoolean(true);
+  private long leftLineAt;
+  private boolean awaited;
   private boolean flushDue = true;
   private boolean closed;
   private long sent;
@@ -58,10 +65,29 @@ public final class Connection {
           if (trust == null) {
             loop.execute(() -> connection.connect(address, null));
           } else {
-            Offload.HANDSHAKES.execute(() -> connection.prepareTls(trust, host, address));
+            loop.execute(
+                () -> connection.joinLine(() -> connection.prepareTls(trust, host, address)));
           }
         });
     return connection;
+  }
+
+  /** Says that somebody waits for this connection, so its handshake goes ahead of spare ones. */
+  public void hurry() {
+    if (!awaited && beginning != null) {
+      Handshakes.SHARED.execute(Step.BEGIN_AWAITED, beginning);
+    }
+    awaited = true;
+  }
+
+  /** Whether the handshake still waits for its turn in this process. */
+  public boolean isInLine() {
+    return beginning != null;
+  }
+
+  /** Returns the time up to which any delay was this process's own, and not the node's. */
+  public long heldUpUntil() {
+    return isInLine() ? loop.polledAt() : leftLineAt;
   }
 
   /** Returns the number of the last message that was sent, counting from 1. */
@@ -97,6 +123,7 @@ public final class Connection {
 
   public void close() {
     closed = true;
+    mayBegin.set(false);
     try {
       if (channel != null) {
         channel.close();
@@ -106,10 +133,28 @@ public final class Connection {
     }
   }
 
+  private void joinLine(Runnable begin) {
+    beginning = begin;
+    Handshakes.SHARED.execute(awaited ? Step.BEGIN_AWAITED : Step.BEGIN_SPARE, begin);
+  }
+
+  private void leaveLine() {
+    beginning = null;
+    leftLineAt = EventLoop.now();
+  }
+
   private void prepareTls(SSLContext trust, String host, InetSocketAddress address) {
+    // One that was hurried is in the line twice.
+    if (!mayBegin.getAndSet(false)) {
+      return;
+    }
     try {
       SSLEngine engine = TlsChannel.newEngine(trust, host, address.getPort());
-      loop.execute(() -> connect(address, engine));
+      loop.execute(
+          () -> {
+            leaveLine();
+            connect(address, engine);
+          });
     } catch (SSLException | RuntimeException e) {
       loop.execute(() -> fail(new SSLException(e)));
     }

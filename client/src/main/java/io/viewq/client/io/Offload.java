@@ -1,5 +1,6 @@
 package io.viewq.client.io;
 
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -11,22 +12,19 @@ final class Offload {
   private static final long IDLE_SECONDS = 10;
 
   /** For host names, whose look-up can block for seconds. Each connection queues at most one. */
-  static final Executor LOOKUPS = newPool("viewq-resolver", LOOKUP_THREADS);
-
-  /** For the arithmetic of TLS handshakes, likewise. Many must not take the application's cores. */
-  static final Executor HANDSHAKES =
-      newPool("viewq-handshake", Math.max(1, Runtime.getRuntime().availableProcessors() / 4));
+  static final Executor LOOKUPS =
+      newPool("viewq-resolver", LOOKUP_THREADS, new LinkedBlockingQueue<>());
 
   private Offload() {}
 
-  private static Executor newPool(String name, int threads) {
+  static Executor newPool(String name, int threads, BlockingQueue<Runnable> line) {
     ThreadPoolExecutor pool =
         new ThreadPoolExecutor(
             threads,
             threads,
             IDLE_SECONDS,
             TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
+            line,
             task -> {
               Thread thread = new Thread(task, name);
               thread.setDaemon(true);

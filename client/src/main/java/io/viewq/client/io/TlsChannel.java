@@ -131,7 +131,7 @@ final class TlsChannel implements WritableByteChannel {
     }
     if (engine.getHandshakeStatus() == HandshakeStatus.NEED_TASK) {
       computing = true;
-      Offload.HANDSHAKES.execute(this::compute);
+      Handshakes.SHARED.execute(Handshakes.Step.CONTINUE, this::compute);
     }
     return !computing;
   }
