@@ -5,8 +5,8 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.unix.Errors;
 import io.viewq.group.NodeId;
 import io.viewq.server.config.Address;
 import io.viewq.server.loop.IoLoop;
@@ -51,6 +51,16 @@ public final class Dialer {
         .ifPresentOrElse(
             ip -> attempt.connect(new InetSocketAddress(ip, address.peerPort())),
             () -> Thread.startVirtualThread(attempt::lookUp));
+  }
+
+  /**
+   * Netty has one exception for most errors, such as this machine's lack of ports, which says
+   * nothing of the peer. Only its message has the error's number.
+   */
+  static boolean isRefusal(@Nullable Throwable cause) {
+    return cause instanceof ConnectException
+        && String.valueOf(cause.getMessage())
+            .contains("error(" + Errors.ERROR_ECONNREFUSED_NEGATIVE + ")");
   }
 
   private final class Attempt {
@@ -121,8 +131,7 @@ public final class Dialer {
     private void failed(@Nullable Throwable cause) {
       if (!isOver) {
         isOver = true;
-        outcome.failed(
-            cause instanceof ConnectException && !(cause instanceof ConnectTimeoutException));
+        outcome.failed(isRefusal(cause));
       }
     }
 
