@@ -10,7 +10,7 @@ final class ScaleRunTest {
   @Test
   void aNodeDoesNoMoreInALargerClusterAndAnOutageStaysLocal() {
     Findings small = ScaleRun.of(new Site(10, 10, 10), 1);
-    Findings large = ScaleRun.of(new Site(20, 20, 10), 1);
+    Findings large = ScaleRun.of(new Site(40, 40, 10), 1);
 
     assertThat(large.traffic().peers().getMax()).isEqualTo(8);
     assertThat(large.traffic().heartbeats().getMax())
@@ -18,7 +18,7 @@ final class ScaleRunTest {
     assertThat(large.traffic().messages().getAverage())
         .isCloseTo(small.traffic().messages().getAverage(), withinPercentage(25));
     assertThat(large.node().groupsHit()).isEqualTo(Site.REPLICAS);
-    assertThat(large.rack().groupsHit()).isEqualTo(10);
-    assertThat(large.rack().failovers()).isEqualTo(2);
+    assertThat(large.rack().groupsHit()).isEqualTo(20);
+    assertThat(large.rack().failovers()).isEqualTo(4);
   }
 }
