@@ -72,6 +72,7 @@ final class PartialLinkScenariosTest {
     for (int i = 1; i <= missed; i++) {
       story.await(device.enqueue(A, "missed" + i));
     }
+    story.awaitHolders("missed" + missed, A, B, C, D); // The answer did not wait for A's own sync.
     assertThat(story.syncedIndex(E)).isLessThanOrEqualTo(story.syncedIndex(A) - missed);
 
     List<NodeId> spokes = List.of(A, B, C, D);
