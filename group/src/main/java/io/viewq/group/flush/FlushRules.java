@@ -78,6 +78,7 @@ public final class FlushRules {
     return verdict instanceof Cut ? verdict : rules.amongAllDisks(vouched).orElse(verdict);
   }
 
+  /** The usual flush and the cold start, which pass over blank replicas' logs. */
   private Verdict amongAdmittedDisks() {
     Optional<NodeId> holder = highestLog(report -> report.standing() != Standing.BLANK);
     Lineup lineup = holder.map(node -> lineupOf(logOf(node))).orElse(recorded);
@@ -124,6 +125,7 @@ public final class FlushRules {
             .formatted(lineup.majority(), coldQuorum, presentIn(lineup), voters, disks));
   }
 
+  /** The full-roster flush, which also begins a new group, and the operator's recovery. */
   private Optional<Verdict> amongAllDisks(boolean vouched) {
     return highestLog(_ -> true).flatMap(holder -> amongAllDisks(holder, vouched));
   }
@@ -132,19 +134,25 @@ public final class FlushRules {
     LogOutline log = logOf(holder);
     Lineup lineup = lineupOf(log);
     List<NodeId> present = presentIn(lineup);
-    boolean nothingToLose = answers.values().stream().noneMatch(FlushRules::holdsOperations);
-    boolean isDeferred = log.lastView() == null && foundingAwaits.isPresent();
+    boolean hasServed = answers.values().stream().anyMatch(FlushRules::holdsOperations);
+    boolean hasMostDisks = seated(log, FlushRules::hasSeatedDisk).size() >= lineup.majority();
     if (present.size() == lineup.replicas().size()
-        && !isDeferred
-        && !(nothingToLose && isKnownFounded())
         && !isOutdated(log)
         && lackOfMembers(log).isEmpty()
-        && (nothingToLose || seated(log, FlushRules::hasSeatedDisk).size() >= lineup.majority())) {
+        && (hasServed ? hasMostDisks : mayBeNew(log))) {
       return Optional.of(new Cut(Cause.FULL_ROSTER, holder, log, lineup, present));
     }
     return vouched && present.size() >= lineup.majority()
         ? Optional.of(new Cut(Cause.RECOVERED, holder, log, lineup, present))
         : Optional.empty();
+  }
+
+  /**
+   * Whether logs without operations may be taken for those of a new group. A first view, or a seed,
+   * shows that some host has had word of that already.
+   */
+  private boolean mayBeNew(LogOutline adopted) {
+    return !isKnownFounded() && (adopted.lastView() != null || foundingAwaits.isEmpty());
   }
 
   /** One host is enough: it may be the only one that saw the group begin to move away. */
