@@ -111,3 +111,13 @@ Nothing else needed changing.
   write-ahead log gives, which its enum lacks. The listener is gone: the next write or flush reports the error.
 - **A journal's first index could fall.** Seed 7688 of the crash model trimmed an entry while it was being
   carried forward, and the copy brought it back. The index now only rises. The model then passed 10,000 seeds.
+
+## A flush that returned too soon
+
+Reading RocksDB's `AtomicFlushMemTables` showed that it takes the memtable numbers to wait for from an unordered map,
+and pairs them with the families by position. While a flush that RocksDB began by itself is under way, a manual one
+can so return when that one ends. `OverlappingFlushTest` then found the last write only in memory in 18 of 60 tries.
+The log could have been trimmed past the store, and a snapshot's files ingested before their mark was durable.
+
+Flushing the catalog's family alone has no such mistake, but is not atomic with the others. Flushing twice only makes it
+rarer. So `Database.flush` now waits until the catalog, which every write changes, shows the flush: 0 of 60.

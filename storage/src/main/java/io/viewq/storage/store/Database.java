@@ -37,6 +37,7 @@ import org.rocksdb.WriteOptions;
  */
 final class Database implements AutoCloseable {
   private static final Duration DISK_FULL_PAUSE = Duration.ofMillis(100);
+  private static final Duration FLUSH_POLL = Duration.ofMillis(2);
 
   /** A call into RocksDB. */
   interface Call {
@@ -155,16 +156,32 @@ final class Database implements AutoCloseable {
 
   /** Makes all writes so far durable, waiting for as long as the disk is full. */
   void flush() {
+    long sequence = rocks.getLatestSequenceNumber();
     try (WriteBatch nothing = new WriteBatch()) {
       outwaitFullDisk(
           () -> {
             // An empty write fails until RocksDB has resumed. Asking for flushes instead would keep
-            // it
-            // from resuming: each is queued, and it first waits a second for every one of them.
+            // it from resuming: each is queued, and it first waits a second for every one of them.
             rocks.write(writeOptions, nothing);
             rocks.flush(flushOptions, handles);
+            while (!isFlushedTo(sequence)) {
+              LockSupport.parkNanos(FLUSH_POLL.toNanos());
+              rocks.write(writeOptions, nothing); // Throws if the flush has failed.
+            }
           });
     }
+  }
+
+  /**
+   * RocksDB's own wait for an atomic flush pairs the families with each other's memtable numbers,
+   * so it can end with an earlier flush. Every write changes the catalog, whose family therefore
+   * speaks for all: it has nothing left to flush, or has a file that is new enough.
+   */
+  private boolean isFlushedTo(long sequence) throws RocksDBException {
+    return rocks.getLongProperty("rocksdb.num-immutable-mem-table") == 0
+        || rocks.getColumnFamilyMetaData().levels().stream()
+            .flatMap(level -> level.files().stream())
+            .anyMatch(file -> file.largestSeqno() >= sequence);
   }
 
   private void outwaitFullDisk(Call call) {
