@@ -11,6 +11,8 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -25,18 +27,20 @@ public final class RealDisk implements Disk, Closeable {
   private final FileStore fileSystem;
   private final Set<FileChannel> openFiles = ConcurrentHashMap.newKeySet();
 
-  /** Creates the directory if it is missing. */
+  /** Creates the directory if it is missing, for its owner alone: it will hold users' payloads. */
   public RealDisk(Path directory) throws IOException {
     root = directory.toAbsolutePath();
-    createDurably(root);
+    createDurably(
+        root, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
     fileSystem = Files.getFileStore(root);
   }
 
-  private static void createDurably(Path directory) throws IOException {
+  private static void createDurably(Path directory, FileAttribute<?>... attributes)
+      throws IOException {
     Path parent = directory.getParent();
     if (parent != null && !Files.isDirectory(directory)) {
       createDurably(parent);
-      Files.createDirectories(directory);
+      Files.createDirectories(directory, attributes);
       sync(parent);
     }
   }
