@@ -52,6 +52,16 @@ TCP's estimate of the hedge delay needs dozens of answers to forget a slow spell
 stay open for hundreds of milliseconds, so the longest wait is that of the client with the longest delay. The estimate is now
 held to three times the slowest recent answer.
 
+## Standbys that gather
+
+A client kept whichever second connection it had. After a handover that is the one to the node that stood in as sequencer, so a rolling restart
+left 43% of a group's standbys on its successor, the very node that `two-silent` also harms. The first guess had been the preference for nodes that
+had never failed. The draw was uneven too: turning the list of replicas gave the one after the sequencer two chances in five.
+
+Each client now has an order of its own for the nodes, and its standby is the first that is not the sequencer. If it has another, it dials
+that one at a random moment, once 20 s have passed since it last failed, and lets the other lapse. Preferring the successor would save a hop in
+a single failure, and lose every connection in that double one. [The figures](stampedes.md#a-process-with-thousands-of-clients) are with those for handshakes.
+
 ## A node that leaves
 
 A client replaces a lost connection at a random moment in the next 20 s. In a rolling restart the next node stopped sooner than that,

@@ -61,6 +61,31 @@ which no timeout would have ridden out. While their code was still being compile
 on two cores suspected each other even at 200 ms. So 150 ms would just have done, and would save 50 ms of each silent
 failover. It stays at 200: the longest gap with pauses was 179 ms.
 
+## Errors that are not refusals
+
+A refused connection, just after a link has closed, counts as a death. Netty has the same `ConnectException` for a refusal and for
+a lack of ports or buffers, a local firewall's rule and the kernel's timeout, so each of those could have made a node suspect a healthy peer.
+"No route" has an exception of its own, and a lack of files fails before `connect`. `Dialer` now looks for the error's number. This was found by
+reading, and was never seen in a run.
+
+## A healthy sequencer that "resigned"
+
+On [real machines](real-machines.md#what-is-left) a new sequencer was replaced 0.6 s after it had trusted a starved machine again. The rule for resigning
+could not explain it, since three followers were answering. But followers say "resigned" of any sequencer that gives up its epoch, whatever its reason.
+`StarvedNodeScenariosTest` gets the same view with the same words:
+
+1. The starved node reads probes from the first failover seconds late, and concludes that a majority has no sequencer.
+2. It promises itself a newer epoch. Its links are down again, so nobody hears its wedge.
+3. When they are back it must refuse the sequencer's epoch, and the sequencer must give that up.
+
+That fits the run, but the logs do not show promises, so it is not proved. It costs one flush, with no wait for a timeout, and was left as it is.
+
+| option | why not |
+|---|---|
+| Count only answers to the node's own probes | It adds a round trip to every failover, and an answer can be as old as a question unless probes are numbered. |
+| Let a candidate take back a promise that only it has made | It cannot know that nobody heard, and safety is argued from promises that only rise. |
+| Have the sequencer flush at once, without a search | One that really has been replaced would then depose its successor. |
+
 ## What else lengthened waits
 
 - **Clients that dialled every node.** A late handshake made a client try the next node, and so on through all
