@@ -42,7 +42,5 @@ warehouse is ten or a hundred sites, each skewed within itself, hence `--site`.
 - **A healthy sequencer resigned.** One machine was starved for 20 s, and kept losing and regaining its links. Its group failed over, and 4.7 s later
   the new sequencer resigned, 0.6 s after it had trusted that machine again. The other three followers suspected nobody else. The group waited under
   half a second. The cause was not found.
-- **`viewq views` on a busy large cluster.** It gave up with "no node answered /v1/overview: silent" four times of four on 90 saturated one-core nodes,
-  and once on the 64.
 - **Batches from many producers.** Fifteen loaders on one saturated group had three of four batches refused, and the last finished 4.5 minutes after the first.
 - **One-core nodes suspect each other as they start**, for the first few seconds. In one run of five that cost a handover.

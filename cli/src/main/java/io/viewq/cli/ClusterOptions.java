@@ -35,6 +35,7 @@ public final class ClusterOptions {
   private static final Duration FIRST_ANSWER = Duration.ofSeconds(3);
 
   private record ClientFile(
+      @Nullable Integer version,
       @Nullable String clusterId,
       @Nullable List<String> nodes,
       @Nullable String ca,
@@ -216,6 +217,9 @@ public final class ClusterOptions {
 
   private static ClientFile parse(String text) {
     ClientFile settings = TomlFile.given(text, ClientFile.class);
+    if (settings.version() != null) {
+      TomlFile.requireVersion(settings.version(), ClusterDirectory.CLIENT_FILE_VERSION);
+    }
     if (settings.clusterId() != null) {
       ClusterConfig.parseId(settings.clusterId());
     }

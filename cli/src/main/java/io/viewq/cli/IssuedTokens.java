@@ -21,6 +21,9 @@ public final class IssuedTokens {
   /** Each line has an id, a name, a role and a time. No name can hold a tab. */
   public static final String FILE = "issued.tsv";
 
+  /** Has no tab, so it is no entry. */
+  private static final String HEADER = "# version 1\n";
+
   /** One line of the record. */
   public record Entry(String id, String name) {}
 
@@ -32,7 +35,8 @@ public final class IssuedTokens {
         grants.stream()
             .map(grant -> "%s\t%s\t%s\t%s\n".formatted(grant.id(), grant.name(), grant.role(), now))
             .collect(joining());
-    Files.writeString(cluster.resolve(FILE), lines, CREATE, APPEND, DSYNC);
+    Path file = cluster.resolve(FILE);
+    Files.writeString(file, Files.exists(file) ? lines : HEADER + lines, CREATE, APPEND, DSYNC);
   }
 
   public static List<Entry> in(Path cluster) throws IOException {

@@ -149,6 +149,14 @@ class ZoneCommandsTest extends CommandTest {
     assertThat(run(args)).isEqualTo(new Outcome(0, "ready\n", ""));
   }
 
+  @Test
+  void aClientFileOfALaterVersionIsRefused(@TempDir Path directory) throws IOException {
+    Files.writeString(directory.resolve("client.toml"), "version = 2");
+
+    assertThat(run("cancel", "dock", "t", "--cluster", directory.toString()).err())
+        .contains("version is 2, but this viewq reads version 1");
+  }
+
   private Write sentBy(String line) {
     assertThat(viewq(line).err()).isEmpty();
     return node.lastRequest.getWrite();

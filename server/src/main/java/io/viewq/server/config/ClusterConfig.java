@@ -99,19 +99,6 @@ public record ClusterConfig(
     return groups;
   }
 
-  /** Returns a new cluster's settings with a rack for each node, or with none. */
-  public ClusterConfig inRacks(List<String> racks) {
-    return new ClusterConfig(
-        id,
-        nodes,
-        groups,
-        replicas,
-        retryWindow,
-        keepFinished,
-        protection,
-        new Origin.Founding(racks, isRestored()));
-  }
-
   /** Returns the name of each of the {@link #nodes}. */
   public List<NodeId> names() {
     return origin instanceof Origin.Added(List<NodeId> names)

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 /** What {@code viewq init} writes: a directory for each node, and a file for clients. */
 public final class ClusterDirectory {
   public static final String CLIENT_FILE = "client.toml";
+  public static final int CLIENT_FILE_VERSION = 1;
   public static final String AUTHORITY_FILE = "ca.pem";
   public static final String ADMIN_TOKEN_FILE = "admin.token";
 
@@ -47,7 +48,8 @@ public final class ClusterDirectory {
     }
     Files.writeString(
         directory.resolve(CLIENT_FILE),
-        "# Any other cluster at these addresses refuses a client that names this id.\n"
+        "version = %d\n".formatted(CLIENT_FILE_VERSION)
+            + "# Any other cluster at these addresses refuses a client that names this id.\n"
             + "cluster_id = \"%s\"\n".formatted(cluster.name())
             + "# The nodes' HTTP addresses.\n"
             + NodeFile.nodesSetting(cluster.nodes())

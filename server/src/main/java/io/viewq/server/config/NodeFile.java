@@ -133,11 +133,7 @@ public final class NodeFile {
   }
 
   private static NodeConfig parse(String text) {
-    int version = TOML.readValue(text, Header.class).version();
-    if (version != VERSION) {
-      throw new ConfigException(
-          "version is %d, but this viewq reads version %d".formatted(version, VERSION));
-    }
+    TomlFile.requireVersion(TOML.readValue(text, Header.class).version(), VERSION);
     TomlFile.given(text, Fields.class); // Or a misspelt setting would be called missing.
     ObjectNode defaults = TOML.createObjectNode().put("secure", false).put("restored", false);
     defaults.putArray("racks");

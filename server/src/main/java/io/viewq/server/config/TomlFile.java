@@ -60,6 +60,13 @@ public final class TomlFile {
         .readValue(text);
   }
 
+  public static void requireVersion(int found, int known) {
+    if (found != known) {
+      throw new ConfigException(
+          "version is %d, but this viewq reads version %d".formatted(found, known));
+    }
+  }
+
   /** Reads a file that a person may have saved, without its byte-order mark. */
   public static String textOf(Path file) throws IOException {
     try {
