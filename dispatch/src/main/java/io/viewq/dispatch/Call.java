@@ -91,8 +91,12 @@ final class Call {
     return answered || caller.isGone();
   }
 
+  long deadlineMillis() {
+    return waitEndMillis + PATIENCE_MILLIS;
+  }
+
   boolean isOverdue(long nowMillis) {
-    return nowMillis >= waitEndMillis + PATIENCE_MILLIS;
+    return nowMillis >= deadlineMillis();
   }
 
   void markMulticast() {

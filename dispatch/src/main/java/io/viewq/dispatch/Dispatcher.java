@@ -68,7 +68,8 @@ public final class Dispatcher implements Application {
     this.thread = thread;
     this.standing = new Standing(clock);
     this.state = new StateMachine(config, store, waiters);
-    this.service = new Service(state, waiters, standing, memory, group, clock);
+    this.service =
+        new Service(state, waiters, standing, memory, new BulkBrake(store, clock), group, clock);
     this.attester = new Attester(state, group, clock);
     this.reportedPosition = state.checkpoint().position();
   }

@@ -14,8 +14,8 @@ import java.util.function.Predicate;
 
 /**
  * Takes this replica's own requests from admission to their answers. A call is in one place at a
- * time: pending, queued, in flight, parked, or behind a barrier. What this class sees of the state
- * only steers calls; an operation is decided nowhere but at its delivery.
+ * time: pending, queued, in flight, parked, braked, or behind a barrier. What this class sees of
+ * the state only steers calls; an operation is decided nowhere but at its delivery.
  */
 final class Service {
   /** While there is no room to wait, how often to look for claims whose callers have left. */
@@ -32,6 +32,7 @@ final class Service {
   private final Allotment allotment;
   private final Flights flights;
   private final Reads reads;
+  private final BulkBrake brake;
 
   /** Calls on their way in, in order of arrival. They stay here while the replica cannot serve. */
   private final Queue<Call> pending = new ArrayDeque<>();
@@ -48,10 +49,12 @@ final class Service {
       Waiters waiters,
       Standing standing,
       RequestMemory memory,
+      BulkBrake brake,
       Group group,
       Clock clock) {
     this.admission = new Admission(memory);
     this.allotment = new Allotment(memory.busyReplicas);
+    this.brake = brake;
     this.clock = clock;
     this.standing = standing;
     this.waiters = waiters;
@@ -100,7 +103,7 @@ final class Service {
       return;
     }
     calls.forEach(waiters::leave);
-    first.finish(reply);
+    brake.finish(first, reply);
     for (int i = 1; i < calls.size(); i++) {
       answerDuplicate(calls.get(i), reply);
     }
@@ -145,6 +148,7 @@ final class Service {
       waiters.endWaitsIf(_ -> true);
     }
     waiters.moveUnparkedTo(pending);
+    brake.releaseDueBy(out ? Long.MAX_VALUE : nowMillis);
     giveUp(call -> out || call.isOverdue(nowMillis));
     queue.removeIf(
         call -> out || call.isOverdue(nowMillis + FLIGHT_ALLOWANCE_MILLIS),
@@ -262,7 +266,7 @@ final class Service {
   private void answerDuplicate(Call call, Reply reply) {
     boolean isResult = reply.getPosition() != 0;
     if (StateMachine.claimedIn(reply).isEmpty()) {
-      call.finish(isResult ? state.replay(call.zone(), reply) : reply);
+      brake.finish(call, isResult ? state.replay(call.zone(), reply) : reply);
     } else {
       reads.add(call, () -> state.replay(call.zone(), reply));
     }

@@ -21,6 +21,8 @@ public final class WatchedStore implements Store {
   /** Commits finish when this does. */
   CompletableFuture<Void> commitGate = CompletableFuture.completedFuture(null);
 
+  boolean behind;
+
   private boolean committing;
 
   @Override
@@ -31,6 +33,11 @@ public final class WatchedStore implements Store {
   @Override
   public byte[] get(Table table, byte[] key) {
     return use().get(table, key);
+  }
+
+  @Override
+  public boolean isBehind() {
+    return behind;
   }
 
   @Override

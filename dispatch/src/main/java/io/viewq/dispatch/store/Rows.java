@@ -67,6 +67,11 @@ public final class Rows<V> {
     return census.isAllCached() || cache.store.lacksAll(table, unknown);
   }
 
+  /** Has the store {@linkplain Store#prefetch prefetch} those that are not cached. */
+  public void prefetch(List<Key> keys) {
+    cache.store.prefetch(table, keys.stream().filter(key -> !isCached(key)).toList());
+  }
+
   /** Sets the row, or records that it was changed in place. */
   public void put(Key key, V row) {
     set(slot(key, true), row, cache.dirty);

@@ -24,6 +24,9 @@ public interface Store {
     return keys.stream().allMatch(key -> get(table, key.bytes()) == null);
   }
 
+  /** Hints that the keys will soon be looked up. It never waits, and changes no answer. */
+  default void prefetch(Table table, List<Key> keys) {}
+
   /**
    * Opens a cursor over the keys in {@code [from, to)}. It may not show the latest writes, since
    * waiting for them would hold up the group. So no answer may depend on it.
@@ -32,6 +35,11 @@ public interface Store {
 
   /** Applies what the writer adds, which brings the state to that checkpoint, in one step. */
   void write(Checkpoint checkpoint, Consumer<Changes> writer);
+
+  /** Whether writes have outrun its upkeep, so that more would slow look-ups and waste disk. */
+  default boolean isBehind() {
+    return false;
+  }
 
   /** Freezes all tables as the last write left them. */
   Snapshot snapshot();

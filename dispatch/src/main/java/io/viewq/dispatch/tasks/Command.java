@@ -106,6 +106,7 @@ record Command(Tables tables, Lifecycle lifecycle, String zone, String worker, l
 
   private @Nullable Task firstClaimable(TaskQueue queue) {
     for (IndexEntry offer; (offer = tables.offers().first(queue)) != null; ) {
+      queue.readAhead.reach(offer, queue, tables);
       IndexEntry notice = tables.offers().noticeBefore(queue, offer);
       Task task = tables.live().get(notice == null ? offer : notice);
       Locks.Lock lock = task.lock == null ? null : tables.locks().named(zone, task.lock);

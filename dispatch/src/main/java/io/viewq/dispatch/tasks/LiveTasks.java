@@ -46,6 +46,14 @@ final class LiveTasks {
     return Linked.row(tasks.peek(entry.target()), entry.target());
   }
 
+  boolean isCached(IndexEntry entry) {
+    return tasks.isCached(entry.target());
+  }
+
+  void prefetch(List<IndexEntry> entries) {
+    tasks.prefetch(entries.stream().map(IndexEntry::target).toList());
+  }
+
   /** A task that waits among so many that it would not stay in the cache does not enter it. */
   void create(Task task, ByteString payload, long among) {
     if (payload.size() <= INLINE_PAYLOAD_BYTES) {

@@ -70,6 +70,11 @@ final class Offers {
     return isOpen(queue) ? indexes.first(queue.offeredIndex, ledger.delaysEndedMillis) : null;
   }
 
+  /** Returns the first offers that are ready, in claim order. */
+  List<IndexEntry> head(TaskQueue queue, int limit) {
+    return indexes.list(queue.offeredIndex, Rank.LOWEST, ledger.delaysEndedMillis, limit);
+  }
+
   /** Returns the notice of a lane that may by now have a task to rank before the offer. */
   @Nullable IndexEntry noticeBefore(TaskQueue queue, IndexEntry offer) {
     if (queue.count(TaskState.DELAYED) == 0) {

@@ -41,6 +41,8 @@ final class TaskQueue {
   /** The size of the index of {@link Keys#offered} tasks. */
   long offered;
 
+  final ReadAhead readAhead = new ReadAhead();
+
   // How far it has got in each Timetable.
   private long delaysPassedMillis;
   private long leasesPassedMillis;
@@ -158,7 +160,7 @@ final class TaskQueue {
 
     @Override
     public int heapBytes(TaskQueue queue) {
-      return 368 + queue.zone.length() + queue.name.length();
+      return 392 + queue.zone.length() + queue.name.length();
     }
   }
 }

@@ -4,13 +4,17 @@ import io.viewq.group.Checkpoint;
 import io.viewq.group.Restore;
 import io.viewq.group.Snapshot;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** A store in memory that counts how it is used. */
 public final class CountingStore implements Store {
   public long gets;
+  public long unannouncedGets;
+  public long prefetches;
   public long scans;
   public long puts;
   public long deletes;
@@ -18,9 +22,10 @@ public final class CountingStore implements Store {
   public long bytesPut;
 
   private final MemoryStore rows = new MemoryStore();
+  private final Set<Key> prefetched = new HashSet<>();
 
   public void resetCounts() {
-    gets = scans = puts = deletes = rangeDeletes = bytesPut = 0;
+    gets = unannouncedGets = prefetches = scans = puts = deletes = rangeDeletes = bytesPut = 0;
   }
 
   /** Returns a table's rows in order, as hexadecimal {@code key=value}. */
@@ -42,7 +47,14 @@ public final class CountingStore implements Store {
   @Override
   public byte[] get(Table table, byte[] key) {
     gets++;
+    unannouncedGets += prefetched.contains(Key.wrap(key)) ? 0 : 1;
     return rows.get(table, key);
+  }
+
+  @Override
+  public void prefetch(Table table, List<Key> keys) {
+    prefetches += keys.size();
+    prefetched.addAll(keys);
   }
 
   @Override

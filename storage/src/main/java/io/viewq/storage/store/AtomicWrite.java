@@ -16,9 +16,6 @@ final class AtomicWrite {
 
   void put(Table table, byte[] key, byte[] value) {
     add(() -> batch.put(database.family(table), key, value));
-    if (table == Table.ROWS) {
-      database.rowBytesPut().add(value.length);
-    }
   }
 
   void delete(Table table, byte[] key) {

@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +54,6 @@ final class Database implements AutoCloseable {
   private final EnvOptions fileWrites;
   private final IngestExternalFileOptions ingestOptions;
   private final Consumer<Throwable> failed;
-  private final LongAdder rowBytesPut = new LongAdder();
   private volatile boolean closing;
 
   Database(Path directory, boolean create, long memoryBytes, Consumer<Throwable> failed)
@@ -90,9 +88,17 @@ final class Database implements AutoCloseable {
     return tuning.bytesWritten();
   }
 
-  /** Counts the values put in {@link Table#ROWS}. */
-  LongAdder rowBytesPut() {
-    return rowBytesPut;
+  /**
+   * Goes by the bytes that compactions must rewrite to bring every level within its size. The files
+   * in level 0 tell little, since RocksDB merges those with each other when it cannot keep up.
+   */
+  boolean isBehind() {
+    try {
+      return rocks.getAggregatedLongProperty("rocksdb.estimate-pending-compaction-bytes")
+          > tuning.maxDebtBytes();
+    } catch (RocksDBException e) {
+      throw fail(e);
+    }
   }
 
   private static List<ColumnFamilyDescriptor> descriptors(RocksTuning tuning) {

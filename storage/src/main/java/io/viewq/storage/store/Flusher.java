@@ -8,13 +8,11 @@ import org.jspecify.annotations.Nullable;
 final class Flusher {
   private final Database database;
   private final Executor thread;
-  private final CompactionGear gear;
   private @Nullable CompletableFuture<Void> waiting;
 
   Flusher(Database database, Executor thread) {
     this.database = database;
     this.thread = thread;
-    this.gear = new CompactionGear(database);
   }
 
   synchronized CompletableFuture<Void> flush() {
@@ -28,7 +26,6 @@ final class Flusher {
     synchronized (this) {
       waiting = null;
     }
-    gear.review();
     database.flush();
   }
 }

@@ -74,6 +74,14 @@ final class RocksStore implements Store {
     return true;
   }
 
+  @Override
+  public void prefetch(Table table, List<Key> keys) {
+    KeySpace space = head.space();
+    threads
+        .prefetcher()
+        .fetch(table, keys.stream().map(key -> space.qualify(key.bytes())).toList());
+  }
+
   private PendingWrite.@Nullable Row pendingRow(Table table, Key key) {
     for (PendingWrite write : pending) {
       PendingWrite.Row row = write.get(table, key);
@@ -109,6 +117,11 @@ final class RocksStore implements Store {
                   commit(next, batch -> write.addTo(batch, next.space()));
                   pending.removeLast();
                 });
+  }
+
+  @Override
+  public boolean isBehind() {
+    return database.isBehind();
   }
 
   /** Completes once the database has all writes so far. For any thread. */

@@ -36,6 +36,9 @@ final class RocksTuning implements AutoCloseable {
    */
   private static final int FILES_THAT_SLOW_WRITES = 40;
 
+  /** So 2 GiB by default, which is several seconds' work, and less on a small disk. */
+  private static final int DEBT_BYTES_PER_MEMORY_BYTE = 4;
+
   /** On a quiet node, deletes reach the rows that they cover after about this long. */
   private static final long MAX_FILE_AGE_SECONDS = 3600;
 
@@ -59,6 +62,11 @@ final class RocksTuning implements AutoCloseable {
 
   long bytesWritten() {
     return meter.getTotalBytesThrough();
+  }
+
+  /** Returns how much compaction may be outstanding before bulk loads are slowed. */
+  long maxDebtBytes() {
+    return DEBT_BYTES_PER_MEMORY_BYTE * memoryBytes;
   }
 
   /** Half of the eighth that a node keeps from its clients, who could else make a write fail. */

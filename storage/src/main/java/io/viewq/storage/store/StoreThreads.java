@@ -5,7 +5,12 @@ import java.util.concurrent.Executor;
 
 /** The store's background work. */
 record StoreThreads(
-    Executor sender, Throttle throttle, Executor receiver, Writers writers, Flusher flusher) {
+    Executor sender,
+    Throttle throttle,
+    Executor receiver,
+    Writers writers,
+    Flusher flusher,
+    Prefetcher prefetcher) {
   private static final int MOST_RECEIVERS = 4;
 
   /** A rebuilt node receives from several others at once, so it has more threads than they. */
@@ -16,6 +21,7 @@ record StoreThreads(
         new Throttle(transferBytesPerSecond),
         pools.start("snapshot-receiver", receivers),
         new Writers(pools.start("store-writer", Writers.THREADS)),
-        new Flusher(database, pools.start("store-flusher", 1)));
+        new Flusher(database, pools.start("store-flusher", 1)),
+        new Prefetcher(database, pools.start("store-prefetcher", Prefetcher.THREADS)));
   }
 }

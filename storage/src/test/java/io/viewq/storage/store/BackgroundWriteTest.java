@@ -25,6 +25,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.MutableColumnFamilyOptions;
 
 class BackgroundWriteTest {
   private static final KeySpace SPACE = new KeySpace(0, 0);
@@ -212,6 +214,42 @@ class BackgroundWriteTest {
     }
   }
 
+  @Test
+  void prefetchingNeverWaitsAndDropsWhatItHasNoRoomFor() throws IOException {
+    try (Database database = new Database(root, true, 64 << 20, _ -> {})) {
+      RocksStore store = storeOn(database);
+      store.prefetch(Table.ROWS, numberedKeys(0, 1, 10_000));
+      assertThat(heldBack).hasSize(Prefetcher.MAX_JOBS);
+
+      heldBack.removeFirst().run();
+      store.prefetch(Table.ROWS, numberedKeys(0, 1, 1));
+      assertThat(heldBack).hasSize(Prefetcher.MAX_JOBS);
+    }
+  }
+
+  @Test
+  void theStoreIsBehindUntilCompactionHasCaughtUp() throws Exception {
+    try (Database database = new Database(root, true, 4 << 20, _ -> {})) {
+      RocksStore store = storeOn(database);
+      ColumnFamilyHandle rows = database.family(Table.ROWS);
+      database
+          .rocks()
+          .setOptions(
+              rows, MutableColumnFamilyOptions.builder().setDisableAutoCompactions(true).build());
+      byte[] noise = new byte[1 << 20];
+      new Random(1).nextBytes(noise);
+      for (int mebibytes = 1; mebibytes <= 20; mebibytes++) {
+        store.write(at(mebibytes), changes -> changes.put(Table.ROWS, key(0), noise));
+        heldBack.removeFirst().run();
+        database.flush();
+        assertThat(store.isBehind()).as("after %d MiB", mebibytes).isEqualTo(mebibytes >= 16);
+      }
+
+      database.rocks().compactRange(rows);
+      assertThat(store.isBehind()).isFalse();
+    }
+  }
+
   private static Restore receive(Store store, long index, byte[] key) {
     Restore restore = store.restore(at(index));
     Chunk.Row row = new Chunk.Row(Table.ROWS, key, OLD);
@@ -236,7 +274,12 @@ class BackgroundWriteTest {
   private StoreThreads threadsOf(Database database) {
     Executor direct = Runnable::run;
     return new StoreThreads(
-        direct, new Throttle(1), direct, new Writers(heldBack::add), new Flusher(database, direct));
+        direct,
+        new Throttle(1),
+        direct,
+        new Writers(heldBack::add),
+        new Flusher(database, direct),
+        new Prefetcher(database, heldBack::add));
   }
 
   private static Checkpoint at(long index) {

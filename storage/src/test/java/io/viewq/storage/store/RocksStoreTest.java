@@ -1,10 +1,12 @@
 package io.viewq.storage.store;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.viewq.dispatch.store.Changes;
 import io.viewq.dispatch.store.Cursor;
+import io.viewq.dispatch.store.Key;
 import io.viewq.dispatch.store.MemoryStore;
 import io.viewq.dispatch.store.Store;
 import io.viewq.dispatch.store.Table;
@@ -161,6 +163,27 @@ class RocksStoreTest {
   private List<byte[]> donorChunks() {
     fill(donor.store(1), 7);
     return chunks(donor.store(1).snapshot());
+  }
+
+  @Test
+  void closingWaitsForPrefetches() throws IOException {
+    List<Key> keys =
+        Stream.generate(() -> Key.wrap(Long.toString(random.nextLong()).getBytes(UTF_8)))
+            .limit(2_000)
+            .toList();
+    byte[] value = new byte[1 << 10];
+    stores
+        .store(0)
+        .write(
+            Checkpoint.ORIGIN,
+            changes -> keys.forEach(key -> changes.put(Table.ROWS, key.bytes(), value)));
+    stores.flush().join();
+
+    for (int round = 0; round < 10; round++) {
+      stores.store(0).prefetch(Table.ROWS, keys);
+      reopen();
+    }
+    assertThat(stores.store(0).get(Table.ROWS, keys.getLast().bytes())).isEqualTo(value);
   }
 
   @Test
