@@ -78,11 +78,17 @@ could not explain it, since three followers were answering. But followers say "r
 2. It promises itself a newer epoch. Its links are down again, so nobody hears its wedge.
 3. When they are back it must refuse the sequencer's epoch, and the sequencer must give that up.
 
-That fits the run, but the logs do not show promises, so it is not proved. It costs one flush, with no wait for a timeout, and was left as it is.
+It seemed to cost one short flush, and was left at first. That was wrong. On 27 machines, two of five nodes that woke from a freeze of 15 s
+unseated their healthy successors within 2.5 s. The old probes had waited in their sockets. Such a node is the preferred sequencer, so it takes its turn at once, and its
+group then waits while it fetches 15 s of log: 2 s in that run.
+
+Now a question does not count if its sender's promise is older than an epoch that another replica has named. The first failover loses nothing, since all have
+made the same promise. After a failed flush the replicas may need each other's answers, which takes one round trip. Old *answers* still count, but a frozen
+sequencer asked nothing. Counting a replica's own failed epochs too kept one whose messages were lost from ever trying again.
 
 | option | why not |
 |---|---|
-| Count only answers to the node's own probes | It adds a round trip to every failover, and an answer can be as old as a question unless probes are numbered. |
+| Count only answers, always | It adds a round trip to every failover, and an answer can be as old as a question unless probes are numbered. |
 | Let a candidate take back a promise that only it has made | It cannot know that nobody heard, and safety is argued from promises that only rise. |
 | Have the sequencer flush at once, without a search | One that really has been replaced would then depose its successor. |
 

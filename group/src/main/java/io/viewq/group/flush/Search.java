@@ -71,23 +71,35 @@ public final class Search {
   }
 
   public void onProbe(NodeId from, Probe probe) {
-    heard.put(from, new Heard(probe, local.awake().now()));
     noteEpoch(probe.report().promised());
+    if (!mayBeOutdated(probe)) {
+      heard.put(from, new Heard(probe, local.awake().now()));
+    }
   }
 
+  /**
+   * A node that wakes finds the questions of the search that replaced it still waiting to be read.
+   * Their senders have since promised the newer epoch. One that has not will say so in its answer.
+   */
+  private boolean mayBeOutdated(Probe probe) {
+    return probe.asks() && newestEpoch.isAfter(probe.report().promised());
+  }
+
+  /** Notes an epoch that another replica has named. */
   public void noteEpoch(Epoch epoch) {
     newestEpoch = epoch.isAfter(newestEpoch) ? epoch : newestEpoch;
   }
 
   /** Returns an epoch above every one that this replica has heard of. */
   public Epoch nextEpoch(Cause cause) {
-    noteEpoch(local.state().promised());
+    Epoch promised = local.state().promised();
+    Epoch newest = promised.isAfter(newestEpoch) ? promised : newestEpoch;
     long nonce = local.environment().random().nextLong();
     // A restored group, too, may lack history that others have seen.
     View last = local.log().lastView();
     return cause == Cause.RECOVERED || (last != null && last.cause() == Cause.RESTORED)
-        ? newestEpoch.nextEra(local.environment().clock().wallMillis(), nonce)
-        : newestEpoch.next(nonce);
+        ? newest.nextEra(local.environment().clock().wallMillis(), nonce)
+        : newest.next(nonce);
   }
 
   /** Ends the search, since there is a sequencer or a candidate again. */
@@ -162,7 +174,11 @@ public final class Search {
   }
 
   private NavigableMap<NodeId, Report> reports(boolean willing) {
-    heard.values().removeIf(answer -> local.awake().since(answer.at) > REPORT_LIFE_MILLIS);
+    heard
+        .values()
+        .removeIf(
+            answer ->
+                local.awake().since(answer.at) > REPORT_LIFE_MILLIS || mayBeOutdated(answer.probe));
     NavigableMap<NodeId, Report> reports = new TreeMap<>();
     reports.put(local.self(), local.report(willing));
     for (Map.Entry<NodeId, Heard> answer : heard.entrySet()) {

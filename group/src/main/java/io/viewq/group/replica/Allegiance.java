@@ -55,6 +55,7 @@ final class Allegiance {
   }
 
   private Follower follow(NodeId sequencer, Epoch epoch) {
+    search.noteEpoch(epoch);
     Follower follower = new Follower(local, sequencer, epoch);
     phase = new Following(follower);
     return follower;
@@ -65,6 +66,7 @@ final class Allegiance {
       return;
     }
     if (wedge.epoch().isAfter(local.state().promised()) || phase instanceof Unattached) {
+      search.noteEpoch(wedge.epoch());
       phase = new Wedged(new Participant(local, from, wedge.epoch()));
     }
     if (phase instanceof Wedged(Participant participant)) {

@@ -149,9 +149,13 @@ public final class Scenario {
     cluster.network().deliver(packet);
   }
 
-  /** Lets only this node hear who lacks a sequencer, so that no other becomes the candidate. */
+  /** Lets the others exchange probes only with this node, so that none hears from a majority. */
   public Interception favour(NodeId candidate) {
-    return intercept(packet -> packet.message() instanceof Probe && !packet.to().equals(candidate));
+    return intercept(
+        packet ->
+            packet.message() instanceof Probe
+                && !packet.to().equals(candidate)
+                && !packet.from().equals(candidate));
   }
 
   /** Wishes the group onto these nodes, in order of preference. */
