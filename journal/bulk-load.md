@@ -68,7 +68,7 @@ single runs of `scripts/bench-apply -Dbacklog=10000000 -Dpayload=200 -Drate=3000
 
 Wide levels suit a load and not a fleet, so the store changes between the first and the last by the rate of writing (`CompactionGear`).
 Some of the gain is only put off until the load ends. With wide levels, 20 million tasks reached RocksDB's limit of 20 files in level 0
-twice, and slowed writes; the limit is now 40.
+twice, and slowed writes; the limit is now 40. The gear was [later taken out](#claims-after-a-load-of-200-million).
 
 | for the look-ups | verdict |
 |---|---|
@@ -105,3 +105,47 @@ Its one main thread spent 1.9 µs on each task, which alone would have capped it
 reads, at 0.6 µs. Spooling follows the parsers on their threads, batches are decoded there too, and four clients send
 them. Jackson skips a string several times as slowly as it reads one, so reading a payload's strings cut the time to find its
 end from 1.0 to 0.26 µs, here and in the HTTP port.
+
+## Claims after a load of 200 million
+
+At commit a6dd917 claims waited 65 s after such a load. `CompactionGear` was the suspect, since it put work off until the load ended.
+These are single runs of the command in `docs/performance.md`, "One replica", on one node whose table files were evicted from the page cache every
+two seconds. Builds and tests shared the cores during the second and third loads. The second run lasted two minutes, and the others three.
+
+| build | load, min | largest store, GiB | peak resident, GiB | p99 and longest wait of all operations |
+|---|---|---|---|---|
+| With the gear (d231e05) | 3.6 | 22.0 | 2.4 | 68 and 68 s |
+| No gear, and reading ahead | 4.3 | 24.9 | 2.4 | 7.9 and 13 s |
+| **And `BulkBrake`** (e10aa50) | 8.2 | 12.3 | 2.2 | 8.7 and 142 ms |
+
+So taking out the gear was not enough: a loader outruns compaction with either size of level. The brake answers large enqueues late while
+RocksDB estimates over 2 GiB left to compact. Refusing them would fail a load whose client ran out of patience, and RocksDB's own
+brake stops the thread that also serves claims.
+
+The price is the rate of loading. `bench/wide` with five nodes on 18 cores and 8 million tasks a load, new and old in turn:
+
+| | tasks a second | CPU µs a task, on each node | bystander's longest wait, ms |
+|---|---|---|---|
+| Java client, d231e05 | 305,000; 348,000; 356,000 | 11.0; 9.7; 9.5 | 536; 549; 481 |
+| e10aa50 | 207,000; 221,000; 225,000 | 14.8; 13.4; 13.0 | 586; 602; 399 |
+| Import, d231e05 | 209,000; 225,000; 205,000 | 12.5; 11.3; 12.5 | 1,457; 579; 1,041 |
+| e10aa50 | 134,000; 154,000; 146,000 | 16.3; 15.0; 15.0 | 653; 1,092; 684 |
+
+A third slower was judged better than a minute without claims. These runs do not tell the brake's share of that from the gear's. The gear
+together with the brake was not measured, and might win some back. Nor was it counted how often the client hedges a batch that is held, which orders it twice.
+
+### Reading ahead
+
+Each claim from a cold backlog read one block, on its group's thread. `ReadAhead` has 16 threads fetch the next tasks. With and without it in turn,
+for 45 s straight after a load of 20 million, with the brake and the same eviction:
+
+| | p99 of all operations, ms | longest wait, ms |
+|---|---|---|
+| Without | 25.7; 9.6; 34.0 | 75; 76; 135 |
+| **With** | 8.0; 8.9; 7.0 | 41; 79; 40 |
+
+### Restarts
+
+With 200 million tasks a killed node was ready after 12.0, 11.7 and 8.8 s, against a target of 10. The backlog is probably not the cause. With 20 million,
+thread dumps every half second found the start in `LogRecovery.scan` for about 4 s of 7, reading 1.1 GiB of evicted segments one after
+another, and in RocksDB once. Nothing was changed.
