@@ -60,7 +60,7 @@ had never failed. The draw was uneven too: turning the list of replicas gave the
 
 Each client now has an order of its own for the nodes, and its standby is the first that is not the sequencer. If it has another, it dials
 that one at a random moment, once 20 s have passed since it last failed, and lets the other lapse. Preferring the successor would save a hop in
-a single failure, and lose every connection in that double one. [The figures](stampedes.md#a-process-with-thousands-of-clients) are with those for handshakes.
+a single failure, and lose every connection in that double one.
 
 ## A node that leaves
 

@@ -19,7 +19,7 @@ touched once.
 | Four of ten load machines gave up on their backlog | Each wanted its last 32 batches answered within 30 s, from the same few saturated groups | The patience is for each answer, and longer |
 | A driver would have needed 38 processes for 64 nodes | It allowed each client a socket to every node | Six |
 
-The second is also true of a real process with thousands of clients and little CPU: the client has no limit on handshakes across clients.
+The second was also true of a real process with thousands of clients and little CPU, so a process's clients now share a limit on handshakes.
 
 Percentiles cannot be merged, so each report now has a histogram for every minute. Having every bench poll every node for
 failovers does not scale, and the dashboard's survey keeps only 100 events, so on a large cluster the times of faults are given.
