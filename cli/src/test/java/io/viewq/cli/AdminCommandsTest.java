@@ -130,8 +130,11 @@ class AdminCommandsTest extends CommandTest {
     nodes.getFirst().recentViews = List.of(failover("n9 went silent"));
     nodes.getFirst().onReadingMap = () -> LockSupport.parkNanos(Duration.ofMillis(2_200).toNanos());
 
-    assertThat(viewq("views --timeout 100ms").exitCode()).isEqualTo(4);
+    // First, since two of these stalls at once would hold up the node's own report on two cores.
     assertThat(viewq("views").out()).contains("n9 went silent");
+    assertThat(viewq("views --timeout 100ms").exitCode()).isEqualTo(4);
+    // Outlasts the abandoned survey, which must not run on into the next test.
+    assertThat(viewq("views").exitCode()).isZero();
   }
 
   @Test
