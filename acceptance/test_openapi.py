@@ -105,6 +105,7 @@ class OpenApiTest(unittest.TestCase):
         self.call("getLock", lock="pallet")
         self.call("searchQueues", limit=1, zone_prefix=self.zone)
         eventually(lambda: self.call("searchTasks", state="overdue")["tasks"])
+        self.call("searchTasks", name="Pallet")
         for _ in range(5):
             self.call("enqueue", {"queue": "big", "tasks": [{"payload": "x" * 260_000}] * 14})
             self.call("claim", {"queues": ["big"], "max": 14})

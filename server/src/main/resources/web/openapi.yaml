@@ -533,9 +533,16 @@ paths:
     get:
       tags: [Reads]
       operationId: searchTasks
-      summary: List overdue or dead tasks across zones, without their payloads
+      summary: List tasks across zones, without their payloads
+      description: Give either `state` or `name`.
       parameters:
-        - { name: state, in: query, required: true, schema: { enum: [overdue, dead] } }
+        - { name: state, in: query, schema: { enum: [overdue, dead] } }
+        - name: name
+          in: query
+          description: >-
+            Finds the held tasks whose id, holder or lock is this, give or take letter case and
+            spaces, and other tasks with this id. Two pages may list the same task.
+          schema: { type: string, minLength: 1 }
         - $ref: "#/components/parameters/ZonePrefix"
         - $ref: "#/components/parameters/Limit"
         - $ref: "#/components/parameters/After"
@@ -1081,6 +1088,9 @@ components:
         unavailable_groups:
           $ref: "#/components/schemas/Groups"
           description: Those that this page passed over for lack of a quorum.
+        zone_prefix:
+          type: string
+          description: The prefix that was searched, if the request or its token has one.
         next: { $ref: "#/components/schemas/Next" }
 
     Error:

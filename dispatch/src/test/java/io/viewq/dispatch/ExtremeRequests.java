@@ -126,6 +126,13 @@ final class ExtremeRequests {
                           .setSoughtValue(
                               random.nextInt(Sought.ALL_QUEUES_VALUE, Sought.DEAD_TASKS_VALUE + 1))
                           .setLimit(count()));
+          case 6 ->
+              read.clearZone()
+                  .setSearch(
+                      Search.newBuilder()
+                          .setSought(Sought.NAMED_TASKS)
+                          .setName(name())
+                          .setLimit(count()));
           default -> read.setListTasks(listing());
         })
         .build();

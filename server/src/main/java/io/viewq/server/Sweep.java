@@ -51,7 +51,8 @@ final class Sweep implements Caller {
     this.clock = clock;
     this.endMillis = clock.monotonicMillis() + PAGE_MILLIS;
     this.limit = search.hasLimit() ? search.getLimit() : Limits.DEFAULT_PAGE_SIZE;
-    this.page = Found.newBuilder().setSought(search.getSought());
+    this.page =
+        Found.newBuilder().setSought(search.getSought()).setZonePrefix(search.getZonePrefix());
   }
 
   void begin() {

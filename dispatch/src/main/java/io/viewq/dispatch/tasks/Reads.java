@@ -40,7 +40,7 @@ final class Reads {
       case GET_WORKER ->
           reply.setWorker(worker(zone, request.getGetWorker().getWorker(), nowMillis));
       case GET_LOCK -> reply.setLock(lock(zone, request.getGetLock().getLock(), nowMillis));
-      case SEARCH -> reply.setFound(new Searches(tables, request.getSearch()).page());
+      case SEARCH -> reply.setFound(new Searches(tables, request.getSearch(), nowMillis).page());
       default -> throw new Invariant.Violation(request.getKindCase() + " is not a read");
     };
   }

@@ -9,24 +9,29 @@ import io.viewq.protocol.wire.Sought;
 import io.viewq.protocol.wire.TaskState;
 import org.jspecify.annotations.Nullable;
 
-/** Answers one page of this group's part of a search. It reads little more than it returns. */
+/** Answers one page of this group's part of a search, with work that no state can make larger. */
 final class Searches {
   private final Tables tables;
   private final Search search;
   private final Found.Builder page;
+  private final @Nullable NameSearch byName;
 
   /** How many more entries the page may hold, or queues it may pass over. */
   private int room;
 
-  Searches(Tables tables, Search search) {
+  Searches(Tables tables, Search search, long nowMillis) {
     this.tables = tables;
     this.search = search;
     this.page = Found.newBuilder().setSought(search.getSought());
     this.room = search.hasLimit() ? search.getLimit() : Limits.DEFAULT_PAGE_SIZE;
+    this.byName =
+        search.getSought() == Sought.NAMED_TASKS
+            ? new NameSearch(tables, search.getName(), nowMillis, page, room)
+            : null;
   }
 
   Found.Builder page() throws Refusal {
-    Key index = isForQueues() ? Keys.allQueues() : Keys.queuesWith(soughtState());
+    Key index = isForQueues() || byName != null ? Keys.allQueues() : Keys.queuesWith(soughtState());
     Rank last = ZoneOrder.lastWith(search.getZonePrefix());
     PageCursor start = start();
     IndexEntry queue = tables.indexes().ceiling(index, start.queue());
@@ -57,6 +62,9 @@ final class Searches {
       return null;
     }
     TaskQueue queue = tables.queues().peek(queueKey);
+    if (byName != null) {
+      return byName.search(queue, from);
+    }
     if (isForQueues()) {
       room--;
       page.addQueues(tables.states().describe(queue).setZone(zone));

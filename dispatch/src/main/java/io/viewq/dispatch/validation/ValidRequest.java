@@ -114,7 +114,16 @@ public record ValidRequest(Request request, long fingerprint) {
   private static void checkSearch(Search search) throws InvalidRequestException {
     Fields.allKnown(search);
     switch (search.getSought()) {
-      case ALL_QUEUES, OVERDUE_TASKS, DEAD_TASKS -> {}
+      case ALL_QUEUES, OVERDUE_TASKS, DEAD_TASKS -> {
+        if (search.hasName()) {
+          throw invalid("A search by `name` looks in every state. Leave out one or the other.");
+        }
+      }
+      case NAMED_TASKS -> {
+        if (Fields.text("name", search.getName()).isEmpty()) {
+          throw invalid("`name` is missing or empty. Give that of a task, a worker or a lock.");
+        }
+      }
       case SOUGHT_UNSPECIFIED, UNRECOGNIZED ->
           throw invalid("Across zones, `state` must be overdue or dead. List others by queue.");
     }

@@ -172,6 +172,7 @@ public final class ReplyJson {
       json.objects("tasks", found.getTasksList(), ReplyJson::task);
     }
     json.numbers("unavailable_groups", found.getUnavailableGroupsList())
+        .putIf(!found.getZonePrefix().isEmpty(), "zone_prefix", found.getZonePrefix())
         .putIf(found.hasNext(), "next", found.getNext());
   }
 

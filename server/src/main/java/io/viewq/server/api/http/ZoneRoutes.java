@@ -74,7 +74,7 @@ final class ZoneRoutes {
   static Endpoint allTasks() {
     return call(
         HttpMethod.GET,
-        List.of("state", "zone_prefix", "limit", "after"),
+        List.of("state", "name", "zone_prefix", "limit", "after"),
         "",
         (to, _, target) -> to.setSearch(search(tasksIn(target.query()), target.query())));
   }
@@ -134,6 +134,7 @@ final class ZoneRoutes {
         Search.newBuilder().setSought(sought).setZonePrefix(query.getOrDefault("zone_prefix", ""));
     limit(query).ifPresent(search::setLimit);
     Optional.ofNullable(query.get("after")).ifPresent(search::setAfter);
+    Optional.ofNullable(query.get("name")).ifPresent(search::setName);
     return search;
   }
 
@@ -146,6 +147,9 @@ final class ZoneRoutes {
   }
 
   private static Sought tasksIn(Map<String, String> query) {
+    if (query.containsKey("name") && !query.containsKey("state")) {
+      return Sought.NAMED_TASKS;
+    }
     return switch (state(query.getOrDefault("state", ""))) {
       case OVERDUE -> Sought.OVERDUE_TASKS;
       case DEAD -> Sought.DEAD_TASKS;
