@@ -31,8 +31,10 @@ final class Layout {
           SET_ASIDE,
           DAMAGE_MARK,
           Identity.DRAFT_FILE,
-          MapFile.NAME,
-          MapFile.DRAFT_NAME,
+          WholeFile.MAP,
+          WholeFile.MAP + WholeFile.DRAFT_SUFFIX,
+          WholeFile.ADDRESSES,
+          WholeFile.ADDRESSES + WholeFile.DRAFT_SUFFIX,
           "lost+found");
 
   private Layout() {}

@@ -36,7 +36,8 @@ public final class NodeStorage implements AutoCloseable {
   private final RocksState state;
   private final DataDirectory directory;
   private final SpaceWatch space;
-  private final MapFile mapFile;
+  private final WholeFile mapFile;
+  private final WholeFile addressFile;
 
   private NodeStorage(
       StorageConfig config,
@@ -53,7 +54,8 @@ public final class NodeStorage implements AutoCloseable {
             config.directory(), Layout.LOCK, disk + " is in use by another process"));
     Witness witness = own(MappedWitness.open(config.owner()));
     own(disk);
-    mapFile = new MapFile(disk);
+    mapFile = WholeFile.map(disk);
+    addressFile = WholeFile.addresses(disk);
     state =
         own(
             new RocksState(
@@ -115,8 +117,12 @@ public final class NodeStorage implements AutoCloseable {
     return directory;
   }
 
-  public MapFile mapFile() {
+  public WholeFile mapFile() {
     return mapFile;
+  }
+
+  public WholeFile addressFile() {
+    return addressFile;
   }
 
   /** Returns a group's store, the same one each time. For any thread. */

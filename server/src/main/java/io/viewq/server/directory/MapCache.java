@@ -4,7 +4,7 @@ import io.viewq.group.NodeId;
 import io.viewq.server.config.NodeConfig;
 import io.viewq.server.topology.Topology;
 import io.viewq.server.topology.TopologyJson;
-import io.viewq.storage.MapFile;
+import io.viewq.storage.WholeFile;
 import io.viewq.storage.disk.DiskFullException;
 import java.io.IOException;
 import java.util.Optional;
@@ -22,7 +22,7 @@ public final class MapCache implements Supplier<Topology> {
 
   private final NodeId self;
   private final MapSeed seed;
-  private final MapFile file;
+  private final WholeFile file;
   private Topology seeded;
   private volatile Topology map;
   private Register.Content packed;
@@ -30,7 +30,7 @@ public final class MapCache implements Supplier<Topology> {
   private boolean hasComplained;
 
   /** Begins with the newest of the copy, the seed, and what the configuration implies. */
-  public MapCache(NodeConfig node, MapSeed seed, MapFile file) throws IOException {
+  public MapCache(NodeConfig node, MapSeed seed, WholeFile file) throws IOException {
     this.self = node.self();
     this.seed = seed;
     this.file = file;
@@ -120,7 +120,7 @@ public final class MapCache implements Supplier<Topology> {
     hasComplained = true;
   }
 
-  private static Optional<Topology> read(MapFile file) throws IOException {
+  private static Optional<Topology> read(WholeFile file) throws IOException {
     Optional<byte[]> packed = file.read();
     try {
       return packed.isEmpty()

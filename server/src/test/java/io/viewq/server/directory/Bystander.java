@@ -10,7 +10,7 @@ import io.viewq.server.peer.PeerPort;
 import io.viewq.server.peer.Purpose;
 import io.viewq.server.topology.Change;
 import io.viewq.server.topology.Topology;
-import io.viewq.storage.MapFile;
+import io.viewq.storage.WholeFile;
 import io.viewq.storage.disk.RealDisk;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -36,7 +36,7 @@ final class Bystander implements AutoCloseable {
     name = config.self();
     disk = new RealDisk(home);
     MapCache cache =
-        new MapCache(config, new MapSeed(home, config.cluster().name()), new MapFile(disk));
+        new MapCache(config, new MapSeed(home, config.cluster().name()), WholeFile.map(disk));
     Identity identity = new Identity(config, name.number(), null, cache);
     directory = new Directory(identity, cache, null, new SystemClock(), failed);
     directory.every(REPORT_MILLIS, () -> groups.forEach(this::report));

@@ -1,0 +1,46 @@
+package io.viewq.storage;
+
+import io.viewq.storage.disk.Disk;
+import io.viewq.storage.disk.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+
+/** A small file of the data directory that is read and replaced whole, by one thread at a time. */
+public final class WholeFile {
+  static final String MAP = "map";
+  static final String ADDRESSES = "addresses";
+  static final String DRAFT_SUFFIX = ".new";
+
+  private final Disk disk;
+  private final String name;
+
+  private WholeFile(Disk disk, String name) {
+    this.disk = disk;
+    this.name = name;
+  }
+
+  /** Returns the file in which a node keeps the cluster's map. */
+  public static WholeFile map(Disk disk) {
+    return new WholeFile(disk, MAP);
+  }
+
+  /** Returns the file in which a node notes where its peers' host names led. */
+  public static WholeFile addresses(Disk disk) {
+    return new WholeFile(disk, ADDRESSES);
+  }
+
+  public Optional<byte[]> read() throws IOException {
+    if (!disk.exists(name)) {
+      return Optional.empty();
+    }
+    try (DiskFile file = disk.open(name)) {
+      return Optional.of(file.readAll());
+    }
+  }
+
+  /** Replaces the file, atomically and durably. */
+  public void write(byte[] bytes) throws IOException {
+    disk.replace(name, name + DRAFT_SUFFIX, ByteBuffer.wrap(bytes));
+  }
+}
