@@ -15,7 +15,7 @@ public interface Backend {
   /** One of this node's replicas, with the last few views that it has seen as they happened. */
   record ReplicaState(int group, Status status, Checkpoint delivered, List<SeenView> recent) {}
 
-  /** A view, and this node's wall clock when it was delivered here. */
+  /** A view, and when it was installed by this node's wall clock. */
   record SeenView(View view, long wallMillis) {}
 
   /**

@@ -93,7 +93,7 @@ final class ToDispatcher implements Application {
 
   @Override
   public void viewChanged(View view, Checkpoint after) {
-    views.delivered(view);
+    views.delivered(view, after);
     flushes.delivered(view);
     post(to -> to.viewChanged(view, after));
   }

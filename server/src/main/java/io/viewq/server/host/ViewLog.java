@@ -1,12 +1,11 @@
 package io.viewq.server.host;
 
+import io.viewq.group.Checkpoint;
 import io.viewq.group.Incarnation;
 import io.viewq.group.NodeId;
 import io.viewq.group.Status;
 import io.viewq.group.View;
 import io.viewq.server.api.Backend.SeenView;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,13 +13,12 @@ import org.slf4j.LoggerFactory;
 /** Logs a group's views as they happen, but not those that a starting node merely replays. */
 final class ViewLog {
   private static final Logger LOG = LoggerFactory.getLogger(ViewLog.class);
-  private static final int RECENT_VIEWS = 16;
 
   private final int group;
   private final NodeId self;
   private final Incarnation incarnation;
   private final long recoveredIndex;
-  private final Deque<SeenView> recent = new ArrayDeque<>();
+  private final RecentViews recent;
   private boolean isLive;
   private boolean hasRefused;
 
@@ -29,10 +27,12 @@ final class ViewLog {
     this.self = node.self();
     this.incarnation = node.storage().directory().incarnation();
     this.recoveredIndex = node.log().journal(group).lastIndex();
+    this.recent = new RecentViews(node.clock());
   }
 
   void statusChanged(Status status) {
     isLive |= status.serving();
+    recent.statusChanged(status);
   }
 
   /** Says so once in each view. */
@@ -43,11 +43,12 @@ final class ViewLog {
     hasRefused = true;
   }
 
-  void delivered(View view) {
+  void delivered(View view, Checkpoint after) {
     hasRefused = false;
+    recent.followDowntime(view);
     isLive |= view.index() > recoveredIndex && includesThisNode(view);
     if (isLive) {
-      remember(view);
+      recent.add(view, after.elapsedMillis());
       LOG.info(
           "group {} view {}: sequencer {}, members {} ({})",
           group,
@@ -60,18 +61,7 @@ final class ViewLog {
 
   /** Returns the last views of note, oldest first. Like the rest, it is for the ordering thread. */
   List<SeenView> recent() {
-    return List.copyOf(recent);
-  }
-
-  /** The steps that prepare a move change no member, and would crowd out the views that do. */
-  private void remember(View view) {
-    if (view.cause() == View.Cause.WISHED || view.cause() == View.Cause.ENLISTED) {
-      return;
-    }
-    if (recent.size() == RECENT_VIEWS) {
-      recent.removeFirst();
-    }
-    recent.add(new SeenView(view, System.currentTimeMillis()));
+    return recent.list();
   }
 
   private boolean includesThisNode(View view) {

@@ -26,6 +26,6 @@ record Report(
   record Replica(
       int group, boolean ready, long view, @Nullable String sequencer, String waitingFor) {}
 
-  /** A view, and when this node delivered it by its own wall clock. */
+  /** A view, and when it was installed by this node's wall clock. */
   record Change(int group, long view, long atMs, String cause, String reason) {}
 }

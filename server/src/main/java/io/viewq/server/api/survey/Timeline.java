@@ -1,14 +1,13 @@
 package io.viewq.server.api.survey;
 
 import static java.util.Comparator.comparingLong;
+import static java.util.stream.Collectors.groupingBy;
 
 import io.viewq.server.api.survey.Report.Change;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -23,15 +22,11 @@ final class Timeline {
 
   private Timeline() {}
 
-  /** Returns the newest events first. A view counts from when the first replica delivered it. */
+  /** Returns the newest events first. */
   static List<Event> of(Stream<Change> sightings) {
-    Set<List<Number>> viewsSeen = new HashSet<>();
     Map<List<String>, Event> latestByReason = new HashMap<>();
     List<Event> events = new ArrayList<>();
-    for (Change change : sightings.sorted(comparingLong(Change::atMs)).toList()) {
-      if (!viewsSeen.add(List.of(change.group(), change.view()))) {
-        continue;
-      }
+    for (Change change : oneForEachView(sightings)) {
       List<String> why = List.of(change.cause(), change.reason());
       Event event = latestByReason.get(why);
       if (event == null || change.atMs() - event.atMs() > SAME_EVENT_MILLIS) {
@@ -42,5 +37,17 @@ final class Timeline {
       event.groups().add(change.group());
     }
     return events.reversed().stream().limit(MAX_EVENTS).toList();
+  }
+
+  /** Takes the median of the replicas' times, so that one wrong clock moves no view. */
+  private static List<Change> oneForEachView(Stream<Change> sightings) {
+    return sightings
+        .sorted(comparingLong(Change::atMs))
+        .collect(groupingBy(change -> List.<Number>of(change.group(), change.view())))
+        .values()
+        .stream()
+        .map(times -> times.get((times.size() - 1) / 2))
+        .sorted(comparingLong(Change::atMs).thenComparingLong(Change::view))
+        .toList();
   }
 }

@@ -93,7 +93,7 @@ class SurveyTest {
   }
 
   @Test
-  void viewsWithOneReasonBecomeOneEventAtTheFirstSighting() {
+  void viewsWithOneReasonBecomeOneEvent() {
     List<Timeline.Event> events =
         Timeline.of(
             Stream.of(
@@ -106,6 +106,17 @@ class SurveyTest {
     assertThat(events)
         .map(event -> event.atMs() + " " + event.cause() + " " + event.groups())
         .containsExactly("60000 failover [3]", "1300 removed [3]", "1000 failover [0, 3]");
+  }
+
+  @Test
+  void oneWrongClockMovesNoEvent() {
+    for (long wrongMs : List.of(0L, 900_000L)) {
+      Stream<Change> sightings =
+          Stream.of(wrongMs, 60_000L, 60_000L)
+              .map(atMs -> new Change(0, 7, atMs, "failover", "n2 is silent"));
+
+      assertThat(Timeline.of(sightings)).map(Timeline.Event::atMs).containsExactly(60_000L);
+    }
   }
 
   private Overview nextRound() {
