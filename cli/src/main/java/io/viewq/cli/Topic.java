@@ -17,7 +17,7 @@ import io.viewq.cli.demo.DemoCommand;
 import io.viewq.cli.faults.FaultsCommand;
 import io.viewq.cli.zone.DeviceCommands;
 import io.viewq.cli.zone.EnqueueCommand;
-import io.viewq.cli.zone.HolderCommand;
+import io.viewq.cli.zone.NameCommand;
 import io.viewq.cli.zone.QueryCommands;
 import io.viewq.cli.zone.ReleaseCommand;
 import io.viewq.cli.zone.SearchCommand;
@@ -80,7 +80,8 @@ enum Topic {
       QueryCommands.OperationCommand.class),
   SEARCH(
       "Search all zones",
-      HolderCommand.class,
+      NameCommand.LockHolderCommand.class,
+      NameCommand.AnyNameCommand.class,
       SearchCommand.ZonesCommand.class,
       SearchCommand.OverdueCommand.class,
       SearchCommand.DeadCommand.class),

@@ -198,6 +198,28 @@ class OneNodeTest {
   }
 
   @Test
+  void aNameIsFoundHoweverItIsTyped() {
+    viewq("enqueue typed pick null --id Order-aB --lock Pallet-7x");
+    viewq("claim typed pick --worker Robot-12/arm");
+
+    assertThat(viewq("holder PALLET-7X\u00a0").out()).hasLineCount(2).contains("Robot-12/arm");
+    assertThat(viewq("search robot-12").out()).hasLineCount(2).contains("Order-aB");
+    assertThat(viewq("holder robot-12").out()).isEqualTo("None found.\n");
+    assertThat(viewq("holder Pallet-7x Typed").out()).contains("begin with exactly 'Typed'");
+    assertThat(viewq("worker typed robot-12").out()).contains("exactly", "viewq search");
+  }
+
+  @Test
+  void aReleaseSaysWhyItCancelled() {
+    viewq("enqueue recalled pick null --id t");
+    viewq("claim recalled pick --worker robot");
+    viewq("cancel recalled t");
+
+    assertThat(viewq("release recalled t --if-holder robot").err())
+        .contains("cancellation had been requested");
+  }
+
+  @Test
   void jsonCannotMoveTheCursorEither() {
     String payload = "\"\u009b2J\u202e\"";
     viewq("enqueue sly q " + payload + " --id t");

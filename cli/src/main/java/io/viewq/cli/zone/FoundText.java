@@ -21,8 +21,14 @@ final class FoundText {
       QueueTable.ACROSS_ZONES.print(out, found.getQueuesList().stream().sorted(BY_NAME).toList());
     } else if (found.getTasksCount() > 0) {
       tasks(found.getTasksList()).print(out);
-    } else {
+    } else if (found.getUnavailableGroupsCount() > 0) {
+      out.println("Not known, since some groups could not answer.");
+    } else if (found.getZonePrefix().isEmpty()) {
       out.println("None found.");
+    } else {
+      out.println(
+          "None found. Only zones that begin with exactly '%s' were searched."
+              .formatted(Terminal.escape(found.getZonePrefix())));
     }
     if (found.hasNext()) {
       out.println("For more, add --after=" + Terminal.escape(found.getNext()));

@@ -22,7 +22,8 @@ import picocli.CommandLine.Parameters;
  */
 @Command(
     name = "release",
-    description = "Takes an overdue task from its holder, or revives a dead one.")
+    description = "Takes an overdue task from its holder, or revives a dead one.",
+    footer = "The task becomes ready, or cancelled if its cancellation was requested.")
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 public final class ReleaseCommand extends WriteCommand {
   @Parameters(index = "1", paramLabel = "TASK")
@@ -61,6 +62,15 @@ public final class ReleaseCommand extends WriteCommand {
       }
       expected.setState(TaskState.DEAD);
       return super.replyFrom(zone);
+    }
+  }
+
+  @Override
+  void afterPrinting(Reply reply) {
+    if (reply.getChanged().getState() == TaskState.CANCELLED) {
+      Terminal.complain(
+          spec.commandLine().getErr(),
+          "its cancellation had been requested, so no device will be given the task again");
     }
   }
 

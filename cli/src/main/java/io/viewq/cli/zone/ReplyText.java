@@ -89,6 +89,12 @@ final class ReplyText {
   }
 
   private void worker(WorkerInfo worker) {
+    if (worker.getHeldCount() == 0) {
+      line(
+          "No tasks for exactly '%s' in this zone. 'viewq search' tries other spellings and zones."
+              .formatted(worker.getWorker()));
+      return;
+    }
     claims(worker.getHeldList());
     if (worker.getHeldTruncated()) {
       line("It holds more. List them with 'viewq tasks', as --state=claimed and --state=overdue.");
@@ -100,7 +106,9 @@ final class ReplyText {
       line("%s is held by %s.".formatted(lock.getLock(), lock.getTask().getHolder()));
       task(lock.getTask());
     } else {
-      line("Nobody holds " + lock.getLock() + " in this zone. 'viewq holder' looks in all zones.");
+      line(
+          "Nobody holds exactly '%s' in this zone. 'viewq holder' tries other spellings and zones."
+              .formatted(lock.getLock()));
     }
   }
 
