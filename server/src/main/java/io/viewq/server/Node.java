@@ -9,6 +9,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.viewq.group.Clock;
 import io.viewq.group.Invariant;
+import io.viewq.protocol.AddressBook;
 import io.viewq.server.api.Backend;
 import io.viewq.server.api.ClientPorts;
 import io.viewq.server.config.Address;
@@ -24,6 +25,7 @@ import io.viewq.server.loop.IoLoop;
 import io.viewq.server.peer.Identity;
 import io.viewq.server.peer.PeerPort;
 import io.viewq.server.peer.Purpose;
+import io.viewq.server.peer.SavedAddresses;
 import io.viewq.server.relay.Router;
 import io.viewq.server.security.NodeSecurity;
 import io.viewq.server.security.Renewal;
@@ -127,6 +129,8 @@ public final class Node implements AutoCloseable {
     directory = new Directory(identity, cache, storage, clock, failed);
 
     closers.push(directory::close);
+    SavedAddresses addresses = new SavedAddresses(AddressBook.SHARED, storage.addressFile(), cache);
+    directory.every(SavedAddresses.PERIOD_MILLIS, addresses::update);
     host =
         new Host(new Surroundings(identity, clock, storage, directory, failed), sizing, ordering);
     closers.push(host::close);

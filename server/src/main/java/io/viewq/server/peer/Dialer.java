@@ -10,9 +10,10 @@ import io.netty.channel.unix.Errors;
 import io.viewq.group.NodeId;
 import io.viewq.server.config.Address;
 import io.viewq.server.loop.IoLoop;
-import io.viewq.server.topology.Member;
 import java.net.ConnectException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Opens connections to peers for one purpose, from this node's own address, on one loop. */
@@ -40,17 +41,34 @@ public final class Dialer {
   }
 
   public void dial(NodeId peer, Outcome outcome) {
-    Address address = identity.map().get().find(peer).map(Member::address).orElse(null);
+    Address address = identity.addressOf(peer).orElse(null);
     if (address == null) {
       loop.execute(() -> outcome.failed(/* refused= */ false));
       return;
     }
-    Attempt attempt = new Attempt(peer, address, outcome);
-    address
-        .ip()
-        .ifPresentOrElse(
-            ip -> attempt.connect(new InetSocketAddress(ip, address.peerPort())),
-            () -> Thread.startVirtualThread(attempt::lookUp));
+    var _ =
+        identity
+            .locator()
+            .locate(address)
+            .thenAccept(ip -> loop.execute(() -> begin(peer, address, ip, outcome)));
+  }
+
+  private void begin(NodeId peer, Address address, Optional<InetAddress> ip, Outcome outcome) {
+    if (ip.isEmpty()) {
+      complain(peer, address, "its name does not resolve");
+      outcome.failed(/* refused= */ false);
+      return;
+    }
+    if (identity.locator().isUnconfirmed(address)) {
+      complaints.log(
+          "%s does not resolve, so %s is dialled where it was last known to be"
+              .formatted(address.host(), peer));
+    }
+    new Attempt(peer, address, ip.get(), outcome).connect();
+  }
+
+  private void complain(NodeId peer, Address address, String why) {
+    complaints.log("cannot work with %s at %s: %s".formatted(peer, address, why));
   }
 
   /**
@@ -66,27 +84,18 @@ public final class Dialer {
   private final class Attempt {
     private final NodeId peer;
     private final Address address;
+    private final InetAddress ip;
     private final Outcome outcome;
     private boolean isOver;
 
-    Attempt(NodeId peer, Address address, Outcome outcome) {
+    Attempt(NodeId peer, Address address, InetAddress ip, Outcome outcome) {
       this.peer = peer;
       this.address = address;
+      this.ip = ip;
       this.outcome = outcome;
     }
 
-    /** Blocks, so it must not run on the loop. */
-    void lookUp() {
-      InetSocketAddress remote = new InetSocketAddress(address.host(), address.peerPort());
-      loop.execute(() -> connect(remote));
-    }
-
-    void connect(InetSocketAddress remote) {
-      if (remote.isUnresolved()) {
-        complain("its name does not resolve");
-        failed(null);
-        return;
-      }
+    void connect() {
       Bootstrap bootstrap =
           new Bootstrap()
               .group(loop.netty())
@@ -100,13 +109,16 @@ public final class Dialer {
                       awaitHello(channel);
                     }
                   });
+      InetSocketAddress remote = new InetSocketAddress(ip, address.peerPort());
       ChannelFuture connecting = bootstrap.connect(remote, identity.config().local(0));
       var _ = connecting.addListener(_ -> loop.execute(() -> sayHello(connecting)));
     }
 
     private void awaitHello(Channel channel) {
       identity.secureDialled(channel);
-      channel.pipeline().addLast(new HelloReader(loop, this::greeted, this::complain));
+      channel
+          .pipeline()
+          .addLast(new HelloReader(loop, this::greeted, why -> complain(peer, address, why)));
     }
 
     private void sayHello(ChannelFuture connecting) {
@@ -125,18 +137,17 @@ public final class Dialer {
         throw new BadFrameException("the node there answers as " + hello.from());
       }
       isOver = true;
+      identity.locator().reached(address, ip);
       outcome.connected(new Connection(loop, channel, hello));
     }
 
     private void failed(@Nullable Throwable cause) {
       if (!isOver) {
         isOver = true;
-        outcome.failed(isRefusal(cause));
+        identity.locator().missed(address, ip);
+        // A name may also have addresses at which the peer has never listened.
+        outcome.failed(isRefusal(cause) && identity.locator().isMain(address, ip));
       }
-    }
-
-    private void complain(String why) {
-      complaints.log("cannot work with %s at %s: %s".formatted(peer, address, why));
     }
   }
 }

@@ -22,10 +22,21 @@ import org.jspecify.annotations.Nullable;
  * @param process drawn at random at each start
  * @param tls null if the cluster is not secure
  * @param map the newest that this node knows
+ * @param locator finds the peers whose hosts are names
  */
-public record Identity(NodeConfig config, long process, @Nullable Tls tls, Supplier<Topology> map) {
+public record Identity(
+    NodeConfig config, long process, @Nullable Tls tls, Supplier<Topology> map, Locator locator) {
+  public Identity(NodeConfig config, long process, @Nullable Tls tls, Supplier<Topology> map) {
+    this(config, process, tls, map, Locator.SHARED);
+  }
+
   public NodeId self() {
     return config.self();
+  }
+
+  /** Returns a node's address, if the map lists the node. */
+  Optional<Address> addressOf(NodeId node) {
+    return map.get().find(node).map(Member::address);
   }
 
   Hello hello(NodeId to, Purpose purpose) {
@@ -52,7 +63,7 @@ public record Identity(NodeConfig config, long process, @Nullable Tls tls, Suppl
   /** Throws unless the hello is acceptable, and the channel's certificate is its sender's. */
   void check(Channel channel, Hello hello) {
     check(hello);
-    Optional<Address> address = map.get().find(hello.from()).map(Member::address);
+    Optional<Address> address = addressOf(hello.from());
     if (address.isEmpty()) {
       requireNewcomer(hello);
     }

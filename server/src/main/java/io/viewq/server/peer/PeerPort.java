@@ -10,6 +10,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.viewq.server.config.Address;
 import io.viewq.server.loop.IoLoop;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
@@ -103,6 +104,11 @@ public final class PeerPort implements AutoCloseable {
       throw refusal;
     }
     strangers.remove(channel);
+    if (channel.remoteAddress() instanceof InetSocketAddress source) {
+      identity
+          .addressOf(hello.from())
+          .ifPresent(peer -> identity.locator().calledFrom(peer, source.getAddress()));
+    }
     Acceptor acceptor = acceptors.apply(hello.purpose());
     var _ = channel.deregister().addListener(_ -> move(channel, hello, acceptor));
   }

@@ -25,8 +25,10 @@ import io.netty.util.NetUtil;
 import io.viewq.group.NodeId;
 import io.viewq.protocol.wire.NodeAddress;
 import io.viewq.server.config.Address;
+import io.viewq.server.peer.Locator;
 import io.viewq.server.security.Tls;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -39,32 +41,47 @@ final class Inquiry extends SimpleChannelInboundHandler<FullHttpResponse> {
   private static final int MAX_REPORT_BYTES = 4 << 20;
 
   private final NodeAddress node;
+  private final Address address;
   private final String token;
   private final @Nullable Tls tls;
   private final CompletableFuture<Report> report = new CompletableFuture<>();
 
   Inquiry(NodeAddress node, String token, @Nullable Tls tls) {
     this.node = node;
+    this.address = new Address(node.getHost(), node.getPort());
     this.token = token;
     this.tls = tls;
   }
 
-  CompletableFuture<Report> start(EventLoopGroup loop) {
+  CompletableFuture<Report> start(EventLoopGroup loop, Locator locator) {
+    var _ = loop.schedule(() -> fail("not answering"), PATIENCE_MILLIS, MILLISECONDS);
+    var _ =
+        locator
+            .locate(address)
+            .thenAccept(
+                found ->
+                    found.ifPresentOrElse(
+                        ip -> connect(loop, locator, ip),
+                        () -> fail("unreachable: its name does not resolve")));
+    return report;
+  }
+
+  /** Takes an IP address, since Netty would look a name up on the loop that all inquiries share. */
+  private void connect(EventLoopGroup loop, Locator locator, InetAddress ip) {
     ChannelFuture connecting =
         new Bootstrap()
             .group(loop)
             .channel(EpollSocketChannel.class)
             .handler(pipeline())
-            .connect(node.getHost(), node.getPort());
+            .connect(ip, address.port());
     connecting.addListener(
         outcome -> {
           if (!outcome.isSuccess()) {
+            locator.missed(address, ip);
             fail("unreachable");
           }
         });
-    var _ = loop.schedule(() -> fail("not answering"), PATIENCE_MILLIS, MILLISECONDS);
     var _ = report.whenComplete((_, _) -> close(connecting.channel()));
-    return report;
   }
 
   private ChannelInitializer<Channel> pipeline() {
@@ -95,10 +112,7 @@ final class Inquiry extends SimpleChannelInboundHandler<FullHttpResponse> {
     if (tls != null && event instanceof SslHandshakeCompletionEvent handshake) {
       String objection =
           handshake.isSuccess()
-              ? tls.objectionTo(
-                  context.channel(),
-                  new NodeId(node.getNumber()),
-                  new Address(node.getHost(), node.getPort()))
+              ? tls.objectionTo(context.channel(), new NodeId(node.getNumber()), address)
               : Tls.describe(handshake.cause());
       if (objection == null) {
         send(context);

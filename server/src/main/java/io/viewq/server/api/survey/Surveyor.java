@@ -10,6 +10,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.viewq.group.NodeId;
 import io.viewq.server.api.Backend;
+import io.viewq.server.peer.Locator;
 import io.viewq.server.security.Tls;
 import io.viewq.server.topology.Topology;
 import java.util.List;
@@ -31,7 +32,7 @@ public final class Surveyor implements AutoCloseable {
     this.reporter = new Reporter(backend, registry);
     this.survey =
         new Survey(
-            (node, token) -> new Inquiry(node, token, tls).start(loop),
+            (node, token) -> new Inquiry(node, token, tls).start(loop, Locator.SHARED),
             () -> NANOSECONDS.toMillis(System.nanoTime()));
   }
 
