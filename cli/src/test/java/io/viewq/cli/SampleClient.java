@@ -43,6 +43,8 @@ final class SampleClient implements AutoCloseable {
       // Only a replayed write keeps its first position.
       if (!rest.has("replayed") || rest.has("session")) {
         rest.remove("position");
+        // Release 0.1.0 gave no state with a repeated id.
+        rest.findParents("created").forEach(task -> ((ObjectNode) task).remove("state"));
       }
       if (rest.path("error") instanceof ObjectNode error) {
         error.remove("message");

@@ -81,9 +81,16 @@ public final class Session {
 
   /** Adds tasks in one step. */
   public Operation<List<EnqueuedTask>> enqueue(String queue, List<NewTask> tasks) {
+    return enqueue(Enqueue.newBuilder().setQueue(queue).addAllTasks(tasks).build());
+  }
+
+  /**
+   * Adds tasks in one step, with options. A task whose ID is taken is not added: its answer has the
+   * state of the task with that ID, and says whether the two conflict.
+   */
+  public Operation<List<EnqueuedTask>> enqueue(Enqueue enqueue) {
     return operation(
-        Write.newBuilder().setEnqueue(Enqueue.newBuilder().setQueue(queue).addAllTasks(tasks)),
-        reply -> reply.getEnqueued().getTasksList());
+        Write.newBuilder().setEnqueue(enqueue), reply -> reply.getEnqueued().getTasksList());
   }
 
   /** Claims one task from the first of the queues that has any, without waiting. */
@@ -156,11 +163,12 @@ public final class Session {
         Write.newBuilder().setCancel(Cancel.newBuilder().setTask(task)), Reply::getChanged);
   }
 
-  /** Takes a task from its holder, or revives a dead one. */
+  /** Takes an overdue task from its holder, or revives a dead one. It spares a running lease. */
   public Operation<Changed> release(String task) {
     return release(Release.newBuilder().setTask(task).build());
   }
 
+  /** Also takes a task whose lease is running, if the release's {@code expect} describes it. */
   public Operation<Changed> release(Release release) {
     return operation(Write.newBuilder().setRelease(release), Reply::getChanged);
   }

@@ -3,20 +3,22 @@ package io.viewq.dispatch;
 import io.viewq.dispatch.store.RowReader;
 import io.viewq.dispatch.store.RowWriter;
 import io.viewq.dispatch.tasks.Instructions;
+import io.viewq.dispatch.tasks.LogVersion;
 import io.viewq.group.Invariant;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What dispatchers multicast. Its format is a version byte, a byte for its form, the tag, and the
- * fields of that kind of {@link Ordered}.
+ * What dispatchers multicast. Its format is a byte for its {@link LogVersion}, a byte for its form,
+ * the tag, and the fields of that kind of {@link Ordered}.
  *
  * @param tag rises with each message of one process, which alone uses it, to find who is waiting
  */
 record LogMessage(Kind kind, long tag, long fingerprint, Request request) {
-  private static final int VERSION = 3;
+  private static final List<LogVersion> VERSIONS = List.of(LogVersion.values());
 
   private static final int OPERATION = 1;
   private static final int PROBING_OPERATION = 2;
@@ -43,7 +45,7 @@ record LogMessage(Kind kind, long tag, long fingerprint, Request request) {
 
   /** Takes what {@link StateMachine#checkIds} said, and a writer to use and leave empty. */
   byte[] encode(long freeAtTicket, RowWriter out) {
-    out.unsigned(VERSION);
+    out.unsigned(LogVersion.CURRENT.number);
     if (kind == Kind.TIMER) {
       out.unsigned(TIMER).unsigned(tag);
     } else if (request.hasWrite()) {
@@ -59,7 +61,7 @@ record LogMessage(Kind kind, long tag, long fingerprint, Request request) {
   }
 
   static boolean isInKnownFormat(ByteBuffer message) {
-    return message.hasRemaining() && message.get(message.position()) == VERSION;
+    return message.hasRemaining() && versionOf(message) != null;
   }
 
   /**
@@ -67,26 +69,41 @@ record LogMessage(Kind kind, long tag, long fingerprint, Request request) {
    * alike. One in another format must stop the replica, since others may be able to read it.
    */
   static @Nullable Ordered decode(ByteBuffer message) {
-    if (!isInKnownFormat(message)) {
+    LogVersion version = versionOf(message);
+    if (version == null) {
       throw new IllegalArgumentException(
-          "a log message has format version %d, and this program reads only version %d"
-              .formatted(message.get(message.position()), VERSION));
+          "a log message has format version %d, and this program reads only versions %d to %d"
+              .formatted(
+                  message.get(message.position()),
+                  VERSIONS.getFirst().number,
+                  LogVersion.CURRENT.number));
     }
     int base = message.arrayOffset();
     try {
       return read(
+          version,
           new RowReader(message.array(), base + message.position() + 1, base + message.limit()));
     } catch (Invariant.Violation _) {
       return null;
     }
   }
 
-  private static @Nullable Ordered read(RowReader in) {
+  private static @Nullable LogVersion versionOf(ByteBuffer message) {
+    for (LogVersion version : VERSIONS) {
+      if (version.number == message.get(message.position())) {
+        return version;
+      }
+    }
+    return null;
+  }
+
+  private static @Nullable Ordered read(LogVersion version, RowReader in) {
     int form = in.unsignedInt();
     long tag = in.unsigned();
     return switch (form) {
       case OPERATION, PROBING_OPERATION ->
           new Ordered.Operation(
+              version,
               tag,
               form == PROBING_OPERATION,
               in.fixed(),
@@ -95,12 +112,12 @@ record LogMessage(Kind kind, long tag, long fingerprint, Request request) {
               in.text(),
               in.unsigned(),
               in.unsigned(),
-              Instructions.read(in));
-      case TIMER -> new Ordered.Timer(tag);
+              Instructions.read(version, in));
+      case TIMER -> new Ordered.Timer(version, tag);
       case ABOUT_SESSION -> {
         Request request = in.message(Request.parser());
         yield request.hasResolve() || request.hasOpenSession()
-            ? new Ordered.AboutSession(tag, request)
+            ? new Ordered.AboutSession(version, tag, request)
             : null;
       }
       default -> null;

@@ -89,7 +89,7 @@ final class StateMachine {
   Outcome apply(Ordered message, long position) {
     return switch (message) {
       case Ordered.Operation operation -> write(operation, position);
-      case Ordered.AboutSession(long _, Request request) ->
+      case Ordered.AboutSession(_, _, Request request) ->
           request.hasResolve() ? resolve(request, position) : open(request, position);
       case Ordered.Timer _ -> {
         board.runTimers(checkpoint.timeMillis());
@@ -241,7 +241,11 @@ final class StateMachine {
     }
     Result result =
         board.apply(
-            operation.zone(), session.worker(), operation.instruction(), checkpoint.timeMillis());
+            operation.zone(),
+            session.worker(),
+            operation.instruction(),
+            operation.version(),
+            checkpoint.timeMillis());
     if (operation.isProbe() && result.isEmptyClaim()) {
       return Outcome.NONE;
     }

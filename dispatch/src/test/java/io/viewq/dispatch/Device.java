@@ -5,6 +5,7 @@ import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Complete;
 import io.viewq.protocol.wire.Enqueue;
+import io.viewq.protocol.wire.Expected;
 import io.viewq.protocol.wire.GetOperation;
 import io.viewq.protocol.wire.GetTask;
 import io.viewq.protocol.wire.NewTask;
@@ -12,6 +13,7 @@ import io.viewq.protocol.wire.OpenSession;
 import io.viewq.protocol.wire.Release;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Resolve;
+import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Write;
 import java.util.function.UnaryOperator;
 
@@ -93,7 +95,8 @@ final class Device {
   }
 
   Request release(String id) {
-    return next(Write.newBuilder().setRelease(Release.newBuilder().setTask(id)));
+    Expected.Builder claimed = Expected.newBuilder().setState(TaskState.CLAIMED);
+    return next(Write.newBuilder().setRelease(Release.newBuilder().setTask(id).setExpect(claimed)));
   }
 
   private Request next(Write.Builder write) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.viewq.dispatch.tasks.Instruction;
+import io.viewq.dispatch.tasks.LogVersion;
 import io.viewq.protocol.wire.Request;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -19,7 +20,7 @@ class LogMessageTest {
   void keepsItsFormat() {
     Request claim = new Device("s").claim();
     String hex =
-        "030203"
+        "040203"
             + "feffffffffffffff"
             + "08667265657a6572"
             + "01"
@@ -32,7 +33,8 @@ class LogMessageTest {
         .isEqualTo(hex);
     Instruction take = new Instruction.Take(List.of("pick"), 1, Instruction.QUEUES_LEASE);
     assertThat(LogMessage.decode(ByteBuffer.wrap(HexFormat.of().parseHex("ff" + hex)).position(1)))
-        .isEqualTo(new Ordered.Operation(3, true, -2, "freezer", "", "s", 1, 0, take));
+        .isEqualTo(
+            new Ordered.Operation(LogVersion.V4, 3, true, -2, "freezer", "", "s", 1, 0, take));
   }
 
   static List<Request> requests() {
@@ -58,10 +60,10 @@ class LogMessageTest {
   @Test
   void refusesAnotherVersion() {
     byte[] bytes = LogMessage.timer(1).encode();
-    bytes[0] = 4;
+    bytes[0] = 5;
 
     assertThatIllegalArgumentException()
         .isThrownBy(() -> LogMessage.decode(ByteBuffer.wrap(bytes)))
-        .withMessageContaining("version 4");
+        .withMessageContaining("version 5");
   }
 }

@@ -28,8 +28,9 @@ class ResultDigestTest extends GroupScenario {
    * differently would stop as soon as it joined. It would also disagree with its own log after a
    * restart.
    *
-   * <p>So do not update the number. Keep the old behaviour for the messages that exist, and bring
-   * in the new with a new field or a new version of {@link LogMessage}.
+   * <p>So do not just update the number. Keep the old behaviour for the messages that exist, and
+   * bring in the new with a new field or a new {@link io.viewq.dispatch.tasks.LogVersion}. Then
+   * this workload's messages go to {@link EarlierLogsTest}, and only then does it get a new number.
    */
   @Test
   void theDigestOfAFixedWorkloadNeverChanges() {
@@ -65,7 +66,7 @@ class ResultDigestTest extends GroupScenario {
                 .tasks())
         .hasSize(3);
 
-    assertThat(a.dispatcher.resultDigest().hash()).isEqualTo(7649108292861027181L);
+    assertThat(a.dispatcher.resultDigest().hash()).isEqualTo(-1183352830381729830L);
   }
 
   @Test

@@ -15,6 +15,7 @@ import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.EnqueuedTask;
 import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Expected;
 import io.viewq.protocol.wire.Extend;
 import io.viewq.protocol.wire.GetLock;
 import io.viewq.protocol.wire.GetQueue;
@@ -187,7 +188,13 @@ final class Tour {
         Write.newBuilder().setClaimTask(ClaimTask.newBuilder().setTask(id)),
         reply -> grants(reply, List.of(id), task.getPayload()));
     write(
-        "release", Write.newBuilder().setRelease(Release.newBuilder().setTask(id)), became(READY));
+        "release",
+        Write.newBuilder()
+            .setRelease(
+                Release.newBuilder()
+                    .setTask(id)
+                    .setExpect(Expected.newBuilder().setHolder(DEVICE))),
+        became(READY));
     write(
         "cancel", Write.newBuilder().setCancel(Cancel.newBuilder().setTask(id)), became(CANCELLED));
   }

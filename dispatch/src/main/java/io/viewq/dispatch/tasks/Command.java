@@ -19,10 +19,17 @@ import io.viewq.protocol.wire.Update;
 import io.viewq.protocol.wire.Write;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One worker's write, with the rules of each verb. Every check comes before the first change. */
-record Command(Tables tables, Lifecycle lifecycle, String zone, String worker, long nowMillis) {
+record Command(
+    Tables tables,
+    Lifecycle lifecycle,
+    String zone,
+    String worker,
+    LogVersion version,
+    long nowMillis) {
   /** An enqueue of this many tasks is taken for a load, which devices will not keep up with. */
   private static final int BULK_TASKS = 500;
 
@@ -58,17 +65,36 @@ record Command(Tables tables, Lifecycle lifecycle, String zone, String worker, l
     for (Instruction.Add.Entry given : enqueue.tasks()) {
       String id = given.id() != null ? given.id() : TaskIds.madeUp(tables, zone, nowMillis);
       Key key = Keys.task(zone, id);
-      boolean isNew =
-          given.id() == null
-              || tables.births().isNoneSince(enqueue.freeAtTicket(), key)
-              || !tables.isTaken(key, nowMillis);
-      if (isNew) {
+      boolean isSurelyFree =
+          given.id() == null || tables.births().isNoneSince(enqueue.freeAtTicket(), key);
+      Result.Added.Entry entry =
+          isSurelyFree ? Result.Added.Entry.created(id) : lookUp(id, key, given, enqueue);
+      if (entry.isCreated()) {
         queue = queue != null ? queue : tables.queues().findOrCreate(zone, enqueue.queue());
         create(new Task(key, queue), given, enqueue.tasks().size() >= BULK_TASKS);
       }
-      added.add(new Result.Added.Entry(id, isNew));
+      added.add(entry);
     }
     return new Result.Added(added);
+  }
+
+  /** Returns the answer for a task whose id may be taken. */
+  private Result.Added.Entry lookUp(
+      String id, Key key, Instruction.Add.Entry given, Instruction.Add enqueue) {
+    if (!version.isAtLeast(LogVersion.V4)) {
+      return new Result.Added.Entry(id, !tables.isTaken(key, nowMillis), null, false);
+    }
+    Task live = tables.live().peek(key);
+    if (live != null) {
+      boolean isAlike =
+          Objects.equals(live.lock, given.lock())
+              && tables.live().hasPayloadLike(live, given.payload());
+      return new Result.Added.Entry(id, false, tables.states().of(live), !isAlike);
+    }
+    TaskState end = tables.finished().stateOf(key, nowMillis);
+    return end == null || (end == TaskState.CANCELLED && enqueue.reopensCancelled())
+        ? Result.Added.Entry.created(id)
+        : new Result.Added.Entry(id, false, end, false);
   }
 
   private void create(Task task, Instruction.Add.Entry given, boolean isBulk) {
@@ -171,8 +197,19 @@ record Command(Tables tables, Lifecycle lifecycle, String zone, String worker, l
   private Changed.Builder release(Release release) throws Refusal {
 
     Task task = unfinished(release.getTask());
-    boolean isReleasable = task.isHeld() || task.state == TaskState.DEAD;
-    if (!isReleasable || !meets(task, release.getExpect())) {
+    Expected expected = release.getExpect();
+    boolean isReleasable =
+        switch (tables.states().of(task)) {
+          case OVERDUE, DEAD -> true;
+          // Its holder may be driving to the pallet, so the supervisor must have seen this claim.
+          case CLAIMED ->
+              expected.hasState()
+                  || expected.hasHolder()
+                  || expected.hasAttempt()
+                  || !version.isAtLeast(LogVersion.V4);
+          default -> false;
+        };
+    if (!isReleasable || !meets(task, expected)) {
       throw unavailable(task);
     }
     lifecycle.release(task, release.hasReason() ? release.getReason() : null, nowMillis);

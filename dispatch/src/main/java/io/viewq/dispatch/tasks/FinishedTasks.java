@@ -61,6 +61,11 @@ final class FinishedTasks {
     return null;
   }
 
+  @Nullable TaskState stateOf(Key task, long nowMillis) {
+    TaskInfo info = find(task, nowMillis);
+    return info == null ? null : info.getState();
+  }
+
   /**
    * Whether it is sure that none is remembered. One that has only just been forgotten may count.
    */

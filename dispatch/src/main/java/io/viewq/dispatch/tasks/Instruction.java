@@ -18,7 +18,8 @@ public sealed interface Instruction {
    *
    * @param freeAtTicket as {@link TaskBoard#checkIds} returned it to the sender
    */
-  record Add(String queue, List<Entry> tasks, long freeAtTicket) implements Instruction {
+  record Add(String queue, List<Entry> tasks, boolean reopensCancelled, long freeAtTicket)
+      implements Instruction {
     record Entry(
         @Nullable String id,
         ByteString payload,

@@ -31,9 +31,9 @@ public final class Instructions {
   }
 
   /** Fails as {@link RowReader} does if the instruction is malformed. */
-  public static Instruction read(RowReader in) {
+  public static Instruction read(LogVersion version, RowReader in) {
     return switch (in.unsignedInt()) {
-      case ADD -> readAdd(in);
+      case ADD -> readAdd(version, in);
       case TAKE -> readTake(in);
       case FINISH ->
           new Instruction.Finish(
@@ -54,6 +54,7 @@ public final class Instructions {
           .optionalText(task.hasLock() ? task.getLock() : null)
           .optionalText(task.hasReplyTo() ? task.getReplyTo() : null);
     }
+    out.flag(enqueue.getReopenCancelled());
   }
 
   private static void write(Claim claim, RowWriter out) {
@@ -75,9 +76,13 @@ public final class Instructions {
     }
   }
 
-  private static Instruction.Add readAdd(RowReader in) {
+  private static Instruction.Add readAdd(LogVersion version, RowReader in) {
     long freeAtTicket = in.unsigned();
-    return new Instruction.Add(in.text(), in.list(Instructions::readEntry), freeAtTicket);
+    return new Instruction.Add(
+        in.text(),
+        in.list(Instructions::readEntry),
+        version.isAtLeast(LogVersion.V4) && in.flag(),
+        freeAtTicket);
   }
 
   private static Instruction.Add.Entry readEntry(RowReader in) {

@@ -8,6 +8,7 @@ import io.viewq.dispatch.store.RowReader;
 import io.viewq.dispatch.store.RowWriter;
 import io.viewq.dispatch.store.Rows;
 import io.viewq.dispatch.store.Table;
+import io.viewq.dispatch.validation.JsonText;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,13 @@ import org.jspecify.annotations.Nullable;
 final class LiveTasks {
   /** Up to this size, rewriting a payload with its task costs less than a second row would. */
   static final int INLINE_PAYLOAD_BYTES = 1 << 10;
+
+  /**
+   * Indentation and escapes are taken to swell a payload by at most this factor, plus the slack.
+   */
+  private static final int RESPELLING_FACTOR = 4;
+
+  private static final int RESPELLING_SLACK_BYTES = 4 << 10;
 
   private final Rows<Task> tasks;
   private final Rows<ByteString> payloads;
@@ -29,8 +37,8 @@ final class LiveTasks {
   }
 
   /** Leaves the cache as it is. */
-  boolean has(Key task) {
-    return tasks.peek(task) != null;
+  @Nullable Task peek(Key task) {
+    return tasks.peek(task);
   }
 
   boolean lacksAll(List<Key> keys) {
@@ -59,6 +67,7 @@ final class LiveTasks {
     if (payload.size() <= INLINE_PAYLOAD_BYTES) {
       task.inlinePayload = payload;
     } else {
+      task.separatePayloadBytes = payload.size();
       payloads.create(Keys.payload(task.zone, task.id()), payload);
     }
     if (tasks.wouldOverflow(among, task.key, task)) {
@@ -89,6 +98,20 @@ final class LiveTasks {
     }
     Key key = Keys.payload(task.zone, task.id());
     return Linked.row(payloads.peek(key), key);
+  }
+
+  /**
+   * Whether the task's payload means the same as the given one. One that is far larger counts as
+   * different unread, or a small enqueue could have every replica read and parse 256 MiB.
+   */
+  boolean hasPayloadLike(Task task, ByteString given) {
+    int mostBytes = RESPELLING_FACTOR * given.size() + RESPELLING_SLACK_BYTES;
+    if (task.separatePayloadBytes > mostBytes) {
+      return false;
+    }
+    // Not every replica need know the size of an old task's payload, and all must answer alike.
+    ByteString stored = payload(task);
+    return stored.size() <= mostBytes && JsonText.meanTheSame(stored, given);
   }
 
   /** Returns a held task as its holder sees it. */

@@ -5,6 +5,7 @@ import io.viewq.protocol.wire.Completed;
 import io.viewq.protocol.wire.Enqueued;
 import io.viewq.protocol.wire.EnqueuedTask;
 import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.TaskState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,13 +24,27 @@ public sealed interface Result {
 
   /** Of {@code enqueue}. */
   record Added(List<Entry> tasks) implements Result {
-    record Entry(String id, boolean created) {}
+    /**
+     * The answer for one task.
+     *
+     * @param state that of the task which has the id already; {@link LogVersion#V3} gives none
+     */
+    record Entry(String id, boolean isCreated, @Nullable TaskState state, boolean isConflict) {
+      static Entry created(String id) {
+        return new Entry(id, true, null, false);
+      }
+
+      private EnqueuedTask.Builder message() {
+        EnqueuedTask.Builder task = EnqueuedTask.newBuilder().setId(id).setCreated(isCreated);
+        return state == null ? task : task.setState(state).setConflict(isConflict);
+      }
+    }
 
     @Override
     public Reply.Builder reply() {
       Enqueued.Builder enqueued = Enqueued.newBuilder();
       for (Entry task : tasks) {
-        enqueued.addTasks(EnqueuedTask.newBuilder().setId(task.id()).setCreated(task.created()));
+        enqueued.addTasks(task.message());
       }
       return Reply.newBuilder().setEnqueued(enqueued);
     }

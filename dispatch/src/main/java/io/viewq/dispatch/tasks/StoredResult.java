@@ -5,6 +5,7 @@ import io.viewq.dispatch.store.RowReader;
 import io.viewq.dispatch.store.RowWriter;
 import io.viewq.group.Invariant;
 import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.TaskState;
 import java.util.List;
 
 /** The form in which a result is kept for retries: its position, its kind, and its fields. */
@@ -14,6 +15,12 @@ public final class StoredResult {
   private static final int FINISHED = 3;
   private static final int OTHER = 4;
 
+  // An enqueued task's id is followed by these bits, and above them the number of its state, if
+  // any.
+  private static final int CREATED = 1;
+  private static final int CONFLICT = 1 << 1;
+  private static final int STATE_SHIFT = 2;
+
   private StoredResult() {}
 
   /** Appends the result to the writer, and returns that. */
@@ -22,7 +29,7 @@ public final class StoredResult {
     switch (result) {
       case Result.Added(List<Result.Added.Entry> tasks) -> {
         out.unsigned(ADDED).unsigned(tasks.size());
-        tasks.forEach(task -> out.text(task.id()).flag(task.created()));
+        tasks.forEach(task -> write(task, out));
       }
       case Result.Claimed claimed -> write(claimed, out.unsigned(CLAIMED));
       case Result.Finished(Result.Claimed next) -> {
@@ -42,8 +49,7 @@ public final class StoredResult {
     long position = in.unsigned();
     Result result =
         switch (in.unsignedInt()) {
-          case ADDED ->
-              new Result.Added(in.list(_ -> new Result.Added.Entry(in.text(), in.flag())));
+          case ADDED -> new Result.Added(in.list(StoredResult::readAdded));
           case CLAIMED -> readClaimed(in);
           case FINISHED -> new Result.Finished(in.flag() ? readClaimed(in) : null);
           case OTHER -> new Result.Other(in.message(Reply.parser()));
@@ -55,6 +61,26 @@ public final class StoredResult {
   /** The first answer and every replay are made here, so they cannot differ. */
   public static Reply asReply(Result result, long position) {
     return Wording.explained(result.reply().setPosition(position).build());
+  }
+
+  private static void write(Result.Added.Entry task, RowWriter out) {
+    int state = task.state() == null ? 0 : task.state().getNumber();
+    out.text(task.id())
+        .unsigned(
+            (state << STATE_SHIFT)
+                | (task.isConflict() ? CONFLICT : 0)
+                | (task.isCreated() ? CREATED : 0));
+  }
+
+  private static Result.Added.Entry readAdded(RowReader in) {
+    String id = in.text();
+    int bits = in.unsignedInt();
+    int state = bits >> STATE_SHIFT;
+    return new Result.Added.Entry(
+        id,
+        (bits & CREATED) != 0,
+        state == 0 ? null : RowReader.present(TaskState.forNumber(state)),
+        (bits & CONFLICT) != 0);
   }
 
   private static void write(Result.Claimed claimed, RowWriter out) {

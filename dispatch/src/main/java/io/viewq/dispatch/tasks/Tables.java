@@ -41,6 +41,6 @@ record Tables(
 
   /** Whether the key is that of a live task, or of a finished one that is still remembered. */
   boolean isTaken(Key task, long nowMillis) {
-    return live.has(task) || finished.find(task, nowMillis) != null;
+    return live.peek(task) != null || finished.find(task, nowMillis) != null;
   }
 }

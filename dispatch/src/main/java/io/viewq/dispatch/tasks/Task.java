@@ -39,6 +39,9 @@ final class Task {
   /** Null if the payload has a row of its own. */
   @Nullable ByteString inlinePayload;
 
+  /** The size of a payload that has a row of its own; 0 in rows that release 0.1.0 wrote. */
+  int separatePayloadBytes;
+
   /** Not stored, and null once the claim is in the indexes. */
   FreshClaims.@Nullable Entry freshClaim;
 
@@ -120,6 +123,7 @@ final class Task {
     private static final int HAS_DUE_TIME = 1 << 4;
     private static final int HAS_OPTIONS = 1 << 5;
     private static final int HAS_HISTORY = 1 << 6;
+    private static final int HAS_PAYLOAD_SIZE = 1 << 7;
 
     @Override
     public void write(Task task, RowWriter out) {
@@ -131,7 +135,8 @@ final class Task {
                   | (task.priority != 0 ? HAS_PRIORITY : 0)
                   | (task.dueMillis != 0 ? HAS_DUE_TIME : 0)
                   | (hasOptions ? HAS_OPTIONS : 0)
-                  | (hasHistory ? HAS_HISTORY : 0))
+                  | (hasHistory ? HAS_HISTORY : 0)
+                  | (task.separatePayloadBytes != 0 ? HAS_PAYLOAD_SIZE : 0))
           .text(task.queue)
           .unsigned(task.ticket)
           .optionalBytes(task.inlinePayload);
@@ -147,6 +152,9 @@ final class Task {
       if (hasHistory) {
         out.unsigned(task.attempt).flag(task.cancelRequested);
         out.optionalText(task.holder).optionalText(task.reason);
+      }
+      if (task.separatePayloadBytes != 0) {
+        out.unsigned(task.separatePayloadBytes);
       }
     }
 
@@ -169,6 +177,7 @@ final class Task {
         task.holder = in.optionalText();
         task.reason = in.optionalText();
       }
+      task.separatePayloadBytes = (bits & HAS_PAYLOAD_SIZE) == 0 ? 0 : in.unsignedInt();
       return task;
     }
 

@@ -54,10 +54,11 @@ public final class TaskBoard {
    * Applies a valid command and returns its result or refusal. A claim that finds nothing changes
    * no task, and leaves {@link #claimable} at 0 for its queues.
    */
-  public Result apply(String zone, String worker, Instruction instruction, long nowMillis) {
+  public Result apply(
+      String zone, String worker, Instruction instruction, LogVersion version, long nowMillis) {
     cache.trim();
     try {
-      return new Command(tables, lifecycle, zone, worker, nowMillis).apply(instruction);
+      return new Command(tables, lifecycle, zone, worker, version, nowMillis).apply(instruction);
     } catch (Refusal refusal) {
       return new Result.Other(refusal.reply().build());
     }

@@ -42,7 +42,10 @@ public final class Wording {
               ? "It cannot be claimed while its lock is held, and there is no claim to release."
               : "It cannot be claimed while its queue is paused, and there is no claim to release.";
       case DELAYED -> "Until its delay ends, it can only be updated or cancelled.";
-      case CLAIMED, OVERDUE ->
+      case CLAIMED ->
+          "Its lease is running, so its holder may be at work on it. Only a release whose `expect`"
+              + " has the right `holder` or `attempt`, or the state claimed, takes it away.";
+      case OVERDUE ->
           "To claim or update it, release it from its holder first." + UNLESS_UNEXPECTED;
       case DEAD -> "To claim or update it, revive it with `release` first." + UNLESS_UNEXPECTED;
       case COMPLETED, CANCELLED -> "A finished task cannot be changed.";

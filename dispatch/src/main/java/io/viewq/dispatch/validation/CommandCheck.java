@@ -68,6 +68,9 @@ final class CommandCheck {
         throw e.within("tasks[" + i + "]");
       }
     }
+    if (enqueue.getReopenCancelled()) {
+      fingerprint.add(Enqueue.REOPEN_CANCELLED_FIELD_NUMBER);
+    }
   }
 
   private void newTask(NewTask task) throws InvalidRequestException {

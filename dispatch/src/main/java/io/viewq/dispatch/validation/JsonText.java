@@ -48,6 +48,15 @@ public final class JsonText {
     return invalid(subject + " is not valid JSON" + place + ": " + why);
   }
 
+  /** Whether two payloads are the same but for spacing, escapes and the order of members. */
+  public static boolean meanTheSame(ByteString one, ByteString other) {
+    try {
+      return one.equals(other) || hashOf("payload", one) == hashOf("payload", other);
+    } catch (InvalidRequestException _) {
+      return false;
+    }
+  }
+
   /**
    * Checks that the bytes are one JSON value. The hash ignores spacing, escapes and the order of
    * members, but not how a number is written, since its digits are kept.

@@ -25,6 +25,7 @@ import io.viewq.protocol.wire.ClaimTask;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.EnqueuedTask;
+import io.viewq.protocol.wire.Expected;
 import io.viewq.protocol.wire.Failure;
 import io.viewq.protocol.wire.ListQueues;
 import io.viewq.protocol.wire.Release;
@@ -62,7 +63,7 @@ class ContractTest {
   void onlyTheCurrentTokenWorksAndARefusedCompletionClaimsNothing() {
     board.enqueue("pick", task("a"), task("b").setPriority(1));
     ClaimedTask old = board.take("pick");
-    board.apply(Release.newBuilder().setTask("a"));
+    board.apply(Release.newBuilder().setTask("a").setExpect(Expected.newBuilder().setAttempt(1)));
     ClaimedTask current = board.take("pick");
     Reply refused = board.apply(completion(old).setNext(claimOf("pick")));
     assertThat(refused.getFailure().getCode()).isEqualTo(STALE_TOKEN);

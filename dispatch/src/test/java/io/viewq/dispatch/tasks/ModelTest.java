@@ -191,7 +191,10 @@ class ModelTest {
     while (!reference.all().allMatch(Item::isFinished)) {
       for (Item item : reference.all().filter(it -> !it.isFinished()).toList()) {
         apply(Cancel.newBuilder().setTask(item.info.getId()));
-        apply(Release.newBuilder().setTask(item.info.getId()));
+        if (item.info.hasHolder()) {
+          apply(
+              Release.newBuilder().setTask(item.info.getId()).setExpect(ReferenceZone.sight(item)));
+        }
       }
     }
     calm.pass(10_000);

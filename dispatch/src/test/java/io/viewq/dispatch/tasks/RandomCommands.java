@@ -107,7 +107,7 @@ final class RandomCommands {
   }
 
   private Enqueue.Builder enqueue() {
-    Enqueue.Builder enqueue = Enqueue.newBuilder().setQueue(queue());
+    Enqueue.Builder enqueue = Enqueue.newBuilder().setQueue(queue()).setReopenCancelled(chance(50));
     for (int left = random.nextInt(batchTasks); left >= 0; left--) {
       NewTask.Builder task = NewTask.newBuilder().setPriority(priority());
       int size = chance(5) ? LiveTasks.INLINE_PAYLOAD_BYTES : 1;
@@ -115,6 +115,10 @@ final class RandomCommands {
       task.setDelayMs(chance(percentDelayed) ? millis() : 0);
       if (chance(70)) {
         task.setId(imitatesIds && chance(10) ? zone.comingId(random.nextInt(9)) : someId());
+      }
+      String earlier = anyId();
+      if (chance(10) && earlier.startsWith("task-")) {
+        task.setId(earlier);
       }
       if (chance(percentLocked)) {
         task.setLock("lock-" + random.nextInt(locks));

@@ -229,6 +229,8 @@ final class ReferenceZone {
   private Changed.Builder release(Release release) {
     available(release.getTask(), it -> it.info.hasHolder() || it.is(DEAD));
     Expected seen = release.getExpect();
+    available(
+        release.getTask(), it -> !it.is(CLAIMED) || !seen.equals(Expected.getDefaultInstance()));
     Item item =
         available(
             release.getTask(), it -> sight(it).mergeFrom(seen).build().equals(sight(it).build()));
@@ -261,8 +263,18 @@ final class ReferenceZone {
       while (!task.hasId() && (id.isEmpty() || items.containsKey(id))) {
         id = madeUpId(++ticket);
       }
-      enqueued.addTasks(EnqueuedTask.newBuilder().setId(id).setCreated(!items.containsKey(id)));
-      if (!items.containsKey(id)) {
+      Item earlier = items.get(id);
+      if (earlier != null && !(earlier.is(CANCELLED) && enqueue.getReopenCancelled())) {
+        boolean differs =
+            !earlier.info.getPayload().equals(task.getPayload())
+                || !earlier.info.getLock().equals(task.getLock());
+        enqueued.addTasks(
+            EnqueuedTask.newBuilder()
+                .setId(id)
+                .setState(earlier.info.getState())
+                .setConflict(differs && !earlier.isFinished()));
+      } else {
+        enqueued.addTasks(EnqueuedTask.newBuilder().setId(id).setCreated(true));
         Item item = add(id, enqueue.getQueue(), task.getPayload(), task.getDelayMs());
         setIf(task.hasLock(), item.info.setPriority(task.getPriority())::setLock, task.getLock());
         item.replyTo = task.getReplyTo();

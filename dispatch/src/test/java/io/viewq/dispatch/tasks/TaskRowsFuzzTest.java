@@ -11,6 +11,7 @@ import io.viewq.dispatch.store.RowWriter;
 import io.viewq.dispatch.store.Table;
 import io.viewq.group.Checkpoint;
 import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.TaskState;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -50,7 +51,10 @@ class TaskRowsFuzzTest {
     Grant grant = new Grant("a", "q", TestBoard.json("{}"), -1, 1, 7, 1_000, "pallet");
     List<Result> results =
         List.of(
-            new Result.Added(List.of(new Result.Added.Entry("a", true))),
+            new Result.Added(
+                List.of(
+                    Result.Added.Entry.created("a"),
+                    new Result.Added.Entry("b", false, TaskState.DEAD, true))),
             new Result.Finished(new Result.Claimed(List.of(grant, grant))),
             new Result.Other(Reply.newBuilder().setPosition(300).setReplayed(true).build()));
     for (Result result : results) {

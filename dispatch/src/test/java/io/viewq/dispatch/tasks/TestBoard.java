@@ -125,7 +125,8 @@ final class TestBoard {
   }
 
   Reply apply(byte[] sent) {
-    Result result = board.apply(zone, worker, Instructions.read(new RowReader(sent)), nowMillis);
+    Instruction instruction = Instructions.read(LogVersion.CURRENT, new RowReader(sent));
+    Result result = board.apply(zone, worker, instruction, LogVersion.CURRENT, nowMillis);
     byte[] stored = StoredResult.encode(result, ++position, new RowWriter()).finish();
     assertThat(StoredResult.decode(ByteString.copyFrom(stored)))
         .isEqualTo(StoredResult.asReply(result, position));

@@ -86,6 +86,8 @@ class FingerprintTest {
         List.of(
             enqueue(task("0")),
             enqueue(2, task("0")),
+            write()
+                .setEnqueue(enqueue(task("0")).getEnqueue().toBuilder().setReopenCancelled(true)),
             enqueue(task("0").setId("a")),
             enqueue(task("0").setLock("a")),
             enqueue(task("0").setReplyTo("a")),

@@ -133,10 +133,12 @@ public final class HttpReplies {
   }
 
   private static EnqueuedTask enqueued(JsonNode task) {
-    return EnqueuedTask.newBuilder()
-        .setId(string(task, "id"))
-        .setCreated(task.required("created").booleanValue())
-        .build();
+    EnqueuedTask.Builder answer =
+        EnqueuedTask.newBuilder()
+            .setId(string(task, "id"))
+            .setCreated(task.required("created").booleanValue())
+            .setConflict(task.path("conflict").asBoolean(false));
+    return (task.has("state") ? answer.setState(state(task)) : answer).build();
   }
 
   private static Claims claims(JsonNode body) {

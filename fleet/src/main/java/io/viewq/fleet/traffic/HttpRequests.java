@@ -7,6 +7,7 @@ import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.ClaimTask;
 import io.viewq.protocol.wire.Complete;
 import io.viewq.protocol.wire.Configure;
+import io.viewq.protocol.wire.Expected;
 import io.viewq.protocol.wire.Extend;
 import io.viewq.protocol.wire.ListTasks;
 import io.viewq.protocol.wire.NewTask;
@@ -69,6 +70,7 @@ public final class HttpRequests {
       case ENQUEUE ->
           new Body()
               .put("queue", write.getEnqueue().getQueue())
+              .put("reopen_cancelled", write.getEnqueue().getReopenCancelled())
               .put(
                   "tasks",
                   write.getEnqueue().getTasksList().stream().map(t -> body(t).fields).toList());
@@ -98,7 +100,12 @@ public final class HttpRequests {
             .putIf(extend.hasLeaseMs(), "lease_ms", extend.getLeaseMs());
       }
       case CANCEL -> about(write.getCancel().getTask());
-      case RELEASE -> about(write.getRelease().getTask());
+      case RELEASE ->
+          about(write.getRelease().getTask())
+              .putIf(
+                  write.getRelease().hasExpect(),
+                  "expect",
+                  body(write.getRelease().getExpect()).fields);
       case UPDATE -> {
         Update update = write.getUpdate();
         yield about(update.getTask())
@@ -118,6 +125,13 @@ public final class HttpRequests {
         .put("delay_ms", task.getDelayMs())
         .putIf(task.hasLock(), "lock", task.getLock())
         .putIf(task.hasReplyTo(), "reply_to", task.getReplyTo());
+  }
+
+  private static Body body(Expected expected) {
+    return new Body()
+        .putIf(expected.hasState(), "state", word(expected.getState()))
+        .putIf(expected.hasHolder(), "holder", expected.getHolder())
+        .putIf(expected.hasAttempt(), "attempt", expected.getAttempt());
   }
 
   private static Body body(Claim claim) {

@@ -8,6 +8,7 @@ import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Complete;
 import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.Enqueue;
+import io.viewq.protocol.wire.Expected;
 import io.viewq.protocol.wire.Extend;
 import io.viewq.protocol.wire.GetQueue;
 import io.viewq.protocol.wire.GetTask;
@@ -20,6 +21,7 @@ import io.viewq.protocol.wire.Release;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Requeue;
+import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Update;
 import io.viewq.protocol.wire.Write;
 import java.util.ArrayList;
@@ -142,8 +144,7 @@ final class Whims {
     ClaimTask.Builder scan = ClaimTask.newBuilder().setTask(id);
     return switch (dice.nextInt(12)) {
       case 0, 1 -> write.setCancel(Cancel.newBuilder().setTask(id));
-      case 2, 3, 4 ->
-          ordinary ? write.setRelease(Release.newBuilder().setTask(id)) : write.setClaimTask(scan);
+      case 2, 3, 4 -> ordinary ? write.setRelease(release(task)) : write.setClaimTask(scan);
       case 5 -> write.setUpdate(update);
       case 6 ->
           write.setUpdate(ordinary ? update.setQueue(oneIn(2) ? Site.PICK : Site.LIFT) : update);
@@ -158,9 +159,19 @@ final class Whims {
     };
   }
 
+  private Release.Builder release(ClaimedTask task) {
+    Release.Builder release = Release.newBuilder().setTask(task.getId());
+    Expected.Builder expected = Expected.newBuilder();
+    return switch (dice.nextInt(3)) {
+      case 0 -> release;
+      case 1 -> release.setExpect(expected.setState(TaskState.CLAIMED));
+      default -> release.setExpect(expected.setAttempt(Math.max(1, task.getAttempt())));
+    };
+  }
+
   private Enqueue enqueue() {
     String queue = any(List.of(Site.PICK, Site.PICK, Site.LIFT, Site.FLASH));
-    Enqueue.Builder enqueue = Enqueue.newBuilder().setQueue(queue);
+    Enqueue.Builder enqueue = Enqueue.newBuilder().setQueue(queue).setReopenCancelled(oneIn(2));
     for (int left = 1 + dice.nextInt(4); left > 0; left--) {
       NewTask.Builder task =
           NewTask.newBuilder().setPayload(json()).setPriority(priority()).setDelayMs(delayMillis());
@@ -173,6 +184,9 @@ final class Whims {
         task.setLock("pallet-" + dice.nextInt(LOCKS));
       }
       enqueue.addTasks(!queue.equals(Site.FLASH) && oneIn(5) ? task.setReplyTo(Site.DONE) : task);
+      if (oneIn(30)) {
+        enqueue.addTasks(task);
+      }
     }
     return enqueue.build();
   }

@@ -8,6 +8,7 @@ import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Complete;
 import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.Enqueue;
+import io.viewq.protocol.wire.Expected;
 import io.viewq.protocol.wire.Extend;
 import io.viewq.protocol.wire.GetQueue;
 import io.viewq.protocol.wire.GetTask;
@@ -19,6 +20,7 @@ import io.viewq.protocol.wire.OnOverdue;
 import io.viewq.protocol.wire.Release;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Requeue;
+import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Update;
 import io.viewq.protocol.wire.Write;
 import io.viewq.simulator.core.Dice;
@@ -54,7 +56,7 @@ final class Commands {
       case 11 ->
           write.setClaimTask(ClaimTask.newBuilder().setTask(task()).setLeaseMs(leaseMillis()));
       case 12 -> write.setCancel(Cancel.newBuilder().setTask(task()));
-      case 13 -> write.setRelease(Release.newBuilder().setTask(task()));
+      case 13 -> write.setRelease(release());
       case 14 ->
           write.setUpdate(
               Update.newBuilder().setTask(task()).setPriority(priority()).setQueue(queue()));
@@ -116,6 +118,13 @@ final class Commands {
       enqueue.addTasks(task);
     }
     return enqueue;
+  }
+
+  private Release.Builder release() {
+    Release.Builder release = Release.newBuilder().setTask(task());
+    return dice.chance(0.5)
+        ? release.setExpect(Expected.newBuilder().setState(TaskState.CLAIMED))
+        : release;
   }
 
   private Claim.Builder claim() {

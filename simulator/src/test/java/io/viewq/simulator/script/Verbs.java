@@ -8,12 +8,14 @@ import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Complete;
 import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.Enqueue;
+import io.viewq.protocol.wire.Expected;
 import io.viewq.protocol.wire.GetQueue;
 import io.viewq.protocol.wire.GetWorker;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.Release;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Requeue;
+import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Write;
 import io.viewq.simulator.clients.Queues;
 import java.time.Duration;
@@ -54,7 +56,8 @@ final class Verbs {
   }
 
   static Write.Builder release(String task) {
-    return Write.newBuilder().setRelease(Release.newBuilder().setTask(task));
+    Expected.Builder claimed = Expected.newBuilder().setState(TaskState.CLAIMED);
+    return Write.newBuilder().setRelease(Release.newBuilder().setTask(task).setExpect(claimed));
   }
 
   static Write.Builder cancel(String task) {

@@ -8,6 +8,7 @@ import static io.viewq.protocol.wire.TaskState.CLAIMED;
 import static io.viewq.protocol.wire.TaskState.COMPLETED;
 import static io.viewq.protocol.wire.TaskState.DEAD;
 import static io.viewq.protocol.wire.TaskState.DELAYED;
+import static io.viewq.protocol.wire.TaskState.OVERDUE;
 import static io.viewq.protocol.wire.TaskState.READY;
 
 import io.viewq.protocol.wire.Changed;
@@ -18,6 +19,7 @@ import io.viewq.protocol.wire.Configured;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.Enqueued;
 import io.viewq.protocol.wire.EnqueuedTask;
+import io.viewq.protocol.wire.Expected;
 import io.viewq.protocol.wire.Failure;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.Reply;
@@ -25,6 +27,7 @@ import io.viewq.protocol.wire.Requeue;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Update;
 import io.viewq.protocol.wire.Write;
+import java.util.Objects;
 
 /** Checks each verb's result, and then does what the verb does. */
 final class Writes {
@@ -57,16 +60,42 @@ final class Writes {
     for (int i = 0; i < enqueue.getTasksCount(); i++) {
       NewTask given = enqueue.getTasks(i);
       String id = given.hasId() ? given.getId() : result.getTasks(i).getId();
-      boolean isNew = board.find(id) == null;
-      if (!isNew && !given.hasId()) {
+      Task earlier = board.find(id);
+      if (earlier != null && !given.hasId()) {
         throw new Objection(Rule.RESULT, "the made-up id " + id + " was taken");
       }
-      Objection.requireSame(
-          EnqueuedTask.newBuilder().setId(id).setCreated(isNew).build(), result.getTasks(i));
-      if (isNew) {
+      EnqueuedTask answer = result.getTasks(i);
+      if (earlier == null) {
+        Objection.requireSame(created(id), answer);
+      } else {
+        board.explain(earlier, state -> repeated(enqueue, given, earlier, state).equals(answer));
+        Objection.requireSame(repeated(enqueue, given, earlier, earlier.state), answer);
+      }
+      if (answer.getCreated()) {
         board.add(id, enqueue.getQueue(), given);
       }
     }
+  }
+
+  /** Returns the answer for a task whose id is that of an earlier one in the given state. */
+  private static EnqueuedTask repeated(
+      Enqueue enqueue, NewTask given, Task earlier, TaskState state) {
+    if (state == CANCELLED && enqueue.getReopenCancelled()) {
+      return created(earlier.id);
+    }
+    // The fleet spells each payload in one way only, so bytes can be compared.
+    boolean differs =
+        !given.getPayload().equals(earlier.payload)
+            || !Objects.equals(given.hasLock() ? given.getLock() : null, earlier.lock);
+    return EnqueuedTask.newBuilder()
+        .setId(earlier.id)
+        .setState(state)
+        .setConflict(differs && !Task.isFinished(state))
+        .build();
+  }
+
+  private static EnqueuedTask created(String id) {
+    return EnqueuedTask.newBuilder().setId(id).setCreated(true).build();
   }
 
   private void configure(Configure configure, Configured result) {
@@ -139,9 +168,20 @@ final class Writes {
       case CANCEL ->
           Task.isFinished(state) ? unavailable : held ? stillHeld(state, true) : changed(CANCELLED);
       case RELEASE ->
-          held || state == DEAD ? changed(task.cancelRequested ? CANCELLED : READY) : unavailable;
+          isReleasable(task, state, write.getRelease().getExpect())
+              ? changed(task.cancelRequested ? CANCELLED : READY)
+              : unavailable;
       default -> state == READY || state == DELAYED ? changed(state) : unavailable;
     };
+  }
+
+  private static boolean isReleasable(Task task, TaskState state, Expected expected) {
+    boolean expectsAnything = !expected.equals(Expected.getDefaultInstance());
+    return (state == OVERDUE || state == DEAD || (state == CLAIMED && expectsAnything))
+        && (!expected.hasState() || expected.getState() == state)
+        && (!expected.hasHolder()
+            || (Task.isHeld(state) && expected.getHolder().equals(task.holder)))
+        && (!expected.hasAttempt() || expected.getAttempt() == task.attempt);
   }
 
   private void change(Write write, Task task, String worker, Reply reply) {

@@ -49,7 +49,8 @@ final class Commands {
   private static final Shape<Enqueue.Builder> ENQUEUE =
       Shape.<Enqueue.Builder>empty()
           .required("queue", (to, json) -> to.setQueue(json.string()))
-          .required("tasks", Commands::readTasks);
+          .required("tasks", Commands::readTasks)
+          .optional("reopen_cancelled", (to, json) -> to.setReopenCancelled(json.bool()));
 
   private static final Shape<Claim.Builder> NEXT =
       Shape.<Claim.Builder>empty()

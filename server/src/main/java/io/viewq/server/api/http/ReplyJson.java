@@ -4,6 +4,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.viewq.protocol.wire.Changed;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Completed;
+import io.viewq.protocol.wire.EnqueuedTask;
 import io.viewq.protocol.wire.Failure;
 import io.viewq.protocol.wire.Found;
 import io.viewq.protocol.wire.LockInfo;
@@ -80,10 +81,7 @@ public final class ReplyJson {
     switch (reply.getKindCase()) {
       case FAILURE -> json.object("error", error -> failure(error, reply.getFailure()));
       case ENQUEUED ->
-          json.objects(
-              "tasks",
-              reply.getEnqueued().getTasksList(),
-              (out, task) -> out.put("id", task.getId()).put("created", task.getCreated()));
+          json.objects("tasks", reply.getEnqueued().getTasksList(), ReplyJson::enqueued);
       case CLAIMS -> json.objects("tasks", reply.getClaims().getTasksList(), ReplyJson::claim);
       case COMPLETED -> completed(json, reply.getCompleted());
       case CHANGED -> changed(json, reply.getChanged());
@@ -131,6 +129,16 @@ public final class ReplyJson {
         .put("token", task.getToken())
         .put("lease_ms", task.getLeaseMs())
         .putIf(task.hasLock(), "lock", task.getLock());
+  }
+
+  private static void enqueued(JsonWriter json, EnqueuedTask task) {
+    json.put("id", task.getId()).put("created", task.getCreated());
+    if (task.hasState()) {
+      json.put("state", task.getState());
+    }
+    if (task.getConflict()) {
+      json.put("conflict", true);
+    }
   }
 
   private static void completed(JsonWriter json, Completed completed) {

@@ -1,0 +1,31 @@
+package io.viewq.dispatch.tasks;
+
+/**
+ * The version of a message in the log, which settles what it means as well as its format. Replicas
+ * replay the log from different checkpoints and compare the digests of their results, so a message
+ * must always give the result, to the byte, that it gave under the release that logged it.
+ */
+public enum LogVersion {
+  /** That of release 0.1.0. */
+  V3(3),
+
+  /**
+   * A release spares a running lease unless it expects one. An enqueue describes the task that has
+   * a repeated id, and can reopen a cancelled one.
+   */
+  V4(4);
+
+  /** The one that this program writes. */
+  public static final LogVersion CURRENT = V4;
+
+  /** A message's first byte. */
+  public final int number;
+
+  LogVersion(int number) {
+    this.number = number;
+  }
+
+  public boolean isAtLeast(LogVersion other) {
+    return number >= other.number;
+  }
+}
