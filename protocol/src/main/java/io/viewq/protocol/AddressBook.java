@@ -74,7 +74,7 @@ public final class AddressBook {
     }
     return name.lookUp == null || (name.isFailing() && name.best().isPresent())
         ? CompletableFuture.completedFuture(null)
-        : name.lookUp.thenApply(ended -> ended); // A copy, which the caller may complete.
+        : name.lookUp.thenApply(ended -> null); // A copy, which the caller may complete.
   }
 
   /** Returns the address to try now, if any is known. */
