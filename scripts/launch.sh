@@ -29,11 +29,11 @@ launch() {
     # A driver's pauses would count as its devices' waits.
     drive) tuning=("${lasting[@]}" "${steady[@]}" -XX:+UseZGC -XX:ErgoHeapSizeLimit=3g -XX:+PerfDisableSharedMem) ;;
     backup | restore) tuning=(-XX:+UseParallelGC -XX:-UsePerfData -Xmx384m -Dviewq.log=warn) ;;
-    import) tuning=(-XX:+UseParallelGC -XX:-UsePerfData -XX:MaxNewSize=768m) ;;
+    import) tuning=(-XX:+UseParallelGC -XX:-UsePerfData -XX:ErgoHeapSizeLimit=3g) ;;
     warm-up) tuning=("${brief[@]}" -XX:AOTCacheOutput="$cache.new") ;;
     *)
       tuning=("${brief[@]}")
-      # The JVM passes over a cache that another JDK made. Its complaint would spoil the output.
+      # The JVM passes over a cache that another JDK made. That is not worth a complaint.
       if is_newer "$cache" "$lib"/*.jar; then tuning+=(-XX:AOTCache="$cache" -Xlog:disable); fi
       ;;
   esac
@@ -45,7 +45,9 @@ launch() {
   if [[ ${1:-} == node ]] && has_one_core; then tuning+=(-XX:TieredStopAtLevel=1); fi
   if [[ -t 2 ]]; then tuning+=(-Dviewq.terminal=true); fi
 
-  local java=("$home/bin/java" --enable-native-access=ALL-UNNAMED
+  # The JVM writes its warnings to standard output unless told otherwise, and that is for results.
+  local warnings=(-XX:+DisplayVMOutputToStderr -Xlog:all=off:stdout -Xlog:all=warning:stderr)
+  local java=("$home/bin/java" "${warnings[@]}" --enable-native-access=ALL-UNNAMED
     --sun-misc-unsafe-memory-access=allow "${tuning[@]}" "${options[@]}"
     -Dviewq.launcher="$launcher" -Dviewq.typed="$0"
     -cp "$lib/*" io.viewq.cli.Viewq "$@")
