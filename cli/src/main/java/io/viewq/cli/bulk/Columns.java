@@ -1,18 +1,24 @@
 package io.viewq.cli.bulk;
 
+import static io.viewq.cli.CommandException.usage;
 import static io.viewq.dispatch.validation.InvalidRequestException.invalid;
 
 import com.google.protobuf.ByteString;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.protocol.wire.NewTask;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.io.JsonStringEncoder;
 
@@ -22,70 +28,151 @@ import tools.jackson.core.io.JsonStringEncoder;
  * since only a guess could tell the barcode 007 from a number.
  */
 final class Columns {
-  private static final List<String> TASK_FIELDS =
-      List.of("zone", "queue", "id", "payload", "priority", "delay_ms", "lock", "reply_to");
   private static final Pattern OTHER_DELIMITER = Pattern.compile("[,;|\t]");
 
-  /** What a spreadsheet makes of a long barcode. */
-  private static final Pattern ROUNDED = Pattern.compile("[0-9]([.,][0-9]+)?E\\+[0-9]{2}");
-
+  private final long headerLine;
   private final List<String> header;
-  private final Map<String, Integer> taskFields = new HashMap<>();
+  private final Destination defaults;
+  private final Map<Field, Integer> taskFields = new EnumMap<>(Field.class);
   private final Map<String, Integer> payloadFields = new LinkedHashMap<>();
 
-  Columns(List<String> header, Destination defaults) throws InvalidRequestException {
+  /** The columns whose use an option has settled. */
+  private final Set<Integer> settled = new HashSet<>();
+
+  Columns(long headerLine, List<String> header, TableOptions options, Destination defaults) {
+    this.headerLine = headerLine;
     this.header = header;
-    Text.checkDecoded(header);
+    this.defaults = defaults;
     if (header.size() == 1 && OTHER_DELIMITER.matcher(header.getFirst()).find()) {
-      throw invalid(
-          "The header is one column. If another character divides it, give --delimiter, such as ';' or tab.");
+      throw refusal(
+          "The header is one column. Give the --delimiter that divides it, and leave no quotes around whole lines.");
     }
+    options.ignored.forEach(this::settle);
+    options.kept.forEach(column -> keep(settle(column)));
+    options.mapped.forEach((column, field) -> fill(field, settle(column)));
     for (int column = 0; column < header.size(); column++) {
-      name(column);
+      if (!settled.contains(column) && !header.get(column).isEmpty()) {
+        Optional<Field> field = Field.namedBy(header.get(column));
+        if (field.isPresent()) {
+          fill(field.get(), column);
+        } else {
+          keep(column);
+        }
+      }
     }
-    if (taskFields.containsKey("payload") && !payloadFields.isEmpty()) {
-      throw invalid(
-          "Beside `payload`, the columns %s would be lost. Remove it or them."
-              .formatted(payloadFields.keySet()));
+    checkNoNearMiss();
+    if (taskFields.containsKey(Field.PAYLOAD) && !payloadFields.isEmpty()) {
+      throw refusal(
+          "Beside `payload`, the columns %s would be lost. Give --ignore for each, or --keep payload to make it a string among them."
+              .formatted(payloadFields()));
     }
-    requireNamed("zone", defaults.zone());
-    requireNamed("queue", defaults.queue());
+    requireNamed(Field.ZONE, defaults.zone());
+    requireNamed(Field.QUEUE, defaults.queue());
   }
 
   List<String> payloadFields() {
     return List.copyOf(payloadFields.keySet());
   }
 
-  Source.Parsed parse(List<String> cells, Destination defaults) throws InvalidRequestException {
+  Source.Parsed parse(List<String> cells, Values values) throws InvalidRequestException {
     checkWidth(cells);
+    OptionalLong priority = values.integer(Field.PRIORITY, cell(Field.PRIORITY, cells));
     NewTask.Builder task =
         NewTask.newBuilder()
             .setPayload(ByteString.copyFromUtf8(payload(cells)))
-            .setPriority(integer("priority", cells))
-            .setDelayMs(integer("delay_ms", cells));
-    barcode("id", cells).ifPresent(task::setId);
-    barcode("lock", cells).ifPresent(task::setLock);
-    Optional.ofNullable(cell("reply_to", cells)).ifPresent(task::setReplyTo);
+            .setPriority(priority.orElse(0))
+            .setDelayMs(values.integer(Field.DELAY_MS, cell(Field.DELAY_MS, cells)).orElse(0));
+    Optional.ofNullable(cell(Field.ID, cells)).ifPresent(task::setId);
+    Optional.ofNullable(cell(Field.LOCK, cells)).ifPresent(task::setLock);
+    Optional.ofNullable(cell(Field.REPLY_TO, cells)).ifPresent(task::setReplyTo);
     return new Source.Parsed(
-        defaults.unlessGiven(cell("zone", cells), cell("queue", cells)), task.build());
+        cell(Field.ZONE, cells), cell(Field.QUEUE, cells), task, priority.isPresent());
   }
 
-  private void name(int column) throws InvalidRequestException {
-    String name = header.get(column);
-    String field = name.toLowerCase(Locale.ROOT).replaceAll("[ -]+", "_");
-    boolean isOfTask = TASK_FIELDS.contains(field);
-    if (!name.isEmpty()
-        && (isOfTask ? taskFields.put(field, column) : payloadFields.put(name, column)) != null) {
-      throw invalid("Two columns are named `" + name + "`. Rename one.");
+  /** A warehouse's own column Zone, of freezers and docks, would override all of --zone. */
+  void checkDestinations(List<Summary.Queue> queues) {
+    checkUsed(Field.ZONE, defaults.zone(), queues.stream().map(Summary.Queue::zone).toList());
+    checkUsed(Field.QUEUE, defaults.queue(), queues.stream().map(Summary.Queue::queue).toList());
+  }
+
+  private void checkUsed(Field field, String given, List<String> used) {
+    Integer column = taskFields.get(field);
+    if (column != null
+        && !settled.contains(column)
+        && !given.isEmpty()
+        && !used.isEmpty()
+        && !used.contains(given)) {
+      throw refusal(
+          "No row would go to --%1$s %2$s, because the column `%3$s` names others, such as '%4$s'. Give --map '%3$s=%1$s' to follow the column, or --keep '%3$s' to put it in the payload."
+              .formatted(field, given, header.get(column), used.getFirst()));
     }
   }
 
-  private void requireNamed(String field, String byDefault) throws InvalidRequestException {
+  /** Finds the column that an option gives by its heading or its number. */
+  private int settle(String given) {
+    String heading = Spelling.visible(given);
+    int column =
+        IntStream.concat(
+                IntStream.range(0, header.size())
+                    .filter(each -> header.get(each).equalsIgnoreCase(heading)),
+                IntStream.range(0, header.size())
+                    .filter(each -> heading.equals(String.valueOf(each + 1))))
+            .findFirst()
+            .orElseThrow(
+                () -> refusal("No column is named `%s`. They are %s.".formatted(given, header)));
+    if (!settled.add(column)) {
+      throw usage(
+          "give the column `%s` to only one of --map, --keep and --ignore".formatted(given));
+    }
+    return column;
+  }
+
+  private void fill(Field field, int column) {
+    checkOnly(field.toString(), taskFields.put(field, column), column);
+  }
+
+  private void keep(int column) {
+    String name = header.get(column).isEmpty() ? String.valueOf(column + 1) : header.get(column);
+    checkOnly(name, payloadFields.put(name, column), column);
+  }
+
+  private void checkOnly(String name, @Nullable Integer other, int column) {
+    if (other != null) {
+      throw refusal(
+          "Columns %d and %d are both `%s`. Rename one, or give its number to --ignore."
+              .formatted(other + 1, column + 1, name));
+    }
+  }
+
+  /** In the payload, a misnamed lock would lock nothing. */
+  private void checkNoNearMiss() {
+    List<String> doubts = new ArrayList<>();
+    payloadFields.forEach(
+        (name, column) ->
+            Stream.of(Field.values())
+                .filter(field -> !settled.contains(column) && !taskFields.containsKey(field))
+                .filter(field -> field.resembles(name))
+                .reduce((_, later) -> later)
+                .ifPresent(
+                    field ->
+                        doubts.add(
+                            "`%1$s` looks like `%2$s`: if it is, give --map '%1$s=%2$s'."
+                                .formatted(name, field))));
+    if (!doubts.isEmpty()) {
+      throw refusal(
+          String.join(" ", doubts)
+              + " Otherwise give the column to --keep, for the payload, or to --ignore.");
+    }
+  }
+
+  private void requireNamed(Field field, String byDefault) {
     if (byDefault.isEmpty() && !taskFields.containsKey(field)) {
-      throw invalid(
-          "The first row must name the columns, and none is `%1$s`. Add it, or give --%1$s."
-              .formatted(field));
+      throw refusal("No column is named `%1$s`. Add one, or give --%1$s.".formatted(field));
     }
+  }
+
+  private RuntimeException refusal(String cause) {
+    return usage("line %d: %s".formatted(headerLine, cause));
   }
 
   /** A short row is refused because that is how a file that was cut off ends. */
@@ -95,23 +182,26 @@ final class Columns {
       if (isNamed && column >= cells.size()) {
         throw invalid("It ends before the column `" + header.get(column) + "`. Give every cell.");
       }
-      if (!isNamed && column < cells.size() && !cells.get(column).isEmpty()) {
+      if (!isNamed
+          && column < cells.size()
+          && !cells.get(column).isEmpty()
+          && !settled.contains(column)) {
         throw invalid(
-            "Its cell %d has no name in the first row. Remove any title above the header, and quote cells that hold the delimiter."
-                .formatted(column + 1));
+            "Its cell %d has no name on line %d. Quote cells that hold the delimiter, give --header-line if that is a title, or give the number of an unnamed column to --ignore."
+                .formatted(column + 1, headerLine));
       }
     }
   }
 
   private String payload(List<String> cells) {
-    if (taskFields.containsKey("payload")) {
-      return Objects.requireNonNullElse(cell("payload", cells), "");
+    if (taskFields.containsKey(Field.PAYLOAD)) {
+      return Objects.requireNonNullElse(cell(Field.PAYLOAD, cells), "");
     }
     StringBuilder json = new StringBuilder("{");
     payloadFields.forEach(
         (name, column) -> {
           quote(name, json.length() == 1 ? json : json.append(','));
-          quote(cells.get(column), json.append(':'));
+          quote(column < cells.size() ? cells.get(column) : "", json.append(':'));
         });
     return json.append('}').toString();
   }
@@ -121,33 +211,10 @@ final class Columns {
     json.append('"');
   }
 
-  private long integer(String field, List<String> cells) throws InvalidRequestException {
-    String digits = cell(field, cells);
-    if (digits == null) {
-      return 0;
-    }
-    try {
-      // Data frames write 1.0 in a column that has gaps. 1.000 might be a thousand.
-      return Long.parseLong(digits, 0, digits.length() - (digits.endsWith(".0") ? 2 : 0), 10);
-    } catch (NumberFormatException e) {
-      throw invalid(
-          "`%s` is '%.40s'. Give a whole number, in digits only.".formatted(field, digits));
-    }
-  }
-
-  private Optional<String> barcode(String field, List<String> cells)
-      throws InvalidRequestException {
-    String name = cell(field, cells);
-    if (name != null && name.contains("E+") && ROUNDED.matcher(name).matches()) {
-      throw invalid(
-          "`%s` is %s: a spreadsheet has rounded it. Format the column as text, and export it again."
-              .formatted(field, name));
-    }
-    return Optional.ofNullable(name);
-  }
-
-  private @Nullable String cell(String field, List<String> cells) {
+  private @Nullable String cell(Field field, List<String> cells) {
     Integer column = taskFields.get(field);
-    return column == null || cells.get(column).isEmpty() ? null : cells.get(column);
+    return column == null || column >= cells.size() || cells.get(column).isEmpty()
+        ? null
+        : cells.get(column);
   }
 }

@@ -2,6 +2,7 @@ package io.viewq.cli.bulk;
 
 import static io.viewq.cli.CommandException.usage;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.viewq.cli.ClusterOptions;
 import io.viewq.cli.CommandException;
 import io.viewq.cli.ExitCode;
@@ -20,7 +21,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -41,9 +41,14 @@ public final class ImportCommand implements Callable<Integer> {
   /** Each has one thread, and is served by one thread of each node. */
   private static final int CLIENTS = 4;
 
+  /** What {@code --json} prints. */
+  record Result(@JsonUnwrapped Upload.Tally tally, @JsonUnwrapped Summary.Counts counts) {}
+
   @Spec private CommandSpec spec;
 
   @Mixin private InputOptions input;
+
+  @Mixin private Values values;
 
   @Mixin private ClusterOptions cluster;
 
@@ -79,15 +84,16 @@ public final class ImportCommand implements Callable<Integer> {
     try (InputStream bytes = input.open();
         Spool spool = openSpool()) {
       if (dryRun) {
-        long rows = check(bytes, spool).rows();
-        print(Map.of("valid", rows), "%s valid. Nothing was sent.".formatted(tasks(rows)));
+        Summary.Counts counts = check(bytes, spool).counts();
+        print(counts, "%s valid. Nothing was sent.".formatted(tasks(counts.valid())));
         return ExitCode.OK.number();
       }
       List<ViewqClient> clients = Stream.generate(cluster::client).limit(CLIENTS).toList();
       try {
         ClusterOptions.reach(clients.getFirst());
-        Upload.Tally tally = send(clients, spool, check(bytes, spool));
-        print(tally, describe(tally));
+        Intake.Contents contents = check(bytes, spool);
+        Upload.Tally tally = send(clients, spool, contents);
+        print(new Result(tally, contents.counts()), describe(tally));
         return ExitCode.OK.number();
       } finally {
         clients.forEach(ViewqClient::close);
@@ -105,11 +111,11 @@ public final class ImportCommand implements Callable<Integer> {
 
   private Intake.Contents check(InputStream bytes, Spool spool)
       throws IOException, InterruptedException {
-    Source source = input.rowsOf(bytes);
+    Source source = input.rowsOf(bytes, values);
     Intake.Contents contents;
     try (ProgressBar bar = new ProgressBar(err(), "Checking")) {
       contents =
-          new Intake(source, spool)
+          new Intake(source, values, input.defaults(), spool)
               .readAll(label, rows -> bar.show(rows, InputOptions.shareRead(bytes)));
     }
     long bad = contents.bad().count();
@@ -118,10 +124,10 @@ public final class ImportCommand implements Callable<Integer> {
       throw usage(
           "%d %s bad, so nothing was imported".formatted(bad, bad == 1 ? "row is" : "rows are"));
     }
-    // A misspelt column would otherwise go into the payload unnoticed.
-    if (source instanceof Csv table && !table.payloadFields().isEmpty()) {
-      note("Columns in each payload: " + String.join(", ", table.payloadFields()));
-    }
+    source.checkDestinations(contents.counts().queues());
+    source.notes().forEach(this::note);
+    values.changes().forEach(this::note);
+    contents.counts().print(output.progress());
     return contents;
   }
 
@@ -134,7 +140,7 @@ public final class ImportCommand implements Callable<Integer> {
               clients,
               contents.digest(),
               timeout,
-              tasks -> bar.show(tasks, (double) tasks / (double) contents.rows()));
+              tasks -> bar.show(tasks, (double) tasks / (double) contents.counts().valid()));
       try {
         spool.forEach(upload::send);
         upload.finish();
@@ -144,7 +150,8 @@ public final class ImportCommand implements Callable<Integer> {
         throw new CommandException(
             isDenied ? ExitCode.DENIED : ExitCode.OUTCOME_UNKNOWN,
             "%s At least %d of %d tasks are in. %s"
-                .formatted(e.getMessage(), upload.tally().total(), contents.rows(), RERUN));
+                .formatted(
+                    e.getMessage(), upload.tally().total(), contents.counts().valid(), RERUN));
       }
     }
   }

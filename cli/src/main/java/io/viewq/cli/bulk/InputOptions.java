@@ -8,9 +8,9 @@ import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.Charset;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -18,6 +18,7 @@ import picocli.CommandLine.Parameters;
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 final class InputOptions {
   private static final Pattern TABLE = Pattern.compile("(?i).*[.](csv|tsv)");
+  private static final Pattern WORKBOOK = Pattern.compile("(?i).*[.](xls[xmb]?|ods|numbers)");
 
   enum Format {
     JSONL,
@@ -42,18 +43,17 @@ final class InputOptions {
   private Optional<Format> format;
 
   @Option(
-      names = "--delimiter",
-      paramLabel = "CHARACTER",
-      description = "Between cells, such as ';' or tab (default: a comma, or a tab for .tsv).")
-  private Optional<String> delimiter;
-
-  @Option(
       names = "--encoding",
       paramLabel = "NAME",
       description = "Such as windows-1252 or UTF-16 (default: UTF-8).")
   private Charset encoding = UTF_8;
 
+  @Mixin private TableOptions table;
+
   InputStream open() {
+    if (WORKBOOK.matcher(file).matches()) {
+      throw usage("cannot read a spreadsheet's own format; save the sheet as CSV UTF-8");
+    }
     try {
       return file.equals("-") ? System.in : new FileInputStream(file);
     } catch (IOException e) {
@@ -72,25 +72,21 @@ final class InputOptions {
     }
   }
 
-  Source rowsOf(InputStream input) throws IOException {
-    BufferedReader text = Text.of(input, encoding);
-    Destination defaults = new Destination(zone, queue);
-    boolean isTable = delimiter.isPresent() || TABLE.matcher(file).matches();
-    return switch (format.orElse(isTable ? Format.CSV : Format.JSONL)) {
-      case JSONL -> new JsonLines(text, defaults, /* onlyPayloads= */ false);
-      case PAYLOADS -> new JsonLines(text, defaults, /* onlyPayloads= */ true);
-      case CSV -> new Csv(text, delimiter(), defaults);
-    };
+  /** Returns where the rows go that do not say. */
+  Destination defaults() {
+    return new Destination(Spelling.visible(zone), Spelling.visible(queue));
   }
 
-  private char delimiter() {
-    String given = delimiter.orElse(file.toLowerCase(Locale.ROOT).endsWith(".tsv") ? "tab" : ",");
-    if (given.equals("tab")) {
-      return '\t';
+  Source rowsOf(InputStream input, Values values) throws IOException {
+    BufferedReader text = Text.of(input, encoding);
+    boolean isTable = table.anyGiven() || TABLE.matcher(file).matches();
+    Format chosen = format.orElse(isTable ? Format.CSV : Format.JSONL);
+    if (chosen == Format.CSV) {
+      return new Csv(text, table, values, defaults());
     }
-    if (given.length() != 1) {
-      throw usage("--delimiter is one character, or the word tab");
+    if (table.anyGiven()) {
+      throw usage("the options for delimiters, headers and columns are only for --format csv");
     }
-    return given.charAt(0);
+    return new JsonLines(text, /* onlyPayloads= */ chosen == Format.PAYLOADS);
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.protocol.wire.NewTask;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.MessageDigest;
@@ -13,7 +14,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.LongConsumer;
@@ -33,24 +33,38 @@ final class Intake {
    *
    * @param digest of what its rows mean, however they were written
    */
-  record Contents(long rows, String digest, BadRows bad) {}
+  record Contents(Summary.Counts counts, String digest, BadRows bad) {}
 
   private sealed interface Checked {}
 
-  private record Good(Destination destination, byte[] row, byte[] digest, OptionalLong idHash)
+  private record Good(
+      Destination destination,
+      Batch.Row row,
+      boolean hasPriority,
+      byte[] encoded,
+      byte[] digest,
+      Clashes.Hashes hashes)
       implements Checked {}
 
   private record Bad(long line, String problem) implements Checked {}
 
   private final Source source;
+  private final Values values;
+  private final Destination defaults;
   private final Spool spool;
   private final BadRows bad = new BadRows();
-  private final RepeatedIds ids = new RepeatedIds();
+  private final Summary summary = new Summary();
+  private final Clashes clashes;
+  private final NumericNames numericNames;
   private final MessageDigest digest = sha256();
   private long rows;
 
-  Intake(Source source, Spool spool) {
+  Intake(Source source, Values values, Destination defaults, Spool spool) {
     this.source = source;
+    this.values = values;
+    this.defaults = defaults;
+    this.clashes = new Clashes(values.trustsNames(), bad);
+    this.numericNames = new NumericNames(values);
     this.spool = spool;
   }
 
@@ -76,8 +90,10 @@ final class Intake {
       }
     }
     spool.finish();
-    ids.report(spool, bad);
-    return new Contents(rows, HexFormat.of().formatHex(digest.digest(), 0, DIGEST_BYTES), bad);
+    clashes.report(spool);
+    numericNames.report(bad);
+    return new Contents(
+        summary.counts(), HexFormat.of().formatHex(digest.digest(), 0, DIGEST_BYTES), bad);
   }
 
   private static void await(CompletableFuture<Void> taken) throws IOException {
@@ -120,39 +136,44 @@ final class Intake {
     try {
       Text.checkDecoded(row.cells());
       Source.Parsed parsed = source.parse(row.cells());
-      parsed.destination().check();
-      ValidRequest.check(parsed.task());
-      return good(parsed.destination(), new Batch.Row(row.line(), number, parsed.task()), hasher);
+      Destination to = values.destination(parsed, defaults);
+      NewTask task = values.task(parsed);
+      to.check();
+      ValidRequest.check(task);
+      return good(to, new Batch.Row(row.line(), number, task), parsed.hasPriority(), hasher);
     } catch (InvalidRequestException e) {
       return new Bad(row.line(), String.valueOf(e.getMessage()));
     }
   }
 
-  private static Good good(Destination to, Batch.Row row, MessageDigest hasher) {
+  private Good good(Destination to, Batch.Row row, boolean hasPriority, MessageDigest hasher) {
     byte[] encoded = row.encode();
     hasher.update((to.zone() + '\n' + to.queue() + '\n').getBytes(UTF_8));
     hasher.update(encoded, Batch.Row.HEAD_BYTES, encoded.length - Batch.Row.HEAD_BYTES);
-    OptionalLong idHash =
-        row.task().hasId()
-            ? OptionalLong.of(RepeatedIds.hashOf(RepeatedIds.nameOf(to, row.task())))
-            : OptionalLong.empty();
-    return new Good(to, encoded, hasher.digest(), idHash);
+    return new Good(
+        to, row, hasPriority, encoded, hasher.digest(), clashes.hashesOf(to.zone(), row.task()));
   }
 
   private void take(List<Checked> run) {
     for (Checked row : run) {
       switch (row) {
         case Bad(long line, String problem) -> bad.add(line, problem);
-        case Good good -> {
-          digest.update(good.digest());
-          good.idHash().ifPresent(ids::add);
-          try {
-            spool.add(good.destination(), good.row());
-          } catch (IOException e) {
-            throw new UncheckedIOException(e);
-          }
-        }
+        case Good good -> take(good);
       }
+    }
+  }
+
+  private void take(Good good) {
+    digest.update(good.digest());
+    if (summary.add(good.destination(), good.row().task(), good.hasPriority())) {
+      clashes.add(good.destination(), good.row().line());
+    }
+    clashes.add(good.hashes());
+    numericNames.add(good.row().task(), good.row().line());
+    try {
+      spool.add(good.destination(), good.encoded());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -14,13 +14,11 @@ import org.jspecify.annotations.Nullable;
 /** One JSON value on each line: a task, or only its payload. */
 final class JsonLines implements Source {
   private final BufferedReader text;
-  private final Destination defaults;
   private final boolean onlyPayloads;
   private long line;
 
-  JsonLines(BufferedReader text, Destination defaults, boolean onlyPayloads) {
+  JsonLines(BufferedReader text, boolean onlyPayloads) {
     this.text = text;
-    this.defaults = defaults;
     this.onlyPayloads = onlyPayloads;
   }
 
@@ -38,14 +36,18 @@ final class JsonLines implements Source {
   @Override
   public Parsed parse(List<String> cells) throws InvalidRequestException {
     String json = cells.getFirst();
-    if (json.equals("[")) {
+    if (onlyPayloads && !json.equals("[")) {
+      NewTask.Builder task = NewTask.newBuilder().setPayload(ByteString.copyFromUtf8(json));
+      return new Parsed(null, null, task, /* hasPriority= */ false);
+    }
+    if (json.startsWith("[")) {
       throw invalid("It opens a JSON array. Give each task one line, as `jq -c '.[]'` does.");
     }
-    if (onlyPayloads) {
-      return new Parsed(
-          defaults, NewTask.newBuilder().setPayload(ByteString.copyFromUtf8(json)).build());
+    if (!json.startsWith("{")) {
+      throw invalid(
+          "It is not a JSON object. Remove it, or give --format csv or --format payloads.");
     }
     TaskLine given = TaskLine.read(json);
-    return new Parsed(defaults.unlessGiven(given.zone(), given.queue()), given.task().build());
+    return new Parsed(given.zone(), given.queue(), given.task(), given.hasPriority());
   }
 }

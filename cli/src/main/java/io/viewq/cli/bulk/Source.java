@@ -10,8 +10,9 @@ import org.jspecify.annotations.Nullable;
  * A file's rows. Splitting them off is quick and in order; parsing them may be done in parallel.
  */
 interface Source {
-  /** A task, and where it goes. Neither is checked yet. */
-  record Parsed(Destination destination, NewTask task) {}
+  /** A task and where it goes, with the names as they are written. Nothing is checked yet. */
+  record Parsed(
+      @Nullable String zone, @Nullable String queue, NewTask.Builder task, boolean hasPriority) {}
 
   /** A row's text, and the line on which it begins. */
   record Unparsed(long line, List<String> cells) {}
@@ -21,4 +22,12 @@ interface Source {
 
   /** Any thread may call this. */
   Parsed parse(List<String> cells) throws InvalidRequestException;
+
+  /** Refuses the file if where its tasks would go shows that it was misread. */
+  default void checkDestinations(List<Summary.Queue> queues) {}
+
+  /** Says what was decided about the file's layout. */
+  default List<String> notes() {
+    return List.of();
+  }
 }

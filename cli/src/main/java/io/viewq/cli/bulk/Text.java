@@ -22,6 +22,12 @@ final class Text extends FilterReader {
   /** Stands for bytes that do not decode. A decoder that threw could not tell their line. */
   private static final String UNDECODABLE = "\uFFFF";
 
+  /** What windows-1252 makes of UTF-8's mark. */
+  private static final String MISREAD_MARK = "ï»¿";
+
+  /** Some Windows tools end a file with this. */
+  private static final char END_OF_FILE = 0x1A;
+
   private long lineLength;
 
   private Text(Reader decoded) {
@@ -43,7 +49,7 @@ final class Text extends FilterReader {
   /** UTF-16 without its mark is valid UTF-8, but for the zeros. */
   static void checkDecoded(List<String> cells) throws InvalidRequestException {
     for (String cell : cells) {
-      if (cell.contains(UNDECODABLE) || cell.indexOf(0) >= 0) {
+      if (cell.contains(UNDECODABLE) || cell.indexOf(0) >= 0 || cell.startsWith(MISREAD_MARK)) {
         throw invalid(
             "It is not in the expected encoding. Save the file as UTF-8, or give --encoding, such as windows-1252 or UTF-16.");
       }
@@ -57,7 +63,7 @@ final class Text extends FilterReader {
     int end = offset;
     for (int at = offset; at < offset + count; at++) {
       char next = buffer[at];
-      if (next != BYTE_ORDER_MARK || lineLength > 0) {
+      if ((next != BYTE_ORDER_MARK && next != END_OF_FILE) || lineLength > 0) {
         buffer[end++] = next;
         lineLength = next == '\n' || next == '\r' ? 0 : lineLength + 1;
       }

@@ -53,6 +53,16 @@ record Shape<T>(List<Field<T>> fields) {
             .toList());
   }
 
+  /** Returns this shape with another reader for one of its fields. */
+  Shape<T> reading(String name, Reader<T> reader) {
+    return new Shape<>(
+        fields.stream()
+            .map(
+                field ->
+                    field.name().equals(name) ? new Field<>(name, field.need(), reader) : field)
+            .toList());
+  }
+
   int indexOf(String name) throws InvalidRequestException {
     for (int i = 0; i < fields.size(); i++) {
       if (fields.get(i).name().equals(name)) {

@@ -10,12 +10,14 @@ public final class TaskLine {
   private static final Shape<TaskLine> SHAPE =
       Commands.NEW_TASK
           .within(TaskLine::task)
+          .reading("priority", (to, json) -> to.setPriority(json.int64()))
           .optional("zone", (to, json) -> to.zone = json.string())
           .optional("queue", (to, json) -> to.queue = json.string());
 
   private final NewTask.Builder task = NewTask.newBuilder();
   private @Nullable String zone;
   private @Nullable String queue;
+  private boolean hasPriority;
 
   private TaskLine() {}
 
@@ -33,5 +35,15 @@ public final class TaskLine {
 
   public @Nullable String queue() {
     return queue;
+  }
+
+  /** The task itself cannot tell a priority of 0 from none. */
+  public boolean hasPriority() {
+    return hasPriority;
+  }
+
+  private void setPriority(long priority) {
+    task.setPriority(priority);
+    hasPriority = true;
   }
 }

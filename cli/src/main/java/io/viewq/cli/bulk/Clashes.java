@@ -1,0 +1,164 @@
+package io.viewq.cli.bulk;
+
+import io.viewq.protocol.wire.NewTask;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.LongStream;
+
+/**
+ * Finds the rows that reuse an earlier row's id, which the cluster would pass over just as it does
+ * over a rerun's, and those that spell a lock, zone or queue in a second way, which would make two
+ * of it. It keeps eight bytes for each id and lock, and looks at the names themselves only where
+ * two hashes agree.
+ */
+final class Clashes {
+  /** Bounds the second look, if much of the file is repeated. */
+  private static final int MAX_SUSPECTS = 100_000;
+
+  private static final long FNV_OFFSET = 0xCBF29CE484222325L;
+  private static final long FNV_PRIME = 0x100000001B3L;
+
+  /**
+   * A lock's hash ends in these bits of its spelling's, so that sorting brings spellings together.
+   */
+  private static final long SPELLING_BITS = 0xFFFF;
+
+  /** What is kept of a row. A hash is 0 if the row has no such name. */
+  record Hashes(long id, long lock) {}
+
+  /** Names clash only if these are equal. The zone is empty for the names of zones and queues. */
+  private record Look(Field field, String zone, String text) {
+    long hash() {
+      return hash(hash(FNV_OFFSET, zone) * FNV_PRIME, text);
+    }
+
+    private static long hash(long start, String text) {
+      long hash = start;
+      for (int i = 0; i < text.length(); i++) {
+        hash = (hash ^ text.charAt(i)) * FNV_PRIME;
+      }
+      // FNV leaves the last character mostly in the low bits, which a lock's hash gives up.
+      return Long.rotateRight(hash, Integer.SIZE);
+    }
+  }
+
+  private record Use(String name, long line) {}
+
+  private final boolean trustsNames;
+  private final BadRows bad;
+  private final LongStream.Builder ids = LongStream.builder();
+  private final LongStream.Builder locks = LongStream.builder();
+  private final Map<Look, Use> firstUses = new HashMap<>();
+
+  Clashes(boolean trustsNames, BadRows bad) {
+    this.trustsNames = trustsNames;
+    this.bad = bad;
+  }
+
+  /** Any thread may call this. */
+  Hashes hashesOf(String zone, NewTask task) {
+    return new Hashes(
+        task.hasId() ? look(Field.ID, zone, task.getId()).hash() : 0,
+        task.hasLock()
+            ? (look(Field.LOCK, zone, task.getLock()).hash() & ~SPELLING_BITS)
+                | (task.getLock().hashCode() & SPELLING_BITS)
+            : 0);
+  }
+
+  void add(Hashes row) {
+    if (row.id() != 0) {
+      ids.add(row.id());
+    }
+    if (row.lock() != 0) {
+      locks.add(row.lock());
+    }
+  }
+
+  /** Takes a queue that no earlier row went to. */
+  void add(Destination destination, long line) {
+    compare(look(Field.ZONE, "", destination.zone()), new Use(destination.zone(), line));
+    compare(look(Field.QUEUE, "", destination.queue()), new Use(destination.queue(), line));
+  }
+
+  void report(Spool spool) throws IOException, InterruptedException {
+    Set<Long> suspectIds = suspects(ids, 0);
+    Set<Long> suspectLocks = suspects(locks, SPELLING_BITS);
+    if (suspectIds.isEmpty() && suspectLocks.isEmpty()) {
+      return;
+    }
+    spool.forEach(
+        batch -> {
+          String zone = batch.destination().zone();
+          for (Batch.Row row : batch.rows()) {
+            NewTask task = row.task();
+            Hashes hashes = hashesOf(zone, task);
+            if (suspectIds.contains(hashes.id())) {
+              compare(look(Field.ID, zone, task.getId()), new Use(task.getId(), row.line()));
+            }
+            if (suspectLocks.contains(hashes.lock() & ~SPELLING_BITS)) {
+              compare(look(Field.LOCK, zone, task.getLock()), new Use(task.getLock(), row.line()));
+            }
+          }
+        });
+  }
+
+  /** Generated ids may differ only in letter case, but other names that do are slips. */
+  private Look look(Field field, String zone, String name) {
+    if (trustsNames) {
+      return new Look(field, zone, name);
+    }
+    String text = Spelling.appearance(name);
+    if (field != Field.ID) {
+      int zeros = 0;
+      while (text.startsWith("0", zeros)) {
+        zeros++;
+      }
+      text = text.substring(zeros).toLowerCase(Locale.ROOT).replace(' ', '-').replace('_', '-');
+    }
+    return new Look(field, zone, text);
+  }
+
+  private void compare(Look look, Use use) {
+    Use other = firstUses.putIfAbsent(look, use);
+    if (other == null) {
+      return;
+    }
+    Use earlier = other.line() < use.line() ? other : use;
+    Use later = other.line() < use.line() ? use : other;
+    if (!other.name().equals(use.name())) {
+      bad.add(
+          later.line(),
+          "Its %s '%s' looks like '%s' on line %d, but is spelt otherwise. Spell them alike, %s"
+              .formatted(
+                  look.field(),
+                  later.name(),
+                  earlier.name(),
+                  earlier.line(),
+                  Values.UNLESS_TRUSTED));
+    } else if (look.field() == Field.ID) {
+      bad.add(
+          later.line(),
+          "Line %d has the id '%s' too, in the same zone. Change or remove one, or give --keep with the column if it does not tell tasks apart."
+              .formatted(earlier.line(), use.name()));
+    }
+  }
+
+  /** Returns the hashes that agree but for these bits. If there are such bits, they must differ. */
+  private static Set<Long> suspects(LongStream.Builder hashes, long spellingBits) {
+    long[] sorted = hashes.build().toArray();
+    Arrays.parallelSort(sorted);
+    Set<Long> suspects = new HashSet<>();
+    for (int i = 1; i < sorted.length && suspects.size() < MAX_SUSPECTS; i++) {
+      long difference = sorted[i] ^ sorted[i - 1];
+      if ((difference & ~spellingBits) == 0 && (difference != 0 || spellingBits == 0)) {
+        suspects.add(sorted[i] & ~spellingBits);
+      }
+    }
+    return suspects;
+  }
+}

@@ -1,0 +1,90 @@
+package io.viewq.cli.bulk;
+
+import io.viewq.cli.text.Terminal;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** A field of a task, and the headings that name it or may be meant to. */
+enum Field {
+  ZONE("zone.+|.{3,}(?<!time)zones?"),
+  QUEUE("que|queue.+|.+queues?|qname|warteschlange"),
+  ID(
+      "ids|ident|identif.+|[ug]uid|(order|task|job)(id|no|nr|num|number|ref|key)|auftrags?(id|nr|nummer)"),
+  PAYLOAD("payload.+|.+payload"),
+  PRIORITY("pri|prio|prty|prior[iy].+|.+priority|urgency"),
+  DELAY_MS("delay.*|.+delay(ms)?"),
+  LOCK("lock(ed|ing|id|key|name|no|nr)|(pallet|bin|task|resource)lock.*|mutex|sperre|verrou"),
+  REPLY_TO("reply.*|respon(d|se)(to|queue)");
+
+  private static final Pattern BETWEEN_WORDS =
+      Pattern.compile("[^\\p{L}\\p{M}]+|(?<=\\p{Ll})(?=\\p{Lu})");
+
+  /** These are close to a field's name, but are known to mean something else. */
+  private static final Pattern UNRELATED =
+      Pattern.compile(
+          "loc|look|luck|lack|timezone|payload(kg|weight)"
+              + "|(sku|item|product|article|customer|client|user|supplier|vendor|carrier|store"
+              + "|bin|location|pallet|robot|device|warehouse|site)id");
+
+  private final String letters = Spelling.letters(name());
+  private final Pattern variants;
+
+  Field(String variants) {
+    this.variants = Pattern.compile(variants);
+  }
+
+  /** Letter case, spaces and punctuation do not count, so {@code Delay (ms)} names a field. */
+  static Optional<Field> namedBy(String heading) {
+    String given = Spelling.letters(heading);
+    return Stream.of(values()).filter(field -> field.letters.equals(given)).findFirst();
+  }
+
+  /** Returns whether the heading, or a word of it, is this field's name, misspelt or reworded. */
+  boolean resembles(String heading) {
+    List<String> words =
+        Stream.concat(Stream.of(heading), BETWEEN_WORDS.splitAsStream(Spelling.visible(heading)))
+            .map(Spelling::letters)
+            .toList();
+    return !UNRELATED.matcher(words.getFirst()).matches()
+        && words.stream()
+            .filter(word -> !UNRELATED.matcher(word).matches())
+            .anyMatch(word -> isMistyped(word) || variants.matcher(word).matches());
+  }
+
+  /** A short name with another first letter is another word, such as block, dock or done. */
+  private boolean isMistyped(String word) {
+    if (this == ID) {
+      return word.equals(letters);
+    }
+    if (letters.length() > "queue".length()) {
+      return isWithin(2, word, letters);
+    }
+    return Arrays.equals(word.chars().sorted().toArray(), letters.chars().sorted().toArray())
+        || (word.indexOf(letters.charAt(0)) == 0 && isWithin(1, word, letters));
+  }
+
+  /** A slip adds, drops or changes a letter, or swaps two neighbours. */
+  private static boolean isWithin(int slips, String a, String b) {
+    if (slips == 0 || a.isEmpty() || b.isEmpty()) {
+      return a.equals(b) || a.length() + b.length() <= slips;
+    }
+    String restOfA = a.substring(1);
+    String restOfB = b.substring(1);
+    if (a.charAt(0) == b.charAt(0)) {
+      return isWithin(slips, restOfA, restOfB);
+    }
+    boolean isSwap = restOfA.indexOf(b.charAt(0)) == 0 && restOfB.indexOf(a.charAt(0)) == 0;
+    return isWithin(slips - 1, restOfA, b)
+        || isWithin(slips - 1, a, restOfB)
+        || isWithin(slips - 1, restOfA, restOfB)
+        || (isSwap && isWithin(slips - 1, a.substring(2), b.substring(2)));
+  }
+
+  @Override
+  public String toString() {
+    return Terminal.word(this);
+  }
+}

@@ -1,0 +1,184 @@
+package io.viewq.cli.bulk;
+
+import static io.viewq.cli.CommandException.usage;
+
+import io.viewq.dispatch.validation.InvalidRequestException;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.CharBuffer;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Tells from a table's first lines where it begins, how it is divided and if it has a header. */
+final class Header {
+  private static final int SAMPLE_CHARS = 1 << 16;
+  private static final int SAMPLE_LINES = 30;
+  private static final String DELIMITERS = "\t,;|";
+  private static final Pattern DELIMITER = Pattern.compile("[" + DELIMITERS + "]");
+  private static final Pattern QUOTED = Pattern.compile("\"[^\"]*\"");
+
+  /** Excel reads the delimiter from such a first line. */
+  private static final Pattern SEP = Pattern.compile("(?i)\"?sep=(.)\"?[,;\t ]*");
+
+  private static final Pattern USUAL_HEADING =
+      Pattern.compile(
+          "sku|bin|qty|quantity|item|product|article|name|notes?|comment|description|text|order|task"
+              + "|location|pallet|from|to|source|destination|action|type|customer|value|data"
+              + "|status|category|colou?r|size|title|address|area|aisle|shelf|owner|user|job|message");
+
+  private final int linesSkipped;
+  private final List<String> lines;
+  private final Predicate<String> isKnown;
+
+  /**
+   * Looks at the text without consuming it.
+   *
+   * @param isKnown whether a heading is a field's name, or one that an option gives
+   */
+  Header(BufferedReader text, int linesSkipped, Predicate<String> isKnown) throws IOException {
+    CharBuffer sample = CharBuffer.allocate(SAMPLE_CHARS);
+    text.mark(SAMPLE_CHARS + 1);
+    while (sample.hasRemaining() && text.read(sample) >= 0) {}
+    text.reset();
+    this.isKnown = isKnown;
+    this.linesSkipped = linesSkipped;
+    this.lines = sample.flip().toString().lines().limit(SAMPLE_LINES).toList();
+    try {
+      Text.checkDecoded(filled().limit(1).toList());
+    } catch (InvalidRequestException e) {
+      throw usage("line %d: %s".formatted(linesSkipped + 1, e.getMessage()));
+    }
+  }
+
+  /** Returns whether the first line only declares the delimiter. */
+  boolean declaresDelimiter() {
+    return !lines.isEmpty() && SEP.matcher(lines.getFirst()).matches();
+  }
+
+  /** Of several in the header, the delimiter is the one that sets the most known names apart. */
+  char delimiter() {
+    Matcher declared = SEP.matcher(lines.isEmpty() ? "" : lines.getFirst());
+    if (declared.matches()) {
+      return declared.group(1).charAt(0);
+    }
+    String header = filled().findFirst().orElse("");
+    List<Character> found =
+        delimitersOf(header)
+            .sorted(Comparator.comparingLong(delimiter -> -known(header, delimiter)))
+            .toList();
+    if (found.size() > 1
+        && found.getFirst() != '\t'
+        && known(header, found.get(0)) == known(header, found.get(1))) {
+      throw usage(
+          "line %d has both '%s' and '%s'. Give the one that divides cells as --delimiter, or --header-line if the header is further down."
+              .formatted(numberOf(header), found.get(0), found.get(1)));
+    }
+    return found.isEmpty() ? ',' : found.getFirst();
+  }
+
+  /** Refuses a title, which would be taken for the header, and make a task of the real one. */
+  void checkNothingAbove() {
+    List<String> filled = filled().toList();
+    for (int i = 1; i < filled.size(); i++) {
+      String line = filled.get(i);
+      long known = mostKnown(line);
+      boolean namesMore =
+          known > mostKnown(filled.getFirst()) && (known > 1 || !Spelling.hasDigit(line));
+      if (namesMore) {
+        throw titleAbove(line);
+      }
+    }
+    boolean isUndivided = filled.size() > 2 && delimitersOf(filled.getFirst()).findAny().isEmpty();
+    if (isUndivided
+        && filled.stream().skip(1).allMatch(line -> delimitersOf(line).findAny().isPresent())
+        && mostKnown(filled.getFirst()) == 0) {
+      throw titleAbove(filled.get(1));
+    }
+  }
+
+  /** Refuses a first row that may be a task, which would be lost. */
+  void checkIsHeader(Source.Unparsed first, char delimiter) {
+    List<String> headings = first.cells();
+    List<List<String>> below = filled().skip(1).map(line -> cells(line, delimiter)).toList();
+    long known = headings.stream().filter(isKnown).count();
+    long likeValues = 0;
+    boolean hasLabel = known > 0;
+    for (int i = 0; i < headings.size(); i++) {
+      int column = i;
+      String heading = headings.get(column);
+      List<String> values =
+          below.stream().filter(row -> row.size() > column).map(row -> row.get(column)).toList();
+      if (Spelling.hasDigit(heading)) {
+        boolean isNumber = heading.chars().noneMatch(Character::isLetter);
+        if (isNumber || values.stream().anyMatch(value -> form(value).equals(form(heading)))) {
+          // A header may have years or weeks for names, but hardly in its first column.
+          likeValues += column == 0 ? 2 : 1;
+        }
+      } else if (!heading.isEmpty() && !Values.isPlaceholder(heading)) {
+        hasLabel |=
+            USUAL_HEADING.matcher(Spelling.letters(heading)).matches()
+                || Stream.of(Field.values()).anyMatch(field -> field.resembles(heading))
+                || values.stream().anyMatch(Spelling::hasDigit);
+      }
+    }
+    if (likeValues > known || !hasLabel) {
+      throw usage(
+          "line %1$d may be a task, not a header that names the columns. Name them, such as with --columns id,priority,lock,sku, or give --header-line %1$d if it is the header."
+              .formatted(first.line()));
+    }
+  }
+
+  /** Returns the same for A-17 and BC-2. */
+  private static String form(String value) {
+    return value.strip().replaceAll("\\p{L}+", "a").replaceAll("\\d+", "0");
+  }
+
+  private RuntimeException titleAbove(String header) {
+    return usage(
+        "line %1$d looks like the header, with a title above it. Give --header-line %1$d, or the line that the header is on."
+            .formatted(numberOf(header)));
+  }
+
+  private int numberOf(String line) {
+    return linesSkipped + lines.indexOf(line) + 1;
+  }
+
+  private Stream<String> filled() {
+    return lines.stream()
+        .skip(declaresDelimiter() ? 1 : 0)
+        .filter(line -> !Spelling.visible(line.replaceAll("[\"" + DELIMITERS + "]", "")).isEmpty());
+  }
+
+  private long mostKnown(String line) {
+    return DELIMITERS.chars().mapToLong(each -> known(line, (char) each)).max().orElseThrow();
+  }
+
+  private long known(String line, char delimiter) {
+    return cells(line, delimiter).stream()
+        .filter(cell -> !DELIMITER.matcher(cell.strip()).find() && isKnown.test(cell))
+        .count();
+  }
+
+  private static Stream<Character> delimitersOf(String line) {
+    return IntStream.range(0, DELIMITERS.length())
+        .mapToObj(DELIMITERS::charAt)
+        .filter(delimiter -> cells(line, delimiter).size() > 1);
+  }
+
+  /** This is rougher than the CSV parser, which would fail on a line of another delimiter. */
+  private static List<String> cells(String line, char delimiter) {
+    String unquoted =
+        QUOTED
+            .matcher(line)
+            .replaceAll(
+                cell ->
+                    Matcher.quoteReplacement(
+                        cell.group().replaceAll("[\"" + DELIMITERS + "]", "")));
+    return List.of(unquoted.split(Pattern.quote(String.valueOf(delimiter)), -1));
+  }
+}

@@ -1,0 +1,233 @@
+package io.viewq.cli.bulk;
+
+import static io.viewq.dispatch.validation.InvalidRequestException.invalid;
+
+import io.viewq.dispatch.validation.InvalidRequestException;
+import io.viewq.protocol.wire.NewTask;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** Reads the value of a task's field as its writer meant it, or refuses it. Any thread may call. */
+final class Values {
+  static final String UNLESS_TRUSTED = "or give --trust-names if it is meant so.";
+
+  /** What databases, data frames and people write for an empty cell. */
+  private static final Set<String> PLACEHOLDERS =
+      words(
+          "null,\\n,nil,none,nan,nat,undefined,n/a,n.a.,n.a,n\\a,na,not applicable,not set,no lock,"
+              + "empty,blank,missing,k.a.,kein,keine,leer,aucun,néant,n/d,geen,n.v.t.,ninguno,"
+              + ".,-,--,---,_,/,–,—,−,∅");
+
+  /** These may mean no lock, a lock that is not known, or a lock of that name. */
+  private static final Set<String> VAGUE_LOCKS =
+      words("?,??,???,tbd,tba,tbc,unknown,unlocked,locked,true,false,yes,no,ja,nein,oui,non,-1");
+
+  private static final Pattern BRACKETED = Pattern.compile("[(<\\[](.+)[)>\\]]");
+
+  /** A spreadsheet shows this formula as the text between its quotes. */
+  private static final Pattern TEXT_FORMULA = Pattern.compile("=\"([^\"]*)\"");
+
+  /** Data frames write 1.0 in a column that has gaps. 1.000 might be a thousand. */
+  private static final Pattern ZERO_FRACTION = Pattern.compile("(?<=[0-9])[.,]00?$");
+
+  private static final String MONTH = "(Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)";
+
+  private record Damage(Pattern form, String cause) {
+    Damage(String form, String cause) {
+      this(Pattern.compile(form), cause);
+    }
+  }
+
+  private static final List<Damage> DAMAGE =
+      List.of(
+          new Damage("\\d([.,]\\d+[Ee]\\+?|[Ee]\\+)\\d+", "a spreadsheet has rounded it"),
+          new Damage("\\d+[.,]00?|\\d{1,3}(,\\d{3})+", "it has been formatted as a number"),
+          new Damage(
+              "\\d\\d?[-. ]+%1$s(-\\d+)?|%1$s[- ]\\d\\d".formatted(MONTH),
+              "a spreadsheet has made a date of it"),
+          new Damage(
+              "#(N/A|NV|N/D|#+|[\\p{Lu}¡¿/]+0?[!?])|Err:\\d+|=.*[(!].*",
+              "that is a spreadsheet's error or formula"),
+          new Damage("['\"‘“„].*['\"’”“]|'\\d+", "it has quotes of its own"));
+
+  @Option(
+      names = "--none",
+      paramLabel = "TEXT",
+      description = "Read this value of a task's field as empty, as NULL and N/A are. Repeatable.")
+  private Set<String> nones = Set.of();
+
+  @Option(
+      names = "--literal",
+      paramLabel = "TEXT",
+      description = "Take this value as it is written, such as a lock named NA. Repeatable.")
+  private Set<String> literals = Set.of();
+
+  @Option(
+      names = "--trust-names",
+      description = "Accept names that look like each other, or as if a spreadsheet changed them.")
+  private boolean trustsNames;
+
+  /** A value that was not taken as written: a placeholder, or else one that was mended. */
+  private record Change(Field field, @Nullable String placeholder) {
+    String describe(long count) {
+      return placeholder == null
+          ? "Stray spaces, invisible characters or loose accents mended in `%s`: %d"
+              .formatted(field, count)
+          : "'%s' read as no `%s`: %d".formatted(placeholder, field, count);
+    }
+  }
+
+  private final Map<Change, LongAdder> changes = new ConcurrentHashMap<>();
+
+  boolean trustsNames() {
+    return trustsNames;
+  }
+
+  boolean isLiteral(String text) {
+    return literals.contains(text);
+  }
+
+  List<String> changes() {
+    return changes.entrySet().stream()
+        .map(change -> change.getKey().describe(change.getValue().sum()))
+        .sorted()
+        .toList();
+  }
+
+  /** Returns where the row goes. */
+  Destination destination(Source.Parsed row, Destination defaults) throws InvalidRequestException {
+    return defaults.unlessGiven(name(Field.ZONE, row.zone()), name(Field.QUEUE, row.queue()));
+  }
+
+  /** Returns the row's task, with its names as they were meant. */
+  NewTask task(Source.Parsed row) throws InvalidRequestException {
+    NewTask.Builder task = row.task();
+    if (task.hasId()) {
+      Optional.ofNullable(name(Field.ID, task.getId())).ifPresentOrElse(task::setId, task::clearId);
+    }
+    if (task.hasLock()) {
+      Optional.ofNullable(name(Field.LOCK, task.getLock()))
+          .ifPresentOrElse(task::setLock, task::clearLock);
+    }
+    if (task.hasReplyTo()) {
+      Optional.ofNullable(name(Field.REPLY_TO, task.getReplyTo()))
+          .ifPresentOrElse(task::setReplyTo, task::clearReplyTo);
+    }
+    return task.build();
+  }
+
+  private @Nullable String name(Field field, @Nullable String written)
+      throws InvalidRequestException {
+    if (written == null || isLiteral(written)) {
+      return written;
+    }
+    String name = filled(field, written);
+    if (name != null && !trustsNames && !Spelling.isDigits(name)) {
+      checkUndamaged(field, name);
+    }
+    if (field == Field.LOCK && name != null && VAGUE_LOCKS.contains(lower(name))) {
+      throw invalid(vagueLock(name));
+    }
+    return name;
+  }
+
+  OptionalLong integer(Field field, @Nullable String written) throws InvalidRequestException {
+    String number = written == null ? null : filled(field, written);
+    if (number == null) {
+      return OptionalLong.empty();
+    }
+    try {
+      return OptionalLong.of(
+          Long.parseLong(
+              Spelling.isDigits(number)
+                  ? number
+                  : ZERO_FRACTION.matcher(number.replace('−', '-')).replaceFirst("")));
+    } catch (NumberFormatException e) {
+      throw invalid(
+          "`%s` is '%.40s'. Give a whole number, in digits only.".formatted(field, number));
+    }
+  }
+
+  static String vagueLock(String name) {
+    return "`lock` is '%1$s', which all such rows would share. Give --none '%1$s' if it means no lock, or --literal '%1$s' if it names one."
+        .formatted(name);
+  }
+
+  static boolean isPlaceholder(String text) {
+    boolean isBracketed =
+        !text.isEmpty() && "(<[".indexOf(text.charAt(0)) >= 0 && BRACKETED.matcher(text).matches();
+    return PLACEHOLDERS.contains(lower(isBracketed ? text.substring(1, text.length() - 1) : text));
+  }
+
+  private @Nullable String filled(Field field, String written) {
+    String value = Spelling.visible(written);
+    if (!value.equals(written)) {
+      count(new Change(field, null));
+    }
+    if (value.startsWith("=")) {
+      Matcher formula = TEXT_FORMULA.matcher(value);
+      value = formula.matches() ? formula.group(1).strip() : value;
+    }
+    // NA is also a region.
+    boolean isRegion = (field == Field.ZONE || field == Field.QUEUE) && lower(value).equals("na");
+    if (nones.contains(value) || (isPlaceholder(value) && !isRegion)) {
+      count(new Change(field, value));
+      return null;
+    }
+    return value.isEmpty() ? null : value;
+  }
+
+  private static void checkUndamaged(Field field, String name) throws InvalidRequestException {
+    // This spares most names the patterns: damage that begins with a letter is like Mar-01 or
+    // Err:502.
+    boolean isOrdinary =
+        Character.isLetter(name.charAt(0))
+            && (name.length() < 6 || "-: ".indexOf(name.charAt(3)) < 0);
+    for (Damage damage : isOrdinary ? List.<Damage>of() : DAMAGE) {
+      if (damage.form().matcher(name).matches()) {
+        throw invalid(damaged(field, name, damage.cause()));
+      }
+    }
+    if (Spelling.isAscii(name)) {
+      return;
+    }
+    if (name.indexOf('\uFFFD') >= 0) {
+      throw invalid(damaged(field, name, "a character of it has been lost"));
+    }
+    // A name whose letters are all Cyrillic or Greek is ordinary, though it may look Latin.
+    String appearance = Spelling.appearance(name);
+    boolean isForeign = !appearance.matches("\\P{L}*") && !name.matches(".*\\p{IsLatin}.*");
+    if (Spelling.isAscii(appearance) && !isForeign) {
+      throw invalid(
+          "`%s` only looks like '%s': it has the character U+%04X. Type it again, %s"
+              .formatted(field, appearance, name.codePoints().max().orElseThrow(), UNLESS_TRUSTED));
+    }
+  }
+
+  static String damaged(Field field, String name, String cause) {
+    return "`%s` is %.60s: %s. Export the column again as plain text, %s"
+        .formatted(field, name, cause, UNLESS_TRUSTED);
+  }
+
+  private void count(Change change) {
+    changes.computeIfAbsent(change, _ -> new LongAdder()).increment();
+  }
+
+  private static String lower(String text) {
+    return text.toLowerCase(Locale.ROOT);
+  }
+
+  private static Set<String> words(String list) {
+    return Set.of(list.split(","));
+  }
+}

@@ -1,0 +1,307 @@
+package io.viewq.cli;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+
+import io.viewq.cli.text.Json;
+import io.viewq.protocol.wire.Enqueued;
+import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.Reply;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Files as people save them are read as they were meant, or refused with the cause. */
+class ImportReadingTest extends CommandTest {
+  private static final String HEADER = "id,priority,lock,sku\n";
+  private static final String ROWS = "o1,1,p1,a\no2,-9,,b\n";
+
+  static Stream<Arguments> spellingsOfOneTable() {
+    String semicolons = (HEADER + ROWS).replace(',', ';');
+    return Stream.of(
+        arguments(semicolons, List.of()),
+        arguments("sep=;\r\n" + semicolons, List.of()),
+        arguments((HEADER + ROWS).replace(',', '\t'), List.of()),
+        arguments("|id|priority|lock|sku|\n|--|--|--|--|\n|o1|1|p1|a|\n|o2|-9||b|", List.of()),
+        arguments("ID#,Priority*,l\u043Eck\u00A0,sku\n" + ROWS + "\u00A0\n\u001A", List.of()),
+        arguments(HEADER + "=\"o1\", \"1,00\", \"p1\", \"a\"\no2,−9,\u200B,b", List.of()),
+        arguments(
+            HEADER + "o1\u2060,1,p1\u00A0,a\nID,Priority,Lock,SKU\no\u00AD2,-9,\\N,b", List.of()),
+        arguments("Monday; dock 3\n\n" + HEADER + ROWS, List.of("--header-line=3")),
+        arguments(ROWS, List.of("--columns=id,priority,lock,sku")),
+        arguments("a,b,c,d\n" + ROWS, List.of("--header-line=1", "--columns=id,priority,lock,sku")),
+        arguments(HEADER + "o1,1,p1,a\no2,-9,free,b", List.of("--none=free")),
+        arguments(
+            ",Order ID,Rank,Pallet,sku,Zone\n0,o1,1,p1,a,Cold\n1,o2,-9,,b,Dry",
+            List.of(
+                "--map=order id=id",
+                "--map=Rank=priority",
+                "--map=4=lock",
+                "--ignore=1",
+                "--ignore=Zone")));
+  }
+
+  @ParameterizedTest
+  @MethodSource
+  void spellingsOfOneTable(String table, List<String> options) throws IOException {
+    assertThat(sent(table, options.toArray(String[]::new)))
+        .extracting(ImportReadingTest::describe)
+        .containsExactly("o1 1 p1 {\"sku\":\"a\"}", "o2 -9  {\"sku\":\"b\"}");
+  }
+
+  @Test
+  void aCommaInAHeadingDoesNotHideTheSemicolons() throws IOException {
+    assertThat(sent("id;priority;lock;Weight, kg\no1;1;p1;1,5\n"))
+        .extracting(ImportReadingTest::describe)
+        .containsExactly("o1 1 p1 {\"Weight, kg\":\"1,5\"}");
+  }
+
+  @Test
+  void aKeptColumnGoesInThePayloadWhateverItsName() throws IOException {
+    assertThat(sent("id,Zone,Door lock\no1,Freezer,NULL\n", "--keep=zone", "--keep=Door lock"))
+        .extracting(ImportReadingTest::describe)
+        .containsExactly("o1 0  {\"Zone\":\"Freezer\",\"Door lock\":\"NULL\"}");
+  }
+
+  @Test
+  void aPlaceholderIsNoValue() throws IOException {
+    String rows =
+        Stream.of(
+                "NULL", "null", "N/A", "n.a.", "NA", "\\N", "None", "NaN", "-", "—", "(null)",
+                "<NA>")
+            .map(none -> "%1$s,%1$s,%1$s,%1$s\n".formatted(none + "\u00A0"))
+            .collect(joining());
+
+    assertThat(sent("id,priority,lock,reply_to,sku\n" + rows.replace("\n", ",a\n")))
+        .hasSize(12)
+        .noneMatch(task -> task.hasLock() || task.hasReplyTo() || task.getPriority() != 0)
+        .allMatch(task -> task.getId().matches("[0-9a-f]{20}-[0-9]+"));
+  }
+
+  @Test
+  void jsonLinesHaveTheirNamesReadInTheSameWay() throws IOException {
+    String lines =
+        Stream.of("Kühl 1", "Ku\u0308hl\u00A01 ", "N/A", "", "NA", "می\u200Cخ")
+            .map("{\"payload\": 1, \"lock\": \"%s\"}\n"::formatted)
+            .collect(joining());
+
+    assertThat(sent(lines, "--format=jsonl", "--literal=NA"))
+        .extracting(NewTask::getLock)
+        .containsExactly("Kühl 1", "Kühl 1", "", "", "NA", "می\u200Cخ");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Order ID,id",
+    "taskId,id",
+    "order_no,id",
+    "Shipment-ID,id",
+    "UUID,id",
+    "Priorty,priority",
+    "Prio,priority",
+    "Priorität,priority",
+    "proirity level,priority",
+    "Pallet Lock,lock",
+    "locks,lock",
+    "lokc,lock",
+    "LOCKNAME,lock",
+    "lock_id,lock",
+    "Zones,zone",
+    "zone name,zone",
+    "Zona,zone",
+    "Que,queue",
+    "qeueu,queue",
+    "QueueName,queue",
+    "delay,delay_ms",
+    "Delay (s),delay_ms",
+    "reply queue,reply_to",
+    "paylaod,payload"
+  })
+  void aNearMissOfAFieldsNameIsRefused(String heading, String field) {
+    assertRefused(
+        check(heading + ",sku\n1,a\n"), "line 1", "--map '%s=%s'".formatted(heading, field));
+  }
+
+  static Stream<Arguments> ambiguousTables() {
+    return Stream.of(
+        arguments("sku;Weight, kg\na;1,5\n", "line 1 has both", "--delimiter"),
+        arguments("\"id,lock\"\n\"o1,p1\"\n", "line 1: The header is one column", "--delimiter"),
+        arguments(ROWS, "line 1 may be a task", "--columns"),
+        arguments("o1,NULL,lock\no2,1,key\n", "line 1 may be a task", "--columns"),
+        arguments("apple,red\npear,green\n", "line 1 may be a task", "--columns"),
+        arguments("Orders\n\n" + HEADER + ROWS, "line 3 looks like the header", "--header-line 3"),
+        arguments("Orders\nsku;qty\na;1\n", "line 2 looks like the header", "--header-line 2"),
+        arguments("Order,Goods\nid,sku\no1,a\n", "line 2 looks like the header", "--header-line 2"),
+        arguments("id,kg\n,(kg)\no1,2\n", "line 2 looks like units", "--literal"),
+        arguments("qty,sku\n1,a\n,Subtotal\n2,b\n", "line 3: It looks like a total", "--literal"),
+        arguments(HEADER + ROWS + "Summe,3,x,y\n", "line 4 looks like a total", "--literal"),
+        arguments("id,lock\no1,p1\nlock,id\np2,o2\n", "line 3: It looks like another header", ""),
+        arguments("id,zone\no1,Freezer\n", "line 1: No row would go to --zone z", "--keep 'zone'"),
+        arguments("id,Queue\no1,pack\n", "line 1: No row would go to --queue q", "--map 'Queue="),
+        arguments("id,lock,Lock\no1,a,b\n", "line 1: Columns 2 and 3", "--ignore"),
+        arguments("ï»¿id,sku\no1,a\n", "line 1: It is not in the expected encoding", "--encoding"),
+        arguments("id,lock\no1,TBD\n", "line 2: `lock` is 'TBD'", "--none 'TBD'"),
+        arguments("id,lock\no1,0\no2,p1\no3,0\n", "line 2: `lock` is '0'", "--literal '0'"));
+  }
+
+  @ParameterizedTest
+  @MethodSource
+  void ambiguousTables(String table, String cause, String option) {
+    assertRefused(check(table), cause, option);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "4e+12",
+        "1.2E12",
+        "4,00638E+12",
+        "12.0",
+        "1,234,567",
+        "340123456789012000",
+        "01-Mar",
+        "Mar-01",
+        "#N/A",
+        "#REF!",
+        "#DIV/0!",
+        "Err:502",
+        "####",
+        "'p1'",
+        "'007",
+        "“p1”",
+        "p\u0430llet",
+        "ｐ１",
+        "A–17",
+        "K\uFFFDhl"
+      })
+  void aDamagedNameIsRefusedUnlessTrusted(String name) {
+    for (String field : List.of("id", "lock")) {
+      String table = "%s,sku\n\"%s\",a\n".formatted(field, name);
+      assertRefused(check(table), "line 2: `" + field + "`", "--trust-names");
+      assertThat(check(table, "--trust-names").exitCode()).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "lock,p1,P1",
+    "lock,007,7",
+    "lock,A-1,\u0410-1",
+    "lock,bay 1,bay_1",
+    "lock,a b,a  b",
+    "id,o1,\u043E1",
+    "zone,z,Z",
+    "queue,q,Q"
+  })
+  void twoSpellingsOfANameAreRefusedUnlessTrusted(String field, String one, String other) {
+    String table = "%s,sku\n%s,a\n%s,b\n".formatted(field, one, other);
+
+    assertRefused(check(table), "line 3: Its " + field, "on line 2", "--trust-names");
+    assertThat(check(table, "--trust-names").exitCode()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "sku,bin\nwidget,left\nbolt,right\n",
+        "Artikel,Menge\nSchraube,3\nMutter,4\n",
+        "block,dock,clock,stock,loc,done,valid,paid,Time zone,Product ID\n1,1,1,1,1,1,1,1,1,1\n1,1,1,1,1,1,1,1,1,1\n",
+        "id,lock,Order ID,Door lock\no1,p1,7,y\no2,p1,7,n\n",
+        "id,2025,address1\no1,5,Main St 1\no2,6,Elm St 2\n",
+        "id,sku\no1,lock\no2,queue\n",
+        "id,\"a;b\",\"c|d\"\no1,x;y,z\no2,x,z\n",
+        "id,lock\naB,0\nAb,p1\n",
+        "id,lock\n340123456789012000,\u0410-17\n340123456789012017,Зона\n",
+        "id,lock\n1E5,10.1.200.100\n#1001,MAR-01\n",
+        "zone,lock\n,p1\nNA,P1\n",
+        "sku,qty\nTotal,1\nShell,2\n",
+        "payload\n\"{\"\"id\"\": 1, \"\"lock\"\": 2}\"\n\"[1, 2]\"\n"
+      })
+  void anOrdinaryTableIsNotRefused(String table) {
+    Outcome outcome = check(table);
+
+    assertThat(outcome.out()).as(outcome.err()).contains("2 tasks were valid");
+  }
+
+  @Test
+  void locksThatCountFromZeroAreAllLocks() {
+    String rows = IntStream.range(0, 20_000).mapToObj(i -> i % 9_000 + "\n").collect(joining());
+
+    assertThat(check("lock\n" + rows).out()).contains("With a lock: 20,000");
+    assertRefused(check("lock\n" + rows + "08999\n"), "line 20002", "on line 9001");
+  }
+
+  @Test
+  void anOptionForAColumnThatIsNotThereIsRefused() {
+    assertRefused(check(HEADER + ROWS, "--map=Palet=lock"), "No column is named `Palet`");
+    assertRefused(check("{}", "--ignore=id", "--format=jsonl"), "only for --format csv");
+  }
+
+  @Test
+  void theQueuesAndTheFieldsThatRowsHadAreCounted() {
+    String table = "zone,id,priority,lock\ny,o1,0,p1\n,o2,,NULL\ny,,5,\n";
+    String lines =
+        """
+        {"zone": "y", "id": "o1", "priority": 0, "lock": "p1", "payload": 1}
+        {"id": "o2", "priority": null, "payload": 1}
+        {"zone": "y", "priority": 5, "payload": 1}
+        """;
+
+    Outcome outcome = check(table);
+
+    assertThat(outcome.err()).contains("'NULL' read as no `lock`: 1");
+    assertThat(outcome.out())
+        .containsPattern("y +q +2\nz +q +1\n")
+        .contains("Rows: 3. With an id: 2. With a priority: 2. With a lock: 1.");
+    assertThat(Json.MAPPER.readTree(check(lines, "--format=jsonl", "--json").out()))
+        .isEqualTo(
+            Json.MAPPER.readTree(
+                """
+                {"valid": 3, "with_id": 2, "with_priority": 2, "with_lock": 1, "queues": [
+                  {"zone": "y", "queue": "q", "tasks": 2}, {"zone": "z", "queue": "q", "tasks": 1}]}
+                """));
+  }
+
+  private static void assertRefused(Outcome outcome, String... words) {
+    assertThat(outcome.err()).contains(words);
+    assertThat(outcome.exitCode()).isEqualTo(ExitCode.USAGE.number());
+  }
+
+  private static String describe(NewTask task) {
+    return "%s %d %s %s"
+        .formatted(
+            task.getId(), task.getPriority(), task.getLock(), task.getPayload().toStringUtf8());
+  }
+
+  private List<NewTask> sent(String text, String... options) throws IOException {
+    startNodes(1);
+    ScriptedNode node = nodes.getFirst();
+    node.reply = Reply.newBuilder().setEnqueued(Enqueued.getDefaultInstance()).build();
+    Outcome outcome = load(text, "--nodes=127.0.0.1:" + node.port, options);
+    assertThat(outcome.exitCode()).as(outcome.err()).isZero();
+    return node.lastRequest.getWrite().getEnqueue().getTasksList();
+  }
+
+  private static Outcome check(String text, String... options) {
+    return load(text, "--dry-run", options);
+  }
+
+  private static Outcome load(String text, String target, String... options) {
+    List<String> args = new ArrayList<>(List.of("import", "-", "--zone=z", "--queue=q", target));
+    args.addAll(List.of(options));
+    if (!args.contains("--format=jsonl")) {
+      args.add("--format=csv");
+    }
+    type(text);
+    return run(args.toArray(String[]::new));
+  }
+}
