@@ -1,109 +1,14 @@
-"""The client against scripted nodes, for the histories that a real cluster rarely gives."""
+"""The client's retries, against scripted nodes."""
 
-import http.server
-import json
-import threading
+import socket
 import time
-import unittest
 import unittest.mock
-from dataclasses import dataclass, field
-from typing import Any
 
 import viewq
-
-CLAIM = {"id": "a", "queue": "q", "payload": 0, "priority": 0, "attempt": 1, "token": 5}
-CLAIM |= {"lease_ms": 9}
+from scripted import CLAIM, LOST, OPENED, SILENT, ScriptedTest, Step, refusal
 
 
-@dataclass(frozen=True)
-class Step:
-    """What the next request gets, whichever node it reaches. Status 0 closes the connection."""
-
-    status: int = 200
-    body: object = field(default_factory=lambda: {"state": "ready", "outcome": "aborted"})
-    is_silent: bool = False
-    until_copies: int = 0  # The answer is held until so many requests have come.
-
-
-@dataclass(frozen=True)
-class Seen:
-    port: int
-    verb: str
-    key: str
-    body: Any
-    at: float
-
-
-LOST = Step(0)
-SILENT = Step(0, is_silent=True)
-
-
-def refusal(status: int, code: str, **details: str) -> Step:
-    return Step(status, {"error": {"code": code, "message": "No.", **details}})
-
-
-class Script:
-    """Its last step repeats."""
-
-    def __init__(self) -> None:
-        self.steps = [Step(body={"session": "s", "worker": "w", "held": []})]
-        self.seen: list[Seen] = []
-        self.silent_ports: set[int] = set()
-        self.over = threading.Event()
-        self.lock = threading.Lock()
-
-    def next_step(self, seen: Seen) -> Step:
-        with self.lock:
-            if seen.verb == "live":
-                return SILENT if seen.port in self.silent_ports else Step()
-            self.seen.append(seen)
-            step = self.steps.pop(0) if len(self.steps) > 1 else self.steps[0]
-            if step.is_silent:
-                self.silent_ports.add(seen.port)
-            return step
-
-
-def serve(script: Script) -> http.server.ThreadingHTTPServer:
-    class Handler(http.server.BaseHTTPRequestHandler):
-        def do_POST(self) -> None:
-            body = json.loads(self.rfile.read(int(self.headers.get("Content-Length", 0))) or "0")
-            verb, key = self.path.rpartition("/")[2], self.headers.get("Idempotency-Key", "")
-            step = script.next_step(Seen(server.server_port, verb, key, body, time.monotonic()))
-            if step.is_silent:
-                script.over.wait()
-            while len(script.seen) < step.until_copies and not script.over.wait(0.01):
-                pass
-            if step.status:
-                self.wfile.write(b"HTTP/1.0 %d -\r\nRetry-After: 1\r\n\r\n" % step.status)
-                self.wfile.write(json.dumps(step.body).encode())
-
-        def do_GET(self) -> None:
-            self.do_POST()
-
-    server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler)
-    threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
-    return server
-
-
-class RetriesTest(unittest.TestCase):
-    def setUp(self) -> None:
-        # Long enough that a busy machine causes no hedge which the script does not expect.
-        self.enterContext(unittest.mock.patch("viewq.nodes.MIN_HEDGE_S", 0.5))
-        self.script = Script()
-        servers = [self.enterContext(serve(self.script)) for _ in range(3)]
-        for server in servers:
-            self.addCleanup(server.shutdown)
-        self.addCleanup(self.script.over.set)
-        nodes = [f"127.0.0.1:{server.server_port}" for server in servers]
-        self.zone = self.enterContext(viewq.Client(nodes, timeout_s=3, discover=False)).zone("z")
-        self.saved: list[str] = []
-        self.session = self.zone.open_session("w", before_send=self.saved.append)
-
-    def play(self, *steps: Step) -> list[Seen]:
-        self.script.steps = list(steps)
-        self.script.seen = []
-        return self.script.seen
-
+class RetriesTest(ScriptedTest):
     def test_one_id_goes_round_the_nodes_until_it_is_decided(self) -> None:
         proxy_page = Step(502, "Bad Gateway")
         seen = self.play(
@@ -181,11 +86,57 @@ class RetriesTest(unittest.TestCase):
         with self.assertRaisesRegex(viewq.AccessError, "wrong_cluster"):
             self.session.cancel("a")
 
-    def test_a_refusal_after_a_lost_copy_does_not_say_that_nothing_happened(self) -> None:
-        self.play(LOST, refusal(401, "unauthenticated"))
+    def test_an_opening_is_in_doubt_if_what_is_held_cannot_be_read(self) -> None:
+        replay = {"session": "t", "worker": "w", "held": [], "replayed": True}
+        self.play(LOST, Step(body=replay), refusal(401, "unauthenticated"))
 
-        with self.assertRaises(viewq.OutcomeUnknownError):
-            self.session.cancel("a")
+        with self.assertRaisesRegex(viewq.OutcomeUnknownError, "superseding"):
+            self.zone.open_session("w")
+
+    def test_a_page_that_does_not_blame_the_request_leaves_it_in_doubt(self) -> None:
+        for page in (Step(200, "Welcome"), Step(524, "The origin timed out")):
+            self.play(OPENED, page)
+            session = self.zone.open_session("w")
+            with self.subTest(page), self.assertRaises(viewq.OutcomeUnknownError):
+                session.cancel("a")
+
+    def test_a_token_function_that_fails_after_a_lost_copy_leaves_it_in_doubt(self) -> None:
+        credentials = [{}, {}, OSError("no token file")]
+        self.enterContext(unittest.mock.patch("viewq.client._credentials", side_effect=credentials))
+        session = self.zone.open_session("w")
+        self.play(LOST)
+
+        with self.assertRaisesRegex(viewq.OutcomeUnknownError, "no token file"):
+            session.cancel("a")
+
+    def test_the_answer_to_another_operation_is_not_taken(self) -> None:
+        seen = self.play(Step(body={"tasks": [CLAIM]}, echo="other:1"), Step(body={"tasks": []}))
+
+        self.assertEqual(self.session.claim("q"), [])
+        self.assertEqual([copy.key for copy in seen], ["s:1", "s:1"])
+
+    def test_an_idle_connection_that_was_closed_puts_nothing_in_doubt(self) -> None:
+        for connection in self.script.connections:
+            connection.shutdown(socket.SHUT_RDWR)
+        self.play(refusal(400, "invalid_request"))
+
+        with self.assertRaisesRegex(viewq.ViewqError, "^invalid_request"):
+            self.session.cancel("")
+
+    def test_an_interrupted_operation_is_resolved_and_its_connection_dropped(self) -> None:
+        def interrupt(*_: object, **__: object) -> None:
+            while not seen:
+                time.sleep(0.01)
+            raise KeyboardInterrupt
+
+        seen = self.play(Step(body={"state": "stale"}, until_copies=2), Step())
+        with unittest.mock.patch("queue.SimpleQueue") as answers:
+            answers.return_value.get = interrupt
+            self.assertRaises(KeyboardInterrupt, self.session.cancel, "a")
+
+        self.assertEqual(self.session.cancel("b").state, "ready")
+        self.assertEqual([copy.verb for copy in seen], ["cancel", "resolve", "cancel"])
+        self.assertNotIn(seen[0].client_port, [copy.client_port for copy in seen[1:]])
 
     def test_a_timeout_after_nothing_but_refusals_is_not_in_doubt(self) -> None:
         self.play(refusal(507, "disk_full"))

@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from viewq import exact
+from viewq.errors import ViewqError, error_of
 from viewq.nodes import Nodes
 
 _BLOCK_BYTES = 64 << 10
@@ -33,6 +34,14 @@ class Answer:
     retry_after_s: int
     # None unless it is the API's JSON, which a load balancer's own error page is not.
     body: dict[str, Any] | None
+
+    @property
+    def error(self) -> ViewqError | None:
+        match self.body:
+            case {"error": {"code": str(), "message": str()} as error}:
+                return error_of(error)
+            case _:
+                return None
 
 
 class Attempt:
@@ -86,6 +95,8 @@ class Attempt:
 
     def _converse(self, connection: http.client.HTTPConnection) -> Answer:
         message = self._message
+        if connection.sock is not None and not _is_quiet(connection.sock):
+            connection.close()
         if connection.sock is None:
             connection.timeout = _CONNECT_S
             connection.connect()
@@ -101,9 +112,24 @@ class Attempt:
         headers = {**message.headers, "Content-Length": str(len(body))}
         connection.request(message.method, message.path, blocks, headers)
         response = connection.getresponse()
+        # A load balancer's own answers have no echo.
+        key, echo = headers.get("Idempotency-Key"), response.getheader("Idempotency-Key")
+        if echo not in (None, key):
+            response.close()
+            raise http.client.HTTPException(f"sent the answer to another request, {echo}")
         retry_after = response.getheader("Retry-After", "")
         retry_after_s = int(retry_after) if retry_after.isdecimal() else 0
         return Answer(response.status, retry_after_s, _object_in(response.read()))
+
+
+def _is_quiet(idle: socket.socket) -> bool:
+    """A copy on a connection that its node has closed would be in doubt for no reason."""
+    idle.settimeout(0)
+    try:
+        socket.socket.recv(idle, 1, socket.MSG_PEEK)  # The method of TLS cannot peek.
+    except OSError as failure:
+        return isinstance(failure, BlockingIOError)
+    return False
 
 
 def _object_in(data: bytes) -> dict[str, Any] | None:

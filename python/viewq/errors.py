@@ -4,7 +4,10 @@ from collections.abc import Mapping
 
 
 class ViewqError(Exception):
-    """A call failed. `code` is the API's error code, such as `invalid_request`."""
+    """A call failed. `code` is the API's error code, such as `invalid_request`.
+
+    The call applied nothing, unless this is an `OutcomeUnknownError`.
+    """
 
     def __init__(self, code: str, message: str) -> None:
         super().__init__(code, message)
@@ -23,7 +26,7 @@ class TaskError(ViewqError):
 
 
 class SessionEndedError(ViewqError):
-    """The session was superseded or has expired. Open another, and go on from its `held`."""
+    """The session was superseded or has expired, and nothing was applied. Open another."""
 
 
 class AccessError(ViewqError):
@@ -35,7 +38,12 @@ class NoAnswerError(ViewqError):
 
 
 class OutcomeUnknownError(NoAnswerError):
-    """An operation may or may not have been applied. `Zone.resolve(operation_id)` tells."""
+    """An operation, or the opening of a worker's session, may or may not have happened.
+
+    With the code `outcome_unknown`, `Zone.resolve(operation_id)` tells. With `operation_expired` or
+    `session_expired` it is too late for that: look the task or the worker up. An opening has no
+    `operation_id`: open another session.
+    """
 
     operation_id: str = ""
 
@@ -54,11 +62,3 @@ def error_of(error: Mapping[str, str]) -> ViewqError:
             return AccessError(code, message)
         case _:
             return ViewqError(code, message)
-
-
-def outcome_unknown(operation_id: str, cause: str) -> OutcomeUnknownError:
-    error = OutcomeUnknownError(
-        "outcome_unknown", f"Operation {operation_id} may have been applied; resolve it. {cause}"
-    )
-    error.operation_id = operation_id
-    return error

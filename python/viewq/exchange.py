@@ -10,18 +10,19 @@ from dataclasses import dataclass
 from typing import Any
 
 from viewq import exact
-from viewq.attempt import Answer, Attempt, Message
-from viewq.errors import AccessError, NoAnswerError, ViewqError, error_of, outcome_unknown
+from viewq.attempt import Attempt, Message
+from viewq.errors import AccessError, NoAnswerError, ViewqError
+from viewq.fate import Fate
 from viewq.nodes import MAX_HEDGE_S, Nodes
 
 _MAX_OPEN_COPIES = 3  # One more closes the second oldest.
 _PING_INTERVAL_S = 0.5
 _FIRST_BACKOFF_S = 0.01
 _MAX_BACKOFF_S = 1.0
+_OTHER_COPIES_S = 2.0  # How long a refusal waits for the answers to hedged copies.
 
 _TRY_ELSEWHERE = (408, 421, 500, 502, 503, 504)  # 500 and 502 are a load balancer's.
 _SLOW_DOWN = (429, 507)
-_NEVER_APPLIED = ("overloaded", "no_quorum", "disk_full", "wrong_cluster")
 
 _PING = Message("GET", "/live", {})
 
@@ -31,12 +32,13 @@ Credentials = Callable[[], dict[str, str]]
 
 @dataclass(frozen=True)
 class Request:
-    """A POST if it has a body. `key` is its Idempotency-Key, and a write's operation ID."""
+    """A POST if it has a body. Its Idempotency-Key is `operation_id` or `opening_key`."""
 
     path: str
     body: Mapping[str, object] | None = None
-    key: str | None = None
-    is_write: bool = False
+    operation_id: str = ""
+    opening_key: str = ""
+    is_change: bool = False
     wait_ms: int = 0
 
 
@@ -60,26 +62,39 @@ class Exchange:
         self._backoff_s = _FIRST_BACKOFF_S
         self._failures = 0
         self._distrusted = 0
-        self._may_be_applied = False
+        self._fate = Fate(request.operation_id, is_change=request.is_change)
+        self._refusal: ViewqError | None = None
+        self._deadline = math.inf
         self._trouble = "No node answered."
 
     def run(self, deadline: float = math.inf) -> dict[str, Any]:
         """Returns the body of the answer, or raises the error that it holds."""
+        self._deadline = deadline
         try:
-            while (now := time.monotonic()) < deadline:
-                if now >= self._due:
-                    self._act(now)
-                try:
-                    attempt = self._ended.get(timeout=max(0, min(self._due, deadline) - now))
-                except queue.Empty:
-                    continue
-                if (body := self._consider(attempt)) is not None:
-                    return body
-            raise self._unless_in_doubt(
-                NoAnswerError("no_answer", f"The timeout passed. {self._trouble}")
-            )
+            return self._await_result()
+        except Exception as failure:  # The function that gives the token may raise anything.
+            self._abandon_all()
+            error = self._fate.report(failure)
         finally:
             self._abandon_all()
+        raise error
+
+    def _await_result(self) -> dict[str, Any]:
+        while (now := time.monotonic()) < self._deadline:
+            if self._refusal is None and now >= self._due:
+                self._act(now)
+            until = self._deadline if self._refusal else min(self._due, self._deadline)
+            try:
+                attempt = self._ended.get(timeout=max(0, until - now))
+            except queue.Empty:
+                continue
+            if (body := self._consider(attempt)) is not None:
+                return body
+            if (refusal := self._refusal) and not (
+                self._copies and self._fate.depends_on_other_copies(refusal)
+            ):
+                break
+        raise self._refusal or NoAnswerError("no_answer", f"The timeout passed. {self._trouble}")
 
     def _act(self, now: float) -> None:
         """A waiting claim is not late, so a ping stands in for it to show a silent node."""
@@ -109,7 +124,8 @@ class Exchange:
 
     def _message(self, now: float) -> Message:
         request = self._request
-        headers = self._credentials() | ({"Idempotency-Key": request.key} if request.key else {})
+        key = request.operation_id or request.opening_key
+        headers = self._credentials() | ({"Idempotency-Key": key} if key else {})
         if request.body is None:
             return Message("GET", request.path, headers)
         left_s = max(0, self._wait_ends - now)
@@ -124,6 +140,7 @@ class Exchange:
         if attempt not in self._copies:
             return None
         self._copies.remove(attempt)
+        self._fate.note(attempt)
         answer = attempt.answer
         if answer is None or answer.status in _TRY_ELSEWHERE + _SLOW_DOWN:
             self._failed(attempt)
@@ -131,20 +148,16 @@ class Exchange:
         self._nodes.prefer(attempt.address)
         if not self._request.wait_ms:
             self._nodes.observe(time.monotonic() - attempt.begun)
-        return self._body_of(attempt.address, answer)
-
-    def _body_of(self, address: str, answer: Answer) -> dict[str, Any]:
         if answer.status == 200 and answer.body is not None:
             return answer.body
-        if (error := _error_in(answer)) is None:
-            stranger = f"{address} answered {answer.status}, and not as a viewq node does."
-            raise self._unless_in_doubt(ViewqError("bad_answer", stranger))
-        raise self._unless_in_doubt(error) if isinstance(error, AccessError) else error
+        stranger = f"{attempt.address} answered {answer.status}, and not as a viewq node does."
+        self._refusal = answer.error or ViewqError("bad_answer", stranger)
+        self._deadline = min(self._deadline, time.monotonic() + _OTHER_COPIES_S)
+        return None
 
     def _failed(self, attempt: Attempt) -> None:
         answer = attempt.answer
-        error = _error_in(answer) if answer else None
-        self._may_be_applied |= attempt.is_sent and not (error and error.code in _NEVER_APPLIED)
+        error = answer.error if answer else None
         self._trouble = f"{attempt.address}: {error or attempt.failure or 'no answer'}"
         self._failures += 1
         self._distrusted += attempt.is_distrusted or isinstance(error, AccessError)
@@ -159,23 +172,15 @@ class Exchange:
         """Returns the pause after as many failures as there are nodes."""
         if 2 * self._distrusted > self._failures and not self._copies:
             distrust = "Most nodes fail TLS, or are another cluster's. Check the settings. "
-            raise self._unless_in_doubt(AccessError("unauthenticated", distrust + self._trouble))
+            raise AccessError("unauthenticated", distrust + self._trouble)
         self._failures = self._distrusted = 0
         self._backoff_s = min(2 * self._backoff_s, _MAX_BACKOFF_S)
         return self._backoff_s
 
-    def _unless_in_doubt(self, error: ViewqError) -> ViewqError:
-        """A refusal speaks for one copy, so it must not say "not applied" if another was lost."""
-        self._abandon_all()
-        request = self._request
-        if request.is_write and request.key and self._may_be_applied:
-            return outcome_unknown(request.key, error.message)
-        return error
-
     def _drop(self, copy: Attempt) -> None:
         self._copies.remove(copy)
         copy.abandon()
-        self._may_be_applied |= copy.is_sent
+        self._fate.note(copy)
 
     def _abandon_ping(self) -> None:
         if self._ping is not None:
@@ -186,11 +191,3 @@ class Exchange:
         self._abandon_ping()
         while self._copies:
             self._drop(self._copies[0])
-
-
-def _error_in(answer: Answer) -> ViewqError | None:
-    match answer.body:
-        case {"error": {"code": str(), "message": str()} as error}:
-            return error_of(error)
-        case _:
-            return None

@@ -5,11 +5,14 @@ import math
 import threading
 import time
 from collections.abc import Callable, Iterator, Mapping
-from typing import Any
+from typing import Any, NoReturn
 
+from viewq import process
 from viewq.errors import NoAnswerError, OutcomeUnknownError, ViewqError
 from viewq.exchange import Request
 from viewq.transport import Transport
+
+_OPEN_ANOTHER = "Its operations would repeat IDs. Open a session in each process that needs one."
 
 
 class Writer:
@@ -26,11 +29,17 @@ class Writer:
         self._zone_path = zone_path
         self._session = session
         self._before_send = before_send
+        self._owner = process.current()
         self._turn = threading.Lock()
         self._last_seq = 0
         self._undecided: list[str] = []
 
+    def __reduce__(self) -> NoReturn:
+        raise TypeError(f"Session {self._session} cannot be copied or pickled. {_OPEN_ANOTHER}")
+
     def write(self, verb: str, body: Mapping[str, object], wait_ms: int = 0) -> dict[str, Any]:
+        if process.current() != self._owner:
+            raise RuntimeError(f"Session {self._session} was opened before a fork. {_OPEN_ANOTHER}")
         deadline = self._transport.deadline(wait_ms)
         with self._in_turn(deadline):
             self._settle(deadline)
@@ -38,7 +47,7 @@ class Writer:
             operation_id = f"{self._session}:{self._last_seq}"
             self._before_send(operation_id)
             path = f"{self._zone_path}/{verb}"
-            request = Request(path, body, operation_id, is_write=True, wait_ms=wait_ms)
+            request = Request(path, body, operation_id, is_change=True, wait_ms=wait_ms)
             if not wait_ms:
                 return self._send(operation_id, request, deadline)
         return self._send(operation_id, request, deadline)
@@ -64,7 +73,7 @@ class Writer:
     def _settle(self, deadline: float) -> None:
         """Resolves operations that were given up, or a late copy could overtake the next one."""
         while self._undecided:
-            request = Request(f"{self._zone_path}/resolve", {}, key=self._undecided[0])
+            request = Request(f"{self._zone_path}/resolve", {}, self._undecided[0])
             try:
                 self._transport.call(request, deadline)
             except ViewqError as error:

@@ -7,6 +7,7 @@ from typing import Any
 from urllib.parse import quote, urlencode
 
 from viewq.exchange import Request
+from viewq.fate import outcome_unknown
 from viewq.records import Claim, Outcome, Queue, Task, Unfinished
 from viewq.session import Session
 from viewq.transport import Transport
@@ -30,17 +31,21 @@ class Zone:
         `before_send` gets each operation's ID first, so that it can be saved for `resolve`.
         """
         # Without the key, a late copy of this request would supersede the session that it opened.
-        request = Request(f"{self._path}/sessions", {"worker": worker}, key=str(uuid.uuid4()))
+        path, key = f"{self._path}/sessions", str(uuid.uuid4())
+        request = Request(path, {"worker": worker}, opening_key=key, is_change=bool(worker))
         opened = self._transport.call(request)
-        if opened.get("replayed"):
-            opened |= self._get("workers", opened["worker"])  # Its `held` may be out of date.
+        if opened.get("replayed") and worker:
+            try:
+                opened |= self._get("workers", worker)  # Its `held` may be out of date.
+            except Exception as failure:
+                raise outcome_unknown("", failure) from failure
         return Session(opened, Writer(self._transport, self._path, opened["session"], before_send))
 
     def resolve(self, operation_id: str) -> Outcome | None:
         """Returns an operation's original answer, or None if it did not happen and never will."""
         if not re.fullmatch(r"[!-~]+:[0-9]+", operation_id):
             raise ValueError(f"An operation ID is SESSION:SEQ, not {operation_id!r}.")
-        answer = self._transport.call(Request(f"{self._path}/resolve", {}, key=operation_id))
+        answer = self._transport.call(Request(f"{self._path}/resolve", {}, operation_id))
         return Outcome.of(answer) if answer["outcome"] == "done" else None
 
     def task(self, task_id: str) -> Task:

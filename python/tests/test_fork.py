@@ -1,0 +1,45 @@
+"""What a child of `fork` may do with the objects that it inherits."""
+
+import multiprocessing
+import pickle
+from collections.abc import Callable
+
+from scripted import OPENED, ScriptedTest, Step
+
+
+class ForkTest(ScriptedTest):
+    def in_child(self, work: Callable[[], object]) -> None:
+        child = multiprocessing.get_context("fork").Process(target=work)
+        child.start()
+        self.addCleanup(child.kill)
+        child.join(timeout=30)
+        self.assertEqual(child.exitcode, 0)
+
+    def test_a_child_has_its_own_connections_and_leaves_its_parents_open(self) -> None:
+        seen = self.play(OPENED)
+
+        self.zone.open_session("parent")
+        self.in_child(lambda: self.zone.open_session("child"))
+        self.zone.open_session("parent")
+
+        before, child, after = (opening.client_port for opening in seen)
+        self.assertNotEqual(child, before)
+        self.assertEqual(after, before)
+
+    def test_a_child_does_not_wait_for_a_lock_that_its_parent_held(self) -> None:
+        with self.zone._transport._nodes._lock.get():
+            self.in_child(lambda: self.zone.open_session("child"))
+
+    def test_an_inherited_session_refuses_to_be_used(self) -> None:
+        seen = self.play(Step())
+
+        self.in_child(
+            lambda: self.assertRaisesRegex(RuntimeError, "before a fork", self.session.cancel, "a")
+        )
+        self.session.cancel("b")
+
+        self.assertEqual([(sent.key, sent.body) for sent in seen], [("s:1", {"task": "b"})])
+
+    def test_a_session_cannot_be_sent_to_another_process(self) -> None:
+        with self.assertRaisesRegex(TypeError, "Open a session in each process"):
+            pickle.dumps(self.session)

@@ -1,0 +1,74 @@
+"""Holds the client to the table of outcomes, which the Java client's tests also read."""
+
+import csv
+import dataclasses
+from collections.abc import Callable
+from pathlib import Path
+
+import viewq
+from scripted import CLAIM, LOST, OPENED, SILENT, ScriptedTest, Step, refusal
+
+TABLE = Path(__file__).resolve().parents[2] / "client/src/test/resources/outcomes.csv"
+ERRORS = {
+    "task": viewq.TaskError,
+    "refused": viewq.ViewqError,
+    "access": viewq.AccessError,
+    "session_ended": viewq.SessionEndedError,
+    "no_answer": viewq.NoAnswerError,
+    "unknown": viewq.OutcomeUnknownError,
+}
+# The client looks at an error's status only to see whether it asks for a retry.
+STATUSES = {"overloaded": 429, "no_quorum": 503, "outcome_unknown": 504, "disk_full": 507}
+
+
+def step_of(word: str) -> Step:
+    if word.startswith("late:"):
+        return dataclasses.replace(step_of(word.removeprefix("late:")), until_copies=2)
+    steps = {"ok": Step(), "lost": LOST, "silent": SILENT}
+    return steps.get(word) or refusal(STATUSES.get(word, 400), word)
+
+
+def calls(zone: viewq.Zone, session: viewq.Session) -> dict[str, Callable[[], object]]:
+    task = viewq.Claim.of(CLAIM)
+    return {
+        "enqueue": lambda: session.enqueue("q", viewq.NewTask(0)),
+        "claim": lambda: session.claim("q"),
+        "claim_wait": lambda: session.claim("q", wait_ms=60_000),
+        "claim_task": lambda: session.claim_task("t"),
+        "complete": lambda: session.complete(task),
+        "requeue": lambda: session.requeue(task),
+        "extend": lambda: session.extend(task),
+        "cancel": lambda: session.cancel("t"),
+        "release": lambda: session.release("t"),
+        "update": lambda: session.update("t"),
+        "configure": lambda: session.configure("q"),
+        "open": lambda: zone.open_session("w"),
+        "open_unnamed": zone.open_session,
+        "resolve": lambda: zone.resolve("s:1"),
+        "read": zone.queues,
+    }
+
+
+class OutcomesTest(ScriptedTest):
+    def test_every_row(self) -> None:
+        lines = [line for line in TABLE.read_text().splitlines() if not line.startswith("#")]
+        self.assertTrue(lines)
+        for name, copies, outcome, code in csv.reader(lines, skipinitialspace=True):
+            with self.subTest(call=name, copies=copies):
+                error = self.failure_of(name, copies)
+                self.assertIs(type(error), ERRORS.get(outcome, type(None)))
+                if error and code:
+                    self.assertEqual(error.code, code)
+                if isinstance(error, viewq.OutcomeUnknownError):
+                    self.assertEqual(error.operation_id, "" if name == "open" else "s:1")
+
+    def failure_of(self, name: str, copies: str) -> viewq.ViewqError | None:
+        self.play(OPENED)
+        zone = self.connect(timeout_s=1 if copies == "silent" else 30)
+        call = calls(zone, zone.open_session("w"))[name]
+        self.play(*map(step_of, copies.split()))
+        try:
+            call()
+        except viewq.ViewqError as error:
+            return error
+        return None
