@@ -1,6 +1,7 @@
 package io.viewq.client;
 
 import io.viewq.client.engine.Engine;
+import io.viewq.client.engine.Fate;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import java.time.Duration;
@@ -17,12 +18,14 @@ import org.jspecify.annotations.Nullable;
 public class Call<T> {
   private final Engine engine;
   private final Supplier<Request> request;
+  private final Fate fate;
   private final Function<Reply, T> result;
   private final @Nullable Duration deadline;
 
   Call(Engine engine, Supplier<Request> request, Function<Reply, T> result) {
     this.engine = engine;
     this.request = request;
+    this.fate = new Fate();
     this.result = result;
     this.deadline = null;
   }
@@ -30,14 +33,15 @@ public class Call<T> {
   private Call(Call<?> call, Function<Reply, T> result, @Nullable Duration deadline) {
     this.engine = call.engine;
     this.request = call.request;
+    this.fate = call.fate;
     this.result = result;
     this.deadline = deadline;
   }
 
   /**
    * Returns this call with a limit on its time, counted from its start and including a claim's
-   * wait. After it, an operation fails with {@link OutcomeUnknownException} and any other call with
-   * {@link NoAnswerException}.
+   * wait. After it, an operation or the opening of a worker's session fails with {@link
+   * OutcomeUnknownException}, and any other call with {@link NoAnswerException}.
    */
   public final Call<T> deadline(Duration limit) {
     return new Call<>(this, result, limit);
@@ -76,8 +80,8 @@ public class Call<T> {
   }
 
   private CallFuture<T> send() {
-    CallFuture<T> future = new CallFuture<>(engine, request(), result);
-    future.send(deadline);
+    CallFuture<T> future = new CallFuture<>(engine, request(), fate, result, deadline);
+    future.send();
     return future;
   }
 }

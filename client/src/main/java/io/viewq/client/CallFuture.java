@@ -2,6 +2,8 @@ package io.viewq.client;
 
 import io.viewq.client.engine.Engine;
 import io.viewq.client.engine.Exchange;
+import io.viewq.client.engine.Fate;
+import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import java.time.Duration;
@@ -9,44 +11,75 @@ import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Turns the end of a started call's exchange into its typed result or exception. */
+/** One run of a call. It turns the end of the run's exchange into a typed result or exception. */
 final class CallFuture<T> extends ResultFuture<T> implements Exchange.Listener {
   private final Engine engine;
   private final Request request;
+  private final Fate fate;
   private final Function<Reply, T> result;
-  private final Exchange exchange;
+  private final long dueAt;
+  private volatile Exchange exchange;
 
-  CallFuture(Engine engine, Request request, Function<Reply, T> result) {
+  CallFuture(
+      Engine engine,
+      Request request,
+      Fate fate,
+      Function<Reply, T> result,
+      @Nullable Duration deadline) {
     this.engine = engine;
     this.request = request;
+    this.fate = fate;
     this.result = result;
-    this.exchange = new Exchange(request, this);
+    this.dueAt = Engine.dueAt(deadline);
+    // An abandoned operation must not be applied now, behind those that were started since. Once it
+    // is resolved, sending it can only fetch its original result or OPERATION_ABORTED.
+    boolean resolvesFirst = request.hasWrite() && fate.isAbandoned();
+    this.exchange = new Exchange(resolvesFirst ? Exchange.resolving(request) : request, fate, this);
   }
 
-  void send(@Nullable Duration deadline) {
-    engine.submit(exchange, deadline);
+  void send() {
+    engine.submit(exchange, dueAt);
   }
 
   @Override
   public void onReply(Reply reply) {
     if (reply.hasFailure()) {
       completeExceptionally(ViewqException.of(reply));
-      return;
+    } else if (request.hasWrite() && reply.hasResolved()) {
+      exchange = new Exchange(request, fate, this);
+      send();
+    } else {
+      try {
+        complete(result.apply(reply));
+      } catch (RuntimeException e) {
+        completeExceptionally(e);
+      }
     }
-    try {
-      complete(result.apply(reply));
-    } catch (RuntimeException e) {
-      completeExceptionally(e);
-    }
+  }
+
+  @Override
+  public void onOutcomeUnknown(Reply refusal) {
+    fate.abandon();
+    ErrorCode code = refusal.getFailure().getCode();
+    // Other codes are read as "not applied", so they must not show.
+    boolean isTooLate = code == ErrorCode.OPERATION_EXPIRED || code == ErrorCode.SESSION_EXPIRED;
+    completeExceptionally(
+        OutcomeUnknownException.of(
+            request,
+            isTooLate ? code : ErrorCode.OUTCOME_UNKNOWN,
+            refusal.getFailure().getMessage()));
   }
 
   @Override
   public void onNoAnswer(String cause) {
-    completeExceptionally(noAnswer(cause));
+    completeExceptionally(abandon(cause));
   }
 
   @Override
   public boolean cancel(boolean mayInterruptIfRunning) {
+    if (!isDone()) {
+      fate.abandon();
+    }
     boolean cancelled = super.cancel(mayInterruptIfRunning);
     engine.cancel(exchange);
     return cancelled;
@@ -58,7 +91,7 @@ final class CallFuture<T> extends ResultFuture<T> implements Exchange.Listener {
     } catch (InterruptedException e) {
       engine.cancel(exchange);
       Thread.currentThread().interrupt();
-      throw noAnswer("the thread was interrupted");
+      throw abandon("the thread was interrupted");
     } catch (ExecutionException e) {
       if (e.getCause() instanceof ViewqException) {
         // The I/O thread's stack would not show which call failed.
@@ -68,9 +101,10 @@ final class CallFuture<T> extends ResultFuture<T> implements Exchange.Listener {
     }
   }
 
-  private NoAnswerException noAnswer(String cause) {
-    return request.hasWrite()
-        ? new OutcomeUnknownException(OperationId.of(request.getWrite()), cause)
-        : new NoAnswerException(cause);
+  private NoAnswerException abandon(String cause) {
+    fate.abandon();
+    return Fate.isChange(request)
+        ? OutcomeUnknownException.of(request, ErrorCode.OUTCOME_UNKNOWN, cause)
+        : new NoAnswerException(ErrorCode.OUTCOME_UNKNOWN, cause);
   }
 }

@@ -4,7 +4,11 @@ import io.viewq.client.engine.Engine;
 import io.viewq.protocol.wire.Reply;
 import java.util.function.Function;
 
-/** A call that changes a zone. It is applied once, however often it is sent or started. */
+/**
+ * A call that changes a zone. It is applied once, however often it is sent or started. After an
+ * {@link OutcomeUnknownException} or a cancelled future, a further run never applies it: it gives
+ * the original result, or fails as {@code OPERATION_ABORTED}.
+ */
 public final class Operation<T> extends Call<T> {
   Operation(Engine engine, NumberedOnce request, Function<Reply, T> result) {
     super(engine, request, result);

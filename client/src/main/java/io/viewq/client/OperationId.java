@@ -1,5 +1,6 @@
 package io.viewq.client;
 
+import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
 import java.io.Serializable;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,19 @@ public final class OperationId implements Serializable {
 
   static OperationId of(Write write) {
     return new OperationId(write.getSession(), write.getSeq());
+  }
+
+  /** Returns the ID of the operation that the request makes, or asks about. */
+  static OperationId in(Request request) {
+    switch (request.getKindCase()) {
+      case RESOLVE:
+        return new OperationId(request.getResolve().getSession(), request.getResolve().getSeq());
+      case GET_OPERATION:
+        return new OperationId(
+            request.getGetOperation().getSession(), request.getGetOperation().getSeq());
+      default:
+        return of(request.getWrite());
+    }
   }
 
   /** Reads what {@link #toString} wrote. */

@@ -1,17 +1,51 @@
 package io.viewq.client;
 
-/** An operation got no answer, and may or may not have happened. {@link Zone#resolve} tells. */
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Request;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An operation, or the opening of a worker's session, may or may not have happened. No other
+ * failure leaves that open.
+ *
+ * <p>With the code {@code OUTCOME_UNKNOWN}, {@link Zone#resolve} tells. With {@code
+ * OPERATION_EXPIRED} or {@code SESSION_EXPIRED} it is too late for that: look the task or the
+ * worker up, and never repeat the operation unchecked.
+ */
 public final class OutcomeUnknownException extends NoAnswerException {
   private static final long serialVersionUID = 1;
 
-  private final OperationId id;
+  private final @Nullable OperationId id;
 
-  OutcomeUnknownException(OperationId id, String cause) {
-    super("the outcome of operation " + id + " is unknown: " + cause);
+  private OutcomeUnknownException(@Nullable OperationId id, ErrorCode code, String message) {
+    super(code, message);
     this.id = id;
   }
 
+  static OutcomeUnknownException of(Request request, ErrorCode code, String cause) {
+    if (request.hasOpenSession()) {
+      return new OutcomeUnknownException(
+          null, code, "a session may have been opened, superseding the worker's last: " + cause);
+    }
+    OperationId id = OperationId.in(request);
+    return new OutcomeUnknownException(
+        id, code, "the outcome of operation " + id + " is unknown: " + cause);
+  }
+
+  /** False for the opening of a session, which has no ID. Open another. */
+  public boolean hasId() {
+    return id != null;
+  }
+
+  /**
+   * Returns the operation's ID.
+   *
+   * @throws IllegalStateException unless it {@link #hasId}
+   */
   public OperationId id() {
+    if (id == null) {
+      throw new IllegalStateException("the opening of a session has no operation ID", this);
+    }
     return id;
   }
 }

@@ -34,19 +34,20 @@ import java.util.function.Function;
  * closing.
  *
  * <p>Each verb has a short form for the usual case, and one that takes its whole message. Payloads
- * and results are JSON text. Lists of claimed tasks leave out any that were taken from the worker
- * while the answer was on its way through a failover.
+ * and results are JSON text. A claim that is answered by a replay leaves out the tasks that the
+ * worker no longer holds. A first answer is not checked again, however long it was on its way.
  */
 public final class Session {
   private final Engine engine;
   private final Zone zone;
   private final SessionOpened opened;
-  private final AtomicLong lastSeq = new AtomicLong();
+  private final AtomicLong lastSeq;
 
-  Session(Engine engine, Zone zone, SessionOpened opened) {
+  Session(Engine engine, Zone zone, SessionOpened opened, AtomicLong lastSeq) {
     this.engine = engine;
     this.zone = zone;
     this.opened = opened;
+    this.lastSeq = lastSeq;
   }
 
   public String id() {

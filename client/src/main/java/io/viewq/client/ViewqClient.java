@@ -92,7 +92,7 @@ public final class ViewqClient implements AutoCloseable {
     return new Call<>(engine, () -> request, reply -> reply);
   }
 
-  /** Closes the connections. Unanswered calls fail with {@link NoAnswerException}. */
+  /** Closes the connections. Unanswered calls fail as they do at a deadline. */
   @Override
   public void close() {
     engine.close();
@@ -135,7 +135,8 @@ public final class ViewqClient implements AutoCloseable {
 
     /**
      * Asks for the token at each new connection, so that it can be replaced before it expires. The
-     * supplier runs on the I/O thread, and must neither block nor throw.
+     * supplier runs on the I/O thread, and must not block. If it throws, that connection fails; if
+     * it keeps throwing, calls fail as they do with a token that is refused.
      */
     public Builder token(Supplier<String> token) {
       this.token = token;

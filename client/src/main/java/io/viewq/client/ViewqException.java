@@ -4,9 +4,10 @@ import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 
 /**
- * A call that failed for good. Refusals that ask for a retry never surface. The subclasses are the
- * failures that a correct program must expect; the rest, such as {@code INVALID_REQUEST}, applied
- * nothing and are told apart by {@link #code}.
+ * A call that failed for good. Refusals that ask for a retry never surface. Only after an {@link
+ * OutcomeUnknownException} may the operation have been applied. The subclasses are the failures
+ * that a correct program must expect; the rest, such as {@code INVALID_REQUEST}, are told apart by
+ * {@link #code}.
  */
 public class ViewqException extends RuntimeException {
   private static final long serialVersionUID = 1;

@@ -22,6 +22,7 @@ import io.viewq.protocol.wire.TaskState;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
 /** One zone: its linearizable reads, and the sessions through which it is changed. */
@@ -48,14 +49,17 @@ public final class Zone {
     // Without the key, a late copy of this request would supersede the session that it opened.
     OpenSession.Builder open =
         OpenSession.newBuilder().setWorker(worker).setKey(UUID.randomUUID().toString());
+    // A second run of this call gets the same session, whose operations must not repeat an ID.
+    AtomicLong lastSeq = new AtomicLong();
     return call(
         request().setOpenSession(open),
-        reply -> new Session(engine, this, reply.getSessionOpened()));
+        reply -> new Session(engine, this, reply.getSessionOpened(), lastSeq));
   }
 
   /**
    * Tells whether an operation happened, without making it happen. The result is the operation's
    * original reply, which may be a failure; or is empty, and then no copy can ever be applied.
+   * After the retry window, this fails with {@link OutcomeUnknownException}.
    */
   public Call<Optional<Reply>> resolve(OperationId id) {
     return call(

@@ -75,10 +75,12 @@ class CallTest extends ScriptedTest {
     Received retry = cluster.next();
     assertThat(retry.write()).isEqualTo(lost.write());
     retry.refuse(end);
-    assertThatThrownBy(cancel::get).hasCauseInstanceOf(SessionEndedException.class);
+    assertThatThrownBy(cancel::get)
+        .cause()
+        .isInstanceOfSatisfying(ViewqException.class, e -> assertThat(e.code()).isEqualTo(end));
 
     var _ = session.zone().task("t").start();
-    assertThat(cluster.next().request().hasGetTask()).isTrue();
+    assertThat(cluster.next(next -> !next.request().hasResolve()).request().hasGetTask()).isTrue();
     assertThat(cluster.openings).hasValue(openings);
   }
 

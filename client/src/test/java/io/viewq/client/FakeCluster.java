@@ -2,6 +2,7 @@ package io.viewq.client;
 
 import io.viewq.client.FakeNode.Received;
 import io.viewq.protocol.wire.ClusterMap;
+import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.GroupPlacement;
 import io.viewq.protocol.wire.NodeAddress;
 import io.viewq.protocol.wire.Reply;
@@ -29,6 +30,8 @@ final class FakeCluster implements AutoCloseable {
   private final IoThreads threads = new IoThreads(2);
   final AtomicInteger openings = new AtomicInteger();
   volatile Consumer<Received> script = inbox::add;
+  volatile boolean answersOpenings = true;
+  volatile boolean refusesTokens;
 
   FakeCluster(int size) {
     ClusterMap.Builder builder = ClusterMap.newBuilder();
@@ -78,6 +81,10 @@ final class FakeCluster implements AutoCloseable {
   }
 
   private void handle(Received received) {
+    if (refusesTokens) {
+      received.refuse(ErrorCode.UNAUTHENTICATED);
+      return;
+    }
     switch (received.request().getKindCase()) {
       case DESCRIBE_CLUSTER -> {
         if (!received.node().silent) {
@@ -87,7 +94,7 @@ final class FakeCluster implements AutoCloseable {
       case OPEN_SESSION -> {
         openings.incrementAndGet();
         String worker = received.request().getOpenSession().getWorker();
-        if (worker.isEmpty()) {
+        if (worker.isEmpty() || !answersOpenings) {
           script.accept(received);
         } else {
           received.answer(

@@ -5,6 +5,8 @@ import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Claims;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.TaskState;
+import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Timeout;
 
@@ -20,6 +22,21 @@ abstract class ScriptedTest {
 
   static Session open(ViewqClient.Builder client) {
     return client.build().zone("dock").openSession("robot").run();
+  }
+
+  /** Prepares a JVM with the tests' class path, whose errors join its output. */
+  static ProcessBuilder java(String... arguments) {
+    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    ProcessBuilder command =
+        new ProcessBuilder(
+            java,
+            "-XX:TieredStopAtLevel=1",
+            "--sun-misc-unsafe-memory-access=allow",
+            "-cp",
+            System.getProperty("java.class.path"));
+    command.command().addAll(List.of(arguments));
+    command.environment().remove("JAVA_TOOL_OPTIONS");
+    return command.redirectErrorStream(true);
   }
 
   static Reply.Builder cancelled() {

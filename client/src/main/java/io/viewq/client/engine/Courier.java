@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,8 @@ final class Courier implements Link.Listener {
 
   private static final long TIDY_INTERVAL_MILLIS = 4_000;
   private static final long PARTING_CHECK_MILLIS = 50;
+  // How long a refusal waits for the answers to hedged copies, which mostly are the same refusal.
+  private static final long OTHER_COPIES_MILLIS = 2_000;
 
   private final EventLoop loop;
   private final Runnable onFinished;
@@ -73,23 +76,12 @@ final class Courier implements Link.Listener {
     }
   }
 
-  /**
-   * Tells the caller that there is no answer. An operation that may be on its way is then resolved,
-   * in its place in the session's order: merely dropped, it could be applied after its successors,
-   * or claim a task long after the caller has gone.
-   */
+  /** Tells the caller that there is no answer. */
   void giveUp(Exchange exchange, String cause) {
-    if (exchange.isReported()) {
-      return;
+    if (!exchange.isReported()) {
+      withdraw(exchange);
+      exchange.reportNoAnswer(cause);
     }
-    if (exchange.request().hasWrite() && exchange.copy != null) {
-      exchange.copy.abandon();
-      exchange.turnIntoResolve();
-      sender.send(exchange);
-    } else {
-      finish(exchange);
-    }
-    exchange.reportNoAnswer(cause);
   }
 
   void close() {
@@ -116,13 +108,22 @@ final class Courier implements Link.Listener {
     if (router.onSequencerHint(latest.route, reply.getSequencer())) {
       from.ping();
     }
+    exchange.fate.onReply(reply);
     boolean ofLatest = latest.id == reply.getId();
     if (!Replies.asksForRetry(reply.getFailure().getCode())) {
       latest.route.onServedBy(from);
       if (!ofLatest) {
         latest.abandon();
       }
-      onAnswer(exchange, reply);
+      if (!Fate.refusesOneCopy(reply)) {
+        onAnswer(exchange, reply);
+      } else if (!exchange.isReported()) {
+        onFinalRefusal(exchange, reply);
+      } else if (ofLatest && latest.request.hasResolve()) {
+        finish(exchange); // Only its own refusal ends a resolve, and not one of the operation's.
+      }
+    } else if (exchange.state == State.REFUSED) {
+      reviewRefused(exchange);
     } else if (ofLatest && exchange.state == State.SENT) {
       sender.onRefusal(exchange, latest, reply.getFailure());
     }
@@ -132,7 +133,11 @@ final class Courier implements Link.Listener {
   public void onUnauthenticated(Reply refusal) {
     Exchange exchange = pending.get(Exchange.numberOf(refusal));
     Copy latest = exchange == null ? null : exchange.copy;
-    if (latest != null && latest.id == refusal.getId()) {
+    if (exchange == null || latest == null) {
+      return;
+    }
+    exchange.fate.onReply(refusal);
+    if (latest.id == refusal.getId()) {
       latest.markUnauthenticated();
     }
   }
@@ -182,7 +187,7 @@ final class Courier implements Link.Listener {
     if (!router.lacksMapFor(exchange.request().getZone())) {
       sender.send(exchange);
     } else if (lookUp == null) {
-      Exchange question = new Exchange(router.mapQuestion(), new LookUpEnd());
+      Exchange question = new Exchange(router.mapQuestion(), new Fate(), new LookUpEnd());
       question.deadline = exchange.deadline;
       lookUp = question;
       begin(question);
@@ -205,6 +210,47 @@ final class Courier implements Link.Listener {
     exchange.report(reply);
   }
 
+  private void onFinalRefusal(Exchange exchange, Reply refusal) {
+    if (exchange.state != State.REFUSED) {
+      exchange.state = State.REFUSED;
+      exchange.finalRefusal = refusal;
+      exchange.restUntil = EventLoop.now() + OTHER_COPIES_MILLIS;
+    }
+    reviewRefused(exchange);
+  }
+
+  private void reviewRefused(Exchange exchange) {
+    if (exchange.fate.awaitsAnswers() && loop.polledAt() < exchange.restUntil) {
+      alarm.ringBy(exchange.restUntil);
+    } else {
+      refuse(exchange, Objects.requireNonNull(exchange.finalRefusal));
+    }
+  }
+
+  private void refuse(Exchange exchange, Reply refusal) {
+    if (exchange.fate.mayBeApplied()) {
+      withdraw(exchange);
+    } else {
+      finish(exchange);
+    }
+    exchange.report(refusal);
+  }
+
+  /**
+   * Stops sending the request. An operation that may be on its way is resolved, in its place in the
+   * session's order: merely dropped, it could be applied after its successors, or claim a task long
+   * after the caller has gone.
+   */
+  private void withdraw(Exchange exchange) {
+    if (exchange.request().hasWrite() && exchange.copy != null) {
+      exchange.copy.abandon();
+      exchange.turnIntoResolve();
+      sender.send(exchange);
+    } else {
+      finish(exchange);
+    }
+  }
+
   private void finish(Exchange exchange) {
     pending.remove(exchange.number());
     exchange.countOn(null);
@@ -223,14 +269,8 @@ final class Courier implements Link.Listener {
   private void failRejected() {
     for (Exchange exchange : new ArrayList<>(pending.values())) {
       String rejection = router.routeTo(exchange.request().getZone()).rejection();
-      if (rejection == null || exchange.isReported()) {
-        continue;
-      }
-      if (exchange.request().hasWrite() && exchange.mayArrive()) {
-        giveUp(exchange, rejection);
-      } else {
-        finish(exchange);
-        exchange.report(Replies.failure(ErrorCode.UNAUTHENTICATED, rejection));
+      if (rejection != null && !exchange.isReported()) {
+        refuse(exchange, Replies.failure(ErrorCode.UNAUTHENTICATED, rejection));
       }
     }
   }
@@ -240,14 +280,20 @@ final class Courier implements Link.Listener {
       failRejected();
     }
     List<Exchange> expired = new ArrayList<>();
+    List<Exchange> refused = new ArrayList<>();
     for (Exchange exchange : pending.values()) {
       if (loop.polledAt() >= exchange.deadline) {
         expired.add(exchange);
       } else {
         alarm.ringBy(exchange.deadline);
-        sender.review(exchange);
+        if (exchange.state == State.REFUSED) {
+          refused.add(exchange);
+        } else {
+          sender.review(exchange);
+        }
       }
     }
+    refused.forEach(this::reviewRefused);
     for (Exchange exchange : expired) {
       giveUp(exchange, explainDelay(exchange));
     }
@@ -277,6 +323,11 @@ final class Courier implements Link.Listener {
       } else if (reply.getFailure().getCode() != ErrorCode.UNAUTHENTICATED) {
         forEachUnsent(sender::send);
       }
+    }
+
+    @Override
+    public void onOutcomeUnknown(Reply refusal) {
+      onReply(refusal);
     }
 
     @Override

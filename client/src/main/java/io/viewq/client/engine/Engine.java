@@ -26,11 +26,16 @@ public final class Engine {
     }
   }
 
+  /** Returns when a deadline that is counted from now passes. */
+  public static long dueAt(@Nullable Duration deadline) {
+    return deadline != null && deadline.compareTo(LONGEST_DEADLINE) < 0
+        ? EventLoop.now() + deadline.toMillis()
+        : EventLoop.NEVER;
+  }
+
   /** Starts an exchange, whose listener then hears exactly once. */
-  public void submit(Exchange exchange, @Nullable Duration deadline) {
-    if (deadline != null && deadline.compareTo(LONGEST_DEADLINE) < 0) {
-      exchange.deadline = EventLoop.now() + deadline.toMillis();
-    }
+  public void submit(Exchange exchange, long dueAt) {
+    exchange.deadline = dueAt;
     if (!room.tryAcquire()) {
       exchange.report(
           Replies.failure(
@@ -39,7 +44,10 @@ public final class Engine {
                   + maxPending
                   + " unanswered calls, so this one was not sent; wait for some, or raise"
                   + " maxPending"));
-    } else if (!loop.execute(() -> courier.start(exchange))) {
+      return;
+    }
+    exchange.fate.onStarted(exchange.request());
+    if (!loop.execute(() -> courier.start(exchange))) {
       room.release();
       exchange.reportNoAnswer(Courier.CLOSED);
     }

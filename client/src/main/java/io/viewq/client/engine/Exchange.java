@@ -9,14 +9,17 @@ import io.viewq.protocol.wire.Write;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One request, from its start to its answer, through all the copies of it that are sent. An answer
- * to any copy ends it, but a refusal counts only if it is of the latest.
+ * One request, from its start to its answer, through all the copies of it that are sent. A result
+ * for any copy ends it, but a refusal that asks for a retry counts only if it is of the latest.
  */
 public final class Exchange {
   /** Hears how an exchange ended. */
   public interface Listener {
-    /** The reply is final, though it may be a failure. */
+    /** The reply is final, though it may be a failure, and then nothing was applied. */
     void onReply(Reply reply);
+
+    /** The refusal ended the exchange, but the operation may have been applied. */
+    void onOutcomeUnknown(Reply refusal);
 
     void onNoAnswer(String cause);
   }
@@ -28,7 +31,9 @@ public final class Exchange {
     /** For {@link #restUntil}. */
     RESTING,
     /** For an answer to its {@link #copy}. */
-    SENT
+    SENT,
+    /** For the other copies' answers, until {@link #restUntil}, since one was refused for good. */
+    REFUSED
   }
 
   // A copy's ID on the wire is its exchange's number followed by this many bits that count copies.
@@ -41,9 +46,9 @@ public final class Exchange {
   private long number;
   private long startedAt;
   private int copies;
-  private boolean earlierCopyMayArrive;
   private @Nullable Route countedOn;
 
+  final Fate fate;
   State state = State.HELD;
   long deadline = EventLoop.NEVER;
   long restUntil;
@@ -51,6 +56,7 @@ public final class Exchange {
   int hedges;
   int refusals;
   @Nullable String lastRefusal;
+  @Nullable Reply finalRefusal;
   // Whether its latest copy was refused by a node that cannot serve the group, as another may.
   boolean isTurnedAway;
 
@@ -59,10 +65,19 @@ public final class Exchange {
   @Nullable Exchange successor;
   SessionOrder.@Nullable Line line;
 
-  public Exchange(Request request, Listener listener) {
+  public Exchange(Request request, Fate fate, Listener listener) {
     this.request = request;
+    this.fate = fate;
     this.encoded = new Frame(request);
     this.listener = listener;
+  }
+
+  /** Returns the request that rules an operation out, if it has not happened. */
+  public static Request resolving(Request operation) {
+    Write write = operation.getWrite();
+    return operation.toBuilder()
+        .setResolve(Resolve.newBuilder().setSession(write.getSession()).setSeq(write.getSeq()))
+        .build();
   }
 
   static long numberOf(Reply reply) {
@@ -126,7 +141,7 @@ public final class Exchange {
   }
 
   void setCopy(Copy latest) {
-    earlierCopyMayArrive = mayArrive();
+    fate.onSent(latest);
     copy = latest;
     countOn(isOrdered() ? latest.route : null);
   }
@@ -147,18 +162,9 @@ public final class Exchange {
     return state == State.SENT && copy != null && copy.link.equals(link) && !isWaitingClaim();
   }
 
-  /** Whether some node may have taken a copy, or may yet. */
-  boolean mayArrive() {
-    return earlierCopyMayArrive || (copy != null && copy.mayArrive());
-  }
-
   /** From now on, asks for the operation to be ruled out if it has not happened. */
   void turnIntoResolve() {
-    Write write = request.getWrite();
-    request =
-        request.toBuilder()
-            .setResolve(Resolve.newBuilder().setSession(write.getSession()).setSeq(write.getSeq()))
-            .build();
+    request = resolving(request);
     deadline = EventLoop.NEVER;
   }
 
@@ -169,7 +175,12 @@ public final class Exchange {
   void report(Reply reply) {
     Listener once = listener;
     listener = null;
-    if (once != null) {
+    if (once == null) {
+      return;
+    }
+    if (fate.isUnknownAfter(request, reply)) {
+      once.onOutcomeUnknown(reply);
+    } else {
       once.onReply(reply);
     }
   }

@@ -36,6 +36,8 @@ final class Link implements Connection.Listener {
   private static final int TLS_HANDSHAKE_ALLOWANCE = 8;
   private static final long HANDSHAKE_SPREAD_MILLIS = 20_000;
   private static final long MIN_RECONNECT_MILLIS = 50;
+  // A token supplier may fail for a moment, such as while its file is being replaced.
+  private static final int TOKEN_RETRIES = 2;
 
   // After a silence this long a node has lost its roles, and takes seconds to catch up.
   private static final long ABSENCE_MILLIS = 1_000;
@@ -170,9 +172,26 @@ final class Link implements Connection.Listener {
         Connection.open(loop, address.host, address.nativePort(), credentials.trust, this);
     connection = opened;
     opensAt = EventLoop.NEVER;
-    credentials.presentOn(opened);
+    presentCredentials(opened);
     ping();
     return opened;
+  }
+
+  /** The token comes from the application's code, which may throw anything. */
+  private void presentCredentials(Connection opened) {
+    try {
+      credentials.presentOn(opened);
+    } catch (Throwable e) {
+      opened.close();
+      // The caller is in the middle of sending, and must not see the link close under it.
+      loop.schedule(
+          loop.polledAt(),
+          () -> {
+            if (uses(opened)) {
+              fail("the token supplier failed: " + e, /* isRejection= */ failures >= TOKEN_RETRIES);
+            }
+          });
+    }
   }
 
   /**

@@ -7,6 +7,7 @@ import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
+import java.nio.channels.UnsupportedAddressTypeException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One TCP connection that carries frames, with or without TLS. It takes them from the start, and
- * never blocks.
+ * never blocks. Whatever goes wrong in it, checked or not, ends it and spares the rest of its loop.
  */
 public final class Connection {
   /** Hears from the connection on its loop, never from within {@link #send} or {@link #close}. */
@@ -59,16 +60,7 @@ public final class Connection {
   public static Connection open(
       EventLoop loop, String host, int port, @Nullable SSLContext trust, Listener listener) {
     Connection connection = new Connection(loop, listener);
-    Offload.LOOKUPS.execute(
-        () -> {
-          InetSocketAddress address = new InetSocketAddress(host, port);
-          if (trust == null) {
-            loop.execute(() -> connection.connect(address, null));
-          } else {
-            loop.execute(
-                () -> connection.joinLine(() -> connection.prepareTls(trust, host, address)));
-          }
-        });
+    Offload.LOOKUPS.execute(() -> connection.lookUp(host, port, trust));
     return connection;
   }
 
@@ -133,6 +125,19 @@ public final class Connection {
     }
   }
 
+  private void lookUp(String host, int port, @Nullable SSLContext trust) {
+    try {
+      InetSocketAddress address = new InetSocketAddress(host, port);
+      if (trust == null) {
+        loop.execute(() -> connect(address, null));
+      } else {
+        loop.execute(() -> joinLine(() -> prepareTls(trust, host, address)));
+      }
+    } catch (RuntimeException e) {
+      loop.execute(() -> fail(e));
+    }
+  }
+
   private void joinLine(Runnable begin) {
     beginning = begin;
     Handshakes.SHARED.execute(awaited ? Step.BEGIN_AWAITED : Step.BEGIN_SPARE, begin);
@@ -177,7 +182,9 @@ public final class Connection {
       if (opened.connect(address)) {
         onConnected(registered);
       }
-    } catch (IOException e) {
+    } catch (UnsupportedAddressTypeException e) {
+      fail(new IOException("an IPv6 address, and this JVM has only IPv4", e));
+    } catch (IOException | RuntimeException e) {
       fail(e);
     }
   }
@@ -196,7 +203,7 @@ public final class Connection {
       if ((readiness & SelectionKey.OP_READ) != 0) {
         read(socket);
       }
-    } catch (IOException e) {
+    } catch (IOException | RuntimeException e) {
       fail(e);
     }
   }
@@ -213,7 +220,7 @@ public final class Connection {
       } else {
         key.interestOps(flushThrough(tls));
       }
-    } catch (IOException e) {
+    } catch (IOException | RuntimeException e) {
       fail(e);
     }
   }
@@ -235,7 +242,7 @@ public final class Connection {
       if (!closed) {
         read(socket);
       }
-    } catch (IOException e) {
+    } catch (IOException | RuntimeException e) {
       fail(e);
     }
   }
@@ -267,12 +274,15 @@ public final class Connection {
     }
   }
 
-  private void fail(IOException e) {
+  private void fail(Exception e) {
     if (closed) {
       return;
     }
     close();
-    if (e instanceof SSLException && (tls == null || !tls.isEstablished())) {
+    // What the application's trust manager throws comes out of the handshake as it is.
+    boolean isOfTls =
+        e instanceof SSLException || (e instanceof RuntimeException && tls != null && key != null);
+    if (isOfTls && (tls == null || !tls.isEstablished())) {
       listener.onTlsRefused(describe(rootOf(e)));
     } else {
       listener.onLost(describe(e));

@@ -1,0 +1,110 @@
+package io.viewq.client.engine;
+
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Decides whether a call may have been applied, from all its copies in all its runs. Most refusals
+ * speak for one copy only, so they mean "not applied" only if every other copy is ruled out too.
+ *
+ * <p>The copies belong to the I/O thread. The volatile fields are also for the callers' threads.
+ */
+public final class Fate {
+  // Beyond this many, the client stops hoping to rule them all out.
+  private static final int MAX_UNANSWERED = 16;
+
+  private final List<Copy> unanswered = new ArrayList<>(1);
+  private boolean hasCopyInDoubt;
+  private volatile boolean hasStartedChange;
+  private volatile boolean isAbandoned;
+
+  /** Whether the request changes anything. Opening a worker's session supersedes its last. */
+  public static boolean isChange(Request request) {
+    return request.hasWrite() || !request.getOpenSession().getWorker().isEmpty();
+  }
+
+  /** Notes that the caller has stopped waiting for the outcome, and may go on to other work. */
+  public void abandon() {
+    isAbandoned = true;
+  }
+
+  public boolean isAbandoned() {
+    return isAbandoned;
+  }
+
+  void onStarted(Request request) {
+    if (isChange(request)) {
+      hasStartedChange = true;
+    }
+  }
+
+  void onSent(Copy copy) {
+    if (isChange(copy.request)) {
+      forgetLostCopies();
+      hasCopyInDoubt |= unanswered.size() == MAX_UNANSWERED;
+      if (!hasCopyInDoubt) {
+        unanswered.add(copy);
+      }
+    }
+  }
+
+  /** Any failure but {@code OUTCOME_UNKNOWN} rules out the copy that it answers. */
+  void onReply(Reply reply) {
+    if (unanswered.removeIf(copy -> copy.id == reply.getId())) {
+      hasCopyInDoubt |=
+          !reply.hasFailure() || reply.getFailure().getCode() == ErrorCode.OUTCOME_UNKNOWN;
+    }
+  }
+
+  boolean mayBeApplied() {
+    forgetLostCopies();
+    return hasCopyInDoubt || !unanswered.isEmpty();
+  }
+
+  /** Whether the only doubt is about copies that their nodes may yet answer. */
+  boolean awaitsAnswers() {
+    return mayBeApplied() && !hasCopyInDoubt;
+  }
+
+  /** Whether the reply is a failure that says nothing of the operation's other copies. */
+  static boolean refusesOneCopy(Reply reply) {
+    switch (reply.getFailure().getCode()) {
+      case TASK_NOT_FOUND:
+      case STALE_TOKEN:
+      case TASK_UNAVAILABLE:
+      case OPERATION_ABORTED:
+      case SESSION_SUPERSEDED:
+      case OPERATION_EXPIRED:
+        return false;
+      default:
+        return reply.hasFailure();
+    }
+  }
+
+  /** Whether it is unknown what became of the operation, if the request ends with this reply. */
+  boolean isUnknownAfter(Request request, Reply reply) {
+    switch (reply.getFailure().getCode()) {
+      case OPERATION_EXPIRED:
+        return true;
+      case SESSION_EXPIRED:
+        // A request that only asks about an operation knows nothing of that one's copies.
+        return request.hasResolve() || request.hasGetOperation() || mayBeApplied();
+      case OVERLOADED:
+        // This is the client's own refusal, on the caller's thread. A node's ends no request.
+        return hasStartedChange;
+      default:
+        return refusesOneCopy(reply) && mayBeApplied();
+    }
+  }
+
+  private void forgetLostCopies() {
+    for (int i = unanswered.size() - 1; i >= 0; i--) {
+      if (unanswered.get(i).isLost()) {
+        hasCopyInDoubt |= unanswered.remove(i).mayArrive();
+      }
+    }
+  }
+}
