@@ -1,9 +1,13 @@
+import io.viewq.client.OutcomeUnknownException;
 import io.viewq.client.Session;
+import io.viewq.client.SessionEndedException;
 import io.viewq.client.TaskException;
 import io.viewq.client.Trust;
 import io.viewq.client.ViewqClient;
 import io.viewq.client.ViewqException;
+import io.viewq.client.Zone;
 import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.ErrorCode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -26,47 +30,67 @@ public final class Robot {
   private static final String QUEUE = "pick";
   private static final int LEGS = 3;
 
+  private Session session;
+  // If a completion does not get through, the task is still held, but must not be picked again.
+  private long pickedToken = -1;
+
+  private Robot(Session session) {
+    this.session = session;
+  }
+
   public static void main(String[] arguments) throws IOException, InterruptedException {
     if (arguments.length != 2) {
       System.err.println("usage: Robot ZONE WORKER");
       System.exit(2);
     }
     try (ViewqClient client = connect(System.getenv())) {
-      work(client.zone(arguments[0]).openSession(arguments[1]).run());
+      new Robot(client.zone(arguments[0]).openSession(arguments[1]).run()).work();
     } catch (ViewqException e) {
-      // If another robot has taken this name, a new session would only fight it.
       System.err.println(e.getMessage());
       System.exit(1);
     }
   }
 
-  private static void work(Session session) throws InterruptedException {
+  private void work() throws InterruptedException {
     Deque<ClaimedTask> tasks = new ArrayDeque<>(session.held()); // From before its reboot.
     while (true) {
       ClaimedTask task = tasks.poll();
-      if (task == null) {
-        tasks.addAll(session.claim(Duration.ofSeconds(30), QUEUE).run());
-        continue;
-      }
       try {
-        tasks.addAll(carryOut(session, task));
+        tasks.addAll(
+            task == null ? session.claim(Duration.ofSeconds(30), QUEUE).run() : carryOut(task));
       } catch (TaskException e) { // A supervisor has released it.
         System.out.printf("lost '%s': %s%n", task.getId(), e.getMessage());
+      } catch (OutcomeUnknownException | SessionEndedException e) {
+        tasks = new ArrayDeque<>(recover(e));
       }
     }
   }
 
+  /** After a long time without Wi-Fi an answer is gone for good, but what it holds is known. */
+  private List<ClaimedTask> recover(ViewqException failure) {
+    if (failure.code() == ErrorCode.SESSION_SUPERSEDED) {
+      throw failure; // Another robot has taken this name, and a new session would only fight it.
+    }
+    Zone zone = session.zone();
+    if (failure.code() == ErrorCode.SESSION_EXPIRED) {
+      session = zone.openSession(session.worker()).run();
+    }
+    return zone.heldBy(session.worker()).run();
+  }
+
   /** Returns the next task, if the step that completed this one found any. */
-  private static List<ClaimedTask> carryOut(Session session, ClaimedTask task)
-      throws InterruptedException {
-    System.out.printf("picking '%s': %s%n", task.getId(), task.getPayload().toStringUtf8());
-    for (int leg = 0; leg < LEGS; leg++) {
-      if (session.extend(task).run().getCancelRequested()) {
-        session.requeue(task, Duration.ZERO).run();
-        System.out.printf("stopped '%s'%n", task.getId());
-        return List.of();
+  private List<ClaimedTask> carryOut(ClaimedTask task) throws InterruptedException {
+    if (task.getToken() != pickedToken) {
+      System.out.printf("picking '%s': %s%n", task.getId(), task.getPayload().toStringUtf8());
+      for (int leg = 0; leg < LEGS; leg++) {
+        if (session.extend(task).run().getCancelRequested()) {
+          session.requeue(task, Duration.ZERO).run();
+          System.out.printf("stopped '%s'%n", task.getId());
+          return List.of();
+        }
+        Thread.sleep(100); // Here a real robot would drive.
       }
-      Thread.sleep(100); // Here a real robot would drive.
+      pickedToken = task.getToken();
     }
     List<ClaimedTask> following = session.complete(task, QUEUE).run();
     System.out.printf("completed '%s'%n", task.getId());
@@ -75,7 +99,9 @@ public final class Robot {
 
   private static ViewqClient connect(Map<String, String> environment) throws IOException {
     String nodes = environment.getOrDefault("VIEWQ_NODES", LOCAL_NODES);
-    ViewqClient.Builder builder = ViewqClient.builder(List.of(nodes.split(","))).clusterId(environment.getOrDefault("VIEWQ_CLUSTER_ID", ""));
+    ViewqClient.Builder builder =
+        ViewqClient.builder(List.of(nodes.split(",")))
+            .clusterId(environment.getOrDefault("VIEWQ_CLUSTER_ID", ""));
     if (environment.containsKey("VIEWQ_CA")) {
       try (InputStream pem = Files.newInputStream(Path.of(environment.get("VIEWQ_CA")))) {
         builder.tls(Trust.only(pem)).token(environment.getOrDefault("VIEWQ_TOKEN", ""));

@@ -19,31 +19,49 @@ QUEUE = "pick"
 LEGS = 3
 
 
-def work(session: viewq.Session) -> None:
-    tasks = list(session.held)  # What it was doing before its reboot.
-    while True:
-        if not tasks:
-            tasks = session.claim(QUEUE, wait_ms=30_000)
-            continue
-        task = tasks.pop(0)
-        try:
-            tasks += carry_out(session, task)
-        except viewq.TaskError as error:
-            print(f"lost {task.id!r}: {error}", flush=True)  # A supervisor has released it.
+class Robot:
+    def __init__(self, zone: viewq.Zone, worker: str) -> None:
+        self.zone = zone
+        self.session = zone.open_session(worker)
+        # If a completion does not get through, the task is still held but must not be picked again.
+        self.picked_token = -1
 
+    def work(self) -> None:
+        tasks = list(self.session.held)  # What it was doing before its reboot.
+        while True:
+            try:
+                if tasks:
+                    task = tasks.pop(0)
+                    tasks += self.carry_out(task)
+                else:
+                    tasks = self.session.claim(QUEUE, wait_ms=30_000)
+            except viewq.TaskError as error:
+                print(f"lost {task.id!r}: {error}", flush=True)  # A supervisor has released it.
+            except (viewq.OutcomeUnknownError, viewq.SessionEndedError) as error:
+                tasks = self.recover(error)
 
-def carry_out(session: viewq.Session, task: viewq.Claim) -> list[viewq.Claim]:
-    """Returns the next task, if the step that completed this one found any."""
-    print(f"picking {task.id!r}: {task.payload!r}", flush=True)
-    for _ in range(LEGS):
-        if session.extend(task).cancel_requested:
-            session.requeue(task, reason="stopped on request")
-            print(f"stopped {task.id!r}", flush=True)
-            return []
-        time.sleep(0.1)  # Here a real robot would drive.
-    following = session.complete(task, {"picked": True}, next_from=QUEUE)
-    print(f"completed {task.id!r}", flush=True)
-    return following
+    def recover(self, error: viewq.ViewqError) -> list[viewq.Claim]:
+        """After a long time without Wi-Fi an answer is gone for good, but not what it holds."""
+        if error.code == "session_superseded":
+            raise error  # Another robot has taken this name, and a new session would only fight it.
+        if error.code == "session_expired":
+            self.session = self.zone.open_session(self.session.worker)
+        return self.zone.held_by(self.session.worker)
+
+    def carry_out(self, task: viewq.Claim) -> list[viewq.Claim]:
+        """Returns the next task, if the step that completed this one found any."""
+        if task.token != self.picked_token:
+            print(f"picking {task.id!r}: {task.payload!r}", flush=True)
+            for _ in range(LEGS):
+                if self.session.extend(task).cancel_requested:
+                    self.session.requeue(task, reason="stopped on request")
+                    print(f"stopped {task.id!r}", flush=True)
+                    return []
+                time.sleep(0.1)  # Here a real robot would drive.
+            self.picked_token = task.token
+        following = self.session.complete(task, {"picked": True}, next_from=QUEUE)
+        print(f"completed {task.id!r}", flush=True)
+        return following
 
 
 def main() -> None:
@@ -59,9 +77,8 @@ def main() -> None:
     )
     with client, contextlib.suppress(KeyboardInterrupt):
         try:
-            work(client.zone(arguments.zone).open_session(arguments.worker))
+            Robot(client.zone(arguments.zone), arguments.worker).work()
         except viewq.ViewqError as error:
-            # If another robot has taken this name, a new session would only fight it.
             sys.exit(str(error))
 
 
