@@ -38,6 +38,21 @@ class HttpTransportTest {
   }
 
   @Test
+  void anAnswerEchoesItsOwnRequestsKeyIfThatIsFitForAHeader() throws Exception {
+    HttpSocket client = node.http();
+    client.send(write("claim", CLAIM) + write("claim", "{").replace("s:1", "\"s:2\""));
+    node.backend.nextCall().reply(nothingClaimed(7));
+
+    assertThat(client.receive().headers()).containsEntry("Idempotency-Key", "s:1");
+    assertThat(client.receive().headers()).containsEntry("Idempotency-Key", "\"s:2\"");
+    assertThat(client.get("/live").headers()).doesNotContainKey("Idempotency-Key");
+    for (String unfit : new String[] {"é", "k".repeat(257)}) {
+      assertThat(client.get("/live", "Idempotency-Key: " + unfit).headers())
+          .doesNotContainKey("Idempotency-Key");
+    }
+  }
+
+  @Test
   void aChunkedBodyMayArriveByteByByte() throws Exception {
     HttpSocket client = node.http();
     String request =

@@ -166,7 +166,8 @@ public final class HttpConnection extends Connection {
       finish();
     }
     boolean isHead = request != null && request.method().equals(HttpMethod.HEAD);
-    byte[] head = response.head(isServing());
+    byte[] head =
+        (request == null ? response : OperationId.echo(request, response)).head(isServing());
     int bodyBytes = isHead ? 0 : response.body().length;
     output(head.length + bodyBytes).writeBytes(head).writeBytes(response.body(), 0, bodyBytes);
   }

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 /** A {@code SESSION:SEQ}, which a write has in its {@code Idempotency-Key} header. */
 record OperationId(String session, long seq) {
   private static final AsciiString HEADER = AsciiString.cached("idempotency-key");
+  // Above any operation's ID. A session's key may be longer than a proxy takes in a response.
+  private static final int LONGEST_ECHO = 256;
 
   static OperationId of(HttpRequest request) throws InvalidRequestException {
     String key = keyOf(request);
@@ -47,6 +49,16 @@ record OperationId(String session, long seq) {
     String key = keys.getFirst();
     boolean quoted = key.length() >= 2 && key.startsWith("\"") && key.endsWith("\"");
     return quoted ? key.substring(1, key.length() - 1) : key;
+  }
+
+  /** Adds the request's key, by which a client can tell that the response is to its own request. */
+  static Response echo(HttpRequest request, Response response) {
+    String key = request.headers().get(HEADER);
+    boolean isFit =
+        key != null
+            && key.length() <= LONGEST_ECHO
+            && key.chars().allMatch(c -> c >= ' ' && c <= '~');
+    return isFit ? response.with("Idempotency-Key", key) : response;
   }
 
   private static InvalidRequestException malformed() {

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import io.netty.handler.codec.http.HttpResponseStatus;
 
 /**
- * An HTTP response. Nothing in its head comes from a client.
+ * An HTTP response. Nothing in its head comes from a client, but for {@link OperationId#echo}.
  *
  * @param headers whole header lines, each with its line end
  */
