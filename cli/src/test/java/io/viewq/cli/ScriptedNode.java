@@ -31,7 +31,9 @@ import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 
 /** A node's real client ports, in front of answers that a test sets. */
@@ -54,6 +56,9 @@ final class ScriptedNode implements Backend, AutoCloseable {
   /** The answer to all but the opening of a session; null for none. */
   volatile Reply reply;
 
+  /** Answers that come first, one for each request, openings included. */
+  final Queue<Reply> firstReplies = new ConcurrentLinkedQueue<>();
+
   ScriptedNode() throws IOException {
     while (ports == null) {
       try (var probe = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
@@ -69,7 +74,10 @@ final class ScriptedNode implements Backend, AutoCloseable {
 
   @Override
   public void submit(ValidRequest request, Caller caller) {
-    if (request.request().hasOpenSession()) {
+    Reply first = firstReplies.poll();
+    if (first != null) {
+      caller.reply(first);
+    } else if (request.request().hasOpenSession()) {
       caller.reply(
           Reply.newBuilder().setSessionOpened(SessionOpened.newBuilder().setSession("s")).build());
     } else if (reply != null) {

@@ -14,6 +14,7 @@ import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.OnOverdue;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Requeue;
+import io.viewq.protocol.wire.SessionOpened;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.WorkerInfo;
 import io.viewq.protocol.wire.Write;
@@ -125,6 +126,36 @@ class ZoneCommandsTest extends CommandTest {
     Outcome outcome = viewq("cancel dock t --timeout 2s");
     assertThat(outcome.exitCode()).isEqualTo(5);
     assertThat(outcome.err()).contains("viewq resolve 'dock' s:1");
+  }
+
+  @Test
+  void aRefusalAfterACopyInDoubtDoesNotSayThatNothingChanged() {
+    Reply inDoubt = Replies.failure(ErrorCode.OUTCOME_UNKNOWN, "Cut off.");
+    node.reply = Replies.failure(ErrorCode.FORBIDDEN, "Not yours.");
+    node.firstReplies.add(
+        Reply.newBuilder().setSessionOpened(SessionOpened.newBuilder().setSession("s")).build());
+    node.firstReplies.add(inDoubt);
+    Outcome operation = viewq("cancel dock t --json");
+    assertThat(operation.exitCode()).isEqualTo(5);
+    assertThat(operation.out()).contains("outcome_unknown");
+    assertThat(operation.err()).contains("Not yours. To learn", "viewq resolve 'dock' s:1");
+
+    node.firstReplies.add(inDoubt);
+    node.firstReplies.add(node.reply);
+    Outcome opening = viewq("cancel dock t --worker robot");
+    assertThat(opening.exitCode()).isEqualTo(4);
+    assertThat(opening.err()).contains("a session may have been opened", "No task changed");
+  }
+
+  @Test
+  void anExpiredOperationExitsWith5AndIsNotSentToResolve() {
+    node.reply = Replies.failure(ErrorCode.OPERATION_EXPIRED, "Too late.");
+    for (String line : new String[] {"cancel dock t", "resolve dock s:1", "operation dock s:1"}) {
+      Outcome outcome = viewq(line);
+      assertThat(outcome.exitCode()).as(line).isEqualTo(5);
+      assertThat(outcome.err())
+          .isEqualTo("viewq: the outcome of operation s:1 is unknown: Too late.\n");
+    }
   }
 
   @Test

@@ -78,14 +78,13 @@ abstract class ReplyCommand implements Runnable {
   }
 
   private static ExitCode exitCodeOf(ViewqException failure) {
+    if (failure instanceof OutcomeUnknownException unknown && unknown.hasId()) {
+      return ExitCode.OUTCOME_UNKNOWN;
+    }
     return switch (failure.code()) {
       case INVALID_REQUEST, TOO_LARGE -> ExitCode.USAGE;
       case UNAUTHENTICATED, FORBIDDEN -> ExitCode.DENIED;
-      case OPERATION_EXPIRED, SESSION_EXPIRED -> ExitCode.OUTCOME_UNKNOWN;
-      case OUTCOME_UNKNOWN ->
-          failure instanceof OutcomeUnknownException
-              ? ExitCode.OUTCOME_UNKNOWN
-              : ExitCode.UNAVAILABLE;
+      case OUTCOME_UNKNOWN -> ExitCode.UNAVAILABLE;
       default -> ExitCode.REFUSED;
     };
   }

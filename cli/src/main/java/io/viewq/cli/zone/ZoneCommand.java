@@ -5,6 +5,7 @@ import io.viewq.client.OutcomeUnknownException;
 import io.viewq.client.ViewqClient;
 import io.viewq.client.ViewqException;
 import io.viewq.client.Zone;
+import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 import picocli.CommandLine.Parameters;
 
@@ -23,9 +24,14 @@ abstract class ZoneCommand extends ReplyCommand {
 
   @Override
   String explain(ViewqException failure) {
-    return failure instanceof OutcomeUnknownException unknown
-        ? unknown.getMessage() + ". " + howToResolve(unknown.id())
-        : super.explain(failure);
+    if (!(failure instanceof OutcomeUnknownException unknown && unknown.hasId())) {
+      return super.explain(failure);
+    }
+    String message = unknown.reply().getFailure().getMessage();
+    // With any other code it is too late to resolve, and the node's message says what to do.
+    return unknown.code() == ErrorCode.OUTCOME_UNKNOWN
+        ? "%s. %s".formatted(message.replaceFirst("\\.$", ""), howToResolve(unknown.id()))
+        : message;
   }
 
   final String howToResolve(OperationId id) {
