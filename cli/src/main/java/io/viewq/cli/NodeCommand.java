@@ -1,7 +1,5 @@
 package io.viewq.cli;
 
-import static io.viewq.cli.CommandException.usage;
-
 import io.viewq.server.Node;
 import io.viewq.server.config.ConfigException;
 import io.viewq.server.config.NodeConfig;
@@ -70,7 +68,9 @@ final class NodeCommand implements Callable<Integer> {
           Sizing.ofThisMachine(),
           NodeCommand::crash);
     } catch (ConfigException e) {
-      throw usage(String.valueOf(e.getMessage()));
+      // The systemd unit starts the node again after any status but that for a mistake.
+      throw new CommandException(
+          e.mayPass() ? ExitCode.FAILED : ExitCode.USAGE, String.valueOf(e.getMessage()));
     } catch (FileSystemException e) {
       throw new CommandException(
           ExitCode.FAILED, "cannot keep data in " + path + ": " + FileErrors.describe(e));

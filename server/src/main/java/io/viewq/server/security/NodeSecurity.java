@@ -1,10 +1,13 @@
 package io.viewq.server.security;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.viewq.server.config.ConfigException;
 import io.viewq.server.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.InstantSource;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** What a node of a secure cluster proves itself with, and checks others against. */
@@ -27,7 +30,7 @@ public record NodeSecurity(Renewal renewal, TokenVerifier tokens) {
       TokenVerifier tokens =
           new TokenVerifier(
               Pem.readPublicKey(tokenKey, TokenFormat.KEY_ALGORITHM), InstantSource.system());
-      return new NodeSecurity(new Renewal(home, config), tokens);
+      return new NodeSecurity(new Renewal(home, config, NodeSecurity::pause), tokens);
     } catch (IOException e) {
       throw new ConfigException("cannot read the keys in %s: %s".formatted(home, e), e);
     }
@@ -35,5 +38,9 @@ public record NodeSecurity(Renewal renewal, TokenVerifier tokens) {
 
   public Tls tls() {
     return renewal.tls();
+  }
+
+  private static void pause() {
+    LockSupport.parkNanos(MILLISECONDS.toNanos(Renewal.PERIOD_MILLIS));
   }
 }

@@ -88,7 +88,7 @@ final class Pem {
     return write(key);
   }
 
-  private static List<X509Certificate> readCertificates(Path file) throws IOException {
+  static List<X509Certificate> readCertificates(Path file) throws IOException {
     List<X509Certificate> certificates = new ArrayList<>();
     try {
       CertificateFactory factory = CertificateFactory.getInstance("X.509");
@@ -99,8 +99,8 @@ final class Pem {
                   factory.generateCertificate(new ByteArrayInputStream(block.getContent())));
         }
       }
-    } catch (GeneralSecurityException e) {
-      throw damaged(file, e);
+    } catch (GeneralSecurityException _) {
+      throw damaged(file);
     }
     if (certificates.isEmpty()) {
       throw new ConfigException(
@@ -133,13 +133,14 @@ final class Pem {
           block = reader.readPemObject()) {
         blocks.add(block);
       }
-    } catch (DecoderException | IOException e) {
-      throw damaged(file, e);
+    } catch (DecoderException | IOException _) {
+      throw damaged(file);
     }
     return blocks;
   }
 
-  private static ConfigException damaged(Path file, Exception cause) {
-    return new ConfigException(file + " is damaged or cut short; copy it again", cause);
+  /** It has no cause, since the parser's IOException would be taken for a fault of the disk. */
+  private static ConfigException damaged(Path file) {
+    return new ConfigException(file + " is damaged or cut short; copy it again");
   }
 }

@@ -27,22 +27,39 @@ public final class Renewal {
   private final Tls tls;
   private List<String> judged;
   private List<String> lastSeen;
+  private boolean mayYetFit;
   private volatile Instant expiry;
 
   /**
    * Loads the files in the node's directory.
    *
+   * @param pause lets time pass, to see whether unfit files are in the middle of being replaced
    * @throws ConfigException unless its peers would accept it with them
    */
-  Renewal(Path home, NodeConfig node) throws IOException {
+  Renewal(Path home, NodeConfig node, Runnable pause) throws IOException {
     this.node = node;
     authority = home.resolve(ClusterDirectory.AUTHORITY_FILE);
     chain = home.resolve(NodeSecurity.CHAIN_FILE);
     key = home.resolve(NodeSecurity.KEY_FILE);
     judged = digests();
+    tls = loadFirst(pause);
     lastSeen = judged;
-    tls = Tls.load(node, authority, chain, key);
     expiry = readExpiry();
+  }
+
+  private Tls loadFirst(Runnable pause) throws IOException {
+    while (true) {
+      try {
+        return Tls.load(node, authority, chain, key);
+      } catch (ConfigException e) {
+        pause.run();
+        List<String> seen = digests();
+        if (seen.equals(judged)) {
+          throw e;
+        }
+        judged = seen;
+      }
+    }
   }
 
   Tls tls() {
@@ -56,19 +73,25 @@ public final class Renewal {
 
   /**
    * Takes up files that have changed and then stayed the same since the last call, as they are not
-   * replaced in one step. Unfit ones are passed over. It blocks.
+   * replaced in one step. Unfit ones are passed over, and tried again if time may mend them, as it
+   * does a certificate from an authority whose clock is ahead. It blocks.
    */
   public void check() {
     List<String> seen = digests();
-    if (seen.equals(lastSeen) && !seen.equals(judged)) {
+    boolean isNew = !seen.equals(judged);
+    if (seen.equals(lastSeen) && (isNew || mayYetFit)) {
       judged = seen;
       try {
         Instant renewedExpiry = readExpiry();
         tls.replaceWith(Tls.load(node, authority, chain, key));
         expiry = renewedExpiry;
+        mayYetFit = false;
         LOG.info("new connections use the renewed certificate, which lasts until {}", expiry);
       } catch (ConfigException | IOException e) {
-        LOG.error("keeping the old certificate, but a restart would fail: {}", e.getMessage());
+        mayYetFit = !(e instanceof ConfigException unfit) || unfit.mayPass();
+        if (isNew) {
+          LOG.error("keeping the old certificate, but a restart would fail: {}", e.getMessage());
+        }
       }
     }
     lastSeen = seen;

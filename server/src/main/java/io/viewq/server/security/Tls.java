@@ -23,11 +23,15 @@ import io.viewq.server.config.NodeConfig;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
+import java.nio.file.AccessMode;
 import java.nio.file.Path;
 import java.security.cert.Certificate;
+import java.security.cert.CertificateExpiredException;
+import java.security.cert.CertificateNotYetValidException;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -98,9 +102,11 @@ public final class Tls implements AutoCloseable {
    */
   static Tls load(NodeConfig node, Path authority, Path chain, Path key) throws IOException {
     for (Path file : List.of(authority, chain, key)) {
-      if (!Files.isReadable(file)) {
+      try {
+        file.getFileSystem().provider().checkAccess(file, AccessMode.READ);
+      } catch (IOException e) {
         throw new ConfigException(
-            "%s needs %s, which is missing or unreadable".formatted(node.self(), file));
+            "%s needs %s, which is missing or unreadable".formatted(node.self(), file), e);
       }
     }
     String authorities = Pem.certificatesIn(authority);
@@ -117,9 +123,27 @@ public final class Tls implements AutoCloseable {
     } catch (SSLException | IllegalArgumentException e) {
       problem = describe(e);
     }
-    throw new ConfigException(
+    String refusal =
         "%s cannot use %s with the key %s and the authority %s: %s"
-            .formatted(node.self(), chain, key, authority, problem));
+            .formatted(node.self(), chain, key, authority, problem);
+    // The handshake's failure does not tell reliably whether a date is at fault.
+    for (X509Certificate certificate : Pem.readCertificates(chain)) {
+      try {
+        certificate.checkValidity();
+      } catch (CertificateExpiredException | CertificateNotYetValidException e) {
+        throw new ConfigException(refusal + ". " + describeDates(certificate), e);
+      }
+    }
+    throw new ConfigException(refusal);
+  }
+
+  private static String describeDates(X509Certificate certificate) {
+    return "The certificate of %s is valid from %s to %s, and this machine's clock says %s"
+        .formatted(
+            certificate.getSubjectX500Principal(),
+            certificate.getNotBefore().toInstant(),
+            certificate.getNotAfter().toInstant(),
+            Instant.now().truncatedTo(ChronoUnit.SECONDS));
   }
 
   public SslHandler acceptClient(ByteBufAllocator allocator) {

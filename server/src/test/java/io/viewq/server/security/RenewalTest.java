@@ -1,0 +1,135 @@
+package io.viewq.server.security;
+
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static java.time.temporal.ChronoUnit.DAYS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import io.viewq.server.TestClusters;
+import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.config.ConfigException;
+import io.viewq.server.config.NodeConfig;
+import io.viewq.server.config.NodeFile;
+import io.viewq.server.config.Protection;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.PrivateKey;
+import java.time.Instant;
+import java.util.Date;
+import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateHolder;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RenewalTest {
+  private final Instant now = Instant.now();
+  @TempDir private Path site;
+  private Path home;
+  private NodeConfig node;
+
+  @BeforeEach
+  void create() throws IOException {
+    ClusterConfig cluster = TestClusters.cluster(3, 1, 3, Protection.SECURE);
+    home = SecureDirectory.create(site, cluster, Certificates.generated(cluster)).getFirst();
+    node = NodeFile.read(home);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-3, 2})
+  void aClockOutsideTheCertificatesDatesMayYetBeSet(int days) throws Exception {
+    reissue(now.plus(days, DAYS), now.plus(days + 1, DAYS));
+
+    ConfigException refusal = refusal();
+
+    assertThat(refusal).hasMessageContaining("this machine's clock says");
+    assertThat(refusal.mayPass()).isTrue();
+  }
+
+  @Test
+  void aWrongDamagedOrMissingKeyNeedsAnOperator() throws Exception {
+    Path key = home.resolve("node.key");
+    Files.copy(site.resolve("n2/node.key"), key, REPLACE_EXISTING);
+    assertThat(refusal().mayPass()).isFalse();
+    Files.writeString(key, Files.readString(key).substring(0, 60));
+    assertThat(refusal().mayPass()).isFalse();
+    Files.delete(key);
+    assertThat(refusal().mayPass()).isFalse();
+  }
+
+  @Test
+  void aKeyBehindABrokenLinkMayYetBeMounted() throws Exception {
+    Files.delete(home.resolve("node.key"));
+    Files.createSymbolicLink(home.resolve("node.key"), site.resolve("secrets/node.key"));
+
+    assertThat(refusal().mayPass()).isTrue();
+  }
+
+  @Test
+  void aStartInTheMiddleOfARenewalWaitsForItsEnd() throws Exception {
+    Certificates.Issued issued = Certificates.ofCluster(site).issue(node);
+    Files.writeString(home.resolve("node.key"), issued.key());
+    Runnable finish =
+        () -> {
+          try {
+            SecureDirectory.renew(home, issued);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        };
+
+    Renewal renewal = new Renewal(home, node, finish);
+
+    renewal.tls().close();
+    assertThat(renewal.expiry()).isAfter(now);
+  }
+
+  @Test
+  void aCertificateThatComesEarlyIsTakenUpOnceItIsValid() throws Exception {
+    Renewal renewal = new Renewal(home, node, () -> {});
+    Instant end = now.plus(2, DAYS).truncatedTo(DAYS);
+    reissue(Instant.now().plusSeconds(2), end);
+
+    TestClusters.await(
+        "the new certificate",
+        () -> {
+          renewal.check();
+          return renewal.expiry().equals(end);
+        });
+
+    renewal.tls().close();
+  }
+
+  private ConfigException refusal() {
+    return catchThrowableOfType(ConfigException.class, () -> new Renewal(home, node, () -> {}));
+  }
+
+  /** Gives the node's certificate other dates, and changes nothing else. */
+  @SuppressWarnings("JavaUtilDate") // The library takes nothing else.
+  private void reissue(Instant start, Instant end) throws Exception {
+    Path file = home.resolve("node.pem");
+    X509CertificateHolder old = new JcaX509CertificateHolder(Pem.readCertificate(file));
+    X509v3CertificateBuilder builder =
+        new X509v3CertificateBuilder(
+            old.getIssuer(),
+            old.getSerialNumber(),
+            Date.from(start),
+            Date.from(end),
+            old.getSubject(),
+            old.getSubjectPublicKeyInfo());
+    for (var extension : old.getExtensions().getExtensionOIDs()) {
+      builder.addExtension(old.getExtension(extension));
+    }
+    PrivateKey key = Pem.readPrivateKey(site.resolve(SecureDirectory.AUTHORITY_KEY_FILE), "EC");
+    X509CertificateHolder signed =
+        builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(key));
+    Files.writeString(file, Pem.of(new JcaX509CertificateConverter().getCertificate(signed)));
+  }
+}
