@@ -23,5 +23,11 @@
       <groupId>io.viewq</groupId>
       <artifactId>viewq-protocol</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.guardsquare</groupId>
+      <artifactId>proguard-base</artifactId>
+      <version>7.8.1</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>
