@@ -6,12 +6,14 @@ import ssl
 import threading
 from collections.abc import Iterable, Sequence
 
+from viewq.addresses import Connection, Host
 from viewq.process import PerProcess
 
 MIN_HEDGE_S = 0.05
 MAX_HEDGE_S = 2.0
 
 _MAX_LEARNED_NODES = 8
+_MAX_PREPARED_NODES = 16
 _MAX_IDLE_CONNECTIONS = 16  # One more closes the longest unused.
 
 _Idle = list[tuple[str, http.client.HTTPConnection]]
@@ -32,6 +34,7 @@ class Nodes:
         self._lock = PerProcess(threading.Lock)
         # Shuffled, so that a fleet with one configuration spreads over the nodes.
         self._order = random.sample(self._given, len(self._given))
+        self._hosts: dict[str, Host] = {}
         self._favoured: set[str] = set()
         # Two processes on one connection would read each other's answers.
         self._idle: PerProcess[_Idle] = PerProcess(list, _close_all)
@@ -53,6 +56,8 @@ class Nodes:
             wanted = self._given + others[:_MAX_LEARNED_NODES]
             kept = [address for address in self._order if address in wanted]
             self._order = list(dict.fromkeys(kept + wanted))
+            self._hosts = {known: host for known, host in self._hosts.items() if known in wanted}
+            self._prepare_spares()
 
     def favour(self, replicas: Iterable[str]) -> None:
         """Puts these first, but only when they change: they may be out of this client's reach."""
@@ -87,9 +92,8 @@ class Nodes:
             for index, (idle_address, _) in enumerate(idle):
                 if idle_address == address:
                     return idle.pop(index)[1]
-        if self._tls is None:
-            return http.client.HTTPConnection(address)
-        return http.client.HTTPSConnection(address, context=self._tls)
+            self._prepare_spares()
+            return Connection(self._host(address), self._tls)
 
     def give_back(self, address: str, connection: http.client.HTTPConnection) -> None:
         idle = self._idle.get()
@@ -102,6 +106,15 @@ class Nodes:
         with self._lock.get():
             self._max_idle = 0  # A discovery may still be under way.
             _close_all(self._idle.get())
+
+    def _host(self, address: str) -> Host:
+        if address not in self._hosts:
+            self._hosts[address] = Host(address)
+        return self._hosts[address]
+
+    def _prepare_spares(self) -> None:
+        for address in self._order[:_MAX_PREPARED_NODES]:
+            self._host(address).prepare()
 
 
 def _close_all(idle: _Idle) -> None:

@@ -5,6 +5,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -72,14 +75,27 @@ public final class AddressBook {
       name.sinceNanos = nanoTime.getAsLong();
       threads.execute(() -> lookUp(host, name, lookUp));
     }
-    return name.lookUp == null || (name.isFailing() && name.best().isPresent())
+    return name.lookUp == null || (name.isFailing() && !name.usable().isEmpty())
         ? CompletableFuture.completedFuture(null)
         : name.lookUp.thenApply(ended -> null); // A copy, which the caller may complete.
   }
 
+  /** Looks a new name up before it is needed, since the name server may be down by then. */
+  @SuppressWarnings("FutureReturnValueIgnored") // It never fails.
+  public synchronized void prepare(String host) {
+    if (!name(host).wasLookedUp) {
+      refresh(host);
+    }
+  }
+
   /** Returns the address to try now, if any is known. */
   public synchronized Optional<InetAddress> best(String host) {
-    return name(host).best();
+    return Optional.ofNullable(name(host).usable().peekFirst());
+  }
+
+  /** Returns the addresses to try, beginning with the best. */
+  public synchronized List<InetAddress> inOrder(String host) {
+    return new ArrayList<>(name(host).usable());
   }
 
   /** Whether the name's last look-up failed, or the present one is overdue. */
@@ -107,7 +123,8 @@ public final class AddressBook {
   /** Whether the address is the name's only one, or the last one that worked. */
   public synchronized boolean isMain(String host, InetAddress address) {
     Name name = name(host);
-    return address.equals(name.reached) || List.of(address).containsAll(name.addresses);
+    return address.equals(name.reached)
+        || Collections.singleton(address).containsAll(name.addresses);
   }
 
   /**
@@ -141,9 +158,9 @@ public final class AddressBook {
   }
 
   private void lookUp(String host, Name name, CompletableFuture<Void> ended) {
-    List<InetAddress> answer = List.of();
+    List<InetAddress> answer = Collections.emptyList();
     try {
-      answer = List.of(resolver.resolve(host));
+      answer = Arrays.asList(resolver.resolve(host));
     } catch (UnknownHostException | SecurityException e) {
       // Java reports a server that is down just as it does a name that is gone.
     } finally {
@@ -172,11 +189,11 @@ public final class AddressBook {
     boolean wasLookedUp;
     boolean hasFailed;
 
-    Optional<InetAddress> best() {
+    Deque<InetAddress> usable() {
       if (isFailing()) {
         fallbacks.forEach(this::add);
       }
-      return Optional.ofNullable(addresses.peekFirst());
+      return addresses;
     }
 
     boolean isFailing() {

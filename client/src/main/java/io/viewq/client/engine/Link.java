@@ -3,6 +3,7 @@ package io.viewq.client.engine;
 import io.viewq.client.io.Connection;
 import io.viewq.client.io.EventLoop;
 import io.viewq.client.io.Frame;
+import io.viewq.protocol.AddressBook;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
@@ -85,6 +86,11 @@ final class Link implements Connection.Listener {
     this.address = address;
     this.hedgeDelay = hedgeDelay;
     this.listener = listener;
+  }
+
+  /** Says that the node may be needed later, when the name server could be down. */
+  void prepare() {
+    AddressBook.SHARED.prepare(address.host);
   }
 
   boolean isOpen() {

@@ -162,6 +162,7 @@ final class Router {
     for (int node : nodes) {
       Link link = linkTo(node);
       if (link != null) {
+        link.prepare();
         replicas.add(link);
       }
     }

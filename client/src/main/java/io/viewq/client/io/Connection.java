@@ -1,6 +1,7 @@
 package io.viewq.client.io;
 
 import io.viewq.client.io.Handshakes.Step;
+import io.viewq.protocol.AddressBook;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
@@ -33,12 +34,18 @@ public final class Connection {
     void onTlsRefused(String cause);
   }
 
+  /** A host's other addresses get a turn after this long. It doubles at each, for slow networks. */
+  private static final long FIRST_PATIENCE_MILLIS = 500;
+
   private final EventLoop loop;
+  private final Destination destination;
   private final Listener listener;
   private final FrameReader reader = new FrameReader();
   private final FrameWriter writer = new FrameWriter();
   private @Nullable SocketChannel channel;
+  private @Nullable SSLEngine engine;
   private @Nullable TlsChannel tls;
+  private long patienceMillis = FIRST_PATIENCE_MILLIS;
   // Set once connected.
   private @Nullable SelectionKey key;
   // Set while the handshake waits for its turn in this process.
@@ -51,7 +58,8 @@ public final class Connection {
   private long sent;
   private long firstRefused = Long.MAX_VALUE;
 
-  private Connection(EventLoop loop, Listener listener) {
+  private Connection(EventLoop loop, Destination destination, Listener listener) {
+    this.destination = destination;
     this.loop = loop;
     this.listener = listener;
   }
@@ -59,8 +67,16 @@ public final class Connection {
   /** Begins to connect, in plain text if there is no {@code trust}. */
   public static Connection open(
       EventLoop loop, String host, int port, @Nullable SSLContext trust, Listener listener) {
-    Connection connection = new Connection(loop, listener);
-    Offload.LOOKUPS.execute(() -> connection.lookUp(host, port, trust));
+    return open(loop, new Destination(loop, AddressBook.SHARED, host, port), trust, listener);
+  }
+
+  static Connection open(
+      EventLoop loop, Destination destination, @Nullable SSLContext trust, Listener listener) {
+    Connection connection = new Connection(loop, destination, listener);
+    destination.find(
+        trust == null
+            ? connection::connect
+            : () -> connection.joinLine(() -> connection.prepareTls(trust)));
     return connection;
   }
 
@@ -116,25 +132,16 @@ public final class Connection {
   public void close() {
     closed = true;
     mayBegin.set(false);
+    closeSocket();
+  }
+
+  private void closeSocket() {
     try {
       if (channel != null) {
         channel.close();
       }
     } catch (IOException e) {
       // The socket is released all the same, and nothing that was sent counts until it is answered.
-    }
-  }
-
-  private void lookUp(String host, int port, @Nullable SSLContext trust) {
-    try {
-      InetSocketAddress address = new InetSocketAddress(host, port);
-      if (trust == null) {
-        loop.execute(() -> connect(address, null));
-      } else {
-        loop.execute(() -> joinLine(() -> prepareTls(trust, host, address)));
-      }
-    } catch (RuntimeException e) {
-      loop.execute(() -> fail(e));
     }
   }
 
@@ -148,31 +155,31 @@ public final class Connection {
     leftLineAt = EventLoop.now();
   }
 
-  private void prepareTls(SSLContext trust, String host, InetSocketAddress address) {
+  private void prepareTls(SSLContext trust) {
     // One that was hurried is in the line twice.
     if (!mayBegin.getAndSet(false)) {
       return;
     }
     try {
-      SSLEngine engine = TlsChannel.newEngine(trust, host, address.getPort());
+      SSLEngine prepared = TlsChannel.newEngine(trust, destination.host, destination.port);
       loop.execute(
           () -> {
             leaveLine();
-            connect(address, engine);
+            engine = prepared;
+            connect();
           });
     } catch (SSLException | RuntimeException e) {
       loop.execute(() -> fail(new SSLException(e)));
     }
   }
 
-  private void connect(InetSocketAddress address, @Nullable SSLEngine engine) {
+  private void connect() {
     if (closed) {
       return;
     }
     try {
-      if (address.isUnresolved()) {
-        throw new IOException("unknown host");
-      }
+      closeSocket();
+      InetSocketAddress address = destination.next();
       SocketChannel opened = SocketChannel.open();
       channel = opened;
       tls = engine == null ? null : new TlsChannel(loop, opened, engine, () -> resume(opened));
@@ -181,10 +188,45 @@ public final class Connection {
       SelectionKey registered = opened.register(loop.selector, SelectionKey.OP_CONNECT, this);
       if (opened.connect(address)) {
         onConnected(registered);
+      } else {
+        watch(opened);
       }
     } catch (UnsupportedAddressTypeException e) {
-      fail(new IOException("an IPv6 address, and this JVM has only IPv4", e));
+      failOrMoveOn(new IOException("an IPv6 address, and this JVM has only IPv4", e));
     } catch (IOException | RuntimeException e) {
+      failOrMoveOn(e);
+    }
+  }
+
+  /** The address may be one of several, or one that its node has left, and then nothing answers. */
+  private void watch(SocketChannel opened) {
+    loop.schedule(
+        EventLoop.now() + patienceMillis,
+        () -> {
+          if (isConnecting(opened)) {
+            destination.afterLookUp(() -> leaveIfPossible(opened));
+            watch(opened);
+          }
+        });
+  }
+
+  private void leaveIfPossible(SocketChannel opened) {
+    if (isConnecting(opened) && destination.hasOther()) {
+      patienceMillis *= 2;
+      connect();
+    }
+  }
+
+  private boolean isConnecting(SocketChannel socket) {
+    return !closed && key == null && socket.equals(channel);
+  }
+
+  /** Nothing has been sent before there is a key, so another address can take the same frames. */
+  private void failOrMoveOn(Exception e) {
+    destination.giveUp();
+    if (key == null && destination.hasOther()) {
+      connect();
+    } else {
       fail(e);
     }
   }
@@ -204,7 +246,7 @@ public final class Connection {
         read(socket);
       }
     } catch (IOException | RuntimeException e) {
-      fail(e);
+      failOrMoveOn(e);
     }
   }
 
@@ -269,6 +311,7 @@ public final class Connection {
 
   private void received(byte[] bytes, int count) throws IOException {
     if (count > 0 && !closed) {
+      destination.reached();
       listener.onSignOfLife();
       reader.accept(bytes, count, listener);
     }
@@ -278,6 +321,7 @@ public final class Connection {
     if (closed) {
       return;
     }
+    destination.giveUp();
     close();
     // What the application's trust manager throws comes out of the handshake as it is.
     boolean isOfTls =

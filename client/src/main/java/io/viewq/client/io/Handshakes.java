@@ -1,7 +1,8 @@
 package io.viewq.client.io;
 
-import java.util.concurrent.Executor;
 import java.util.concurrent.PriorityBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -22,11 +23,27 @@ final class Handshakes {
   static final Handshakes SHARED =
       new Handshakes(Math.max(1, Runtime.getRuntime().availableProcessors() / 4));
 
-  private final Executor pool;
+  private static final long IDLE_SECONDS = 10;
+
+  private final ThreadPoolExecutor pool;
   private final AtomicLong arrivals = new AtomicLong();
 
   Handshakes(int threads) {
-    pool = Offload.newPool("viewq-handshake", threads, new PriorityBlockingQueue<>());
+    pool =
+        new ThreadPoolExecutor(
+            threads,
+            threads,
+            IDLE_SECONDS,
+            TimeUnit.SECONDS,
+            new PriorityBlockingQueue<>(),
+            Handshakes::newThread);
+    pool.allowCoreThreadTimeOut(true);
+  }
+
+  private static Thread newThread(Runnable task) {
+    Thread thread = new Thread(task, "viewq-handshake");
+    thread.setDaemon(true);
+    return thread;
   }
 
   /** Each connection has at most three steps in line. */

@@ -59,10 +59,7 @@ public final class SavedAddresses {
     hosts.stream()
         .filter(host -> book.all(host).isEmpty() && !book.isFailing(host))
         .limit(LOOKUPS_PER_PERIOD)
-        .forEach(
-            host -> {
-              var _ = book.refresh(host);
-            });
+        .forEach(book::prepare);
     String text = hosts.stream().flatMap(this::linesFor).collect(joining());
     if (!text.equals(saved)) {
       try {

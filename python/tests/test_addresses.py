@@ -1,0 +1,69 @@
+"""Clients that know their nodes by name, with a name server that the test controls."""
+
+import socket
+import threading
+import unittest.mock
+from typing import Any
+
+import viewq
+from scripted import ScriptedTest
+
+_REAL_LOOK_UP = socket.getaddrinfo
+
+
+class NamesTest(ScriptedTest):
+    def setUp(self) -> None:
+        super().setUp()
+        self.records = {"a.test": ["127.0.0.1"], "b.test": ["127.0.0.1"]}
+        self.answered = threading.Semaphore(0)
+        self.hangs = False
+        self.hanging = 0
+        self.enterContext(unittest.mock.patch("socket.getaddrinfo", self.look_up))
+        # Each call then needs a connection, as after a cut of the network.
+        self.enterContext(unittest.mock.patch("viewq.nodes._MAX_IDLE_CONNECTIONS", 0))
+
+    def look_up(self, name: str, *rest: Any, **options: Any) -> Any:
+        if not name.endswith(".test"):
+            return _REAL_LOOK_UP(name, *rest, **options)
+        if self.hangs:
+            self.hanging += 1
+            self.script.over.wait()
+        if name not in self.records:
+            raise socket.gaierror(socket.EAI_AGAIN, "no answer")
+        found = [each for ip in self.records[name] for each in _REAL_LOOK_UP(ip, *rest, **options)]
+        self.answered.release()
+        return found
+
+    def zone_at(self, *names: str) -> viewq.Zone:
+        nodes = [
+            node.replace("127.0.0.1", name) for name, node in zip(names, self.nodes, strict=False)
+        ]
+        return self.enterContext(viewq.Client(nodes, discover=False, timeout_s=10)).zone("z")
+
+    def test_a_name_keeps_its_address_while_the_server_refuses(self) -> None:
+        zone = self.zone_at("a.test")
+        zone.open_session("w")
+        self.records.clear()
+        self.assertEqual(zone.open_session("w").id, "s")
+
+    def test_a_server_that_hangs_is_asked_once_and_not_waited_for(self) -> None:
+        zone = self.zone_at("a.test")
+        zone.open_session("w")
+        self.hangs = True
+        for _ in range(3):
+            self.assertEqual(zone.open_session("w").id, "s")
+        self.assertEqual(self.hanging, 1)
+
+    def test_a_spare_node_is_looked_up_before_it_is_needed(self) -> None:
+        self.zone_at("a.test", "b.test").open_session("w")
+        self.assertTrue(all(self.answered.acquire(timeout=10) for _ in self.records))
+
+    def test_the_address_that_worked_is_tried_first_from_then_on(self) -> None:
+        self.records["a.test"] = ["127.0.0.2", "127.0.0.1"]
+        zone = self.zone_at("a.test")
+        zone.open_session("w")
+        with unittest.mock.patch(
+            "socket.create_connection", wraps=socket.create_connection
+        ) as dial:
+            zone.open_session("w")
+        self.assertEqual({call.args[0][0] for call in dial.call_args_list}, {"127.0.0.1"})
