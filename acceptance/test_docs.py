@@ -97,6 +97,19 @@ class DocsTest(unittest.TestCase):
         self.cluster.silence("n1")
         self.assertRegex(self.run_here(sys.executable, "-c", recipe), r"^\(200, .*'robot-12'")
 
+    def test_the_recipe_gives_a_rebooted_device_a_new_session(self) -> None:
+        (recipe,) = self.examples(DOCS / "api.md", "python")
+        boots = [self.run_here(sys.executable, "-c", recipe) for _ in range(2)]
+        self.assertEqual(len({re.findall(r"'session': '(.*?)'", boot)[0] for boot in boots}), 2)
+
+    def test_the_recipe_takes_no_refusal_for_the_fate_of_a_lost_copy(self) -> None:
+        (recipe,) = self.examples(DOCS / "api.md", "python")
+        self.addCleanup(self.cluster.mend)
+        self.cluster.silence("n1")
+        nodes = list(self.cluster.addresses.values())
+        refused = f'print(write({nodes}, "/v1/zones/z/cancel", "s:1", {{}})[0])'
+        self.assertRegex(self.run_here(sys.executable, "-c", recipe + refused), r"\n504\n$")
+
     def test_the_python_client_page(self) -> None:
         program = "\n".join(self.examples(DOCS / "python-client.md", "python"))
         program = program.replace("wh07-freezer", "a zone that the Java page does not use")

@@ -55,11 +55,9 @@ public final class ResumeCommand implements Runnable {
     try (ViewqClient client = cluster.client()) {
       ClusterOptions.reach(client);
       resumeAll(client);
-    } catch (AccessException e) {
-      throw new CommandException(ExitCode.DENIED, String.valueOf(e.getMessage()));
     } catch (ViewqException e) {
       throw new CommandException(
-          ExitCode.UNAVAILABLE,
+          e instanceof AccessException ? ExitCode.DENIED : ExitCode.UNAVAILABLE,
           "stopped after %d queues, and is safe to run again: %s"
               .formatted(resumed, e.getMessage()));
     }
