@@ -10,6 +10,7 @@ import io.viewq.server.security.NodeSecurity;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
+import java.security.Security;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.slf4j.LoggerFactory;
@@ -38,6 +39,7 @@ final class NodeCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     Thread.setDefaultUncaughtExceptionHandler((_, thrown) -> crash(thrown));
     Heap.aimFor(HEAP_SHARE);
+    turnOffNameCache();
     Node node = start();
     Thread stopper =
         new Thread(
@@ -49,6 +51,15 @@ final class NodeCommand implements Callable<Integer> {
     Runtime.getRuntime().addShutdownHook(stopper);
     Thread.sleep(Long.MAX_VALUE);
     return ExitCode.OK.number();
+  }
+
+  /**
+   * The JVM would keep an answer for 30 s and a failure for 10 s, whatever the record's lifetime,
+   * and a peer with a new address would be out of reach meanwhile. The node has a cache of its own.
+   */
+  private static void turnOffNameCache() {
+    Security.setProperty("networkaddress.cache.ttl", "0");
+    Security.setProperty("networkaddress.cache.negative.ttl", "0");
   }
 
   private Node start() {

@@ -19,7 +19,6 @@ import io.viewq.server.security.Role;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
-import java.security.Security;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -51,11 +50,6 @@ public final class Viewq {
   private Viewq() {}
 
   public static void main(String[] args) {
-    // The JVM would keep an answer for 30 s and a failure for 10 s, whatever the record's lifetime,
-    // and a node with a new address would be out of reach meanwhile. AddressBook paces the
-    // look-ups.
-    Security.setProperty("networkaddress.cache.ttl", "0");
-    Security.setProperty("networkaddress.cache.negative.ttl", "0");
     System.exit(
         run(
             new PrintWriter(System.out, true, UTF_8),

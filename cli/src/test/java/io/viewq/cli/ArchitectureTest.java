@@ -8,6 +8,9 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.library.Architectures.LayeredArchitecture;
+import io.netty.bootstrap.Bootstrap;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -46,6 +49,22 @@ final class ArchitectureTest {
   @Test
   void groupPackagesFormNoCycle() {
     slices().matching("io.viewq.group.(*)..").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  /** Otherwise a silent name server would hold up a loop, or hide an address that still works. */
+  @Test
+  void whateverDialsANodeLeavesNamesToTheAddressBook() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(
+            "io.viewq.client..", "io.viewq.server.peer..", "io.viewq.server.api.survey..")
+        .should()
+        .callConstructor(InetSocketAddress.class, String.class, int.class)
+        .orShould()
+        .callMethod(InetAddress.class, "getByName", String.class)
+        .orShould()
+        .callMethod(Bootstrap.class, "connect", String.class, int.class)
+        .check(CLASSES);
   }
 
   /** Otherwise a checker could share a bug with what it checks. */

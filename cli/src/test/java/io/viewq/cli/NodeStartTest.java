@@ -4,13 +4,15 @@ import static io.viewq.cli.CommandTest.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Status 2 ends systemd's retries, so it is only for what an operator must mend. */
 class NodeStartTest {
   @TempDir private Path scratch;
   private Path home;
@@ -22,6 +24,7 @@ class NodeStartTest {
     home = site.resolve("n1");
   }
 
+  /** Status 2 ends systemd's retries, so it is only for what an operator must mend. */
   @Test
   void aMistakeIsFinal() throws IOException {
     assertThat(statusOf(scratch.resolve("mistyped"))).isEqualTo(2);
@@ -35,6 +38,39 @@ class NodeStartTest {
     Path link = Files.createSymbolicLink(scratch.resolve("link"), scratch.resolve("later/n1"));
 
     assertThat(statusOf(link)).isEqualTo(1);
+  }
+
+  @Test
+  void aNodesJvmSeesEachChangeOfAName() throws IOException {
+    Process jvm =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Djdk.net.hosts.file=" + scratch.resolve("hosts"),
+                "-cp",
+                System.getProperty("java.class.path"),
+                ChangingName.class.getName(),
+                scratch.resolve("mistyped").toString())
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start();
+
+    assertThat(jvm.inputReader().lines()).containsExactly("unknown", "127.0.0.2", "127.0.0.3");
+  }
+
+  /** Sets the JVM up as a node does, and then looks a name up after each change of its record. */
+  static final class ChangingName {
+    private ChangingName() {}
+
+    static void main(String[] directory) throws IOException {
+      statusOf(Path.of(directory[0]));
+      for (String record : List.of("", "127.0.0.2 n2.test", "127.0.0.3 n2.test")) {
+        Files.writeString(Path.of(System.getProperty("jdk.net.hosts.file")), record);
+        try {
+          System.out.println(InetAddress.getAllByName("n2.test")[0].getHostAddress());
+        } catch (UnknownHostException _) {
+          System.out.println("unknown");
+        }
+      }
+    }
   }
 
   private static int statusOf(Path directory) {

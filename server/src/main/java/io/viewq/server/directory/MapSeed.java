@@ -60,13 +60,18 @@ public final class MapSeed {
    * @throws ConfigException if it cannot be read, since to go on without it is not safe
    */
   Optional<Topology> read() {
+    byte[] packed;
     try {
-      return Optional.of(
-              TopologyJson.unpack(Files.readAllBytes(home.resolve(NAME)), Contents.class))
-          .filter(contents -> contents.cluster().equals(cluster))
-          .map(Contents::map);
+      packed = Files.readAllBytes(home.resolve(NAME));
     } catch (NoSuchFileException _) {
       return Optional.empty();
+    } catch (IOException e) {
+      throw new ConfigException("cannot read %s (%s)".formatted(this, e), e);
+    }
+    try {
+      return Optional.of(TopologyJson.unpack(packed, Contents.class))
+          .filter(contents -> contents.cluster().equals(cluster))
+          .map(Contents::map);
     } catch (IOException e) {
       throw new ConfigException(
           "cannot read %s (%s); copy it from another node's directory".formatted(this, e));
