@@ -1,5 +1,7 @@
 package io.viewq.dispatch;
 
+import io.viewq.dispatch.tasks.EntryLimits;
+
 /**
  * What one group's dispatcher is told. All but {@code cacheBytes} must be the same on its replicas.
  *
@@ -7,4 +9,15 @@ package io.viewq.dispatch;
  * @param cacheBytes roughly bounds the heap that cached and unwritten rows take
  */
 public record DispatchConfig(
-    long clusterId, int group, long retryWindowMillis, long keepFinishedMillis, long cacheBytes) {}
+    long clusterId,
+    int group,
+    long retryWindowMillis,
+    long keepFinishedMillis,
+    EntryLimits entryLimits,
+    long cacheBytes) {
+  /** Has the limits of every real cluster. Only simulations use smaller ones. */
+  public DispatchConfig(
+      long clusterId, int group, long retryWindowMillis, long keepFinishedMillis, long cacheBytes) {
+    this(clusterId, group, retryWindowMillis, keepFinishedMillis, EntryLimits.DEFAULT, cacheBytes);
+  }
+}

@@ -167,19 +167,25 @@ public final class Dispatcher implements Application {
   @Override
   public void deliver(Delivery delivery) {
     advanceTo(delivery.after());
+    service.beginEntry();
     List<ByteBuffer> messages = delivery.messages();
+    boolean hasDeferred = false;
     for (int i = 0; i < messages.size(); i++) {
       Ordered message = LogMessage.decode(messages.get(i));
       if (message == null) {
         continue; // Every replica skips it, and its position.
       }
       Outcome outcome = state.apply(message, delivery.positionOf(i));
+      hasDeferred |= outcome instanceof Outcome.Deferred;
       if (delivery.local()) {
         service.delivered(message.tag(), outcome);
       }
     }
     if (state.needsWriteBack()) {
       state.writeBack();
+    }
+    if (hasDeferred) {
+      service.endDeferringEntry();
     }
   }
 

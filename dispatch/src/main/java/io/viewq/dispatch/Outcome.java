@@ -1,6 +1,7 @@
 package io.viewq.dispatch;
 
 import io.viewq.protocol.wire.Reply;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,6 +10,25 @@ import org.jspecify.annotations.Nullable;
 interface Outcome {
   /** That of a timer, and of a probe that found no task. */
   Outcome NONE = () -> null;
+
+  /** That of an operation for which its entry had no room. It is undecided, and is sent again. */
+  record Deferred() implements Outcome {
+    @Override
+    public @Nullable Reply reply() {
+      return null;
+    }
+  }
+
+  /**
+   * One whose reply only reads the state, and so may be built later as well. A small message can
+   * call for megabytes of such a reply, and one entry for thousands of them.
+   */
+  record Lookup(Supplier<Reply> answer) implements Outcome {
+    @Override
+    public Reply reply() {
+      return answer.get();
+    }
+  }
 
   /** Builds the reply from the state as it is, so call it before the next message is applied. */
   @Nullable Reply reply();

@@ -2,6 +2,7 @@ package io.viewq.dispatch;
 
 import io.viewq.dispatch.sessions.SessionTable;
 import io.viewq.dispatch.store.Store;
+import io.viewq.dispatch.tasks.EntryLimits;
 import io.viewq.dispatch.tasks.TaskBoard;
 import io.viewq.group.Checkpoint;
 
@@ -18,7 +19,8 @@ public final class Revival {
   /** Takes a store that holds the backup's rows to the checkpoint of a {@link Seed}. */
   public static void revive(Store store, Checkpoint seed, long keepFinishedMillis) {
     store.write(seed, SessionTable::dropAll);
-    TaskBoard board = new TaskBoard(store, keepFinishedMillis, CACHE_BYTES, (_, _) -> {});
+    TaskBoard board =
+        new TaskBoard(store, keepFinishedMillis, EntryLimits.DEFAULT, CACHE_BYTES, (_, _) -> {});
     board.skipTokensTo(StateMachine.numbersPassedOverAt(seed));
     board.quarantine(
         () -> {

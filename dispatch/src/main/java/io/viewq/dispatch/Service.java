@@ -14,8 +14,8 @@ import java.util.function.Predicate;
 
 /**
  * Takes this replica's own requests from admission to their answers. A call is in one place at a
- * time: pending, queued, in flight, parked, braked, or behind a barrier. What this class sees of
- * the state only steers calls; an operation is decided nowhere but at its delivery.
+ * time: pending, queued, in flight, deferred, parked, braked, or behind a barrier. What this class
+ * sees of the state only steers calls; an operation is decided nowhere but at its delivery.
  */
 final class Service {
   /** While there is no room to wait, how often to look for claims whose callers have left. */
@@ -23,6 +23,9 @@ final class Service {
 
   /** A queued call with less time left is refused: sent, it might end with an unknown outcome. */
   private static final long FLIGHT_ALLOWANCE_MILLIS = 1_000;
+
+  /** Once so much has been looked up for one entry, the rest is answered in turns, like reads. */
+  private static final long LOOKUP_BYTES_PER_ENTRY = 1 << 20;
 
   private final Clock clock;
   private final Standing standing;
@@ -38,9 +41,12 @@ final class Service {
   private final Queue<Call> pending = new ArrayDeque<>();
 
   private final FairQueue queue = new FairQueue();
+  private final DeferredCalls deferred = new DeferredCalls();
 
   private boolean diskLow;
   private boolean logCrowded;
+  private long lookupBytes;
+  private long entryBeganMillis;
   private long resumedMillis = Long.MIN_VALUE;
   private long nextPurgeMillis = Long.MIN_VALUE;
 
@@ -85,10 +91,29 @@ final class Service {
     }
   }
 
+  void beginEntry() {
+    lookupBytes = 0;
+    entryBeganMillis = clock.monotonicMillis();
+  }
+
+  /** Ends an entry in which an operation was deferred. */
+  void endDeferringEntry() {
+    deferred.noteEntry(entryBeganMillis, clock.monotonicMillis());
+  }
+
   /** Answers those who wait for one of this process's messages, which has just been applied. */
   void delivered(long tag, Outcome outcome) {
     List<Call> calls = flights.land(tag);
     if (calls.isEmpty()) {
+      return;
+    }
+    if (outcome instanceof Outcome.Deferred) {
+      calls.forEach(deferred::add);
+      return;
+    }
+    if (outcome instanceof Outcome.Lookup lookup && lookupBytes >= LOOKUP_BYTES_PER_ENTRY) {
+      calls.forEach(waiters::leave);
+      calls.forEach(call -> reads.add(call, lookup.answer()));
       return;
     }
     // A reply can take megabytes to build, and one delivery can call for thousands. So none is
@@ -102,6 +127,7 @@ final class Service {
       calls.forEach(this::waitOn);
       return;
     }
+    lookupBytes += outcome instanceof Outcome.Lookup ? reply.getSerializedSize() : 0;
     calls.forEach(waiters::leave);
     brake.finish(first, reply);
     for (int i = 1; i < calls.size(); i++) {
@@ -149,6 +175,7 @@ final class Service {
     }
     waiters.moveUnparkedTo(pending);
     brake.releaseDueBy(out ? Long.MAX_VALUE : nowMillis);
+    deferred.releaseIfRested(out ? Long.MAX_VALUE : nowMillis, this::sendAgain);
     giveUp(call -> out || call.isOverdue(nowMillis));
     queue.removeIf(
         call -> out || call.isOverdue(nowMillis + FLIGHT_ALLOWANCE_MILLIS),
@@ -166,6 +193,7 @@ final class Service {
     }
     if (standing.isServing()) {
       long nowMillis = clock.monotonicMillis();
+      deferred.releaseIfRested(nowMillis, this::sendAgain);
       // Parked claims go first, as they have waited longer than any that is pending.
       waiters.wake(state::claimable, call -> queue.add(call, nowMillis));
       sendQueued(nowMillis);
@@ -238,10 +266,10 @@ final class Service {
    * end the wait. A claim that looks finished or invalid gets its answer from the order.
    */
   private void routeWaitingClaim(Call call) {
-    if (call.isAbandoned()) {
-      waiters.leave(call);
-      call.end();
-    } else if (clock.monotonicMillis() >= call.waitEndMillis()) {
+    if (endIfAbandoned(call)) {
+      return;
+    }
+    if (clock.monotonicMillis() >= call.waitEndMillis()) {
       flights.send(Kind.REQUEST, call);
     } else if (state.wouldFindNothing(call.request(), groupMillis())) {
       waiters.park(call);
@@ -251,12 +279,24 @@ final class Service {
   }
 
   private void waitOn(Call call) {
-    if (call.isAbandoned()) {
-      waiters.leave(call);
-      call.end();
-    } else {
+    if (!endIfAbandoned(call)) {
       waiters.park(call);
     }
+  }
+
+  private void sendAgain(Call call) {
+    if (!endIfAbandoned(call)) {
+      queue.add(call, clock.monotonicMillis());
+    }
+  }
+
+  private boolean endIfAbandoned(Call call) {
+    boolean isAbandoned = call.isAbandoned();
+    if (isAbandoned) {
+      waiters.leave(call);
+      call.end();
+    }
+    return isAbandoned;
   }
 
   /**

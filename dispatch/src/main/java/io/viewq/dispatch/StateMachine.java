@@ -25,6 +25,7 @@ import io.viewq.protocol.wire.SessionOpened;
 import io.viewq.protocol.wire.WorkerInfo;
 import io.viewq.protocol.wire.Write;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * The replicated state: tasks behind the deduplication table. It is a function of the delivered
@@ -84,6 +85,7 @@ final class StateMachine {
     Invariant.check(next.position() > checkpoint.position(), "a position was delivered twice");
     Invariant.check(next.elapsedMillis() >= checkpoint.elapsedMillis(), "group time went back");
     checkpoint = next;
+    board.beginEntry();
   }
 
   Outcome apply(Ordered message, long position) {
@@ -91,8 +93,8 @@ final class StateMachine {
       case Ordered.Operation operation -> write(operation, position);
       case Ordered.AboutSession(_, _, Request request) ->
           request.hasResolve() ? resolve(request, position) : open(request, position);
-      case Ordered.Timer _ -> {
-        board.runTimers(checkpoint.timeMillis());
+      case Ordered.Timer timer -> {
+        board.runTimers(timer.version(), checkpoint.timeMillis());
         yield Outcome.NONE;
       }
     };
@@ -208,7 +210,12 @@ final class StateMachine {
     String namePrefix = Long.toUnsignedString(config.clusterId(), 36) + "-" + config.group() + "-";
     sessions = new SessionTable(store, namePrefix, config.retryWindowMillis(), sessionsShare());
     board =
-        new TaskBoard(store, config.keepFinishedMillis(), cacheBytes - sessionsShare(), listener);
+        new TaskBoard(
+            store,
+            config.keepFinishedMillis(),
+            config.entryLimits(),
+            cacheBytes - sessionsShare(),
+            listener);
     checkpoint = store.checkpoint();
     writtenBack = checkpoint;
   }
@@ -229,7 +236,7 @@ final class StateMachine {
               : () -> Refusals.OUT_OF_ORDER;
       case Verdict.Done done ->
           done.fingerprint() == operation.fingerprint()
-              ? () -> replay(zone, StoredResult.decode(done.result().get()))
+              ? withResultOf(zone, operation.session(), operation.seq(), it -> replay(zone, it))
               : () -> Refusals.MISMATCH;
       case Verdict.Barred barred -> () -> Refusals.of(barred);
     };
@@ -246,7 +253,9 @@ final class StateMachine {
             operation.instruction(),
             operation.version(),
             checkpoint.timeMillis());
-    if (operation.isProbe() && result.isEmptyClaim()) {
+    if (result == null) {
+      return new Outcome.Deferred();
+    } else if (operation.isProbe() && result.isEmptyClaim()) {
       return Outcome.NONE;
     }
     sessions.remember(
@@ -283,14 +292,27 @@ final class StateMachine {
         listener.decided(resolve.getSession(), resolve.getSeq());
         yield () -> resolved(Resolved.newBuilder(), position);
       }
-      case Verdict.Done done ->
-          () ->
-              resolved(
-                  Resolved.newBuilder().setOriginal(StoredResult.decode(done.result().get())),
-                  position);
+      case Verdict.Done _ ->
+          withResultOf(
+              request.getZone(),
+              resolve.getSession(),
+              resolve.getSeq(),
+              it -> resolved(Resolved.newBuilder().setOriginal(it), position));
       case Verdict.Barred.ABORTED -> () -> resolved(Resolved.newBuilder(), position);
       case Verdict.Barred barred -> () -> Refusals.of(barred);
     };
+  }
+
+  /** Answers from a stored result, which may have expired by the time that the reply is built. */
+  private Outcome withResultOf(String zone, String session, long seq, UnaryOperator<Reply> answer) {
+    return new Outcome.Lookup(
+        () ->
+            switch (check(zone, session, seq)) {
+              case Verdict.Done done -> answer.apply(StoredResult.decode(done.result().get()));
+              case Verdict.Barred barred -> Refusals.of(barred);
+              // Only a recovery that has lost history forgets a result in this way.
+              case Verdict.Undecided _ -> Refusals.OUTCOME_UNKNOWN;
+            });
   }
 
   /** Like {@link #resolve}, but it leaves an undecided operation so. */
@@ -323,19 +345,21 @@ final class StateMachine {
     if (opened.superseded() != null) {
       listener.superseded(opened.superseded());
     }
-    return () -> {
-      WorkerInfo worker = board.worker(zone, opened.worker(), checkpoint.timeMillis());
-      return Reply.newBuilder()
-          .setPosition(position)
-          .setReplayed(opened.replayed())
-          .setSessionOpened(
-              SessionOpened.newBuilder()
-                  .setSession(opened.session())
-                  .setWorker(opened.worker())
-                  .addAllHeld(worker.getHeldList())
-                  .setHeldTruncated(worker.getHeldTruncated()))
-          .build();
-    };
+    return new Outcome.Lookup(() -> describe(zone, opened, position));
+  }
+
+  private Reply describe(String zone, Opened opened, long position) {
+    WorkerInfo worker = board.worker(zone, opened.worker(), checkpoint.timeMillis());
+    return Reply.newBuilder()
+        .setPosition(position)
+        .setReplayed(opened.replayed())
+        .setSessionOpened(
+            SessionOpened.newBuilder()
+                .setSession(opened.session())
+                .setWorker(opened.worker())
+                .addAllHeld(worker.getHeldList())
+                .setHeldTruncated(worker.getHeldTruncated()))
+        .build();
   }
 
   /**

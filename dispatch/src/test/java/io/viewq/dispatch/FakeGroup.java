@@ -34,13 +34,14 @@ final class FakeGroup implements Clock {
 
   private static final long DAY_MILLIS = 86_400_000;
 
-  /** A message, or a view if there is none. */
-  private record Entry(Node sender, int senderEra, ByteBuffer message, Checkpoint after) {}
+  /** Messages, or a view if there are none. */
+  private record Entry(Node sender, int senderEra, List<ByteBuffer> messages, Checkpoint after) {}
 
   private record Barrier(long number, int logSize) {}
 
   private final List<Entry> log = new ArrayList<>();
   private List<Checkpoint.DeliveredView> views = List.of();
+  private long position;
   private long groupMillis;
 
   final Node a = new Node(1, 1 << 20);
@@ -73,6 +74,11 @@ final class FakeGroup implements Clock {
     }
   }
 
+  /** Lets time pass in the middle of an event. */
+  void stall(long millis) {
+    groupMillis += millis;
+  }
+
   /** Lets time pass with a single tick. */
   void leap(long millis) {
     groupMillis += millis;
@@ -97,8 +103,8 @@ final class FakeGroup implements Clock {
             true,
             outageMillis,
             downtimeMillis);
-    views = List.of(new Checkpoint.DeliveredView(view, index, 0));
-    order(a, null);
+    views = List.of(new Checkpoint.DeliveredView(view, position + 1, 0));
+    order(a, List.of());
     settle();
   }
 
@@ -114,10 +120,10 @@ final class FakeGroup implements Clock {
     }
   }
 
-  private void order(Node sender, ByteBuffer message) {
-    long position = log.size() + 1L;
-    Checkpoint after = new Checkpoint(position, position, groupMillis, 0, views);
-    log.add(new Entry(sender, sender.era, message, after));
+  private void order(Node sender, List<ByteBuffer> messages) {
+    position += Math.max(1, messages.size());
+    Checkpoint after = new Checkpoint(log.size() + 1L, position, groupMillis, 0, views);
+    log.add(new Entry(sender, sender.era, messages, after));
   }
 
   /** One replica. */
@@ -174,8 +180,13 @@ final class FakeGroup implements Clock {
 
     void sendAllBut(int newest) {
       while (outbox.size() > newest) {
-        order(this, ByteBuffer.wrap(outbox.remove()));
+        order(this, List.of(ByteBuffer.wrap(outbox.remove())));
       }
+    }
+
+    void sendOutboxAsOneEntry() {
+      order(this, outbox.stream().map(ByteBuffer::wrap).toList());
+      outbox.clear();
     }
 
     void setServing(boolean serving) {
@@ -241,7 +252,7 @@ final class FakeGroup implements Clock {
     }
 
     private void resumeFrom(Checkpoint checkpoint) {
-      delivered = Math.toIntExact(checkpoint.position());
+      delivered = Math.toIntExact(checkpoint.index());
       hearing = true;
     }
 
@@ -267,12 +278,11 @@ final class FakeGroup implements Clock {
     }
 
     private void deliver(Entry entry) {
-      if (entry.message() == null) {
+      if (entry.messages().isEmpty()) {
         dispatcher.viewChanged(entry.after().view().orElseThrow(), entry.after());
       } else {
         boolean local = entry.sender().id.equals(id) && entry.senderEra() == era;
-        List<ByteBuffer> messages = List.of(entry.message());
-        dispatcher.deliver(new Delivery(entry.sender().id, local, messages, entry.after()));
+        dispatcher.deliver(new Delivery(entry.sender().id, local, entry.messages(), entry.after()));
       }
     }
   }

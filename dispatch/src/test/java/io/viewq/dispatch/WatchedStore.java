@@ -22,6 +22,7 @@ public final class WatchedStore implements Store {
   CompletableFuture<Void> commitGate = CompletableFuture.completedFuture(null);
 
   boolean behind;
+  Runnable onWrite = () -> {};
 
   private boolean committing;
 
@@ -47,6 +48,7 @@ public final class WatchedStore implements Store {
 
   @Override
   public void write(Checkpoint checkpoint, Consumer<Changes> writer) {
+    onWrite.run();
     use().write(checkpoint, writer);
   }
 

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 record Command(
     Tables tables,
     Lifecycle lifecycle,
+    ClaimSearch search,
     String zone,
     String worker,
     LogVersion version,
@@ -116,35 +117,17 @@ record Command(
     ReplyRoom room = new ReplyRoom(claim.max());
     boolean hasLease = claim.leaseMillis() != Instruction.QUEUES_LEASE;
     for (int i = 0; i < claim.queues().size() && !room.isFull(); i++) {
-      TaskQueue queue = tables.queues().find(zone, claim.queues().get(i));
-      while (queue != null && !room.isFull()) {
-        Task task = firstClaimable(queue);
-        if (task == null) {
-          break;
-        }
-        Grant taken = take(task, hasLease ? claim.leaseMillis() : queue.settings.getLeaseMs());
+      Key queue = search.enter(zone, claim.queues().get(i));
+      for (Task task; queue != null && !room.isFull() && (task = search.first(queue)) != null; ) {
+        long queuesLeaseMillis = tables.queues().of(task).settings.getLeaseMs();
+        Grant taken = take(task, hasLease ? claim.leaseMillis() : queuesLeaseMillis);
         granted.add(taken);
         room.add(taken.payload());
+        // The claim may meet this task's lock once more in each of its queues.
+        tables.budget().earnLanes(task.lock == null ? 0 : claim.queues().size());
       }
     }
     return new Result.Claimed(granted);
-  }
-
-  private @Nullable Task firstClaimable(TaskQueue queue) {
-    for (IndexEntry offer; (offer = tables.offers().first(queue)) != null; ) {
-      queue.readAhead.reach(offer, queue, tables);
-      IndexEntry notice = tables.offers().noticeBefore(queue, offer);
-      Task task = tables.live().get(notice == null ? offer : notice);
-      Locks.Lock lock = task.lock == null ? null : tables.locks().named(zone, task.lock);
-      if (lock != null && lock.holder() != null) {
-        lock.park(queue);
-      } else if (lock != null && notice != null) {
-        lock.renewOffer(queue);
-      } else {
-        return task;
-      }
-    }
-    return null;
   }
 
   private Result claimTask(ClaimTask claim) throws Refusal {
@@ -161,7 +144,9 @@ record Command(
 
   private Grant take(Task task, long leaseMillis) {
     lifecycle.claim(task, worker, leaseMillis, nowMillis);
-    return tables.live().asGrant(task, nowMillis);
+    Grant grant = tables.live().asGrant(task, nowMillis);
+    tables.budget().spendOnPayload(grant.payload().size());
+    return grant;
   }
 
   private Result complete(Instruction.Finish complete) throws Refusal {

@@ -72,7 +72,7 @@ final class Filing {
     }
     task.holder = null;
     if (task.lock != null) {
-      tables.locks().named(task.zone, task.lock).free();
+      tables.locks().named(task.zone, task.lock).free(task.ticket);
     }
   }
 

@@ -117,10 +117,6 @@ final class Indexes {
     return found;
   }
 
-  List<IndexEntry> all(Key index) {
-    return list(index, Rank.LOWEST, Integer.MAX_VALUE);
-  }
-
   long countBelow(Key index, Rank rank) {
     long count = 0;
     IndexPage page = pages.get(index);

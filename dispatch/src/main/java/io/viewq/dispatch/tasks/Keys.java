@@ -7,12 +7,13 @@ import io.viewq.protocol.wire.TaskState;
 final class Keys {
   static final Key LEDGER = Key.tagged(0x01).build();
 
-  /** The counts of four kinds of row. */
+  /** The counts of five kinds of row. */
   static final Key TASK_CENSUS = Key.tagged(0x07).build();
 
   static final Key PAGE_CENSUS = Key.tagged(0x08).build();
   static final Key HOLDER_CENSUS = Key.tagged(0x09).build();
   static final Key NOTICE_CENSUS = Key.tagged(0x0A).build();
+  static final Key REOPENING_CENSUS = Key.tagged(0x0B).build();
 
   private Keys() {}
 
@@ -97,7 +98,7 @@ final class Keys {
     return Key.of(0x41, zone, lock);
   }
 
-  /** The index of the queues that offer none of a held lock's tasks, by number. */
+  /** The index of the queues that offer none of a held or reopening lock's tasks, by number. */
   static Key parkedLanes(String zone, String lock) {
     return Key.of(0x42, zone, lock);
   }
@@ -105,6 +106,21 @@ final class Keys {
   /** When a lane gave its {@linkplain Lane.Front notice}, if it has one. */
   static Key noticeTime(long queue, String lock) {
     return Key.tagged(0x43).number(queue).text(lock).build();
+  }
+
+  /** The row of one of the {@link ReopeningLocks}. */
+  static Key reopening(String zone, String lock) {
+    return Key.of(0x44, zone, lock);
+  }
+
+  /** The index of them all, by the token with which each was last held. */
+  static Key allReopening() {
+    return Key.tagged(0x45).build();
+  }
+
+  /** The same, for one zone. */
+  static Key reopeningIn(String zone) {
+    return Key.tagged(0x46).text(zone).build();
   }
 
   /** An index page other than a root. */

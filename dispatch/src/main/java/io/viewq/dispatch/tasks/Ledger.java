@@ -9,7 +9,10 @@ import java.util.Arrays;
 
 /** The board's one row of counters and marks, which also names the format of all its rows. */
 final class Ledger {
-  private static final int FORMAT = 7;
+  private static final int FORMAT = 8;
+
+  /** That of release 0.1.0, whose rows are all still valid. */
+  private static final int FORMER_FORMAT = 7;
 
   final long keepFinishedMillis;
 
@@ -40,7 +43,7 @@ final class Ledger {
     if (row != null) {
       decode(new RowReader(row));
     }
-    written = encode();
+    written = row != null ? row : encode();
   }
 
   /** Returns a number above all earlier ones in the group: a token, or a place among equals. */
@@ -90,7 +93,10 @@ final class Ledger {
   }
 
   private void decode(RowReader in) {
-    expect("format version", FORMAT, in.unsigned());
+    long format = in.unsigned();
+    if (format != FORMER_FORMAT) {
+      expect("format version", FORMAT, format);
+    }
     // Generations are cut by this setting, so another value would miss finished tasks.
     expect("keep-finished in milliseconds", keepFinishedMillis, in.unsigned());
     leasesHeldUntilMillis = in.unsigned();

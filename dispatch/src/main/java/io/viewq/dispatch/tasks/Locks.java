@@ -8,6 +8,7 @@ import io.viewq.dispatch.store.RowWriter;
 import io.viewq.dispatch.store.Rows;
 import io.viewq.dispatch.store.Table;
 import io.viewq.group.Invariant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,11 +20,12 @@ import org.jspecify.annotations.Nullable;
  * <p>Parking every lane would make taking a lock as slow as the lock is spread over queues. Parking
  * only when a claim trips over a lane would leave one claim to park those of every held lock. So a
  * few lanes are parked at once, which is all that nearly any lock has, and the rest by the claims
- * that meet them. Freeing a lock reopens only the lanes that were parked.
+ * that meet them.
+ *
+ * <p>Freeing a lock reopens the lanes that were parked, as far as the {@link EntryBudget} goes.
+ * Timer messages reopen the rest, and until then each claim reopens those of its own queues.
  */
 final class Locks {
-  static final int LANES_PARKED_AT_ONCE = 8;
-
   private record Holder(String worker, String task) {}
 
   private final Rows<Holder> holders;
@@ -31,14 +33,24 @@ final class Locks {
   /** A lane with a notice shows the front that it had at this time, until it is next looked at. */
   private final Rows<Long> noticeTimes;
 
+  private final ReopeningLocks reopening;
+  private final EntryBudget budget;
   private final Ledger ledger;
   private final Indexes indexes;
   private final Queues queues;
   private final Offers offers;
 
-  Locks(RowCache cache, Indexes indexes, Queues queues, Offers offers, Ledger ledger) {
+  Locks(
+      RowCache cache,
+      Indexes indexes,
+      Queues queues,
+      Offers offers,
+      Ledger ledger,
+      EntryBudget budget) {
     this.holders = cache.countedRows(Table.ROWS, new HolderCodec(), Keys.HOLDER_CENSUS);
-    this.noticeTimes = cache.countedRows(Table.ROWS, new TimeCodec(), Keys.NOTICE_CENSUS);
+    this.noticeTimes = cache.countedRows(Table.ROWS, new NumberCodec(), Keys.NOTICE_CENSUS);
+    this.reopening = new ReopeningLocks(cache, indexes);
+    this.budget = budget;
     this.ledger = ledger;
     this.indexes = indexes;
     this.queues = queues;
@@ -48,6 +60,45 @@ final class Locks {
   /** Returns a handle on the lock, which is valid for one operation. */
   Lock named(String zone, String name) {
     return new Lock(zone, name);
+  }
+
+  boolean hasLanesToReopen() {
+    return !reopening.isEmpty();
+  }
+
+  /** Reopens the lanes of free locks, as far as the budget goes. */
+  void reopenSome() {
+    ReopeningLocks.Name next = reopening.first();
+    while (next != null && named(next.zone(), next.lock()).goOnReopening()) {
+      next = reopening.first();
+    }
+  }
+
+  /** Returns whether so few of the zone's locks are left to reopen that a claim can check each. */
+  boolean reopenAllButFew(String zone) {
+    for (var some = firstReopening(zone);
+        some.size() > budget.lanesPerLock();
+        some = firstReopening(zone)) {
+      if (!named(zone, some.getFirst().lock()).goOnReopening()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Reopens one queue's lanes, after {@link #reopenAllButFew} and the freeing of one more lock. */
+  void reopenLanesOf(TaskQueue queue) {
+    for (ReopeningLocks.Name name : firstReopening(queue.zone)) {
+      Lock lock = named(name.zone(), name.lock());
+      if (lock.isParked(queue)) {
+        budget.earnLanes(1);
+        lock.reopen(queue);
+      }
+    }
+  }
+
+  private List<ReopeningLocks.Name> firstReopening(String zone) {
+    return reopening.firstIn(zone, budget.lanesPerLock() + 1);
   }
 
   /** One lock. The entries that its methods take are ranked as in {@link Offers}. */
@@ -80,37 +131,44 @@ final class Locks {
     void take(String worker, String task) {
       Invariant.check(holder() == null, "a lock is taken twice");
       holders.create(holder, new Holder(worker, task));
+      reopening.remove(zone, name);
+      budget.earnLanes(budget.lanesPerLock());
       IndexEntry front = indexes.first(lanes);
-      for (int parked = 0; front != null && parked < LANES_PARKED_AT_ONCE; parked++) {
-        long number = front.rank().queue();
-        park(queues.numbered(zone, number));
-        front = indexes.ceiling(lanes, Rank.startOfQueue(number + 1));
+      for (int seen = 0; front != null && seen < budget.lanesPerLock(); seen++) {
+        TaskQueue queue = queues.numbered(zone, front.rank().queue());
+        if (!isParked(queue)) {
+          tidy(queue);
+        }
+        front = indexes.ceiling(lanes, Rank.startOfQueue(queue.number + 1));
       }
     }
 
-    void free() {
+    /** Takes the token with which it was held. */
+    void free(long token) {
       Invariant.check(holder() != null, "a lock is freed twice");
       holders.delete(holder);
       if (indexes.first(lanes) == null) {
         return; // Spares the store a look-up, since only lanes with tasks are parked.
       }
-      for (IndexEntry lane : indexes.all(parkedLanes)) {
-        indexes.remove(parkedLanes, lane.rank());
-        TaskQueue queue = queues.numbered(zone, lane.rank().ticket());
-        show(queue);
+      budget.earnLanes(budget.lanesPerLock());
+      if (!reopenParked()) {
+        reopening.add(zone, name, token);
       }
     }
 
-    /** Withdraws the offer of the held lock's lane in that queue. */
-    void park(TaskQueue queue) {
-      hide(queue, Linked.row(shown(queue), lanes));
-      markParked(queue);
+    boolean isOfferedIn(TaskQueue queue) {
+      return !lane(queue).isEmpty() && !isParked(queue);
     }
 
-    /** Brings the offer of a lane whose notice has come due up to date. */
-    void renewOffer(TaskQueue queue) {
+    /** Parks a lane of a held lock, or else renews the offer of one whose notice has come due. */
+    void tidy(TaskQueue queue) {
+      budget.spendLane();
       hide(queue, Linked.row(shown(queue), lanes));
-      show(queue);
+      if (holder() != null) {
+        markParked(queue);
+      } else {
+        show(queue);
+      }
     }
 
     void addWaiting(TaskQueue queue, IndexEntry task) {
@@ -145,6 +203,34 @@ final class Locks {
         offers.unblock(queue, task);
         replace(queue, shown);
       }
+    }
+
+    /**
+     * Returns whether the lock has left the {@link ReopeningLocks}. That takes a lane's worth of
+     * the budget, as there may be any number whose parked lanes have all been emptied.
+     */
+    private boolean goOnReopening() {
+      if (!reopenParked() || !budget.hasLane()) {
+        return false;
+      }
+      budget.spendLane();
+      reopening.remove(zone, name);
+      return true;
+    }
+
+    /** Returns whether the budget was enough for all. */
+    private boolean reopenParked() {
+      IndexEntry lane = indexes.first(parkedLanes);
+      for (; lane != null && budget.hasLane(); lane = indexes.first(parkedLanes)) {
+        reopen(queues.get(lane.target()));
+      }
+      return lane == null;
+    }
+
+    private void reopen(TaskQueue queue) {
+      budget.spendLane();
+      indexes.remove(parkedLanes, Rank.ofTicket(queue.number));
+      show(queue);
     }
 
     /** Returns what the lane shows to claims, unless it is parked. */
@@ -196,33 +282,17 @@ final class Locks {
     }
 
     private boolean isParked(TaskQueue queue) {
-      return holder() != null && indexes.contains(parkedLanes, Rank.ofTicket(queue.number));
+      return (holder() != null || reopening.contains(zone, name))
+          && indexes.contains(parkedLanes, Rank.ofTicket(queue.number));
     }
 
     private boolean hasFewParkedLanes() {
-      return indexes.list(parkedLanes, Rank.LOWEST, LANES_PARKED_AT_ONCE).size()
-          < LANES_PARKED_AT_ONCE;
+      int few = budget.lanesPerLock();
+      return indexes.list(parkedLanes, Rank.LOWEST, few).size() < few;
     }
 
     private void markParked(TaskQueue queue) {
       indexes.add(parkedLanes, Rank.ofTicket(queue.number), queue.key);
-    }
-  }
-
-  private static final class TimeCodec implements RowCodec<Long> {
-    @Override
-    public void write(Long millis, RowWriter out) {
-      out.unsigned(millis);
-    }
-
-    @Override
-    public Long read(Key key, RowReader in) {
-      return in.unsigned();
-    }
-
-    @Override
-    public int heapBytes(Long millis) {
-      return 16;
     }
   }
 

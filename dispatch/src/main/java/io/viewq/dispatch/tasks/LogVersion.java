@@ -11,7 +11,7 @@ public enum LogVersion {
 
   /**
    * A release spares a running lease unless it expects one. An enqueue describes the task that has
-   * a repeated id, and can reopen a cancelled one.
+   * a repeated id, and can reopen a cancelled one. An entry keeps to the {@link EntryLimits}.
    */
   V4(4);
 

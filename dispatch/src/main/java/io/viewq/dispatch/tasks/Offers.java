@@ -66,13 +66,20 @@ final class Offers {
     indexes.remove(Keys.notices(queue.number), notice.rank());
   }
 
-  @Nullable IndexEntry first(TaskQueue queue) {
-    return isOpen(queue) ? indexes.first(queue.offeredIndex, ledger.delaysEndedMillis) : null;
+  /** Returns the first offer at or above the rank that a claim could take. */
+  @Nullable IndexEntry first(TaskQueue queue, Rank from) {
+    if (!isOpen(queue)) {
+      return null;
+    }
+    long millis = ledger.delaysEndedMillis;
+    return from.equals(Rank.LOWEST)
+        ? indexes.first(queue.offeredIndex, millis)
+        : indexes.ceiling(queue.offeredIndex, from, millis);
   }
 
-  /** Returns the first offers that are ready, in claim order. */
-  List<IndexEntry> head(TaskQueue queue, int limit) {
-    return indexes.list(queue.offeredIndex, Rank.LOWEST, ledger.delaysEndedMillis, limit);
+  /** Returns the first offers at or above the rank that are ready, in claim order. */
+  List<IndexEntry> head(TaskQueue queue, Rank from, int limit) {
+    return indexes.list(queue.offeredIndex, from, ledger.delaysEndedMillis, limit);
   }
 
   /** Returns the notice of a lane that may by now have a task to rank before the offer. */

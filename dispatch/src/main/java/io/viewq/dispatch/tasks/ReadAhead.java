@@ -18,14 +18,14 @@ final class ReadAhead {
   /** How many of the first offers have been asked for, unless others have since come between. */
   private int asked;
 
-  /** Must hear of each first offer that a claim reaches, before its task is read. */
+  /** Must hear of each offer that a claim reaches, before its task is read. */
   void reach(IndexEntry offer, TaskQueue queue, Tables tables) {
     asked = Math.max(asked - 1, 0);
     if (tables.live().isCached(offer)) {
       return;
     }
     if (asked < depth / 2) {
-      List<IndexEntry> head = tables.offers().head(queue, 1 + depth);
+      List<IndexEntry> head = tables.offers().head(queue, offer.rank(), 1 + depth);
       if (1 + asked < head.size()) {
         tables.live().prefetch(head.subList(1 + asked, head.size()));
       }

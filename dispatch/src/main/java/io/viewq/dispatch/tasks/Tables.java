@@ -7,6 +7,7 @@ import io.viewq.protocol.wire.TaskState;
 /** All of the board's state, by kind of row. */
 record Tables(
     Ledger ledger,
+    EntryBudget budget,
     Births births,
     Indexes indexes,
     LiveTasks live,
@@ -17,13 +18,14 @@ record Tables(
     Offers offers,
     Locks locks) {
 
-  static Tables in(RowCache cache, Ledger ledger, TaskBoard.Listener listener) {
+  static Tables in(RowCache cache, Ledger ledger, EntryBudget budget, TaskBoard.Listener listener) {
     Indexes indexes = new Indexes(cache, ledger);
     Queues queues = new Queues(cache, indexes, ledger);
     Timetable delays = new Timetable(TaskState.DELAYED, indexes);
     Offers offers = new Offers(indexes, queues, delays, ledger, listener);
     return new Tables(
         ledger,
+        budget,
         new Births(ledger, cache.capacityBytes()),
         indexes,
         new LiveTasks(cache),
@@ -32,7 +34,7 @@ record Tables(
         delays,
         new Timetable(TaskState.CLAIMED, indexes),
         offers,
-        new Locks(cache, indexes, queues, offers, ledger));
+        new Locks(cache, indexes, queues, offers, ledger, budget));
   }
 
   States states() {

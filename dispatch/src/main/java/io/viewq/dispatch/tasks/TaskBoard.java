@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The tasks, queues, locks and holders of one group's zones. What it answers depends only on the
- * calls of {@link #apply}, {@link #runTimers} and {@link #holdLeasesUntil}, never on what is cached
- * or when it was written back. Its keys in the store start with a byte below 0x80.
+ * calls of {@link #beginEntry}, {@link #apply}, {@link #runTimers} and {@link #holdLeasesUntil},
+ * never on what is cached or when it was written back. Its keys in the store start with a byte
+ * below 0x80.
  *
  * <p>Each call that may add to the cache trims it first, while no row is in use.
  */
@@ -35,30 +36,50 @@ public final class TaskBoard {
   private final Filing filing;
   private final FreshClaims freshClaims;
   private final Lifecycle lifecycle;
+  private final ClaimSearch search;
   private final Reads reads;
   private final Timers timers;
 
   /** Resumes from the store, with the heap for its cache roughly bounded by {@code cacheBytes}. */
-  public TaskBoard(Store store, long keepFinishedMillis, long cacheBytes, Listener listener) {
+  public TaskBoard(
+      Store store,
+      long keepFinishedMillis,
+      EntryLimits limits,
+      long cacheBytes,
+      Listener listener) {
     Ledger ledger = new Ledger(store, Math.min(keepFinishedMillis, Limits.EXACT_INTEGER));
     cache = new RowCache(store, cacheBytes);
-    tables = Tables.in(cache, ledger, listener);
+    tables = Tables.in(cache, ledger, new EntryBudget(limits), listener);
     filing = new Filing(tables);
     freshClaims = filing.freshClaims;
     lifecycle = new Lifecycle(tables, filing);
+    search = new ClaimSearch(tables, cache);
     reads = new Reads(tables);
     timers = new Timers(tables, filing, lifecycle);
+  }
+
+  /** Begins a log entry, whose commands and timers share the {@link EntryLimits}. */
+  public void beginEntry() {
+    tables.budget().beginEntry();
   }
 
   /**
    * Applies a valid command and returns its result or refusal. A claim that finds nothing changes
    * no task, and leaves {@link #claimable} at 0 for its queues.
+   *
+   * @return null if the command has more to do than this entry has room for. No task has changed
+   *     then, and a later copy of the command has less to do.
    */
-  public Result apply(
+  public @Nullable Result apply(
       String zone, String worker, Instruction instruction, LogVersion version, long nowMillis) {
-    cache.trim();
+    beginOperation(version);
+    Instruction.Take claim = instruction.claim();
+    if (claim != null && !tables.budget().isUnbounded() && !search.prepare(zone, claim)) {
+      return null;
+    }
     try {
-      return new Command(tables, lifecycle, zone, worker, version, nowMillis).apply(instruction);
+      return new Command(tables, lifecycle, search, zone, worker, version, nowMillis)
+          .apply(instruction);
     } catch (Refusal refusal) {
       return new Result.Other(refusal.reply().build());
     }
@@ -125,9 +146,9 @@ public final class TaskBoard {
     return timers.nextMillis();
   }
 
-  /** Does a bounded part of the work of ending timers, and drops old finished tasks. */
-  public void runTimers(long nowMillis) {
-    cache.trim();
+  /** Does a bounded part of the work of ending timers and reopening locks, and drops old tasks. */
+  public void runTimers(LogVersion version, long nowMillis) {
+    beginOperation(version);
     timers.run(nowMillis);
   }
 
@@ -170,5 +191,10 @@ public final class TaskBoard {
     cache.writeBack(changes);
     tables.finished().writeDrops(changes);
     tables.ledger().writeBack(changes);
+  }
+
+  private void beginOperation(LogVersion version) {
+    cache.trim();
+    tables.budget().beginOperation(version);
   }
 }

@@ -1,11 +1,15 @@
 package io.viewq.dispatch.tasks;
 
+import java.util.function.Predicate;
+
 /** Makes up ids for tasks that come without one. A ticket in each keeps them apart. */
 final class TaskIds {
   private static final String MADE_UP = "vq-";
 
   /** A client may name a task with a control character in its id, but not create one. */
-  private static final String REPLY = "reply\u0001";
+  private static final char RESERVED = '\u0001';
+
+  private static final String REPLY = "reply" + RESERVED;
 
   private TaskIds() {}
 
@@ -16,16 +20,26 @@ final class TaskIds {
   /**
    * Returns an id that is not taken. That needs no look-up unless a client has imitated such ids.
    * The zone's hash is there so that a task that is copied to another zone finds its id free.
+   *
+   * <p>Tasks that were copied from another cluster may have taken any number of the coming ids, so
+   * trying one after another would have no bound.
    */
   static String madeUp(Tables tables, String zone, long nowMillis) {
-    String zoneHash = Integer.toUnsignedString(zone.hashCode(), Character.MAX_RADIX);
-    while (true) {
-      long ticket = tables.ledger().nextTicket();
-      String id = MADE_UP + zoneHash + '-' + Long.toString(ticket, Character.MAX_RADIX);
-      if (!tables.ledger().idImitated || !tables.isTaken(Keys.task(zone, id), nowMillis)) {
+    Predicate<String> isFree =
+        id -> !tables.ledger().idImitated || !tables.isTaken(Keys.task(zone, id), nowMillis);
+    String id;
+    do {
+      id =
+          MADE_UP
+              + Integer.toUnsignedString(zone.hashCode(), Character.MAX_RADIX)
+              + '-'
+              + Long.toString(tables.ledger().nextTicket(), Character.MAX_RADIX);
+      if (isFree.test(id)) {
         return id;
       }
-    }
+    } while (tables.budget().isUnbounded());
+    String timed = id + '-' + Long.toString(nowMillis, Character.MAX_RADIX);
+    return isFree.test(timed) ? timed : id + RESERVED;
   }
 
   /** Must hear of each id that a client gives to a new task. */

@@ -4,7 +4,7 @@ import io.viewq.protocol.wire.OnOverdue;
 import io.viewq.protocol.wire.TaskState;
 import java.util.function.Consumer;
 
-/** Ends delays and leases, earliest first, and drops old finished tasks. */
+/** Ends delays and leases, earliest first, reopens free locks, and drops old finished tasks. */
 final class Timers {
   /**
    * How many alarms for delays, and how many for leases, one run answers. The rest stay due for
@@ -23,6 +23,9 @@ final class Timers {
   }
 
   long nextMillis() {
+    if (tables.locks().hasLanesToReopen()) {
+      return 0;
+    }
     long firstLeaseMillis =
         Math.min(firstDueMillis(tables.leases()), filing.freshClaims.firstDueMillis());
     long leaseMillis = Math.max(firstLeaseMillis, tables.ledger().leasesHeldUntilMillis);
@@ -40,6 +43,7 @@ final class Timers {
       filing.freshClaims.settle();
       answerAlarms(tables.leases(), nowMillis, queue -> endLeases(queue, nowMillis));
     }
+    tables.locks().reopenSome();
     tables.finished().dropExpired(nowMillis);
   }
 

@@ -38,7 +38,8 @@ class IndexesTest {
     while (expected.size() < ENTRIES) {
       step(arrival, 80);
     }
-    assertThat(indexes.all(index)).isEqualTo(expected.values().stream().toList());
+    assertThat(indexes.list(index, Rank.LOWEST, Integer.MAX_VALUE))
+        .isEqualTo(expected.values().stream().toList());
     while (!expected.isEmpty()) {
       step(arrival, 20);
     }

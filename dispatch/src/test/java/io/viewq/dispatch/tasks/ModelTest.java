@@ -28,7 +28,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 /**
  * Gives random commands to the reference and to two replicas. The calm one caches everything and is
  * never read. The harried one has a small cache, and is read, written back and restarted at random.
- * {@code -Dviewq.modelSeeds=N} runs more seeds.
+ * Most seeds have such small limits on an entry that claims are often deferred, and then other
+ * commands come between. {@code -Dviewq.modelSeeds=N} runs more seeds.
  */
 class ModelTest {
   private static final int STEPS = 1_500;
@@ -45,7 +46,7 @@ class ModelTest {
 
   static LongStream seeds() {
     // Neighbouring seeds would give Random nearly the same first draws.
-    return new Random(0).longs(Long.getLong("viewq.modelSeeds", 40));
+    return new Random(0).longs(Long.getLong("viewq.modelSeeds", 60));
   }
 
   @ParameterizedTest
@@ -53,8 +54,14 @@ class ModelTest {
   void replicasAgreeWithTheReferenceAndStoreTheSameRows(long seed) {
     random = new Random(seed);
     long keepFinishedMillis = random.nextBoolean() ? random.nextInt(10) : random.nextInt(3_000);
-    calm = new TestBoard(keepFinishedMillis, Long.MAX_VALUE);
-    harried = new TestBoard(keepFinishedMillis, random.nextBoolean() ? 0 : random.nextInt(100_000));
+    EntryLimits limits =
+        random.nextInt(4) == 0
+            ? EntryLimits.DEFAULT
+            : new EntryLimits(random.nextInt(3), random.nextInt(6), 1 + random.nextInt(10));
+    calm = new TestBoard(keepFinishedMillis, limits, Long.MAX_VALUE);
+    harried =
+        new TestBoard(
+            keepFinishedMillis, limits, random.nextBoolean() ? 0 : random.nextInt(100_000));
     reference = new ReferenceZone(calm.zone, keepFinishedMillis);
     commands = new RandomCommands(random, reference);
     for (int step = 0; step < STEPS; step++) {
@@ -90,7 +97,7 @@ class ModelTest {
     }
     assertThat(harried.board.stranded())
         .isEqualTo(new Stranded(countOf(TaskState.OVERDUE), countOf(TaskState.DEAD)));
-    if (reference.next(queue).isPresent()) {
+    if (reference.next(queue).isPresent() && !hasLanesToReopen()) {
       assertThat(claimable(queue)).isPositive();
     }
     if (wasEmpty && claimable(queue) > 0) {
@@ -108,9 +115,19 @@ class ModelTest {
 
   private void apply(MessageLite.Builder command, byte[] sent) {
     calm.worker = harried.worker = commands.worker();
+    if (commands.chance(70)) {
+      beginEntry();
+    }
+    Reply reply = calm.applyInThisEntry(sent);
+    assertThat(harried.applyInThisEntry(sent)).isEqualTo(reply);
+    if (reply == null) {
+      if (commands.chance(80)) {
+        apply(command, sent);
+      }
+      return;
+    }
     Reply expected = reference.apply(calm.worker, command.build());
-    Reply.Builder actual = calm.apply(sent).toBuilder();
-    assertThat(harried.apply(sent)).isEqualTo(actual.build());
+    Reply.Builder actual = reply.toBuilder();
     if (actual.hasFailure()) {
       actual.setFailure(actual.getFailure().toBuilder().clearMessage());
     }
@@ -118,6 +135,15 @@ class ModelTest {
     if (command instanceof Claim.Builder claim && actual.getClaims().getTasksCount() == 0) {
       assertThat(claimable(claim.getQueues(0))).isZero();
     }
+  }
+
+  private void beginEntry() {
+    calm.board.beginEntry();
+    harried.board.beginEntry();
+  }
+
+  private boolean hasLanesToReopen() {
+    return harried.board.nextTimerMillis() == 0;
   }
 
   private void passTime(long millis) {
@@ -137,13 +163,18 @@ class ModelTest {
       reference.runTimers();
       calm.runTimers();
       harried.runTimers();
-      assertThat(harried.board.nextTimerMillis()).isGreaterThan(nowMillis);
+      if (!hasLanesToReopen()) {
+        assertThat(harried.board.nextTimerMillis()).isGreaterThan(nowMillis);
+      }
     }
   }
 
   private void harry() {
     switch (random.nextInt(24)) {
-      case 0 -> harried.restart();
+      case 0 -> {
+        harried.restart();
+        beginEntry();
+      }
       case 1, 2, 3 -> harried.writeBack();
       case 4, 5, 6, 7 -> checkTask(commands.anyId());
       case 8, 9 -> checkListing(commands.queue(), TaskState.forNumber(1 + random.nextInt(5)));

@@ -35,8 +35,9 @@ final class RandomCommands {
   RandomCommands(Random random, ReferenceZone zone) {
     this.random = random;
     this.zone = zone;
-    queues = oneOf(1, 3, 3 * Locks.LANES_PARKED_AT_ONCE, 3 * Locks.LANES_PARKED_AT_ONCE);
-    locks = oneOf(1, 3, 100);
+    int manyQueues = 3 * EntryLimits.DEFAULT.lanesPerLock();
+    queues = oneOf(1, 3, 6, manyQueues, manyQueues);
+    locks = oneOf(1, 3, 10, 100);
     percentLocked = oneOf(10, 60, 100);
     percentDelayed = oneOf(15, 15, 80);
     priorities = oneOf(1, 3, 1_000_000);

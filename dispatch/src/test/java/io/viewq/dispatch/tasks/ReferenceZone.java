@@ -259,9 +259,9 @@ final class ReferenceZone {
   private Enqueued.Builder enqueue(Enqueue enqueue) {
     Enqueued.Builder enqueued = Enqueued.newBuilder();
     for (NewTask task : enqueue.getTasksList()) {
-      String id = task.getId();
-      while (!task.hasId() && (id.isEmpty() || items.containsKey(id))) {
-        id = madeUpId(++ticket);
+      String id = task.hasId() ? task.getId() : madeUpId(++ticket);
+      if (!task.hasId() && items.containsKey(id)) {
+        id += "-" + Long.toString(nowMillis, 36);
       }
       Item earlier = items.get(id);
       if (earlier != null && !(earlier.is(CANCELLED) && enqueue.getReopenCancelled())) {

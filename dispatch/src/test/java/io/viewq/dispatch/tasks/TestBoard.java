@@ -52,12 +52,19 @@ final class TestBoard {
   String zone = "zone";
   String worker = "robot";
   long nowMillis;
+  LogVersion version = LogVersion.CURRENT;
 
   private final long keepFinishedMillis;
+  private final EntryLimits limits;
   private final long cacheBytes;
   private long position;
 
   TestBoard(long keepFinishedMillis, long cacheBytes) {
+    this(keepFinishedMillis, EntryLimits.DEFAULT, cacheBytes);
+  }
+
+  TestBoard(long keepFinishedMillis, EntryLimits limits, long cacheBytes) {
+    this.limits = limits;
     this.keepFinishedMillis = keepFinishedMillis;
     this.cacheBytes = cacheBytes;
     open();
@@ -68,6 +75,7 @@ final class TestBoard {
         new TaskBoard(
             store,
             keepFinishedMillis,
+            limits,
             cacheBytes,
             (inZone, queue) -> announced.add(inZone + "/" + queue));
   }
@@ -83,7 +91,8 @@ final class TestBoard {
   }
 
   void runTimers() {
-    board.runTimers(nowMillis);
+    board.beginEntry();
+    board.runTimers(version, nowMillis);
   }
 
   /** Moves time on and runs the timers until none is due. */
@@ -124,9 +133,24 @@ final class TestBoard {
     return out.finish();
   }
 
+  /** Puts the command in one entry after another, until it is applied. */
   Reply apply(byte[] sent) {
+    while (true) {
+      board.beginEntry();
+      Reply reply = applyInThisEntry(sent);
+      if (reply != null) {
+        return reply;
+      }
+    }
+  }
+
+  /** Returns null if the command is deferred. */
+  Reply applyInThisEntry(byte[] sent) {
     Instruction instruction = Instructions.read(LogVersion.CURRENT, new RowReader(sent));
-    Result result = board.apply(zone, worker, instruction, LogVersion.CURRENT, nowMillis);
+    Result result = board.apply(zone, worker, instruction, version, nowMillis);
+    if (result == null) {
+      return null;
+    }
     byte[] stored = StoredResult.encode(result, ++position, new RowWriter()).finish();
     assertThat(StoredResult.decode(ByteString.copyFrom(stored)))
         .isEqualTo(StoredResult.asReply(result, position));

@@ -49,6 +49,7 @@ final class GroupHost {
                 group,
                 setup.retryWindowMillis(),
                 KEEP_FINISHED_MILLIS,
+                setup.entryLimits(),
                 setup.cacheBytes()),
             store,
             new GroupBridge(process, id, life, this::carry),

@@ -1,5 +1,6 @@
 package io.viewq.simulator.cluster;
 
+import io.viewq.dispatch.tasks.EntryLimits;
 import io.viewq.group.Assignment;
 import io.viewq.group.NodeId;
 import io.viewq.group.Tuning;
@@ -28,6 +29,7 @@ public record Setup(
     Tuning tuning,
     LogLimits logLimits,
     long retryWindowMillis,
+    EntryLimits entryLimits,
     long cacheBytes,
     int saveMillis,
     int linkMicros,
@@ -52,6 +54,7 @@ public record Setup(
         tuning,
         logLimits,
         retryWindowMillis,
+        EntryLimits.DEFAULT,
         cacheBytes,
         saveMillis,
         linkMicros,
@@ -64,7 +67,10 @@ public record Setup(
     return new Setup(size, 1, Tuning.DEFAULT, LogLimits.TINY, 600_000, 1 << 20, 1_000, 200, 500);
   }
 
-  /** Draws bounds so small that trimming, disk reads, transfers and expiry are everyday events. */
+  /**
+   * Draws bounds so small that trimming, disk reads, transfers, expiry and deferred claims are
+   * everyday events.
+   */
   public static Setup draw(Dice dice) {
     int batchBytes = dice.spread(64, 16 << 10);
     int segmentBytes = dice.pick(List.of(8 << 10, 16 << 10, 32 << 10));
@@ -82,6 +88,7 @@ public record Setup(
             segmentBytes,
             5_000),
         dice.spread(1_000, 60_000),
+        new EntryLimits(dice.between(0, 2), dice.between(0, 4), dice.spread(1, 32)),
         dice.spread(512, 256 << 10),
         dice.spread(200, 10_000),
         dice.spread(50, 5_000),
@@ -110,6 +117,7 @@ public record Setup(
         newTuning,
         logLimits,
         retryWindowMillis,
+        entryLimits,
         cacheBytes,
         saveMillis,
         linkMicros,
