@@ -18,9 +18,23 @@ The survey uses the HTTP port and the viewer's token rather than the peer links.
 to the peer protocol and no authority, and its connections close at once. The price is a TLS handshake
 for each report, and news that is up to 20 seconds old at 1,000 nodes.
 
+## When a view was installed
+
 Views carry no wall-clock time, and group time means nothing on a node that has restarted without a
-quorum. So each node notes when it saw its last views, and the earliest sighting counts. That is lost
-when all of a group's nodes restart, though the views are not.
+quorum. At first each node noted when it delivered a view, and the earliest sighting counted. That
+was wrong for a node that had been paused or cut off: once the others had restarted or forgotten, only
+its late sightings were left. After a pause of 20 s, its times were up to 19,964 ms behind another node's.
+A node that was killed and restarted was not affected (9 ms), since it does not record what it replays.
+
+| option | verdict |
+|---|---|
+| Put the sequencer's wall clock in the view | It changes the log's format for the sake of one panel. |
+| Drop the views that a node delivers while it catches up | A node that has just woken still believes that it serves, and the history would be lost. |
+| Work out the age from group time once, at delivery | The first messages that a woken node reads are as old as the views, and so is the time in them. |
+| Work it out at each listing, from the latest offset | Chosen. After the same pause, the two nodes differed by 3 ms at most. |
+
+The timeline takes the median of the replicas' times, since the earliest would follow any one clock that is
+behind. The times are lost when all of a group's nodes restart, though the views are not.
 
 ## What the first screenshots showed
 

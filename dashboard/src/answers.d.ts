@@ -73,6 +73,7 @@ interface Task {
   queue: string;
   state?: string;
   attempt: number;
+  cancel_requested?: boolean;
   holder?: string;
   lock?: string;
   reason?: string;

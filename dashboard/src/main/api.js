@@ -4,10 +4,17 @@ const TOKEN_KEY = "viewq-token";
 const PATIENCE_MS = 6_000;
 
 export class ApiError extends Error {
-  /** @param {number} status 0 if there was no answer @param {string} message */
-  constructor(status, message) {
+  /** @param {number} status 0 if there was no answer @param {string} message
+   * @param {string} code the API's own; empty if the answer is a proxy's */
+  constructor(status, message, code = "") {
     super(message);
     this.status = status;
+    this.code = code;
+  }
+
+  /** Whether a node has said that this copy of the request will never be applied. */
+  get isRefusal() {
+    return this.code !== "" && ![410, 500, 504].includes(this.status);
   }
 
   /** Whether the same request, sent again, may get another answer. */
@@ -75,8 +82,8 @@ async function send(path, request) {
   }
   if (!response.ok) {
     const isOurs = response.headers.get("Content-Type") === "application/json";
-    const message = isOurs && JSON.parse(text).error?.message;
-    throw new ApiError(response.status, message || `The answer was ${response.status}.`);
+    const { message, code } = (isOurs && JSON.parse(text).error) || {};
+    throw new ApiError(response.status, message || `The answer was ${response.status}.`, code);
   }
   return text;
 }

@@ -49,7 +49,33 @@ export function show(id, facts, render) {
   const key = JSON.stringify(facts);
   if (shown.get(id) !== key) {
     shown.set(id, key);
-    fill(byId(id), ...render());
+    refit(byId(id), () => fill(byId(id), ...render()));
+  }
+}
+
+addEventListener("resize", () => {
+  for (const table of document.querySelectorAll("table")) {
+    refit(/** @type {HTMLElement} */ (table.parentElement), () =>
+      table.classList.remove("stacked"),
+    );
+  }
+});
+
+/**
+ * Changes a panel, and stacks the cells of its table if that is too wide. Scrolled sideways, the
+ * table would cut a name or a number short, and what is left would read as another.
+ * @param {HTMLElement} panel @param {() => void} change
+ */
+function refit(panel, change) {
+  // The table is shorter while it is measured, which must not move what the user is reading.
+  const { scrollTop } = panel;
+  panel.style.minHeight = `${panel.offsetHeight}px`;
+  change();
+  const table = panel.querySelector("table");
+  table?.classList.toggle("stacked", table.offsetWidth > panel.clientWidth);
+  panel.style.minHeight = "";
+  if (panel.scrollTop !== scrollTop) {
+    panel.scrollTop = scrollTop;
   }
 }
 
@@ -61,8 +87,13 @@ export function table(columns, rows) {
   const align = (/** @type {Column<T>} */ column) => ({
     className: column.isNumber ? "number" : "",
   });
+  const cell = (/** @type {Column<T>} */ column, /** @type {T} */ row) => {
+    const element = el("td", align(column), ...[column.cell(row)].flat());
+    element.dataset.title = column.title;
+    return element;
+  };
   const line = (/** @type {T} */ row) =>
-    el("tr", {}, ...columns.map((column) => el("td", align(column), ...[column.cell(row)].flat())));
+    el("tr", {}, ...columns.map((column) => cell(column, row)));
   return el(
     "table",
     {},
@@ -80,10 +111,10 @@ export function badge(tone, text) {
   return el("span", { className: `badge ${tone}` }, text);
 }
 
-/** Shows a name that a user chose, which must not reorder or hide the text around it.
+/** Shows the whole of a name that a user chose, which must not reorder or hide the text around it.
  * @param {string | undefined} text */
-export function userText(text = "") {
-  return el("bdi", { className: "name", title: printable(text) }, printable(text));
+export function userText(text) {
+  return text !== undefined && el("bdi", { className: "name" }, printable(text));
 }
 
 /** @param {"empty" | "quiet" | "problem"} kind @param {Child[]} children */

@@ -42,10 +42,23 @@ export function ranges(numbers) {
     .join(", ");
 }
 
-/** Spells out the characters that cannot be seen or that turn text round. @param {string} text */
+const UNSEEN = /(?! )[\p{Cc}\p{Cf}\p{Z}\p{Default_Ignorable_Code_Point}]|^ | $| (?= )/gu;
+
+/**
+ * Spells out the characters that cannot be seen, pass for a plain space or turn text round, and
+ * the spaces that are easy to miss.
+ * @param {string} text
+ */
 export function printable(text) {
-  return text.replace(
-    /[\p{Cc}\p{Bidi_Control}\u200b\ufeff]/gu,
-    (hidden) => `\\u${hidden.charCodeAt(0).toString(16).padStart(4, "0")}`,
-  );
+  const escaped = (/** @type {string} */ unit) =>
+    `\\u${unit.charCodeAt(0).toString(16).padStart(4, "0")}`;
+  return text.replace(UNSEEN, (unseen) => unseen.split("").map(escaped).join(""));
+}
+
+/** Drops what a person may type differently: letter case, spaces and invisible characters. @param {string} text */
+export function folded(text) {
+  return text
+    .normalize("NFKC")
+    .replace(/[\p{Z}\p{Cc}\p{Cf}]/gu, "")
+    .toLowerCase();
 }

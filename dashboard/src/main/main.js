@@ -1,3 +1,4 @@
+import { noteReading } from "./age.js";
 import { get, messageOf } from "./api.js";
 import { byId, fill } from "./dom.js";
 import { time } from "./format.js";
@@ -23,7 +24,7 @@ let seenAtMs = Date.now();
 let hurryWork = () => {};
 
 byId("board").hidden = false;
-enableSearch();
+enableSearch(bearer);
 if (bearer.may.includes("supervise")) {
   enableRelease(() => {
     hurryWork();
@@ -44,8 +45,12 @@ if (bearer.may.includes("monitor")) {
 }
 if (bearer.may.includes("search")) {
   hurryWork = poll(async () => {
+    const beganAtMs = Date.now();
     await refreshWork();
-    return Math.max(WORK_REST_MS, groupCount * WORK_REST_PER_GROUP_MS);
+    const restMs = Math.max(WORK_REST_MS, groupCount * WORK_REST_PER_GROUP_MS);
+    noteReading("stranded-age", beganAtMs, restMs);
+    noteReading("queues-age", beganAtMs, restMs);
+    return restMs;
   });
 } else {
   byId("work").remove();
@@ -53,8 +58,10 @@ if (bearer.may.includes("search")) {
 
 async function refreshCluster() {
   try {
+    const beganAtMs = Date.now();
     showCluster(await get("v1/overview"));
-    seenAtMs = Date.now();
+    seenAtMs = beganAtMs;
+    noteReading("cluster-age", beganAtMs, CLUSTER_REST_MS);
     byId("board").classList.remove("stale");
   } catch (error) {
     if (isSignedOut(error)) {

@@ -1,5 +1,5 @@
 import { badge, el, inputById, note, show, table } from "./dom.js";
-import { counted, number, size, wait } from "./format.js";
+import { counted, folded, number, size, wait } from "./format.js";
 import { conditionOfNode, RANK } from "./health.js";
 
 /** Beyond this a map shows them all, and the table the most troubled or those that are asked for. */
@@ -29,8 +29,8 @@ export function showNodes({ nodes, groups }) {
   const filter = inputById("node-filter");
   const isLarge = rows.length > MAX_ROWS;
   filter.hidden = !isLarge;
-  filter.oninput = () => showTable(rows, filter.value.trim());
-  showTable(rows, filter.value.trim());
+  filter.oninput = () => showTable(rows, folded(filter.value));
+  showTable(rows, folded(filter.value));
   const cells = isLarge ? rows.map(({ node, tone, text }) => ({ node, tone, text })) : [];
   show("node-map", cells, () => [
     isLarge && el("div", { className: "cells dense" }, ...cells.map(cell)),
@@ -64,7 +64,9 @@ function showTable(rows, wanted) {
   const matching =
     named.length > 0
       ? named
-      : rows.filter((row) => `${row.node} ${row.address} ${row.text}`.includes(wanted));
+      : rows.filter((row) =>
+          [row.node, row.address, row.text].some((text) => folded(text).includes(wanted)),
+        );
   const listed =
     matching.length > MAX_ROWS
       ? matching.toSorted((a, b) => RANK[a.tone] - RANK[b.tone]).slice(0, MAX_ROWS)

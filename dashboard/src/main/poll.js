@@ -1,9 +1,10 @@
 /**
  * Runs a refresh again and again, one at a time, and never while the tab is hidden.
  * @param {() => Promise<number>} refresh returns how many milliseconds to rest; never rejects
+ * @param {AbortSignal} [stopped]
  * @returns {() => void} cuts the rest short
  */
-export function poll(refresh) {
+export function poll(refresh, stopped) {
   let isWanted = false;
   let wake = () => {};
   (async () => {
@@ -12,6 +13,9 @@ export function poll(refresh) {
         await new Promise((seen) =>
           document.addEventListener("visibilitychange", seen, { once: true }),
         );
+      }
+      if (stopped?.aborted) {
+        return;
       }
       isWanted = false;
       const restMs = await refresh();

@@ -1,5 +1,5 @@
 import { badge, el, inputById, note, show, table, userText } from "./dom.js";
-import { counted, number } from "./format.js";
+import { counted, folded, number } from "./format.js";
 
 const MAX_ROWS = 100;
 
@@ -7,16 +7,17 @@ const MAX_ROWS = 100;
 export function showQueues(queues, gaps) {
   const filter = inputById("queue-filter");
   filter.oninput = () => showQueues(queues, gaps);
+  const wanted = folded(filter.value);
   const matching = queues
-    .filter(({ zone, queue }) => `${zone} ${queue}`.includes(filter.value.trim()))
+    .filter(({ zone, queue }) => folded(zone + queue).includes(wanted))
     .sort((a, b) => b.ready - a.ready);
   const listed = matching.slice(0, MAX_ROWS);
   const rest = matching.length - listed.length;
-  show("queues", [listed, rest, gaps], () => [
+  show("queues", [listed, rest, gaps, queues.length > 0], () => [
     gaps && note("problem", gaps),
     listed.length > 0
       ? table(columns(listed[0]?.ready ?? 0), listed)
-      : !gaps && note("empty", "No queues."),
+      : !gaps && note("empty", queues.length > 0 ? "No queue matches the filter." : "No queues."),
     rest > 0 && note("quiet", `And ${counted(rest, "more queue")}, none of them deeper.`),
   ]);
 }

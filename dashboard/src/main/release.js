@@ -1,7 +1,7 @@
-// The dashboard's only write. Like any client's, it keeps one operation ID through all its tries.
+// The Release buttons, and the dialog that says what a release will do and what it did.
 
-import { ApiError, messageOf, post, zonePath } from "./api.js";
 import { byId, el, fill, note, userText } from "./dom.js";
+import { releaser } from "./releaser.js";
 
 const RELEASABLE = ["claimed", "overdue", "dead"];
 
@@ -13,98 +13,100 @@ export function enableRelease(refresh) {
   afterRelease = refresh;
 }
 
-/** A task without a state is one that its worker holds. @param {Task} task */
+/** @param {Task} task */
 export function releaseButton(task) {
   return (
     afterRelease !== undefined &&
-    RELEASABLE.includes(task.state ?? "claimed") &&
+    RELEASABLE.includes(task.state ?? "") &&
     el("button", { type: "button", onclick: () => confirm(task) }, "Release")
   );
 }
 
-/** @param {Task} task */
-function confirm(task) {
+/** @param {Task} task @param {string} warning @param {string} typedReason */
+function confirm(task, warning = "", typedReason = "") {
   const dialog = /** @type {HTMLDialogElement} */ (byId("release"));
   const reason = el("input", {
     placeholder: "Reason (optional)",
     ariaLabel: "Reason",
     maxLength: 1_000,
+    value: typedReason,
   });
-  const problem = el("p", { className: "problem", role: "alert" });
-  const go = el("button", { type: "button", className: "primary" }, "Release");
+  const status = el("div", { role: "alert" }, warning && note("problem", warning));
+  const verb = task.cancel_requested ? "Release and cancel" : "Release";
+  const go = el("button", { type: "button", className: "primary" }, verb);
   const release = releaser(task);
   go.onclick = async () => {
     go.disabled = reason.disabled = true;
-    try {
-      await release(reason.value);
+    fill(status, note("quiet", "Releasing… Closing this does not stop it."));
+    const outcome = await release(reason.value);
+    afterRelease?.();
+    // By now the dialog may be closed, or about another task.
+    if (!dialog.open || !dialog.contains(go)) {
+      announce(task, outcome);
+    } else if (outcome.kind === "cancel_requested") {
+      confirm({ ...task, cancel_requested: true }, outcome.text, reason.value);
+    } else if (outcome.kind === "done" && !outcome.isSurprise) {
       dialog.close();
-    } catch (error) {
-      const isPassing = error instanceof ApiError && error.isPassing;
-      const hasChanged = error instanceof ApiError && error.status === 409;
-      fill(
-        problem,
-        hasChanged
-          ? "The task has changed since it was shown. It was not released."
-          : messageOf(error),
-        isPassing && " It may have been released. Trying again is safe.",
-      );
+    } else {
+      fill(status, note("problem", outcome.text, outcome.mayRetry && " Trying again is safe."));
       fill(go, "Try again");
       go.disabled = false;
-      go.hidden = !isPassing;
+      go.hidden = !outcome.mayRetry;
     }
-    afterRelease?.();
   };
   const close = el("button", { type: "button", onclick: () => dialog.close() }, "Close");
   fill(
     dialog,
-    el("h2", {}, el("span", {}, "Release ", userText(task.id), " in ", userText(task.zone), "?")),
-    consequence(task),
+    el("h2", {}, el("span", {}, "Release ", ...nameOf(task), "?")),
+    ...consequences(task),
     task.reason && note("quiet", "Last given back because: ", userText(task.reason)),
     reason,
-    problem,
+    status,
     el("footer", {}, close, go),
   );
-  dialog.showModal();
+  if (!dialog.open) {
+    dialog.showModal();
+  }
 }
 
 /** @param {Task} task */
-function consequence({ holder, attempt }) {
-  return holder === undefined
-    ? el(
-        "p",
-        {},
-        `It was given up at attempt ${attempt}. It becomes ready again, with its attempts reset.`,
-      )
-    : el(
-        "p",
-        {},
-        el("b", {}, userText(holder), " may still be carrying it out."),
-        " Make sure that it has stopped: another device can claim the task, and its lock, at once.",
-      );
+function nameOf({ id, zone }) {
+  return [userText(id), " in ", userText(zone)];
 }
 
-/** Returns a function that releases the task at most once, however often it is called, and only if
- * it is still what the supervisor saw.
- * @param {Task} task */
-function releaser({ zone, id, state, holder, attempt }) {
-  // A claim that has turned overdue meanwhile is still the one that was meant.
-  const expect = { holder, attempt, state: state === "claimed" ? undefined : state };
-  /** @type {string | undefined} */
-  let operationId;
-  return async (/** @type {string} */ reason) => {
-    operationId ??= await newOperationId(zone);
-    await post(zonePath(zone, "release"), operationId, {
-      task: id,
-      reason: reason || null,
-      expect,
-    });
-  };
+/** @param {Task} task */
+function consequences({ state, holder, lock, attempt, cancel_requested }) {
+  if (holder === undefined) {
+    const revival = `It was given up at attempt ${attempt}. It becomes ready again, with its attempts reset.`;
+    return [el("p", {}, revival)];
+  }
+  return [
+    el(
+      "p",
+      {},
+      el("b", {}, userText(holder), " may still be carrying it out."),
+      state === "claimed" && " Its lease is still running.",
+      " Make sure that it has stopped.",
+    ),
+    cancel_requested
+      ? el(
+          "p",
+          {},
+          el("b", {}, "The task will be cancelled,"),
+          " because that was requested. No device will be given it again.",
+        )
+      : el("p", {}, "The task becomes ready, and another device can claim it at once."),
+    lock !== undefined && el("p", {}, "Its lock ", userText(lock), " becomes free at once."),
+  ];
 }
 
-/** @param {string} zone */
-async function newOperationId(zone) {
-  const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
-  /** @type {{session: string}} */
-  const { session } = await post(zonePath(zone, "sessions"), key, {});
-  return `${session}:1`;
+/** Reports a release whose dialog was closed. @param {Task} task @param {import("./releaser.js").Outcome} outcome */
+function announce(task, { kind, text, isSurprise }) {
+  const notice = el(
+    "div",
+    { className: `notice ${kind === "done" && !isSurprise ? "good" : "bad"}` },
+    el("span", {}, el("b", {}, ...nameOf(task), ": "), text),
+  );
+  notice.append(el("button", { type: "button", onclick: () => notice.remove() }, "Dismiss"));
+  byId("notices").append(notice);
 }

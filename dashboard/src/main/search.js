@@ -1,142 +1,121 @@
-// Looks one name up as a task, a worker and a lock, in one zone or in all that are known.
+// Shows the tasks that go by a name, and keeps them up to date until the search is closed.
 
-import { ApiError, getExactly, messageOf, zonePath } from "./api.js";
+import { noteReading } from "./age.js";
 import { byId, el, fill, inputById, note, show, userText } from "./dom.js";
-import { counted, number, printable } from "./format.js";
+import { folded, number, printable } from "./format.js";
+import { lookUp, withContents } from "./look-up.js";
+import { poll } from "./poll.js";
 import { taskTable } from "./tasks.js";
 
-const MAX_ZONES = 500;
-const ZONES_AT_ONCE = 3;
 const MAX_ROWS = 100;
 const MAX_JSON_CHARS = 2_000;
+const MIN_REST_MS = 5_000;
+const MAX_REST_MS = 60_000;
+const REST_PER_SEARCH_TIME = 10;
 
-/** @typedef {Task & {match: string}} Match */
-/** @typedef {{name: string, zones: string[], isEveryZone: boolean}} Query */
-
-/** @type {import("./dom.js").Column<Match>[]} */
+/** @type {import("./dom.js").Column<Task>[]} */
 const COLUMNS = [
   { title: "Queue", cell: ({ queue }) => userText(queue) },
   { title: "Attempt", cell: ({ attempt }) => number(attempt) },
-  { title: "Found by", cell: ({ match }) => match },
   { title: "Payload or result", cell: contents },
 ];
 
-let known = { zones: /** @type {string[]} */ ([]), isAll: false };
-/** @type {Query | undefined} */
-let current;
+let current = new AbortController();
+let hurry = () => {};
 
-export function enableSearch() {
+/** @param {Bearer} bearer */
+export function enableSearch(bearer) {
   const form = byId("search");
   form.hidden = false;
   form.onsubmit = (event) => {
     event.preventDefault();
-    const name = inputById("search-name").value;
-    const zone = inputById("search-zone").value;
-    search(
-      zone
-        ? { name, zones: [zone], isEveryZone: true }
-        : { name, zones: known.zones, isEveryZone: known.isAll },
-    );
+    begin(bearer, inputById("search-name").value, inputById("search-zone").value);
+  };
+  byId("found-close").onclick = () => {
+    current.abort();
+    byId("found").hidden = true;
   };
 }
 
-/** @param {string[]} names may repeat @param {boolean} isAll whether no zone can be missing */
-export function offerZones(names, isAll) {
-  known = { zones: [...new Set(names)].sort(), isAll };
-  show("zones", known.zones, () => known.zones.map((value) => el("option", { value })));
+/** @param {string[]} names may repeat */
+export function offerZones(names) {
+  const zones = [...new Set(names)].sort();
+  show("zones", zones, () => zones.map((value) => el("option", { value })));
 }
 
 export function searchAgain() {
-  if (current) {
-    search({ ...current });
-  }
+  hurry();
 }
 
-/** @param {Query} query */
-async function search(query) {
-  current = query;
-  if (query.zones.length > MAX_ZONES || (query.zones.length === 0 && !query.isEveryZone)) {
-    present(query, note("problem", "Name the zone to look in."));
-    return;
-  }
-  present(query, note("empty", "Looking…"));
-  const left = [...query.zones];
-  /** @type {Match[]} */
-  const matches = [];
-  let problem = query.isEveryZone ? "" : "Not every zone is known here. Name the zone to be sure.";
-  const lookInTurn = async () => {
-    for (let zone = left.shift(); zone !== undefined && current === query; zone = left.shift()) {
-      for (const found of await Promise.allSettled(lookUp(zone, query.name))) {
-        if (found.status === "fulfilled") {
-          matches.push(...found.value);
-        } else if (!(found.reason instanceof ApiError && found.reason.status === 404)) {
-          problem = `Incomplete. ${printable(zone)}: ${messageOf(found.reason)}`;
-        }
-      }
+/** @param {Bearer} bearer @param {string} name @param {string} zone */
+function begin(bearer, name, zone) {
+  current.abort();
+  current = new AbortController();
+  const abandoned = current.signal;
+  byId("found").hidden = false;
+  byId("found-age").hidden = true;
+  fill(byId("found-name"), userText(name.trim()));
+  show("found-tasks", "looking", () => [note("empty", "Looking…")]);
+  hurry = poll(async () => {
+    const beganAtMs = Date.now();
+    const findings = await lookUp(bearer, name, zone, abandoned);
+    const restMs = restAfter(findings, Date.now() - beganAtMs);
+    const content = await contentOf(findings, zone, bearer.zone_prefix);
+    if (!abandoned.aborted) {
+      show("found-tasks", content, () => render(content));
+      byId("found-age").hidden = false;
+      noteReading("found-age", beganAtMs, restMs);
     }
+    return restMs;
+  }, abandoned);
+}
+
+/**
+ * A search reads every held task, so a slow one is repeated less often, unless it only waited in vain.
+ * @param {import("./look-up.js").Findings} findings @param {number} tookMs
+ */
+function restAfter({ tasks, gap }, tookMs) {
+  const workMs = gap && tasks.length === 0 ? 0 : tookMs;
+  return Math.min(MAX_REST_MS, Math.max(MIN_REST_MS, REST_PER_SEARCH_TIME * workMs));
+}
+
+/**
+ * A mistyped zone must hide nothing, so what other zones have is listed after what this one has.
+ * @param {import("./look-up.js").Findings} findings @param {string} zone @param {string} prefix
+ */
+async function contentOf({ tasks, gap, none }, zone, prefix) {
+  const wanted = folded(zone);
+  const isHere = (/** @type {Task} */ task) => !wanted || folded(task.zone) === wanted;
+  const elsewhere = tasks.filter((task) => !isHere(task));
+  const isForbidden = wanted !== "" && !wanted.startsWith(folded(prefix));
+  return {
+    rows: await withContents([...tasks.filter(isHere), ...elsewhere].slice(0, MAX_ROWS)),
+    unlisted: Math.max(0, tasks.length - MAX_ROWS),
+    elsewhere: elsewhere.length,
+    gap: isForbidden ? `This token is only for zones whose names begin with '${prefix}'.` : gap,
+    none,
   };
-  await Promise.all(Array.from({ length: ZONES_AT_ONCE }, lookInTurn));
-  if (current === query) {
-    present(query, problem && note("problem", problem), ...results(query, matches));
-  }
 }
 
-/** @param {string} zone @param {string} name @returns {Promise<Match[]>[]} */
-function lookUp(zone, name) {
-  /** @template T @param {string} kind @returns {Promise<T>} */
-  const read = async (kind) => getExactly(zonePath(zone, kind, name));
-  return [
-    read("tasks").then((/** @type {Task} */ task) => [{ ...task, zone, match: "task" }]),
-    read("workers").then((/** @type {{held: Task[]}} */ { held }) =>
-      held.map((task) => ({ ...task, zone, holder: name, match: "worker" })),
-    ),
-    read("locks").then((/** @type {{task?: Task}} */ { task }) =>
-      task ? [{ ...task, zone, match: "lock" }] : [],
-    ),
-  ];
-}
-
-/** @param {Query} query @param {Match[]} matches */
-function results(query, matches) {
-  if (matches.length === 0) {
-    const where = counted(query.zones.length, "zone");
-    return [
-      note(
-        "empty",
-        `Looked in ${where}, and found no such task and nothing held by such a worker or lock.`,
-      ),
-    ];
+/** @param {Awaited<ReturnType<typeof contentOf>>} content */
+function render({ rows, unlisted, elsewhere, gap, none }) {
+  if (rows.length === 0) {
+    return [gap ? note("problem", `Not known. ${printable(gap)}`) : note("empty", none)];
   }
   return [
-    el("div", { className: "scroll" }, taskTable(matches.slice(0, MAX_ROWS), COLUMNS)),
-    matches.length > MAX_ROWS && note("quiet", `And ${number(matches.length - MAX_ROWS)} more.`),
+    gap && note("problem", `Incomplete. ${printable(gap)}`),
+    elsewhere > 0 && note("problem", `Found ${number(elsewhere)} outside the zone that you named.`),
+    taskTable(rows, COLUMNS),
+    unlisted > 0 && note("quiet", `And ${number(unlisted)} more.`),
   ];
 }
 
 /** @param {Task} task */
 function contents({ payload, result }) {
-  const text = JSON.stringify(payload === undefined ? result : payload) ?? "";
+  const text = JSON.stringify(payload === undefined ? result : payload);
+  if (text === undefined) {
+    return undefined;
+  }
   const shown = text.length > MAX_JSON_CHARS ? `${text.slice(0, MAX_JSON_CHARS)}…` : text;
   return el("code", { className: "wrapped" }, printable(shown));
-}
-
-/** @param {Query} query @param {import("./dom.js").Child[]} children */
-function present(query, ...children) {
-  const panel = byId("found");
-  const close = () => {
-    current = undefined;
-    panel.hidden = true;
-  };
-  panel.hidden = false;
-  fill(
-    panel,
-    el(
-      "h2",
-      {},
-      "Search for",
-      userText(query.name),
-      el("button", { type: "button", onclick: close }, "Close"),
-    ),
-    ...children,
-  );
 }

@@ -1,5 +1,8 @@
 import { ApiError, get, messageOf, token } from "./api.js";
-import { byId, el, fill, inputById, userText } from "./dom.js";
+import { byId, el, fill, inputById, show, userText } from "./dom.js";
+import { showVerdict } from "./verdict.js";
+
+const RETRY_MS = 2_000;
 
 /** Returns who the user is, once a token is accepted or the cluster turns out to need none. */
 export async function signIn() {
@@ -11,6 +14,13 @@ export async function signIn() {
       introduce(bearer);
       return bearer;
     } catch (error) {
+      // A node that is busy or away has said nothing about the token.
+      if (error instanceof ApiError && error.isPassing) {
+        showVerdict({ tone: "bad", headline: "No news from this node", detail: error.message });
+        await new Promise((rested) => setTimeout(rested, RETRY_MS));
+        continue;
+      }
+      show("verdict", "none", () => []);
       fill(byId("sign-in-problem"), (token.get() || !isSignedOut(error)) && messageOf(error));
       token.forget();
     }

@@ -1,4 +1,4 @@
-import { badge, table, userText } from "./dom.js";
+import { badge, el, table, userText } from "./dom.js";
 import { releaseButton } from "./release.js";
 
 /** @type {Record<string, import("./dom.js").Tone>} */
@@ -11,7 +11,7 @@ const TONES = { overdue: "poor", dead: "bad", completed: "good" };
 export function taskTable(tasks, extraColumns = []) {
   return table(
     [
-      { title: "State", cell: ({ state = "held" }) => badge(TONES[state] ?? "", state) },
+      { title: "State", cell: badges },
       { title: "Zone", cell: ({ zone }) => userText(zone) },
       { title: "Task", cell: ({ id }) => userText(id) },
       { title: "Holder", cell: ({ holder }) => userText(holder) },
@@ -21,4 +21,12 @@ export function taskTable(tasks, extraColumns = []) {
     ],
     tasks,
   );
+}
+
+/** A task without a state is one that its worker holds. @param {Task} task */
+function badges({ state = "held", holder, cancel_requested }) {
+  return [
+    badge(TONES[state] ?? "", state),
+    cancel_requested && holder !== undefined && el("div", {}, badge("fair", "cancel requested")),
+  ];
 }

@@ -14,8 +14,12 @@ const TONES = {
 
 /** @param {ViewEvent[]} events */
 export function showTimeline(events) {
-  show("timeline", [events, new Date().toDateString()], () =>
-    events.length > 0 ? events.map(render) : [note("empty", "None since these nodes started.")],
+  // An event's time may move by a millisecond from one survey to the next.
+  const facts = events.map((event) => ({ ...event, at_ms: time(event.at_ms) }));
+  show("timeline", facts, () =>
+    events.length > 0
+      ? events.map(render)
+      : [note("empty", "None that the answering nodes remember.")],
   );
 }
 
@@ -30,6 +34,6 @@ function render({ at_ms, cause, reason, groups }) {
     { className: "event" },
     el("time", { className: "quiet", title: new Date(at_ms).toISOString() }, time(at_ms)),
     el("span", {}, badge(TONES[cause] ?? "", cause.replace("_", " ")), " ", reason),
-    el("small", { title: which }, which),
+    el("small", {}, which),
   );
 }

@@ -1,36 +1,33 @@
 // Gathers the queues and the stranded tasks, which only groups that serve can tell.
 
-import { get, messageOf } from "./api.js";
+import { messageOf } from "./api.js";
 import { badge, note, show } from "./dom.js";
 import { counted, number } from "./format.js";
 import { showQueues } from "./queues.js";
 import { offerZones } from "./search.js";
+import { sweep } from "./sweep.js";
 import { taskTable } from "./tasks.js";
 
 const MAX_QUEUES = 5_000;
 const MAX_TASKS_IN_A_STATE = 200;
-const MAX_PAGE_SIZE = 1_000;
 const MAX_SWEEP_MS = 8_000;
 
 /**
  * @template T
- * @typedef {{items: T[], unavailable: number, isCut: boolean}} Swept
+ * @typedef {import("./sweep.js").Swept<T>} Swept
  */
 
 export async function refreshWork() {
   try {
     /** @type {Swept<Queue>} */
-    const queues = await sweep("queues", {}, MAX_QUEUES);
+    const queues = await briefSweep("queues", {}, MAX_QUEUES);
     showQueues(queues.items, gapsIn([queues], "queues"));
-    showCounts(queues.items);
-    offerZones(
-      queues.items.map(({ zone }) => zone),
-      !queues.isCut && queues.unavailable === 0,
-    );
+    showCounts(queues.items, queues.isCut || queues.unavailable > 0);
+    offerZones(queues.items.map(({ zone }) => zone));
     showStranded([await stranded("overdue", queues), await stranded("dead", queues)]);
   } catch (error) {
     showQueues([], messageOf(error));
-    showCounts([]);
+    showCounts([], true);
     showStranded([], messageOf(error));
   }
 }
@@ -41,30 +38,14 @@ export async function refreshWork() {
  */
 async function stranded(state, queues) {
   return queues.isCut || queues.items.some((queue) => queue[state] > 0)
-    ? sweep("tasks", { state }, MAX_TASKS_IN_A_STATE)
+    ? briefSweep("tasks", { state }, MAX_TASKS_IN_A_STATE)
     : { ...queues, items: [] };
 }
 
-/**
- * @template T
- * @param {"queues" | "tasks"} kind @param {Record<string, string>} query @param {number} most
- * @returns {Promise<Swept<T>>}
- */
-async function sweep(kind, query, most) {
-  const endMs = performance.now() + MAX_SWEEP_MS;
-  const parameters = new URLSearchParams(query);
-  /** @type {Swept<T>} */
-  const swept = { items: [], unavailable: 0, isCut: true };
-  while (swept.isCut && swept.items.length < most && performance.now() < endMs) {
-    parameters.set("limit", String(Math.min(most - swept.items.length, MAX_PAGE_SIZE)));
-    /** @type {Record<typeof kind, T[]> & {unavailable_groups: number[], next?: string}} */
-    const page = await get(`v1/${kind}?${parameters}`);
-    swept.items.push(...page[kind]);
-    swept.unavailable += page.unavailable_groups.length;
-    swept.isCut = page.next !== undefined;
-    parameters.set("after", page.next ?? "");
-  }
-  return swept;
+/** @template T @param {"queues" | "tasks"} kind @param {Record<string, string>} query
+ * @param {number} most @returns {Promise<Swept<T>>} */
+function briefSweep(kind, query, most) {
+  return sweep(kind, query, most, AbortSignal.timeout(MAX_SWEEP_MS));
 }
 
 /** Says what a list lacks, so that it never passes for all there is.
@@ -80,14 +61,15 @@ function gapsIn(sweeps, things) {
     : "";
 }
 
-/** @param {Queue[]} queues */
-function showCounts(queues) {
+/** @param {Queue[]} queues @param {boolean} isPartial */
+function showCounts(queues, isPartial) {
+  const atLeast = isPartial ? "at least " : "";
   const overdue = queues.reduce((sum, queue) => sum + queue.overdue, 0);
   const dead = queues.reduce((sum, queue) => sum + queue.dead, 0);
-  show("stranded-counts", [overdue, dead], () => [
-    overdue > 0 && badge("poor", `${number(overdue)} overdue`),
+  show("stranded-counts", [overdue, dead, isPartial], () => [
+    overdue > 0 && badge("poor", `${atLeast}${number(overdue)} overdue`),
     " ",
-    dead > 0 && badge("bad", `${number(dead)} dead`),
+    dead > 0 && badge("bad", `${atLeast}${number(dead)} dead`),
   ]);
 }
 

@@ -60,3 +60,11 @@ export async function find(page, name, zone = "") {
   await page.getByLabel("Zone", { exact: true }).fill(zone);
   await page.getByRole("button", { name: "Find" }).click();
 }
+
+/** Makes the page believe that its tab is hidden, or seen again. @param {Page} page @param {boolean} hidden */
+export function setHidden(page, hidden) {
+  return page.evaluate((value) => {
+    Object.defineProperty(document, "hidden", { value, configurable: true });
+    document.dispatchEvent(new Event("visibilitychange"));
+  }, hidden);
+}

@@ -17,7 +17,7 @@ export class Cluster {
   /** @type {Map<number, import("node:child_process").ChildProcess>} */
   #processes = new Map();
   // Below the range that outgoing connections take their ports from.
-  #firstPort = randomInt(10_000, 30_000);
+  #firstPort = Number(process.env.FIRST_PORT ?? randomInt(10_000, 30_000));
   directory = join(this.#scratch, "site");
 
   /** Nodes are known by their numbers, from 1. @param {number} size @param {string[]} options */
@@ -70,6 +70,13 @@ export class Cluster {
   /** Runs a command on this cluster, and returns its JSON. @param {string[]} command */
   run(...command) {
     return JSON.parse(viewq(...command, "--cluster", this.directory, "--json"));
+  }
+
+  /** Leaves a task with its holder, past its lease. @param {string} zone @param {string} task */
+  strand(zone, task, worker = "robot-12", lock = "pallet-7") {
+    const payload = '{"kg": 1.10, "sscc": 12345678901234567890}';
+    this.run("enqueue", zone, "pick", payload, "--id", task, "--lock", lock);
+    this.run("claim", zone, "--task", task, "--worker", worker, "--lease", "1ms");
   }
 
   /** @param {string} role @param {string[]} options */

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
-import { launch, openTab, photograph, sees } from "./browser.js";
+import { launch, openTab, photograph, sees, setHidden } from "./browser.js";
 import { Cluster } from "./cluster.js";
 
 const NODES = 1_000;
@@ -85,17 +85,12 @@ test("a hidden tab asks for nothing", async (t) => {
   await page.goto(cluster.url(1));
   await sees(page, "#verdict", "640 groups");
   await sees(page, "#stranded", "No task");
-  const setHidden = (/** @type {boolean} */ hidden) =>
-    page.evaluate((value) => {
-      Object.defineProperty(document, "hidden", { value, configurable: true });
-      document.dispatchEvent(new Event("visibilitychange"));
-    }, hidden);
   let requests = 0;
 
-  await setHidden(true);
+  await setHidden(page, true);
   page.on("request", () => requests++);
   await page.clock.runFor(60_000);
   assert.equal(requests, 0);
 
-  await Promise.all([page.waitForRequest("**/v1/overview"), setHidden(false)]);
+  await Promise.all([page.waitForRequest("**/v1/overview"), setHidden(page, false)]);
 });

@@ -2,8 +2,9 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import { after, before, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { find, launch, openTab, photograph, sees } from "./browser.js";
-import { Cluster } from "./cluster.js";
+import { Cluster, PATIENCE_MS } from "./cluster.js";
 
 const MARKUP = '<img src=x onerror="document.title=1">/?#%\u202e';
 
@@ -19,23 +20,8 @@ async function openDashboard(t, node = 1) {
   return page;
 }
 
-/** Leaves a task with its holder, past its lease. @param {string} zone @param {string} task */
-function strand(zone, task, worker = "robot-12", lock = "pallet-7") {
-  cluster.run(
-    "enqueue",
-    zone,
-    "pick",
-    '{"kg": 1.10, "sscc": 12345678901234567890}',
-    "--id",
-    task,
-    "--lock",
-    lock,
-  );
-  cluster.run("claim", zone, "--task", task, "--worker", worker, "--lease", "1ms");
-}
-
 test("a task is found by its id, its worker and its lock, with its digits", async (t) => {
-  strand("search", "order-1", "robot-1", "pallet-1");
+  cluster.strand("search", "order-1", "robot-1", "pallet-1");
   const page = await openDashboard(t);
   await sees(page, "#queues tr", "search");
 
@@ -45,21 +31,15 @@ test("a task is found by its id, its worker and its lock, with its digits", asyn
     lock: "pallet-1",
   })) {
     await find(page, name, by === "task" ? "search" : "");
-    await sees(
-      page,
-      "#found tr",
-      new RegExp(`order-1robot-1pallet-1.*${by}.*1\\.10.*12345678901234567890`),
-    );
+    await sees(page, "#found tr", /order-1robot-1pallet-1.*1\.10.*12345678901234567890/);
   }
   await photograph(page, "search");
   await find(page, "nothing");
   await sees(page, "#found", "found no such task");
-  await find(page, "..", "search");
-  await sees(page, "#found", "Use the command line");
 });
 
 test("users' text stays text", async (t) => {
-  strand(MARKUP, MARKUP, MARKUP, MARKUP);
+  cluster.strand(MARKUP, MARKUP, MARKUP, MARKUP);
   const page = await openDashboard(t);
   const shown = MARKUP.replace("\u202e", "\\u202e");
 
@@ -76,7 +56,7 @@ test("users' text stays text", async (t) => {
 });
 
 test("a release whose answer is lost happens once", async (t) => {
-  strand("release", "order-2");
+  cluster.strand("release", "order-2");
   const page = await openDashboard(t);
   await page.route("**/release/release", (route) => route.fetch().then(() => route.abort()), {
     times: 1,
@@ -97,7 +77,7 @@ test("a release whose answer is lost happens once", async (t) => {
 });
 
 test("a task that has changed hands since it was shown is not released", async (t) => {
-  strand("race", "order-3");
+  cluster.strand("race", "order-3");
   const page = await openDashboard(t);
   await page.locator("#stranded tr", { hasText: "order-3" }).getByRole("button").click();
 
@@ -137,6 +117,34 @@ test("another site's page can neither write, nor read, nor frame the dashboard",
   await framing;
 });
 
+test("a node that wakes gives the failovers that it missed their own times", {
+  timeout: PATIENCE_MS,
+}, async ({ signal }) => {
+  const pauseMs = 6_000;
+  /** @param {number} node */
+  const lastFailoverMs = async (node) => {
+    /** @type {{changes: {cause: string, at_ms: number}[]}} */
+    const { changes } = await (await fetch(`${cluster.url(node)}v1/node/report`)).json();
+    return Math.max(
+      0,
+      ...changes.filter(({ cause }) => cause === "failover").map(({ at_ms }) => at_ms),
+    );
+  };
+  const pausedAtMs = Date.now();
+  cluster.silence(2);
+  while ((await lastFailoverMs(1)) < pausedAtMs) {
+    await setTimeout(200, undefined, { signal });
+  }
+  await setTimeout(pauseMs);
+  await cluster.mend();
+  while ((await lastFailoverMs(2)) < pausedAtMs) {
+    await setTimeout(200, undefined, { signal });
+  }
+
+  const lateMs = (await lastFailoverMs(2)) - (await lastFailoverMs(1));
+  assert.ok(Math.abs(lateMs) < pauseMs / 3, `${lateMs} ms late`);
+});
+
 test("failures count down to a lost quorum, which the page survives", async (t) => {
   const page = await openDashboard(t);
   await sees(page, "#verdict", "All 16 groups serving, and each can take 2 more failures");
@@ -155,6 +163,8 @@ test("failures count down to a lost quorum, which the page survives", async (t) 
   await page.reload();
   await sees(page, "#group", /Group 0: not serving.*waiting for/);
   await sees(page, "#stranded", "could not answer");
+  await find(page, "pallet-0");
+  await sees(page, "#found", "Not known. 16 groups could not answer");
   await photograph(page, "no-quorum");
 
   await cluster.kill(2);

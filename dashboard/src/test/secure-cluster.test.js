@@ -57,6 +57,12 @@ test("a device's token can only look tasks up", async (t) => {
   await sees(page, "#verdict", "does not show the nodes and groups");
   await find(page, "order-1", "wh08-dock");
   await sees(page, "#found tr", "order-1");
+  await find(page, " order-1 ", "wh07-dock ");
+  await sees(page, "#found tr", "wh07-dock");
+  await find(page, "robot-12", "wh08-dock");
+  await sees(page, "#found", "Not known.");
+  await find(page, "..", "wh08-dock");
+  await sees(page, "#found", "Use the command line");
   const headers = { Authorization: `Bearer ${token.trim()}` };
   for (const path of ["v1/overview", "v1/node/report"]) {
     assert.equal((await page.request.get(cluster.url(2) + path, { headers })).status(), 403);
@@ -72,6 +78,13 @@ test("a supervisor sees and releases the tasks of its own zones only", async (t)
   assert.doesNotMatch(await page.locator("body").innerText(), /wh08/);
   await find(page, "order-1", "wh08-dock");
   await sees(page, "#found", "only for zones whose names begin with 'wh07-'");
+
+  await find(page, "pallet-0");
+  await sees(
+    page,
+    "#found",
+    'Nothing is held under this name in the zones that begin with "wh07-"',
+  );
 
   await page.getByRole("button", { name: "Release" }).click();
   await page.locator("dialog").getByRole("button", { name: "Release" }).click();

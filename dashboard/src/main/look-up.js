@@ -1,0 +1,106 @@
+// Finds the tasks that go by a name, and says how far an empty answer can be trusted.
+
+import { ApiError, getExactly, messageOf, zonePath } from "./api.js";
+import { counted, printable } from "./format.js";
+import { sweep } from "./sweep.js";
+
+const MAX_TASKS = 1_000;
+const MAX_SWEEP_MS = 30_000;
+const MAX_CONTENTS = 10;
+
+/**
+ * @typedef {object} Findings
+ * @property {Task[]} tasks
+ * @property {string} gap why tasks may be missing; empty only if none can be
+ * @property {string} none what it means if there are no tasks and no gap
+ */
+
+/**
+ * @param {Bearer} bearer @param {string} name @param {string} zone may be empty
+ * @param {AbortSignal} abandoned @returns {Promise<Findings>} never rejects
+ */
+export async function lookUp(bearer, name, zone, abandoned) {
+  try {
+    return await (bearer.may.includes("search")
+      ? inAllZones(name, bearer.zone_prefix, abandoned)
+      : inOneZone(name, zone));
+  } catch (error) {
+    return { tasks: [], gap: messageOf(error), none: "" };
+  }
+}
+
+/** @param {string} name @param {string} prefix @param {AbortSignal} abandoned */
+async function inAllZones(name, prefix, abandoned) {
+  const patience = AbortSignal.any([abandoned, AbortSignal.timeout(MAX_SWEEP_MS)]);
+  /** @type {import("./sweep.js").Swept<Task>} */
+  const { items, unavailable, isCut } = await sweep("tasks", { name }, MAX_TASKS, patience);
+  const cut = isCut ? "The search stopped before its end. The command viewq search goes on." : "";
+  const where = prefix ? `the zones that begin with "${printable(prefix)}"` : "any zone";
+  return {
+    tasks: distinct(items),
+    gap: unavailable > 0 ? `${counted(unavailable, "group")} could not answer.` : cut,
+    none:
+      `Nothing is held under this name in ${where}, and the search found no such task. ` +
+      "The id of a task that nobody holds must be spelled exactly.",
+  };
+}
+
+/** Serves a token that may not search. @param {string} name @param {string} zone */
+async function inOneZone(name, zone) {
+  if (!zone) {
+    return { tasks: [], gap: "This token must name the zone to look in.", none: "" };
+  }
+  const answers = await Promise.allSettled(
+    [...new Set([zone, zone.trim() || zone])].flatMap((where) =>
+      [...new Set([name, name.trim() || name])].flatMap((what) => exactLookUps(where, what)),
+    ),
+  );
+  const failure = answers
+    .flatMap((answer) => (answer.status === "rejected" ? [answer.reason] : []))
+    .find((error) => !(error instanceof ApiError && error.code === "task_not_found"));
+  return {
+    tasks: distinct(
+      answers.flatMap((answer) => (answer.status === "fulfilled" ? answer.value : [])),
+    ),
+    gap: failure ? messageOf(failure) : "",
+    none: "Found nothing by exactly this name in exactly this zone. This token cannot try other spellings.",
+  };
+}
+
+/** @param {string} zone @param {string} name @returns {Promise<Task[]>[]} */
+function exactLookUps(zone, name) {
+  /** @template T @param {string} kind @returns {Promise<T>} */
+  const read = async (kind) => getExactly(zonePath(zone, kind, name));
+  return [
+    read("workers").then((/** @type {{held: Task[]}} */ { held }) =>
+      held.map((task) => ({ ...task, zone, holder: name })),
+    ),
+    read("tasks").then((/** @type {Task} */ task) => [{ ...task, zone }]),
+    read("locks").then((/** @type {{task?: Task}} */ { task }) =>
+      task ? [{ ...task, zone }] : [],
+    ),
+  ];
+}
+
+/** Keeps the last reading of each task. @param {Task[]} tasks */
+function distinct(tasks) {
+  return [...new Map(tasks.map((task) => [JSON.stringify([task.zone, task.id]), task])).values()];
+}
+
+/** Adds the payloads and results of the first few, which a search leaves out. @param {Task[]} tasks */
+export function withContents(tasks) {
+  return Promise.all(
+    tasks.map(async (task, index) => {
+      if (index >= MAX_CONTENTS || task.payload !== undefined) {
+        return task;
+      }
+      try {
+        /** @type {Task} */
+        const whole = await getExactly(zonePath(task.zone, "tasks", task.id));
+        return { ...task, payload: whole.payload, result: whole.result };
+      } catch {
+        return task; // Who holds it matters more than what it carries.
+      }
+    }),
+  );
+}

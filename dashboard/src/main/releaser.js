@@ -1,0 +1,87 @@
+// The dashboard's only write. Like any client's, it keeps one operation ID through all its tries.
+
+import { ApiError, get, messageOf, post, zonePath } from "./api.js";
+
+/**
+ * @typedef {object} Outcome
+ * @property {"done" | "refused" | "unsure" | "cancel_requested"} kind the last means that nothing
+ *   was sent, because the release would now cancel the task
+ * @property {string} text
+ * @property {boolean} [mayRetry]
+ * @property {boolean} [isSurprise] whether it is done, but not as the supervisor was told
+ */
+
+/**
+ * Returns a function that releases the task at most once, however often it is called, and only if
+ * it is still what the supervisor saw.
+ * @param {Task} task @returns {(reason: string) => Promise<Outcome>} never rejects
+ */
+export function releaser(task) {
+  const { zone, id, state, holder, attempt } = task;
+  /** @type {string | undefined} */
+  let operationId;
+  let mayBeApplied = false;
+  return async (reason) => {
+    let isSent = false;
+    try {
+      operationId ??= await newOperationId(zone);
+      if (!mayBeApplied && (await wouldNowCancel(task))) {
+        return {
+          kind: "cancel_requested",
+          text: "It was not released, because its cancellation has been requested since it was shown.",
+        };
+      }
+      isSent = true;
+      const body = { task: id, reason: reason || null, expect: { state, holder, attempt } };
+      return done(task, await post(zonePath(zone, "release"), operationId, body));
+    } catch (error) {
+      mayBeApplied ||= isSent && !(error instanceof ApiError && error.isRefusal);
+      return failed(error, mayBeApplied);
+    }
+  };
+}
+
+/** `expect` cannot name a request to cancel, so that is read anew. @param {Task} task */
+async function wouldNowCancel({ zone, id, holder, cancel_requested }) {
+  if (cancel_requested || holder === undefined) {
+    return false;
+  }
+  /** @type {Task} */
+  const now = await get(zonePath(zone, "tasks", id));
+  return now.cancel_requested === true && now.holder === holder;
+}
+
+/** @param {Task} task @param {{state: string}} result @returns {Outcome} */
+function done({ cancel_requested }, { state }) {
+  if (state !== "cancelled") {
+    return { kind: "done", text: `It was released, and became ${state}.` };
+  }
+  return {
+    kind: "done",
+    text: "It was taken from its holder and cancelled, because that had been requested.",
+    isSurprise: !cancel_requested,
+  };
+}
+
+/** @param {unknown} error @param {boolean} mayBeApplied @returns {Outcome} */
+function failed(error, mayBeApplied) {
+  // These are the operation's own result, which every earlier copy has had too.
+  if (error instanceof ApiError && ["task_unavailable", "task_not_found"].includes(error.code)) {
+    return {
+      kind: "refused",
+      text: "The task has changed since it was shown. It was not released.",
+    };
+  }
+  const mayRetry = error instanceof ApiError && error.isPassing;
+  return mayBeApplied
+    ? { kind: "unsure", text: `${messageOf(error)} It may have been released.`, mayRetry }
+    : { kind: "refused", text: `${messageOf(error)} It was not released.`, mayRetry };
+}
+
+/** @param {string} zone */
+async function newOperationId(zone) {
+  const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
+  /** @type {{session: string}} */
+  const { session } = await post(zonePath(zone, "sessions"), key, {});
+  return `${session}:1`;
+}

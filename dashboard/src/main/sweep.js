@@ -1,0 +1,32 @@
+// Reads a list across zones, page by page, and keeps track of what it lacks.
+
+import { get } from "./api.js";
+
+const MAX_PAGE_SIZE = 1_000;
+
+/**
+ * @template T
+ * @typedef {{items: T[], unavailable: number, isCut: boolean}} Swept
+ */
+
+/**
+ * @template T
+ * @param {"queues" | "tasks"} kind @param {Record<string, string>} query @param {number} most
+ * @param {AbortSignal} enough ends the list after the page that is being read
+ * @returns {Promise<Swept<T>>}
+ */
+export async function sweep(kind, query, most, enough) {
+  const parameters = new URLSearchParams(query);
+  /** @type {Swept<T>} */
+  const swept = { items: [], unavailable: 0, isCut: true };
+  while (swept.isCut && swept.items.length < most && !enough.aborted) {
+    parameters.set("limit", String(Math.min(most - swept.items.length, MAX_PAGE_SIZE)));
+    /** @type {Record<typeof kind, T[]> & {unavailable_groups: number[], next?: string}} */
+    const page = await get(`v1/${kind}?${parameters}`);
+    swept.items.push(...page[kind]);
+    swept.unavailable += page.unavailable_groups.length;
+    swept.isCut = page.next !== undefined;
+    parameters.set("after", page.next ?? "");
+  }
+  return swept;
+}
