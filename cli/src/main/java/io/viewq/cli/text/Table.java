@@ -3,11 +3,15 @@ package io.viewq.cli.text;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Aligned columns, whose cells are escaped. An empty cell is shown as a dash. */
 public final class Table {
   private static final int GAP = 2;
+
+  /** The padding would hide it, and two different names would look alike. */
+  private static final Pattern OUTER_SPACE = Pattern.compile("^ | $");
 
   private final List<List<String>> rows = new ArrayList<>();
 
@@ -44,7 +48,7 @@ public final class Table {
         switch (cell) {
           case Enum<?> constant -> Terminal.word(constant);
           case Boolean flag -> flag ? "yes" : "no";
-          default -> Terminal.escape(cell.toString());
+          default -> OUTER_SPACE.matcher(Terminal.escape(cell.toString())).replaceAll("\\\\u0020");
         };
     return text.isEmpty() ? "-" : text;
   }

@@ -12,7 +12,7 @@ public final class Terminal {
 
   private Terminal() {}
 
-  /** Writes control and invisible characters as JSON would escape them. */
+  /** Writes control characters, invisible ones and unusual spaces as JSON would escape them. */
   public static String escape(String text) {
     return escape(text, Terminal::isPlain);
   }
@@ -68,6 +68,7 @@ public final class Terminal {
           Character.LINE_SEPARATOR,
           Character.PARAGRAPH_SEPARATOR ->
           false;
+      case Character.SPACE_SEPARATOR -> point == ' ';
       default -> true;
     };
   }
