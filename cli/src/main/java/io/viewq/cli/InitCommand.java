@@ -7,6 +7,7 @@ import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.ClusterDirectory;
 import io.viewq.server.config.ConfigException;
 import io.viewq.server.config.Durations;
+import io.viewq.server.config.NewAddresses;
 import io.viewq.server.config.Origin;
 import io.viewq.server.config.Protection;
 import io.viewq.server.security.Certificates;
@@ -60,7 +61,8 @@ final class InitCommand implements Runnable {
   @Option(
       names = "--replicas",
       paramLabel = "N",
-      description = "Copies of each group: 1, 3 or 5 (default: the most that the nodes can hold).")
+      description =
+          "Copies of each group: 1, 3 or 5 (default: the most that the nodes can hold; two nodes need it spelled out).")
   private Optional<Integer> replicas;
 
   @Option(
@@ -139,15 +141,42 @@ final class InitCommand implements Runnable {
 
   private ClusterConfig cluster() {
     List<Address> addresses = nodes.stream().map(Address::parse).toList();
-    return new ClusterConfig(
-        new SecureRandom().nextLong(),
-        addresses,
-        groups,
-        replicas.orElse(ClusterConfig.defaultReplicas(nodes.size())),
-        Durations.parse(retryWindow),
-        Durations.parse(keepFinished),
-        protectionOf(addresses),
-        new Origin.Founding(racks, forRestore));
+    Protection protection = protectionOf(addresses);
+    NewAddresses.check(addresses, List.of(), protection);
+    ClusterConfig cluster =
+        new ClusterConfig(
+            new SecureRandom().nextLong(),
+            addresses,
+            groups,
+            replicas.orElse(ClusterConfig.defaultReplicas(nodes.size())),
+            Durations.parse(retryWindow),
+            Durations.parse(keepFinished),
+            protection,
+            new Origin.Founding(racks, forRestore));
+    if (replicas.isEmpty() && addresses.size() == 2) {
+      throw new ConfigException(
+          "two nodes would keep only one copy of each task, since a majority of two copies could"
+              + " not outlive either. Give three nodes, or accept one copy with --replicas 1");
+    }
+    return cluster;
+  }
+
+  private static String copiesOf(ClusterConfig cluster) {
+    String copies =
+        switch (cluster.replicas()) {
+          case 1 -> "Each task has only one copy, and is lost with its node's disk.";
+          case 3 -> "Each task has 3 copies, so any one node may fail, but not two.";
+          default -> "Each task has 5 copies, so any two nodes may fail.";
+        };
+    return copies + " Nodes that are added later add no copies.";
+  }
+
+  /** Whoever makes a cluster on loopback knows that it is on one machine. */
+  private static boolean sharesAHostWithinAGroup(ClusterConfig cluster) {
+    return !cluster.nodes().getFirst().isLoopback()
+        && Topology.of(cluster).groups().stream()
+            .map(group -> group.target().stream().map(cluster::addressOf).map(Address::machine))
+            .anyMatch(hosts -> hosts.distinct().count() < cluster.replicas());
   }
 
   private void report(ClusterConfig cluster, List<Path> homes) {
@@ -155,6 +184,12 @@ final class InitCommand implements Runnable {
     out.printf(
         "Created cluster %s: %d nodes, %s.%n",
         cluster.name(), homes.size(), cluster.replicatedSettings());
+    out.println(copiesOf(cluster));
+    if (sharesAHostWithinAGroup(cluster)) {
+      out.println(
+          "Some copies share a host, and fail together. To part them, give each host's nodes a"
+              + " rack of their own with --racks.");
+    }
     if (!racks.isEmpty() && !Topology.of(cluster).outlivesARack(cluster.replicas())) {
       out.println("These racks are too few: the failure of one can stop groups.");
     }

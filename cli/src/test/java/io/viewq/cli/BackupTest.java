@@ -129,7 +129,7 @@ class BackupTest {
 
   @Test
   void aGroupWhoseHostWasSkippedWaitsUntilThatIsRestored() throws Exception {
-    Path site = init("partly", 2, "--for-restore --groups=2");
+    Path site = init("partly", 2, "--for-restore --replicas=1 --groups=2");
     succeed("restore", backup, site.resolve("n2"));
 
     try (LocalCluster restored = open(site);

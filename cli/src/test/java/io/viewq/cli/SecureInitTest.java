@@ -32,7 +32,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class SecureInitTest {
-  private static final String NODES = "192.0.2.1:7400,db.example:7400,[2001:db8::1]:7400";
+  private static final String NODES = "192.0.2.1:7400,db.example:7400,192.0.2.3:7400";
 
   @TempDir private Path scratch;
 
@@ -40,6 +40,7 @@ class SecureInitTest {
   @CsvSource({
     "127.0.0.1:7400, --groups=1, LOOPBACK",
     "127.0.0.1:7400, --secure, SECURE",
+    "[2001:db8::1]:7400, --groups=1, SECURE",
     "192.0.2.1:7400, --insecure, INSECURE"
   })
   void theHostsAndFlagsDecide(String nodes, String flag, Protection expected) {
@@ -85,7 +86,7 @@ class SecureInitTest {
     assertThat(init("good", "db.example:7400", flag).exitCode()).isZero();
     assertThat(scratch.resolve("good/keys/ca.key")).doesNotExist();
     assertThat(init("c", "192.0.2.1:7400", flag).err()).contains("does not list 192.0.2.1");
-    assertThat(init("c", "db.example:7400,db.example:7410", flag).err())
+    assertThat(init("c", "db.example:7400,db.example:7410,db.example:7420", flag).err())
         .contains("n2.pem", "missing");
     Files.copy(
         scratch.resolve("other/ca.pem"),

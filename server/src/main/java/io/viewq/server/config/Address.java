@@ -78,7 +78,7 @@ public record Address(String host, int port) {
   }
 
   /** Returns the host in a spelling that can be compared. */
-  String machine() {
+  public String machine() {
     return ip().map(InetAddress::getHostAddress).orElseGet(() -> host.toLowerCase(Locale.ROOT));
   }
 

@@ -5,6 +5,7 @@ import io.viewq.group.NodeId;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.ConfigException;
+import io.viewq.server.config.NewAddresses;
 import io.viewq.server.config.Origin;
 import io.viewq.server.topology.Member.State;
 import java.util.ArrayList;
@@ -80,6 +81,7 @@ public final class Editor {
                     && m.rack().equals(rack))) {
       return map;
     }
+    checkNew(newcomer.address(), map.nodes().stream());
     Member member = admit(map, newcomer.address(), rack);
     return map.with(member).withRing(ringOf(map).with(member).names());
   }
@@ -94,6 +96,9 @@ public final class Editor {
           "%s has no place to pass on, since it is being emptied; add the new node instead"
               .formatted(node));
     }
+    // A node that never started may be being replaced because of its address.
+    checkNew(
+        address, map.nodes().stream().filter(m -> !m.equals(old) || old.state() != State.JOINING));
     Topology without = map.with(old.in(State.LEAVING));
     Member heir = admit(without, address, old.rack());
     UnaryOperator<List<NodeId>> inherit =
@@ -110,9 +115,15 @@ public final class Editor {
             .anyMatch(m -> m.address().equals(address) && m.node().compareTo(node) > 0);
   }
 
+  private void checkNew(Address address, Stream<Member> peers) {
+    NewAddresses.check(
+        List.of(address),
+        peers.filter(peer -> peer.state() != State.LEAVING).map(Member::address).toList(),
+        cluster.protection());
+  }
+
   /** A node that is leaving may have the same address: its machine has often been rebuilt. */
   private Member admit(Topology map, Address address, String rack) {
-    address.requireUsable(cluster.protection());
     for (Member other : map.nodes()) {
       if (other.state() != State.LEAVING && other.address().overlaps(address)) {
         throw new ConfigException(

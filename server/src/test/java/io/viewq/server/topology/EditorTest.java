@@ -76,6 +76,25 @@ class EditorTest {
   }
 
   @Test
+  void aNewNodeNeedsAnAddressThatWorksWithTheOthers() {
+    Rehearsal cluster = new Rehearsal("...", 8, 3);
+    Address six = Address.parse("[2001:db8::1]:7400");
+    cluster.make(adding("192.0.2.1:7400"));
+
+    assertRefused(cluster, adding("new_host:7400"), "underscore");
+    assertRefused(cluster, adding("0.0.0.0:7400"), "names no host");
+    assertRefused(cluster, adding("127.0.0.1:7400"), "loopback");
+    assertRefused(cluster, adding(six.toString()), "is IPv6");
+    assertRefused(cluster, new Change.Replace(new NodeId(1), six), "is IPv6");
+    cluster.make(new Change.Replace(new NodeId(4), six));
+    assertThat(cluster.map.member(new NodeId(5)).address()).isEqualTo(six);
+  }
+
+  private static Change adding(String address) {
+    return new Change.Add(List.of(new Change.Newcomer(Address.parse(address), "")));
+  }
+
+  @Test
   void whatIsUnsafeOrMistakenIsRefused() {
     Rehearsal cluster = new Rehearsal("aabbcc", 8, 5);
 
