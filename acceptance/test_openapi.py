@@ -69,6 +69,8 @@ class OpenApiTest(unittest.TestCase):
         full = {"payload": 1, "priority": -1, "delay_ms": 0, "lock": "pallet", "reply_to": "r"}
         tasks = [{"id": "a", **full}, *({"id": name, "payload": None} for name in "bcde")]
         self.call("enqueue", {"queue": "q", "tasks": tasks})
+        repeated = [{"id": "a", "payload": 2}]
+        self.call("enqueue", {"queue": "q", "tasks": repeated, "reopen_cancelled": True})
         claim = {"queues": ["q"], "max": 1, "lease_ms": 60_000}
         self.call("claim", {**claim, "wait_ms": 10})
         (b,) = self.call("claim", {"task": "b", "lease_ms": 60_000})["tasks"]

@@ -79,12 +79,24 @@ class PythonClientTest(unittest.TestCase):
     def test_a_release_spares_the_next_holder(self) -> None:
         self.office.enqueue("q", NewTask(0, id="t"))
         self.zone.open_session("lost").claim("q")
+        with self.assertRaises(viewq.TaskError):
+            self.office.release("t")
         seen = self.zone.task("t")
         self.assertEqual(self.office.release(seen).state, "ready")
         self.zone.open_session("next").claim("q")
         with self.assertRaises(viewq.TaskError) as caught:
             self.office.release(seen)
         self.assertEqual(caught.exception.holder, "next")
+
+    def test_a_repeated_id(self) -> None:
+        tasks = NewTask(0, id="t"), NewTask(0, id="t"), NewTask(1, id="t")
+        self.assertEqual(
+            [(it.created, it.state, it.conflict) for it in self.office.enqueue("q", *tasks)],
+            [(True, None, False), (False, "ready", False), (False, "ready", True)],
+        )
+        self.office.cancel("t")
+        self.assertEqual(self.office.enqueue("q", tasks[2])[0].state, "cancelled")
+        self.assertTrue(self.office.enqueue("q", tasks[2], reopen_cancelled=True)[0].created)
 
     def test_resolve_and_supersession(self) -> None:
         saved: list[str] = []

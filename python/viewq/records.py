@@ -31,8 +31,12 @@ class NewTask:
 
 @dataclass(frozen=True)
 class Enqueued(_Record):
+    """If the id was taken, `state` and `conflict` describe the task that has it."""
+
     id: str
     created: bool
+    state: State | None = None
+    conflict: bool = False
 
 
 @dataclass(frozen=True)

@@ -22,11 +22,13 @@ class Session:
         self.is_held_truncated: bool = opened.get("held_truncated", False)
         self._write = writer.write
 
-    def enqueue(self, queue: str, *tasks: NewTask) -> list[Enqueued]:
-        """Adds up to 1,000 tasks in one step."""
+    def enqueue(
+        self, queue: str, *tasks: NewTask, reopen_cancelled: bool | None = None
+    ) -> list[Enqueued]:
+        """Adds up to 1,000 tasks in one step. One whose id is taken is not added."""
         listed = [_given(**vars(task)) | {"payload": task.payload} for task in tasks]
-        answer = self._write("enqueue", {"queue": queue, "tasks": listed})
-        return [Enqueued.of(task) for task in answer["tasks"]]
+        body = _given(queue=queue, tasks=listed, reopen_cancelled=reopen_cancelled)
+        return [Enqueued.of(task) for task in self._write("enqueue", body)["tasks"]]
 
     def claim(
         self, *queues: str, max: int = 1, lease_ms: int | None = None, wait_ms: int = 0
@@ -71,9 +73,10 @@ class Session:
         return self._change("cancel", task=task_id)
 
     def release(self, task: Task | str, *, reason: str | None = None) -> Change:
-        """Takes a task from its holder, or revives a dead one.
+        """Takes an overdue task from its holder, or revives a dead one.
 
-        Given a `Task` and not just its id, this is refused if the task has changed since that read.
+        Given a `Task` and not just its id, this also takes one whose lease is running, and is
+        refused if the task has changed since that read.
         """
         if isinstance(task, str):
             return self._change("release", task=task, reason=reason)

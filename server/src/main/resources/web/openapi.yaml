@@ -104,6 +104,10 @@ paths:
                   minItems: 1
                   maxItems: 1000
                   items: { $ref: "#/components/schemas/NewTask" }
+                reopen_cancelled:
+                  description: Make a new task under the id of a cancelled one.
+                  type: boolean
+                  default: false
             example: { queue: pick, tasks: [{ id: order-1, payload: { bin: A-17 } }] }
       responses:
         "200":
@@ -122,6 +126,12 @@ paths:
                       properties:
                         id: { type: string }
                         created: { type: boolean }
+                        state:
+                          description: If it was not created, the state of the task that has the id.
+                          $ref: "#/components/schemas/State"
+                        conflict:
+                          description: Present if that task is unfinished, and differs in payload or lock.
+                          const: true
         default: { $ref: "#/components/responses/Error" }
 
   /v1/zones/{zone}/claim:
@@ -276,7 +286,7 @@ paths:
     post:
       tags: [Writes]
       operationId: release
-      summary: Take a task from its holder, or revive a dead one
+      summary: Take an overdue task from its holder, or revive a dead one
       parameters: *write
       requestBody:
         required: true
@@ -290,7 +300,9 @@ paths:
                 task: { $ref: "#/components/schemas/TaskId" }
                 reason: { $ref: "#/components/schemas/Reason" }
                 expect:
-                  description: What was seen of the task. If it differs now, the release is refused.
+                  description: >-
+                    What was seen of the task. If it differs now, the release is refused. A task whose
+                    lease is running is taken only if this has its holder, its attempt or the state claimed.
                   type: object
                   additionalProperties: false
                   properties:

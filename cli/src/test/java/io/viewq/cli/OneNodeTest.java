@@ -210,6 +210,26 @@ class OneNodeTest {
   }
 
   @Test
+  void anEnqueueFailsIfItsIdWillNotBringItsTaskAbout() {
+    String enqueue = "enqueue repeats pick 1 --id t";
+    viewq(enqueue);
+    assertThat(viewq(enqueue))
+        .isEqualTo(new Outcome(0, "TASK  CREATED\nt     no: it is ready\n", ""));
+
+    Outcome conflict = viewq(enqueue + " --lock pallet --reopen-cancelled --json");
+    assertThat(conflict.exitCode()).isEqualTo(3);
+    assertThat(conflict.out()).contains("\"created\":false,\"state\":\"ready\",\"conflict\":true");
+    assertThat(conflict.err()).contains("'t'", "another payload or lock");
+
+    viewq("cancel repeats t");
+    Outcome cancelled = viewq(enqueue);
+    assertThat(cancelled.exitCode()).isEqualTo(3);
+    assertThat(cancelled.err()).contains("cancelled task", "--reopen-cancelled");
+    assertThat(viewq(enqueue + " --reopen-cancelled").out()).contains("yes");
+    assertThat(viewq("task repeats t").out()).contains("ready");
+  }
+
+  @Test
   void aReleaseSaysWhyItCancelled() {
     viewq("enqueue recalled pick null --id t");
     viewq("claim recalled pick --worker robot");

@@ -3,9 +3,14 @@ package io.viewq.cli.zone;
 import static io.viewq.cli.CommandException.usage;
 
 import com.google.protobuf.ByteString;
+import io.viewq.cli.CommandException;
+import io.viewq.cli.ExitCode;
 import io.viewq.protocol.Limits;
 import io.viewq.protocol.wire.Enqueue;
+import io.viewq.protocol.wire.EnqueuedTask;
 import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Write;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -36,6 +41,11 @@ public final class EnqueueCommand extends WriteCommand {
       description = "The one task's ID. An ID that is in use adds nothing.")
   private Optional<String> id;
 
+  @Option(
+      names = "--reopen-cancelled",
+      description = "If the task with that ID was cancelled, make a new one under it.")
+  private boolean reopenCancelled;
+
   @Option(names = "--priority", paramLabel = "N", description = "Lowest first (default: 0).")
   private long priority;
 
@@ -61,9 +71,33 @@ public final class EnqueueCommand extends WriteCommand {
     id.ifPresent(task::setId);
     lock.ifPresent(task::setLock);
     replyTo.ifPresent(task::setReplyTo);
-    Enqueue.Builder enqueue = Enqueue.newBuilder().setQueue(queue);
+    Enqueue.Builder enqueue =
+        Enqueue.newBuilder().setQueue(queue).setReopenCancelled(reopenCancelled);
     texts.forEach(text -> enqueue.addTasks(task.setPayload(ByteString.copyFromUtf8(text))));
     return Write.newBuilder().setEnqueue(enqueue);
+  }
+
+  /** A script must not go on as if a task would be picked when it never will be. */
+  @Override
+  void afterPrinting(Reply reply) {
+    for (EnqueuedTask task : reply.getEnqueued().getTasksList()) {
+      if (task.getConflict()) {
+        throw notAdded(
+            task,
+            "is that of an unfinished task with another payload or lock. Choose another id, or"
+                + " cancel that task and add --reopen-cancelled.");
+      }
+      if (task.getState() == TaskState.CANCELLED) {
+        throw notAdded(
+            task,
+            "is that of a cancelled task. To make a new task under it, add --reopen-cancelled.");
+      }
+    }
+  }
+
+  private static CommandException notAdded(EnqueuedTask task, String why) {
+    return new CommandException(
+        ExitCode.REFUSED, "nothing was added, since the id '%s' %s".formatted(task.getId(), why));
   }
 
   private static List<String> linesOfInput() {

@@ -1,9 +1,7 @@
 package io.viewq.cli.zone;
 
 import io.viewq.cli.text.Terminal;
-import io.viewq.client.TaskException;
 import io.viewq.client.ViewqException;
-import io.viewq.client.Zone;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Expected;
 import io.viewq.protocol.wire.Failure;
@@ -44,27 +42,6 @@ public final class ReleaseCommand extends WriteCommand {
       description = "Only if it is in this state.")
   private Optional<TaskState> state;
 
-  private final Expected.Builder expected = Expected.newBuilder();
-
-  @Override
-  Reply replyFrom(Zone zone) {
-    if (!isUnconditional()) {
-      holder.ifPresent(expected::setHolder);
-      state.ifPresent(expected::setState);
-      return super.replyFrom(zone);
-    }
-    try {
-      expected.setState(TaskState.OVERDUE);
-      return super.replyFrom(zone);
-    } catch (TaskException refusal) {
-      if (refusal.reply().getFailure().getState() != TaskState.DEAD) {
-        throw refusal;
-      }
-      expected.setState(TaskState.DEAD);
-      return super.replyFrom(zone);
-    }
-  }
-
   @Override
   void afterPrinting(Reply reply) {
     if (reply.getChanged().getState() == TaskState.CANCELLED) {
@@ -76,6 +53,9 @@ public final class ReleaseCommand extends WriteCommand {
 
   @Override
   Write.Builder write() {
+    Expected.Builder expected = Expected.newBuilder();
+    holder.ifPresent(expected::setHolder);
+    state.ifPresent(expected::setState);
     Release.Builder release = Release.newBuilder().setTask(task).setExpect(expected);
     reason.ifPresent(release::setReason);
     return Write.newBuilder().setRelease(release);
@@ -90,12 +70,8 @@ public final class ReleaseCommand extends WriteCommand {
     return "the task was not released, since it is "
         + Terminal.word(refusal.getState())
         + (refusal.hasHolder() ? " and held by '%s'.".formatted(refusal.getHolder()) : ".")
-        + (isUnconditional() && refusal.getState() == TaskState.CLAIMED
+        + (holder.isEmpty() && state.isEmpty() && refusal.getState() == TaskState.CLAIMED
             ? " To take it before it is overdue, name that worker with --if-holder."
             : "");
-  }
-
-  private boolean isUnconditional() {
-    return holder.isEmpty() && state.isEmpty();
   }
 }

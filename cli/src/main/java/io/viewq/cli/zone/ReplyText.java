@@ -62,7 +62,11 @@ final class ReplyText {
   private void enqueued(Enqueued enqueued) {
     Table table = new Table("TASK", "CREATED");
     for (EnqueuedTask task : enqueued.getTasksList()) {
-      table.row(task.getId(), task.getCreated());
+      String existing =
+          "no: it is "
+              + Terminal.word(task.getState())
+              + (task.getConflict() ? ", and differs" : "");
+      table.row(task.getId(), task.hasState() ? existing : task.getCreated());
     }
     table.print(out);
   }
