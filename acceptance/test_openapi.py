@@ -33,7 +33,7 @@ class OpenApiTest(unittest.TestCase):
         self.zone = self._testMethodName
         self.session = self.call("openSession", {"worker": "robot"}, key="boot")["session"]
 
-    def call(self, name: str, body: Json | None = None, key: str = "", **given: object) -> Any:
+    def call(self, name: str, /, body: Json | None = None, key: str = "", **given: object) -> Any:
         """Makes a request by its operationId, and has the contract judge the exchange."""
         operation = self.contract.operations[name]
         given = {"zone": self.zone, **given} if "{zone}" in operation.path else given
