@@ -11,6 +11,7 @@ import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.ClusterDirectory;
+import io.viewq.server.config.ConfigException;
 import io.viewq.server.config.TomlFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -179,7 +180,10 @@ public final class ClusterOptions {
         .or(() -> variable(TOKEN_VARIABLE))
         .or(() -> listed(ClientFile::tokenFile).map(ClusterOptions::readToken))
         .orElseThrow(
-            () -> usage("a secure cluster needs a token; give --token-file or " + TOKEN_VARIABLE));
+            () ->
+                usage(
+                    "a secure cluster needs a token; give --token-file, %s or token_file in client.toml"
+                        .formatted(TOKEN_VARIABLE)));
   }
 
   /** Returns a file that the cluster's client.toml names. */
@@ -222,6 +226,12 @@ public final class ClusterOptions {
     }
     if (settings.clusterId() != null) {
       ClusterConfig.parseId(settings.clusterId());
+    }
+    if ("".equals(settings.ca())) {
+      throw new ConfigException("ca is empty; give a file's path, or leave the line out");
+    }
+    if ("".equals(settings.tokenFile())) {
+      throw new ConfigException("token_file is empty; give a file's path, or leave the line out");
     }
     if (settings.nodes() != null) {
       settings.nodes().forEach(Address::parse);

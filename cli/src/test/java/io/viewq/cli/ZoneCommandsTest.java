@@ -21,6 +21,7 @@ import io.viewq.protocol.wire.Write;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -186,6 +187,16 @@ class ZoneCommandsTest extends CommandTest {
 
     assertThat(run("cancel", "dock", "t", "--cluster", directory.toString()).err())
         .contains("version is 2, but this viewq reads version 1");
+  }
+
+  @Test
+  void anEmptyPathInTheClientFileIsNamed(@TempDir Path directory) throws IOException {
+    for (String setting : List.of("ca", "token_file")) {
+      Files.writeString(directory.resolve("client.toml"), setting + " = ''");
+
+      assertThat(run("cancel", "dock", "t", "--cluster", directory.toString()).err())
+          .contains("line 1: " + setting + " is empty");
+    }
   }
 
   private Write sentBy(String line) {

@@ -27,6 +27,8 @@ public final class TomlFile {
           .build();
 
   private static final Pattern SUBJECT = Pattern.compile("'([^']*)'|([^ ]*)");
+  private static final Pattern NOT_PLAIN = Pattern.compile("[^\t -~]");
+  private static final int SHOWN_CHARACTERS = 60;
 
   private TomlFile() {}
 
@@ -40,8 +42,10 @@ public final class TomlFile {
     try {
       return parser.apply(text);
     } catch (StreamReadException e) {
-      throw mistake(
-          file, e.getLocation().getLineNr(), "this is not TOML: " + e.getOriginalMessage(), e);
+      int line = e.getLocation().getLineNr();
+      String problem =
+          "this is not TOML: %s, in: %s".formatted(e.getOriginalMessage(), shown(line, text));
+      throw mistake(file, line, problem, e);
     } catch (JacksonException e) {
       String problem = describe(e);
       throw mistake(file, lineOf(problem, text), problem, e);
@@ -74,6 +78,15 @@ public final class TomlFile {
     } catch (CharacterCodingException e) {
       throw new ConfigException(file + " is not UTF-8; save it in that encoding", e);
     }
+  }
+
+  /** Spells out what an editor would hide, such as a no-break space from a pasted web page. */
+  private static String shown(int line, String text) {
+    String[] lines = text.split("\r?\n", -1);
+    String whole = lines[Math.clamp(line - 1L, 0, lines.length - 1)];
+    return NOT_PLAIN
+        .matcher(whole.substring(0, Math.min(whole.length(), SHOWN_CHARACTERS)))
+        .replaceAll(odd -> "<U+%04X>".formatted(odd.group().codePointAt(0)));
   }
 
   private static String describe(JacksonException e) {

@@ -76,6 +76,8 @@ class ConfigTest {
       quoteCharacter = '`',
       value = {
         "groups = 8|groups = = 8|node.toml, line 6",
+        "groups = 8|groups\u00a0= 8|in: groups<U+00A0>= 8",
+        "\"1500ms\"|\u201c1500ms\u201d|<U+201C>1500ms<U+201D>",
         "groups = 8|groups = 8.5|'groups' is missing or has the wrong type",
         "groups = 8|#|'groups' is missing or has the wrong type",
         "# Allows|colour = 1 #|'colour' is not a setting",
