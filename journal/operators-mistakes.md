@@ -25,6 +25,6 @@ question make a slow robot's completion fail. The look-up is a read of the same 
 
 | command | what went wrong by default | now |
 |---|---|---|
-| `release` | It could take a task from the next robot to claim it. | It takes only overdue and dead tasks, unless told what to expect. The HTTP verb is unchanged. |
+| `release` | It could take a task from the next robot to claim it. | It takes only overdue and dead tasks, unless told what to expect. The HTTP verb [followed later](changing-a-verb.md). |
 | `revoke ID` | A mistyped id was revoked, with status 0. | An id that is not on record needs `--force`. |
 | `can-stop` | It believed one node's map. A new node's lists no replicas, and a cut-off node's may lack some. | It passes over a new or removed node, and counts every node that says it votes. |
