@@ -39,7 +39,7 @@ class OutcomesTest extends ScriptedTest {
     Session session =
         open(cluster.client().minHedgeDelay(isHedged ? Duration.ofMillis(10) : NO_HEDGING));
     steps.addAll(List.of(copies.split(" ", -1)));
-    cluster.answersOpenings = false;
+    cluster.answersOpenings = !name.startsWith("open");
     cluster.script = this::receive;
     Call<?> call = call(session, name);
 

@@ -118,8 +118,8 @@ class RunningAgainTest extends ScriptedTest {
     cluster.next().refuse(ErrorCode.FORBIDDEN);
     assertThatThrownBy(cancel::get).hasCauseInstanceOf(OutcomeUnknownException.class);
 
-    var _ = session.cancel("u").start();
     assertThat(cluster.next().request().getResolve().getSeq()).isEqualTo(1);
+    var _ = session.cancel("u").start();
     assertThat(cluster.next().write().getAfter()).isEqualTo(1);
   }
 
