@@ -48,6 +48,11 @@ class OpenApiTest(unittest.TestCase):
                 {"Idempotency-Key": key} if key else {},
             )
             response = connection.getresponse()
+            self.assertEqual(response.getheader("Idempotency-Key", ""), key)
+            if key:
+                described = operation.responses.get(str(response.status))
+                described = self.contract.resolve(described or operation.responses["default"])
+                self.assertIn("Idempotency-Key", described["headers"])
             media = response.headers.get_content_type()
             return self.contract.judge(name, body, response.status, media, response.read())
 

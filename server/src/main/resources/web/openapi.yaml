@@ -35,7 +35,9 @@ paths:
         - $ref: "#/components/parameters/Zone"
         - name: Idempotency-Key
           in: header
-          description: Any text. The same worker and key get the same session again.
+          description: |
+            Any text. The same worker and key get the same session again, so draw a new random key
+            for each opening, and keep it only for that opening's retries.
           schema: { type: string }
       requestBody:
         content:
@@ -49,6 +51,7 @@ paths:
       responses:
         "200":
           description: The session, and what its worker holds.
+          headers: { Idempotency-Key: { $ref: "#/components/headers/Echo" } }
           content:
             application/json:
               schema:
@@ -72,6 +75,7 @@ paths:
       responses:
         "200":
           description: If it is `done`, the original answer's status and body.
+          headers: { Idempotency-Key: { $ref: "#/components/headers/Echo" } }
           content:
             application/json:
               schema:
@@ -112,6 +116,7 @@ paths:
       responses:
         "200":
           description: One entry for each task. An id that is taken changes nothing.
+          headers: { Idempotency-Key: { $ref: "#/components/headers/Echo" } }
           content:
             application/json:
               schema:
@@ -166,6 +171,7 @@ paths:
       responses:
         "200":
           description: The tasks, which may be none.
+          headers: { Idempotency-Key: { $ref: "#/components/headers/Echo" } }
           content:
             application/json:
               schema:
@@ -205,6 +211,7 @@ paths:
       responses:
         "200":
           description: It has `tasks` if the request had `next`.
+          headers: { Idempotency-Key: { $ref: "#/components/headers/Echo" } }
           content:
             application/json:
               schema:
@@ -367,6 +374,7 @@ paths:
       responses:
         "200":
           description: All of the queue's settings.
+          headers: { Idempotency-Key: { $ref: "#/components/headers/Echo" } }
           content:
             application/json:
               schema:
@@ -908,6 +916,13 @@ components:
       description: The `next` of the previous page.
       schema: { type: string }
 
+  headers:
+    Echo:
+      description: |
+        The request's own key, if it had one of up to 256 printable ASCII characters and arrived
+        whole. An answer with any other key is to another request.
+      schema: { type: string }
+
   requestBodies:
     Empty:
       content:
@@ -918,9 +933,11 @@ components:
   responses:
     Changed:
       description: The task's new state.
+      headers: { Idempotency-Key: { $ref: "#/components/headers/Echo" } }
       content: { application/json: { schema: { $ref: "#/components/schemas/Changed" } } }
     Marked:
       description: The task's state, and whether its holder has been asked to stop.
+      headers: { Idempotency-Key: { $ref: "#/components/headers/Echo" } }
       content:
         application/json:
           schema:
@@ -936,7 +953,7 @@ components:
         | 409 | `stale_token`, `task_unavailable` | The final result. Nothing changed. |
         | 409 | `operation_aborted` | It was resolved as aborted. |
         | 409 | `change_refused` | A change of the cluster is mistaken or unsafe. Nothing changed. |
-        | 400 | `invalid_request` | Not applied, and the ID is not used up. |
+        | 400 | `invalid_request` | This copy was not applied, though an earlier one may have been. The ID is not used up. |
         | 401 | `unauthenticated` | The same. |
         | 403 | `forbidden` | The same. |
         | 404 | `not_found` | The same: a wrong path. |
@@ -944,7 +961,7 @@ components:
         | 408 | `request_timeout` | The same: the request arrived too slowly. |
         | 413 | `too_large` | The same. |
         | 421 | `wrong_cluster` | The same: `Viewq-Cluster` names another cluster. |
-        | 422 | `operation_mismatch` | The ID belongs to a different operation. Not applied. |
+        | 422 | `operation_mismatch` | The ID belongs to a different operation. This copy was not applied. |
         | 410 | `session_superseded` | Not applied, and it never will be. |
         | 410 | `operation_expired`, `session_expired` | Too late to tell. Look the task up. |
         | 429 | `overloaded` | This copy will never be applied. Send the same ID again. |
@@ -952,6 +969,7 @@ components:
         | 507 | `disk_full` | The same. |
         | 504 | `outcome_unknown` | It may yet be applied. Send the same ID again. |
       headers:
+        Idempotency-Key: { $ref: "#/components/headers/Echo" }
         Retry-After:
           description: Seconds to wait, with every 429, 503 and 507.
           schema: { type: integer }
