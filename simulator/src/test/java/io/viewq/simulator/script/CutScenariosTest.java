@@ -68,8 +68,10 @@ final class CutScenariosTest {
     assertThat(story.syncedIndex(A)).isGreaterThan(story.syncedIndex(C));
     long shorterEnd = story.syncedIndex(C);
 
-    story.crash(B, D);
     story.favour(candidate);
+    // Otherwise C could win with the help of probes that were sent before that.
+    story.runFor(ofMillis(700));
+    story.crash(B, D);
     story.mend();
     story.awaitView(A, C, E);
 

@@ -53,8 +53,10 @@ final class StarvedNodeScenariosTest {
     assertThat(story.await(device.enqueue(C, "y")).hasEnqueued()).isTrue();
     assertThat(story.now().minus(refusedAt)).isLessThan(Duration.ofMillis(500));
     story.runFor(Duration.ofSeconds(5));
+    // Any replica may lead that flush, and A names the last resignation that it knows of.
+    boolean ledByA = story.views().getLast().sequencer().equals(A);
     assertThat(story.views().stream().skip(viewsBefore).map(View::reason))
-        .containsExactly("n2 resigned");
+        .containsExactly(ledByA ? "n1 resigned" : "n2 resigned");
     story.finish();
   }
 
