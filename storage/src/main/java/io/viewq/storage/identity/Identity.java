@@ -58,7 +58,7 @@ public record Identity(Owner owner, Incarnation incarnation) {
     }
     Matcher fields = FIELDS.matcher(envelope.group(3));
     if (!fields.matches()) {
-      return Optional.empty();
+      throw RefusedException.newerFormat("the data directory's identity has unknown fields");
     }
     Owner owner = new Owner(fields.group(1), new NodeId(Integer.parseInt(fields.group(2))));
     return Optional.of(

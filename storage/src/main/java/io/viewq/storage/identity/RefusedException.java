@@ -11,8 +11,15 @@ public final class RefusedException extends IOException {
   }
 
   public static RefusedException unknownFormat(String what, long found, int known) {
-    return new RefusedException(
+    return newerFormat(
         "%s is in format %d, but this version of viewq knows only format %d"
             .formatted(what, found, known));
+  }
+
+  public static RefusedException newerFormat(String finding) {
+    return new RefusedException(
+        finding
+            + ". Run the newer viewq that wrote it. If none has, the data is damaged: move the data"
+            + " directory away, and the node rebuilds it from the others");
   }
 }

@@ -89,7 +89,7 @@ public final class LogRecovery {
     checkNothingFollows(segment, bytes);
   }
 
-  private void apply(Segment segment, BatchHeader header, ByteBuffer bytes) throws DamageException {
+  private void apply(Segment segment, BatchHeader header, ByteBuffer bytes) throws IOException {
     int bodyEnd = segment.end() + BatchHeader.BYTES + header.bodyBytes();
     bytes.position(segment.end() + BatchHeader.BYTES);
     while (bytes.position() < bodyEnd) {

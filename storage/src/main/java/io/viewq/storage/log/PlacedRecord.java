@@ -2,6 +2,8 @@ package io.viewq.storage.log;
 
 import io.viewq.storage.disk.Checksums;
 import io.viewq.storage.disk.DamageException;
+import io.viewq.storage.identity.RefusedException;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -31,7 +33,7 @@ record PlacedRecord(LogRecord record, Extent extent, Extent previous) {
   }
 
   /** Reads a record whose checksum is good, and that lies at that offset in its segment. */
-  static PlacedRecord decode(ByteBuffer from, int offset) throws DamageException {
+  static PlacedRecord decode(ByteBuffer from, int offset) throws IOException {
     int roomBytes = from.remaining();
     int sizeBytes = roomBytes < HEADER_BYTES ? 0 : from.getInt(from.position() + Integer.BYTES);
     if (sizeBytes < HEADER_BYTES || sizeBytes > roomBytes) {
@@ -39,7 +41,7 @@ record PlacedRecord(LogRecord record, Extent extent, Extent previous) {
     }
     int code = from.position(from.position() + 2 * Integer.BYTES).get();
     if (code < 0 || code >= KINDS.size()) {
-      throw new DamageException("a log record is of the unknown kind " + code);
+      throw RefusedException.newerFormat("a log record is of the unknown kind " + code);
     }
     Extent extent = new Extent(offset, sizeBytes);
     LogRecord.Kind kind = KINDS.get(code);

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 
@@ -35,9 +36,9 @@ final class Catalog {
   private Catalog() {}
 
   /** Reads the catalog as it stands at start-up. */
-  static Catalog read(Database database) throws IOException {
+  static Catalog read(RocksDB rocks) throws IOException {
     Catalog catalog = new Catalog();
-    try (RocksIterator rows = database.rocks().newIterator()) {
+    try (RocksIterator rows = rocks.newIterator()) {
       for (rows.seekToFirst(); rows.isValid(); rows.next()) {
         catalog.add(ByteBuffer.wrap(rows.key()), rows.value());
       }
@@ -67,7 +68,8 @@ final class Catalog {
         heads.put(space.group(), new Head(space, Checkpoint.decode(checkpoint)));
       }
       case RESTORING -> unfinished.add(KeySpace.fromPrefix(key));
-      default -> throw new DamageException("the store's catalog has a row of kind " + kind);
+      default ->
+          throw RefusedException.newerFormat("the store's catalog has a row of kind " + kind);
     }
   }
 

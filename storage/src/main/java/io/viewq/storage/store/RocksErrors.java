@@ -2,13 +2,22 @@ package io.viewq.storage.store;
 
 import io.viewq.storage.disk.DamageException;
 import io.viewq.storage.disk.DiskFullException;
+import io.viewq.storage.identity.RefusedException;
 import java.io.IOException;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 
-/** Sorts RocksDB's failures into a full disk, damage, and the rest. */
+/** Sorts RocksDB's failures into a full disk, a newer format, damage, and the rest. */
 final class RocksErrors {
+  /** RocksDB reports as corruption what a later RocksDB wrote, in these words. */
+  private static final Pattern NEWER_FORMAT =
+      Pattern.compile(
+          "unknown (tag|footer version|compression)|unsupported (format_version|critical|compression)"
+              + "|(field|feature|type|version) not supported|future version",
+          Pattern.CASE_INSENSITIVE);
+
   private RocksErrors() {}
 
   static boolean isDiskFull(@Nullable Status status) {
@@ -20,6 +29,9 @@ final class RocksErrors {
     String message = String.valueOf(failure.getMessage());
     if (isDiskFull(status)) {
       return new DiskFullException("the store");
+    }
+    if (NEWER_FORMAT.matcher(message).find()) {
+      return RefusedException.newerFormat("RocksDB cannot read the store (" + message + ")");
     }
     boolean corrupt = status != null && status.getCode() == Status.Code.Corruption;
     // RocksDB's Java status has no code for a missing file or table.

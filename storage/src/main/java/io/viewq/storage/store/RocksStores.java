@@ -3,6 +3,7 @@ package io.viewq.storage.store;
 import io.viewq.dispatch.store.Store;
 import io.viewq.storage.disk.DamageException;
 import io.viewq.storage.disk.IoThreads;
+import io.viewq.storage.identity.RefusedException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,11 +48,17 @@ public final class RocksStores implements AutoCloseable {
    * Opens the store as its last flush left it.
    *
    * @throws DamageException if it is missing or damaged. Rows are checked only as they are read
+   * @throws RefusedException if it is in an unknown format
    */
   public static RocksStores open(Setup setup) throws IOException {
-    if (Files.notExists(setup.directory().resolve("CURRENT"))) {
+    Path directory = setup.directory();
+    if (Files.isSymbolicLink(directory) && Files.notExists(directory)) {
+      throw new RefusedException(directory + " is a link that leads nowhere; is its disk mounted?");
+    }
+    if (Files.notExists(directory.resolve("CURRENT"))) {
       throw new DamageException("the store is missing");
     }
+    StoreFormat.check(directory);
     return open(setup, false);
   }
 
@@ -63,7 +70,7 @@ public final class RocksStores implements AutoCloseable {
         database.write(Catalog::putFormat);
         database.flush();
       }
-      Catalog catalog = Catalog.read(database);
+      Catalog catalog = Catalog.read(database.rocks());
       catalog.unfinished().forEach(space -> RocksRestore.discard(database, space));
       database.clearIncoming();
       IoThreads pools = new IoThreads(setup.failed());

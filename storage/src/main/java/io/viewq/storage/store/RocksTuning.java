@@ -130,6 +130,8 @@ final class RocksTuning implements AutoCloseable {
   /** Indexes and filters are partitioned, so only the parts in use take memory. */
   private BlockBasedTableConfig blocks(int kibibytes) {
     return new BlockBasedTableConfig()
+        .setFormatVersion(StoreFormat.TABLE_VERSION)
+        .setChecksumType(StoreFormat.CHECKSUM)
         .setBlockCache(cache)
         .setBlockSize(kibibytes * 1024L)
         .setIndexType(IndexType.kTwoLevelIndexSearch)

@@ -3,6 +3,8 @@ package io.viewq.storage.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.storage.disk.DamageException;
+import io.viewq.storage.identity.RefusedException;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Random;
@@ -14,7 +16,7 @@ class PlacedRecordTest {
   private final Random random = new Random(1);
 
   @Test
-  void aMangledRecordIsReadOrCalledDamageEvenIfAChecksumMissedIt() {
+  void aMangledRecordIsReadOrRejectedEvenIfAChecksumMissedIt() throws IOException {
     LogRecord record = LogRecord.entry(3, 7, new byte[] {1, 2, 3});
     ByteBuffer valid = ByteBuffer.allocate(record.sizeBytes());
     new PlacedRecord(record, new Extent(0, record.sizeBytes()), Extent.NONE).encode(valid);
@@ -25,7 +27,7 @@ class PlacedRecordTest {
       try {
         PlacedRecord read = PlacedRecord.decode(ByteBuffer.wrap(bytes), 0);
         assertThat(read.record().sizeBytes()).isLessThanOrEqualTo(bytes.length);
-      } catch (DamageException expected) {
+      } catch (DamageException | RefusedException expected) {
         refused++;
       }
     }

@@ -263,7 +263,7 @@ class BackgroundWriteTest {
     database.write(Catalog::putFormat);
     database.flush();
     return new RocksStores(
-        database, Catalog.read(database), new IoThreads(_ -> {}), threadsOf(database));
+        database, Catalog.read(database.rocks()), new IoThreads(_ -> {}), threadsOf(database));
   }
 
   private RocksStore storeOn(Database database) {

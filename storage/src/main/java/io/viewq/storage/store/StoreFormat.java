@@ -1,0 +1,62 @@
+package io.viewq.storage.store;
+
+import io.viewq.storage.identity.RefusedException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.rocksdb.ChecksumType;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+
+/**
+ * The format of the store's files. It is named here so that a newer RocksDB does not change it by
+ * changing its defaults.
+ */
+final class StoreFormat {
+  static final int TABLE_VERSION = 7;
+  static final ChecksumType CHECKSUM = ChecksumType.kXXH3;
+
+  /** A table file ends with its format's version and then this number, both little-endian. */
+  private static final long TABLE_MAGIC = 0x88e241b785f4cff7L;
+
+  private StoreFormat() {}
+
+  /**
+   * Checks a store without changing it. Opening it for writing would replace some of its files, and
+   * would look at only a few of its tables.
+   *
+   * @throws RefusedException if a newer version of viewq has written it
+   */
+  static void check(Path directory) throws IOException {
+    try (DirectoryStream<Path> tables = Files.newDirectoryStream(directory, "*.sst")) {
+      for (Path table : tables) {
+        checkTable(table);
+      }
+    }
+    NativeLibrary.load();
+    try (RocksLogger logger = new RocksLogger();
+        Options options = new Options().setLogger(logger);
+        RocksDB catalogOnly = RocksDB.openReadOnly(options, directory.toString())) {
+      Catalog.read(catalogOnly);
+    } catch (RocksDBException e) {
+      throw RocksErrors.translate(e);
+    }
+  }
+
+  /** A file without the magic number is unfinished or damaged, which RocksDB can tell apart. */
+  private static void checkTable(Path table) throws IOException {
+    ByteBuffer end = ByteBuffer.allocate(Integer.BYTES + Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    try (FileChannel file = FileChannel.open(table)) {
+      file.read(end, Math.max(0, file.size() - end.capacity()));
+    }
+    long version = Integer.toUnsignedLong(end.getInt(0));
+    if (end.getLong(Integer.BYTES) == TABLE_MAGIC && version > TABLE_VERSION) {
+      throw RefusedException.unknownFormat("the RocksDB table " + table, version, TABLE_VERSION);
+    }
+  }
+}
