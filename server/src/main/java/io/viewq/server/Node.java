@@ -17,6 +17,7 @@ import io.viewq.server.config.ConfigException;
 import io.viewq.server.config.NodeConfig;
 import io.viewq.server.config.Sizing;
 import io.viewq.server.directory.Directory;
+import io.viewq.server.directory.FoundingRecord;
 import io.viewq.server.directory.MapCache;
 import io.viewq.server.directory.MapSeed;
 import io.viewq.server.host.Host;
@@ -32,6 +33,7 @@ import io.viewq.server.security.Renewal;
 import io.viewq.storage.NodeStorage;
 import io.viewq.storage.StorageConfig;
 import io.viewq.storage.identity.Owner;
+import io.viewq.storage.identity.Standing;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -117,6 +119,7 @@ public final class Node implements AutoCloseable {
         data,
         storage.directory().standing(),
         storage.directory().reason());
+    SetAsideWatch setAside = new SetAsideWatch(storage, data);
 
     MapCache cache = new MapCache(config, seed, storage.mapFile());
     if (cache.get().find(config.self()).isEmpty()) {
@@ -131,8 +134,12 @@ public final class Node implements AutoCloseable {
     closers.push(directory::close);
     SavedAddresses addresses = new SavedAddresses(AddressBook.SHARED, storage.addressFile(), cache);
     directory.every(SavedAddresses.PERIOD_MILLIS, addresses::update);
+    FoundingRecord founded = readFounded(seed.home(), storage, data);
     host =
-        new Host(new Surroundings(identity, clock, storage, directory, failed), sizing, ordering);
+        new Host(
+            new Surroundings(identity, clock, storage, directory, founded, failed),
+            sizing,
+            ordering);
     closers.push(host::close);
     router = new Router(identity, new HostedReplicas(host), clock, failed);
     closers.push(router::close);
@@ -145,6 +152,8 @@ public final class Node implements AutoCloseable {
     Address address = config.address();
     String listenHost = config.local(address.port()).getHostString();
     PrometheusRegistry metrics = NodeMetrics.of(host, router, storage, directory);
+    NodeMetrics.addSetAside(metrics, setAside);
+    directory.every(SetAsideWatch.PERIOD_MILLIS, setAside::check);
     if (security != null) {
       keepCurrent(security, metrics);
     }
@@ -195,6 +204,25 @@ public final class Node implements AutoCloseable {
       clientPorts.close();
       closeParts();
     }
+  }
+
+  private FoundingRecord readFounded(Path home, NodeStorage storage, Path data) {
+    FoundingRecord founded =
+        new FoundingRecord(
+            home,
+            config.cluster().name(),
+            storage.hasFirstReleaseRunElsewhere(),
+            directory::execute);
+    directory.every(FoundingRecord.RETRY_MILLIS, founded::save);
+    if (founded.hasServed() && storage.directory().standing() == Standing.BLANK) {
+      LOG.warn(
+          "{} has served before, but starts with no data in {}. If the path is wrong or its disk"
+              + " is not mounted, stop the node and start it on the right one. Otherwise it copies"
+              + " its groups from the nodes that have them",
+          config.self(),
+          data);
+    }
+    return founded;
   }
 
   /** Revocations and renewed certificates take effect without a restart. */

@@ -54,6 +54,14 @@ final class NodeMetrics {
         .register(registry);
   }
 
+  static void addSetAside(PrometheusRegistry registry, SetAsideWatch setAside) {
+    GaugeWithCallback.builder()
+        .name("viewq_data_set_aside")
+        .help("1 while set-aside/ holds data that the node did not trust when it started.")
+        .callback(sample -> sample.call(flag(setAside.isPresent())))
+        .register(registry);
+  }
+
   private void addMap(Directory directory) {
     gauge(
         "viewq_map_version",

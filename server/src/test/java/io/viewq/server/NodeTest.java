@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.group.Incarnation;
 import io.viewq.group.NodeId;
 import io.viewq.group.detector.Health;
 import io.viewq.protocol.Replies;
@@ -23,6 +24,7 @@ import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.NodeConfig;
 import io.viewq.server.config.Sizing;
+import io.viewq.server.directory.FoundingRecord;
 import io.viewq.server.directory.MapSeed;
 import io.viewq.server.topology.Change;
 import io.viewq.server.topology.Placement;
@@ -31,8 +33,10 @@ import io.viewq.server.topology.Topology;
 import io.viewq.server.topology.Verdict;
 import io.viewq.storage.identity.MappedWitness;
 import io.viewq.storage.identity.Owner;
+import io.viewq.storage.identity.Witness;
 import java.io.IOException;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.NavigableMap;
@@ -213,6 +217,74 @@ class NodeTest {
   }
 
   @Test
+  void aClusterOnWrongPathsWaitsAndItsRealDisksStillWork() throws Exception {
+    restartAllOn("first");
+    awaitReady();
+    decide(1, enqueue(openSession(1), 1));
+
+    for (int slip = 0; slip < 2; slip++) {
+      restartAllOn("wrong");
+      await("n1 to decide", () -> nodes.get(1).backend().isReady() || waitsFor(1, "--data"));
+      assertThat(send(1, countTasks()).getFailure().getCode()).isEqualTo(ErrorCode.NO_QUORUM);
+
+      restartAllOn("first");
+      assertThat(decide(1, countTasks()).getQueue().getReady()).isOne();
+    }
+    assertThat(disks.resolve("first1/set-aside")).doesNotExist();
+    assertThat(disks.resolve("wrong1/set-aside")).doesNotExist();
+  }
+
+  @Test
+  void anOperatorCanBeginAgainOnEmptyDisks() throws Exception {
+    cluster = TestClusters.cluster(1, 1, 1);
+    restartAllOn("first");
+    decide(1, enqueue(openSession(1), 1));
+    restartAllOn("second");
+    await("n1 to wait", () -> waitsFor(1, "viewq recover"));
+
+    assertThat(nodes.get(1).backend().recover().join()).containsExactly(0);
+
+    assertThat(decide(1, countTasks()).getQueue().getReady()).isZero();
+    await("a map", () -> map(1).groups().stream().allMatch(Placement::founded));
+  }
+
+  @Test
+  void aNodeOfTheFirstReleaseFoundsNothingIfItIsUpgradedOntoAWrongPath() throws Exception {
+    cluster = TestClusters.cluster(1, 1, 1);
+    try (MappedWitness witness = MappedWitness.open(new Owner(cluster.name(), new NodeId(1)))) {
+      witness.swear(new Witness.Testimony(new Incarnation(1, 2), 3, Witness.Admission.UNKNOWN));
+    }
+
+    restartAllOn("wrong");
+
+    await("n1 to decide", () -> nodes.get(1).backend().isReady() || waitsFor(1, "not new"));
+    assertThat(nodes.get(1).backend().isReady()).isFalse();
+  }
+
+  @Test
+  void aNodeThatCannotKeepItsRecordFoundsNothingButServesWhatIsFounded() throws Exception {
+    cluster = TestClusters.cluster(1, 1, 1);
+    Path record = disks.resolve("first-home1").resolve(FoundingRecord.NAME);
+    // Permissions would not stop root, but a directory in the draft's place does.
+    Path obstacle = Files.createDirectories(Path.of(record + ".new"));
+    restartAllOn("first");
+    await("n1 to decide", () -> nodes.get(1).backend().isReady() || waitsFor(1, "writable"));
+    assertThat(nodes.get(1).backend().isReady()).isFalse();
+
+    Files.delete(obstacle);
+    decide(1, enqueue(openSession(1), 1));
+    nodes.remove(1).close();
+    Files.delete(record);
+    Files.createDirectory(obstacle);
+    restartAllOn("first");
+    assertThat(decide(1, countTasks()).getQueue().getReady()).isOne();
+
+    Files.delete(obstacle);
+    await("the record", () -> Files.exists(record));
+    assertThat(record).content().contains("groups = [0, 1]");
+  }
+
+  @Test
   void enqueuesAloneAreHeldBackWhileAnotherReplicasLogIsCrowded() throws Exception {
     for (int number = 1; number <= 4; number++) {
       start(number, "first");
@@ -251,6 +323,14 @@ class NodeTest {
   /** Another disk is a host that is installed afresh: nothing is left of its directory either. */
   private void start(int number, String disk) throws IOException {
     start(new NodeConfig(new NodeId(number), cluster), disk, disk);
+  }
+
+  /** The nodes keep their own directories, and only their data path may change. */
+  private void restartAllOn(String disk) throws IOException {
+    nodes.values().forEach(Node::close);
+    for (int number = 1; number <= cluster.nodes().size(); number++) {
+      start(new NodeConfig(new NodeId(number), cluster), "first", disk);
+    }
   }
 
   private void start(NodeConfig config, String home, String disk) throws IOException {

@@ -18,7 +18,11 @@ import java.util.random.RandomGenerator;
  * @param reason why the node has this standing, for people
  */
 public record DataDirectory(
-    Incarnation incarnation, Standing standing, String reason, SharedLog log) {
+    Incarnation incarnation,
+    Standing standing,
+    String reason,
+    SharedLog log,
+    Admissions admissions) {
   /** All that start-up uses of the world outside. */
   public record Setup(
       Owner owner,

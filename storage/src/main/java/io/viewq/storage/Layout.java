@@ -17,10 +17,12 @@ final class Layout {
   static final String LOCK = "lock";
   static final String STORE = "store";
   static final String RESTORING = "restoring";
-  static final String SET_ASIDE = "set-aside";
 
   /** An empty file, left when damage is found while the node runs. */
   static final String DAMAGE_MARK = "damaged";
+
+  /** An empty file, kept from a blank start until some group admits the disk. */
+  static final String UNADMITTED_MARK = "unadmitted";
 
   /** The identity comes first: without it, what remains is never trusted. */
   static final List<String> CONTENTS = List.of(Identity.FILE, SharedLog.DIRECTORY, STORE);
@@ -28,8 +30,9 @@ final class Layout {
   private static final Set<String> OTHER_NAMES =
       Set.of(
           LOCK,
-          SET_ASIDE,
+          SetAside.DIRECTORY,
           DAMAGE_MARK,
+          UNADMITTED_MARK,
           Identity.DRAFT_FILE,
           WholeFile.MAP,
           WholeFile.MAP + WholeFile.DRAFT_SUFFIX,
@@ -68,22 +71,6 @@ final class Layout {
 
   static boolean hasContents(Disk disk) {
     return CONTENTS.stream().anyMatch(disk::exists);
-  }
-
-  /** Moves each part over its last copy, so that doing it again after a crash loses nothing. */
-  static void setAside(Disk disk) throws IOException {
-    for (String name : CONTENTS) {
-      if (disk.exists(name)) {
-        if (!disk.exists(SET_ASIDE)) {
-          disk.createDirectory(SET_ASIDE);
-          disk.syncDirectory(Disk.ROOT);
-        }
-        disk.delete(SET_ASIDE + "/" + name);
-        disk.rename(name, SET_ASIDE + "/" + name);
-        disk.syncDirectory(SET_ASIDE);
-        disk.syncDirectory(Disk.ROOT);
-      }
-    }
   }
 
   /**

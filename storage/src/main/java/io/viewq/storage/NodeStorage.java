@@ -38,6 +38,8 @@ public final class NodeStorage implements AutoCloseable {
   private final SpaceWatch space;
   private final WholeFile mapFile;
   private final WholeFile addressFile;
+  private final RealDisk disk;
+  private final Witness witness;
 
   private NodeStorage(
       StorageConfig config,
@@ -47,12 +49,12 @@ public final class NodeStorage implements AutoCloseable {
       Deque<Closeable> resources)
       throws IOException {
     this.resources = resources;
-    RealDisk disk = new RealDisk(config.directory());
+    disk = new RealDisk(config.directory());
     Layout.identify(disk, config.owner()); // Before the lock file is made in someone else's.
     own(
         ProcessLock.acquire(
             config.directory(), Layout.LOCK, disk + " is in use by another process"));
-    Witness witness = own(MappedWitness.open(config.owner()));
+    witness = own(MappedWitness.open(config.owner()));
     own(disk);
     mapFile = WholeFile.map(disk);
     addressFile = WholeFile.addresses(disk);
@@ -115,6 +117,20 @@ public final class NodeStorage implements AutoCloseable {
   /** Returns the node's incarnation, standing and log. */
   public DataDirectory directory() {
     return directory;
+  }
+
+  /** Whether the witness is one that version 0.1.0 left, about a disk other than this one. */
+  public boolean hasFirstReleaseRunElsewhere() {
+    return witness
+        .testimony()
+        .filter(seen -> seen.admission() == Witness.Admission.UNKNOWN)
+        .filter(seen -> !seen.incarnation().equals(directory.incarnation()))
+        .isPresent();
+  }
+
+  /** Whether contents that some start did not trust are still in the directory. It blocks. */
+  public boolean hasSetAside() throws IOException {
+    return SetAside.holdsAnything(disk);
   }
 
   public WholeFile mapFile() {

@@ -3,10 +3,12 @@ package io.viewq.storage;
 import io.viewq.group.Incarnation;
 import io.viewq.storage.disk.DamageException;
 import io.viewq.storage.disk.Disk;
+import io.viewq.storage.identity.DeferredWitness;
 import io.viewq.storage.identity.Identity;
 import io.viewq.storage.identity.Owner;
 import io.viewq.storage.identity.Standing;
-import io.viewq.storage.identity.Witness;
+import io.viewq.storage.identity.Witness.Admission;
+import io.viewq.storage.identity.Witness.Testimony;
 import io.viewq.storage.log.LogHost;
 import io.viewq.storage.log.LogRecovery;
 import io.viewq.storage.log.LogSetup;
@@ -22,14 +24,14 @@ import java.util.Optional;
 final class Startup {
   private final Owner owner;
   private final Disk disk;
-  private final Witness witness;
+  private final DeferredWitness witness;
   private final SavedState state;
   private final LogSetup logSetup;
 
   Startup(DataDirectory.Setup setup) {
     owner = setup.owner();
     disk = setup.disk();
-    witness = setup.witness();
+    witness = new DeferredWitness(setup.witness());
     state = setup.state();
     LogHost host = setup.host();
     logSetup =
@@ -74,14 +76,9 @@ final class Startup {
       throw new DamageException("the last run found damage");
     }
     recovery.scan();
-    Witness.Testimony seen = witness.testimony().orElse(new Witness.Testimony(incarnation, 0));
-    if (!seen.incarnation().equals(incarnation)) {
-      throw new DamageException("the disk is old: the node has since run as another incarnation");
-    }
-    if (seen.syncs() > recovery.lastBatch()) {
-      throw new DamageException(
-          "the disk is old or damaged: its log ends at batch %d, but batch %d was synced"
-              .formatted(recovery.lastBatch(), seen.syncs()));
+    Optional<Testimony> seen = witness.testimony();
+    if (seen.isPresent()) {
+      compare(seen.get(), incarnation, recovery);
     }
     state.open();
     for (Map.Entry<Integer, Long> first : recovery.firstIndexes().entrySet()) {
@@ -94,26 +91,45 @@ final class Startup {
     }
   }
 
+  private void compare(Testimony seen, Incarnation found, LogRecovery recovery)
+      throws DamageException {
+    if (seen.incarnation().equals(found)) {
+      if (seen.syncs() > recovery.lastBatch()) {
+        throw new DamageException(
+            "the disk is old or damaged: its log ends at batch %d, but batch %d was synced"
+                .formatted(recovery.lastBatch(), seen.syncs()));
+      }
+    } else if (seen.incarnation().disk() == found.disk()) {
+      throw new DamageException("the disk is old: the node has since run as another incarnation");
+    } else if (seen.admission() != Admission.PARTIAL && !disk.exists(Layout.UNADMITTED_MARK)) {
+      throw new DamageException(
+          "the disk is old: the node's groups have since admitted another data directory");
+    }
+  }
+
   private DataDirectory resume(Incarnation found, LogRecovery recovery) throws IOException {
-    boolean proven = witness.testimony().isPresent();
+    Optional<Testimony> seen = witness.testimony();
+    Optional<Testimony> proof = seen.filter(testimony -> testimony.incarnation().equals(found));
+    boolean proven = proof.isPresent();
     Incarnation incarnation = proven ? found : new Incarnation(found.disk(), newId());
     if (!proven) {
       new Identity(owner, incarnation).write(disk); // Before the witness can vouch for it.
     }
     SharedLog log = recovery.resume();
-    witness.swear(new Witness.Testimony(incarnation, log.syncs()));
-    return proven
-        ? new DataDirectory(incarnation, Standing.PROVEN, "the witness vouches for the disk", log)
-        : new DataDirectory(
-            incarnation,
-            Standing.UNPROVEN,
-            "the disk is intact, but there is no witness, as after a reboot",
-            log);
+    Admission admission = proof.map(Testimony::admission).orElse(Admission.PARTIAL);
+    witness.swear(new Testimony(incarnation, log.syncs(), admission));
+    if (proven) {
+      return judged(incarnation, Standing.PROVEN, "the witness vouches for the disk", log);
+    }
+    String lack =
+        seen.isPresent()
+            ? "the witness speaks for another data directory"
+            : "there is no witness, as after a reboot";
+    return judged(incarnation, Standing.UNPROVEN, "the disk is intact, but " + lack, log);
   }
 
   private DataDirectory distrust(String why) throws IOException {
-    Layout.setAside(disk);
-    return startBlank(why + "; the old contents are in " + Layout.SET_ASIDE);
+    return startBlank(why + "; the old contents are in " + SetAside.moveContents(disk));
   }
 
   private DataDirectory startBlank(String reason) throws IOException {
@@ -122,11 +138,18 @@ final class Startup {
     Layout.clear(disk);
     SharedLog log = LogRecovery.create(logSetup);
     state.create();
+    disk.create(Layout.UNADMITTED_MARK).close();
     disk.syncDirectory(Disk.ROOT);
     Incarnation incarnation = new Incarnation(newId(), newId());
-    witness.swear(new Witness.Testimony(incarnation, log.syncs()));
+    witness.swear(new Testimony(incarnation, log.syncs(), Admission.PARTIAL));
     new Identity(owner, incarnation).write(disk);
-    return new DataDirectory(incarnation, Standing.BLANK, reason, log);
+    return judged(incarnation, Standing.BLANK, reason, log);
+  }
+
+  private DataDirectory judged(
+      Incarnation incarnation, Standing standing, String reason, SharedLog log) {
+    return new DataDirectory(
+        incarnation, standing, reason, log, new Admissions(witness, log, logSetup));
   }
 
   private long newId() {

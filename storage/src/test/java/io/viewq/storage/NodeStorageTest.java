@@ -113,7 +113,8 @@ class NodeStorageTest {
     try (RealNode node = start()) {
       assertThat(node.standing()).isEqualTo(Standing.BLANK);
       assertThat(node.storage.directory().reason()).contains("the store is missing");
-      assertThat(data().resolve("set-aside/log")).isNotEmptyDirectory();
+      assertThat(data().resolve("set-aside/1/log")).isNotEmptyDirectory();
+      assertThat(node.storage.hasSetAside()).isTrue();
     }
   }
 

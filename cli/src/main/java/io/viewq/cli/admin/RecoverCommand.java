@@ -31,6 +31,7 @@ public final class RecoverCommand implements Callable<Integer> {
 
       These groups cannot show that the disks they can reach hold all that was acknowledged.
       Bringing the missing nodes back, with their disks, ends the wait with nothing lost.
+      So does restarting any node that has a wrong --data, or whose disk is not mounted.
 
       Recovering makes them go on from the newest log that they can reach. If a newer one is on a
       missing node, its operations are lost for good: completed tasks can come back, and a task

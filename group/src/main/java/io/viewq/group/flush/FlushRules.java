@@ -52,7 +52,8 @@ public final class FlushRules {
   record Wait(Lineup lineup, String forWhat) implements Verdict {}
 
   private static final String LOST_DATA =
-      "a replica that has its data, since the group is not new; or an operator's recovery";
+      "a replica that has its data, since the group is not new: check each node's --data and its"
+          + " mount; or, to begin again without that data, run 'viewq recover'";
 
   private final NodeId self;
   private final NavigableMap<NodeId, Report> answers;

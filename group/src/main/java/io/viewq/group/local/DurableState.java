@@ -22,6 +22,7 @@ public final class DurableState {
   record WallAnchor(Epoch epoch, long offsetMillis) {}
 
   private final Journal journal;
+  private final HostRecords records;
   private final Incarnation incarnation;
 
   private long tenure;
@@ -34,6 +35,7 @@ public final class DurableState {
 
   DurableState(Environment environment) {
     journal = environment.journal();
+    records = environment.records();
     journal.recoveredState().ifPresentOrElse(this::load, () -> beginTenure(environment.random()));
     incarnation = environment.incarnation().during(tenure);
   }
@@ -95,6 +97,7 @@ public final class DurableState {
   public void noteStable(View view, NodeId self) {
     boolean admits = view.roster().incarnationOf(self).equals(incarnation);
     if (admits) {
+      records.admitted();
       admitted = incarnation;
     }
     stableView = Mark.of(view);

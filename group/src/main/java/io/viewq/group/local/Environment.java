@@ -20,6 +20,7 @@ public record Environment(
     Clock clock,
     RandomGenerator random,
     Journal journal,
+    HostRecords records,
     Transport transport,
     Executor thread,
     Semaphore transferSlots) {}

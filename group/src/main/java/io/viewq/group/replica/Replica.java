@@ -38,6 +38,7 @@ import io.viewq.group.sequencer.Sequencer;
 import io.viewq.group.transfer.SnapshotDonor;
 import io.viewq.group.transfer.SnapshotReceiver;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +63,8 @@ public final class Replica implements Group {
   private final CrossCheck crossCheck;
   private final Allegiance allegiance;
   private final StatusReporter reporter;
+
+  private CompletableFuture<Void> foundingRecorded = CompletableFuture.completedFuture(null);
 
   /**
    * Recovers from the journal. The application hears nothing before the first {@link #drain}. Every
@@ -197,7 +200,9 @@ public final class Replica implements Group {
         case Flushing _, Unattached _, Departed _ -> {}
       }
       local.log().sync();
-      deliverer.deliver();
+      if (foundingRecorded.isDone()) {
+        deliverer.deliver();
+      }
     } while (barriers.pass(deliverer.delivered().index()) || outbox.canSendMore());
     receiver.step();
     local.log().evict(Math.min(wantedIndex(), deliverer.delivered().index()));
@@ -238,14 +243,22 @@ public final class Replica implements Group {
   private void onStable(Entry entry) {
     switch (entry) {
       case Entry.Messages messages -> outbox.stable(messages.bundle());
-      case Entry.ViewChange change -> local.state().noteStable(change.view(), local.self());
+      case Entry.ViewChange change -> noteStable(change.view());
     }
   }
 
   private void noteStableView() {
     View view = local.log().stableView();
     if (view != null) {
-      local.state().noteStable(view, local.self());
+      noteStable(view);
+    }
+  }
+
+  private void noteStable(View view) {
+    local.state().noteStable(view, local.self());
+    if (view.founded()) {
+      // The next tick's drain delivers what has waited for this.
+      foundingRecorded = local.environment().records().founded();
     }
   }
 

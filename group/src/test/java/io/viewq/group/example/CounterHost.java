@@ -7,6 +7,7 @@ import io.viewq.group.Incarnation;
 import io.viewq.group.NodeId;
 import io.viewq.group.Tuning;
 import io.viewq.group.local.Environment;
+import io.viewq.group.local.HostRecords;
 import io.viewq.group.message.Message;
 import io.viewq.group.message.Transport;
 import io.viewq.group.replica.Replica;
@@ -38,6 +39,7 @@ final class CounterHost {
             Clock.following(() -> nowMillis),
             random.split(),
             new MemoryJournal(events::add),
+            HostRecords.NONE,
             transportFrom(self),
             events::add,
             new Semaphore(1));

@@ -87,6 +87,11 @@ public final class Directory implements AutoCloseable {
     watcher.accept(map());
   }
 
+  /** Runs a chore that may block for a moment, once the directory has started. */
+  public void execute(Runnable chore) {
+    loop.execute(chore);
+  }
+
   /** Repeats a chore that may block for a moment. */
   public void every(long periodMillis, Runnable chore) {
     loop.every(periodMillis, chore);

@@ -32,6 +32,11 @@ public final class MapSeed {
     this.cluster = cluster;
   }
 
+  /** Returns the node's directory. */
+  public Path home() {
+    return home;
+  }
+
   /**
    * Replaces the seed in a directory from which hosts are installed, unless a group has yet to be
    * founded. Nobody would renew that seed, so it would permit the founding for ever.

@@ -81,10 +81,12 @@ final class Mover {
   }
 
   private void guardFounding(ReplicaHost host) {
-    if (map.showsFounded(host.group())) {
+    if (map.showsFounded(host.group()) || node.founded().forbidsFounding(host.group())) {
       host.peek().forbidFounding();
     }
-    host.peek().deferFounding(node.directory().foundingAwaits(host.group(), map));
+    host.peek()
+        .deferFounding(
+            node.founded().obstacle().or(() -> node.directory().foundingAwaits(host.group(), map)));
   }
 
   private void link(Set<NodeId> peers) {

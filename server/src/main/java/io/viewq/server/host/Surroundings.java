@@ -4,6 +4,7 @@ import io.viewq.group.Clock;
 import io.viewq.group.NodeId;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.directory.Directory;
+import io.viewq.server.directory.FoundingRecord;
 import io.viewq.server.peer.Identity;
 import io.viewq.storage.NodeStorage;
 import io.viewq.storage.log.SharedLog;
@@ -19,6 +20,7 @@ public record Surroundings(
     Clock clock,
     NodeStorage storage,
     Directory directory,
+    FoundingRecord founded,
     Consumer<Throwable> failed) {
   NodeId self() {
     return identity.self();

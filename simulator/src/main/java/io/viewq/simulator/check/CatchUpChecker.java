@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Incarnation;
+import io.viewq.group.NodeId;
 import io.viewq.simulator.observe.Observation;
 import io.viewq.simulator.observe.Observation.Answered;
 import io.viewq.simulator.observe.Observation.ProofLost;
 import io.viewq.simulator.observe.Observation.Started;
+import io.viewq.simulator.observe.Observation.StateSynced;
 import io.viewq.simulator.observe.Observation.StatusChanged;
 import io.viewq.simulator.observe.Observation.Tenured;
 import io.viewq.simulator.observe.ReplicaId;
@@ -31,10 +33,10 @@ final class CatchUpChecker extends Checker {
   @Override
   public void observe(Observation observation) {
     switch (observation) {
-      case ProofLost(var node) ->
-          headAtBirth.keySet().stream()
-              .filter(voter -> voter.replica.node().equals(node))
-              .forEach(discredited::add);
+      case ProofLost(var node) -> discredit(node, Incarnation.NONE);
+      // A node's other disks are good until this one is admitted.
+      case StateSynced state when state.admitted().equals(history.incarnationOf(state.replica())) ->
+          discredit(state.replica().node(), state.admitted());
       case Started started -> checkStart(new Voter(started.replica(), started.incarnation()));
       case Tenured(var replica, long tenure) ->
           checkStart(new Voter(replica, history.incarnationOf(replica).during(tenure)));
@@ -49,6 +51,12 @@ final class CatchUpChecker extends Checker {
       }
       default -> {}
     }
+  }
+
+  private void discredit(NodeId node, Incarnation except) {
+    headAtBirth.keySet().stream()
+        .filter(voter -> voter.replica.node().equals(node) && !voter.incarnation.hasStartOf(except))
+        .forEach(discredited::add);
   }
 
   private void checkStart(Voter voter) {

@@ -6,6 +6,7 @@ import io.viewq.group.Lineup;
 import io.viewq.group.NodeId;
 import io.viewq.group.View;
 import io.viewq.simulator.observe.Observation;
+import io.viewq.simulator.observe.Observation.DiskSwapped;
 import io.viewq.simulator.observe.Observation.Promised;
 import io.viewq.simulator.observe.Observation.ProofLost;
 import io.viewq.simulator.observe.Observation.ViewDelivered;
@@ -13,6 +14,7 @@ import io.viewq.simulator.observe.Observation.ViewLogged;
 import io.viewq.simulator.observe.ReplicaId;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -26,7 +28,8 @@ import java.util.TreeSet;
 final class FlushChecker extends Checker {
   /** The promises for one epoch, up to the moment that its view was appended. */
   private static final class Poll {
-    final Map<NodeId, Incarnation> answered = new TreeMap<>();
+    /** A node that changes its data path may answer once from each disk. */
+    final Map<NodeId, Set<Incarnation>> answered = new TreeMap<>();
 
     /** Those who answered and cannot have forgotten it since. */
     final Set<NodeId> bound = new TreeSet<>();
@@ -47,7 +50,8 @@ final class FlushChecker extends Checker {
   public void observe(Observation observation) {
     switch (observation) {
       case Promised(var replica, var epoch) -> answer(pollOf(epoch), replica);
-      case ProofLost(var node) -> polls.values().forEach(poll -> poll.bound.remove(node));
+      case ProofLost(var node) -> unbind(node);
+      case DiskSwapped(var node) -> unbind(node);
       case ViewLogged(var replica, var view) -> close(pollOf(view.epoch()), replica, view);
       case ViewDelivered(var replica, var view, var after) when history.isNews(replica, after) ->
           history
@@ -59,16 +63,26 @@ final class FlushChecker extends Checker {
     }
   }
 
+  private void unbind(NodeId node) {
+    polls.values().forEach(poll -> poll.bound.remove(node));
+  }
+
   private Poll pollOf(Epoch epoch) {
     return polls.computeIfAbsent(epoch, _ -> new Poll());
   }
 
   private void answer(Poll poll, ReplicaId replica) {
     if (!poll.closed) {
-      poll.answered.putIfAbsent(replica.node(), history.incarnationOf(replica));
+      noteAnswer(poll, replica);
       poll.bound.add(replica.node());
       poll.moments.add(Set.copyOf(poll.bound));
     }
+  }
+
+  private void noteAnswer(Poll poll, ReplicaId replica) {
+    poll.answered
+        .computeIfAbsent(replica.node(), _ -> new HashSet<>())
+        .add(history.incarnationOf(replica));
   }
 
   private void close(Poll poll, ReplicaId candidate, View view) {
@@ -76,7 +90,7 @@ final class FlushChecker extends Checker {
       return;
     }
     poll.closed = true;
-    poll.answered.put(candidate.node(), history.incarnationOf(candidate));
+    noteAnswer(poll, candidate);
     Lineup lineup = view.lineup();
     int size = lineup.replicas().size();
     int neededAtOnce =
@@ -120,7 +134,11 @@ final class FlushChecker extends Checker {
     if (view.cause() == View.Cause.FAILOVER || view.cause() == View.Cause.HANDOVER) {
       long voters =
           previous.lineup().replicas().stream()
-              .filter(node -> previous.roster().incarnationOf(node).equals(poll.answered.get(node)))
+              .filter(
+                  node ->
+                      poll.answered
+                          .getOrDefault(node, Set.of())
+                          .contains(previous.roster().incarnationOf(node)))
               .count();
       require(
           2 * voters > previous.lineup().replicas().size(),

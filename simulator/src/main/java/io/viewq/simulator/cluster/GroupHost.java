@@ -64,11 +64,15 @@ final class GroupHost {
                 node.clock,
                 node.dice.fork().generator(),
                 new ObservedJournal(node.world, id, process.directory.log().journal(group)),
+                new SimulatedRecords(process, group),
                 node.cluster.network().transport(id),
                 process.ordering,
                 process.transferSlots),
             application,
             store.checkpoint());
+    if (node.hasSeenFounded(group)) {
+      replica.forbidFounding();
+    }
   }
 
   Replica replica() {

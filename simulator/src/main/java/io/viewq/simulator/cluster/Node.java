@@ -14,12 +14,15 @@ import io.viewq.simulator.core.World;
 import io.viewq.simulator.disk.SimulatedDisk;
 import io.viewq.simulator.disk.SimulatedWitness;
 import io.viewq.simulator.observe.Observation.DiskHarmed;
+import io.viewq.simulator.observe.Observation.DiskSwapped;
 import io.viewq.simulator.observe.Observation.ProofLost;
 import io.viewq.storage.disk.DiskFullException;
 import io.viewq.storage.identity.RefusedException;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +45,12 @@ public final class Node {
   /** What the node has heard from the registry. It is on the disk, and shares that disk's fate. */
   private List<Assignment> assignments;
 
+  /** The groups that the node has on record as founded, beside its configuration. */
+  private final Set<Integer> founded = new HashSet<>();
+
+  /** What is on the data path that the node is not using, if it has ever used two. */
+  private @Nullable Image otherPath;
+
   private @Nullable NodeProcess process;
   private Runnable onExit = () -> {};
   private Runnable onDiskCrash = this::crash;
@@ -50,7 +59,7 @@ public final class Node {
   private boolean stalled;
   private boolean full;
   private boolean unreliable;
-  private boolean wiped;
+  private boolean swapped;
   private boolean cutFromRegistry;
 
   Node(Cluster cluster, NodeId id) {
@@ -114,6 +123,14 @@ public final class Node {
   /** Tells the running process that the group is on record as founded. */
   public void forbidFounding(int group) {
     host(group).orElseThrow().replica().forbidFounding();
+  }
+
+  public boolean hasSeenFounded(int group) {
+    return founded.contains(group);
+  }
+
+  void recordFounded(int group) {
+    founded.add(group);
   }
 
   /** Sets what happens whenever the process ends or fails to start. */
@@ -224,19 +241,42 @@ public final class Node {
   /** Kills the process and empties the disk. */
   public void wipe() {
     tamper("wiped disk");
+    empty();
+  }
+
+  /**
+   * Kills the process, and gives the next one the node's other data path, which is empty at first.
+   */
+  public void switchPath() {
+    tamper("other data path");
+    Image left = image();
+    if (otherPath == null) {
+      empty();
+    } else {
+      putBack(otherPath);
+    }
+    otherPath = left;
+    swapped = true;
+  }
+
+  private void empty() {
     disk.wipe();
     stores.putBack(List.of());
     assignments = cluster.foundingAssignments;
-    wiped = true;
+    swapped = true;
   }
 
   /** Kills the process and puts an old disk back. The witness stays until a {@link #reboot}. */
   public void rollBack(Image image) {
     tamper("old disk");
+    putBack(image);
+    swapped = false;
+  }
+
+  private void putBack(Image image) {
     disk.restore(image.files);
     stores.putBack(image.stores);
     assignments = image.assignments;
-    wiped = false;
   }
 
   /** Kills the process and damages its disk. */
@@ -267,9 +307,9 @@ public final class Node {
 
   /** A wipe counts only now, since until a start it can be undone by putting a true copy back. */
   void directoryOpened() {
-    if (wiped) {
-      wiped = false;
-      world.report(new ProofLost(id));
+    if (swapped) {
+      swapped = false;
+      world.report(new DiskSwapped(id));
     }
   }
 

@@ -23,6 +23,7 @@ public final class SimulatedWitness implements Witness {
 
   @Override
   public void advance(long syncs) {
-    swear(new Testimony(testimony.orElseThrow().incarnation(), syncs));
+    Testimony last = testimony.orElseThrow();
+    swear(new Testimony(last.incarnation(), syncs, last.admission()));
   }
 }

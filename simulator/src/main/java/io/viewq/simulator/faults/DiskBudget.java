@@ -26,6 +26,7 @@ final class DiskBudget implements Observer {
   private final Cluster cluster;
   private final Set<NodeId> forgetful = new HashSet<>();
   private @Nullable NodeId deceptive;
+  private boolean isReserved;
 
   DiskBudget(Cluster cluster) {
     this.cluster = cluster;
@@ -35,7 +36,7 @@ final class DiskBudget implements Observer {
   boolean spendOnLoss(NodeId node) {
     List.copyOf(forgetful).forEach(this::review);
     int minority = cluster.setup().size() - cluster.setup().majority();
-    if (forgetful.size() < minority) {
+    if (forgetful.size() < minority && !isReserved) {
       forgetful.add(node);
     }
     return forgetful.contains(node);
@@ -48,6 +49,18 @@ final class DiskBudget implements Observer {
       deceptive = node;
     }
     return allowed;
+  }
+
+  /** Returns whether no node is forgetful, and if so allows no loss until {@link #release}. */
+  boolean reserve() {
+    List.copyOf(forgetful).forEach(this::review);
+    boolean isFree = forgetful.isEmpty() && !isReserved;
+    isReserved |= isFree;
+    return isFree;
+  }
+
+  void release() {
+    isReserved = false;
   }
 
   @Override

@@ -32,6 +32,7 @@ public final class Nemesis {
   private final Churn churn;
   private final Attrition attrition;
   private final Relocations relocations;
+  private final WrongPaths wrongPaths;
   private final Consumer<NodeId> feed;
   private final List<Fault> mix;
   private final Weather climate;
@@ -55,6 +56,7 @@ public final class Nemesis {
     churn = new Churn(world, cluster.network(), partitions, feed);
     attrition = new Attrition(world, campaign, cluster, partitions, feed);
     relocations = new Relocations(world, campaign, cluster, this::strike);
+    wrongPaths = new WrongPaths(cluster, budget, dice, this::afterAWhile);
     mix = dice.pick(dice.spread(2, Fault.values().length + 1), List.of(Fault.values()));
     climate = dice.chance(0.4) ? Weather.FAIR : Weather.draw(dice, 0.1);
     // Members are removed only after seconds, which takes faults that are long and so must be few.
@@ -88,6 +90,7 @@ public final class Nemesis {
   public void stop() {
     campaign.end();
     churn.stop();
+    wrongPaths.end();
   }
 
   private void injectNext() {
@@ -137,6 +140,7 @@ public final class Nemesis {
       case FAILING_SYNCS -> forAWhile(node::setFailingSyncs);
       case WIPED_DISK -> tamper(node, budget.spendOnLoss(node.id()), node::wipe);
       case OLD_DISK -> rollBack(node);
+      case WRONG_PATH -> wrongPaths.begin(node);
       case FLIPPED_BIT -> tamper(node, budget.spendOnDeceit(node.id()), node::flipBit);
       case CLOCK_JUMP -> jumpClock();
     }

@@ -34,8 +34,13 @@ public sealed interface Observation {
   /** A departed replica's journal is gone from its disk. */
   record Erased(ReplicaId replica) implements Observation {}
 
-  /** A node rebooted or had its disk replaced, so nothing vouches for what it has stored. */
+  /** A node rebooted, so nothing vouches for what it has stored. */
   record ProofLost(NodeId node) implements Observation {}
+
+  /**
+   * A node started on another disk than its last, which knows nothing of what that one promised.
+   */
+  record DiskSwapped(NodeId node) implements Observation {}
 
   /** A node's disk was wiped, replaced or damaged. */
   record DiskHarmed(NodeId node) implements Observation {}

@@ -2,6 +2,7 @@ package io.viewq.simulator.disk;
 
 import io.viewq.group.Clock;
 import io.viewq.group.NodeId;
+import io.viewq.storage.Admissions;
 import io.viewq.storage.DataDirectory;
 import io.viewq.storage.SavedState;
 import io.viewq.storage.disk.DiskFile;
@@ -39,6 +40,7 @@ final class Machine implements SavedState {
   private final List<Deque<Runnable>> threads = List.of(ordering, writer, reader, janitor);
   private long nowMillis;
   private SharedLog log;
+  private Admissions admissions;
 
   Machine(long seed) {
     random = new SplittableRandom(seed);
@@ -64,7 +66,15 @@ final class Machine implements SavedState {
         DataDirectory.open(
             new DataDirectory.Setup(owner, disk, witness, this, random, LogLimits.TINY, host));
     log = directory.log();
+    admissions = directory.admissions();
     return directory;
+  }
+
+  /** Has a group admit the running incarnation. */
+  void admit(int group) {
+    log.journal(group);
+    admissions.add(group);
+    settle();
   }
 
   void losePower() {

@@ -14,6 +14,8 @@ import io.viewq.storage.identity.Owner;
 import io.viewq.storage.identity.RefusedException;
 import io.viewq.storage.identity.Standing;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -30,6 +32,7 @@ class StartupTest {
     assertThat(directory.standing()).isEqualTo(Standing.BLANK);
     first = directory.incarnation();
     machine.append(0, 2000);
+    machine.admit(0);
   }
 
   private void assertStartsBlank(String reason) throws IOException {
@@ -143,6 +146,7 @@ class StartupTest {
     machine.losePower();
 
     assertStartsBlank("the last run found damage");
+    machine.admit(0);
     assertThat(machine.start().standing()).isEqualTo(Standing.PROVEN);
   }
 
@@ -160,7 +164,8 @@ class StartupTest {
       DataDirectory directory = machine.start();
       assertThat(directory.incarnation().disk()).isNotEqualTo(first.disk());
       assertThat(directory.log().journal(0).lastIndex()).isZero();
-      assertThat(machine.contents("set-aside/" + segment)).isEqualTo(oldLog);
+      assertThat(machine.contents("set-aside/1/" + segment)).isEqualTo(oldLog);
+      assertThat(machine.disk.list("set-aside")).containsExactly("1");
     }
   }
 
@@ -179,15 +184,107 @@ class StartupTest {
   }
 
   @Test
-  void onlyTheLastContentsAreKeptAside() throws IOException {
-    machine.flipBit("identity", 3);
-    assertStartsBlank("identity");
-    machine.flipBit("identity", 3);
-    byte[] second = machine.contents("identity");
-    assertStartsBlank("identity");
+  void whatWasSetAsideIsNeverReplaced() throws IOException {
+    machine.disk.createDirectory("set-aside");
+    machine.disk.createDirectory("set-aside/log"); // As version 0.1.0 left it.
+    List<byte[]> identities = new ArrayList<>();
+    for (int time = 1; time <= 11; time++) {
+      machine.flipBit("identity", 3);
+      identities.add(machine.contents("identity"));
+      assertStartsBlank("the old contents are in set-aside/" + time);
+    }
 
-    assertThat(machine.disk.list("set-aside")).containsExactly("identity", "log");
-    assertThat(machine.contents("set-aside/identity")).isEqualTo(second);
+    assertThat(machine.disk.exists("set-aside/log")).isTrue();
+    for (int time = 1; time <= 11; time++) {
+      assertThat(machine.disk.list("set-aside/" + time)).containsExactly("identity", "log");
+      assertThat(machine.contents("set-aside/" + time + "/identity"))
+          .isEqualTo(identities.get(time - 1));
+    }
+  }
+
+  @Test
+  void theRealDiskIsStillProvenAfterAnyNumberOfStartsOnAWrongPath() throws IOException {
+    SimulatedDisk.Image real = machine.disk.image();
+    machine.disk.wipe();
+    for (int slip = 0; slip < 3; slip++) {
+      assertThat(machine.start().standing()).isNotEqualTo(Standing.PROVEN);
+      machine.append(0, 1);
+      assertThat(machine.disk.exists("set-aside")).isFalse();
+      SimulatedDisk.Image wrong = machine.disk.image();
+
+      machine.disk.restore(real);
+      assertThat(machine.start().incarnation()).isEqualTo(first);
+      real = machine.disk.image();
+      machine.disk.restore(wrong);
+    }
+  }
+
+  @Test
+  void anOldImageIsStillFoundOutAfterAStartOnAWrongPath() throws IOException {
+    SimulatedDisk.Image image = machine.disk.image();
+    machine.append(0, 1);
+    machine.disk.wipe();
+    machine.start();
+    machine.disk.restore(image);
+
+    assertStartsBlank("was synced");
+  }
+
+  @Test
+  void theRealDiskIsKeptIfItIsMountedOnlyAfterTheNodeHasBooted() throws IOException {
+    SimulatedDisk.Image real = machine.disk.image();
+    machine.disk.wipe();
+    for (int boot = 0; boot < 2; boot++) {
+      machine.losePower();
+      machine.start();
+    }
+    machine.disk.restore(real);
+
+    assertStartsUnprovenWithItsLog();
+  }
+
+  @Test
+  void aDiskIsUnprovenOnceSomeGroupHasAdmittedAnother() throws IOException {
+    SimulatedDisk.Image real = machine.disk.image();
+    machine.disk.wipe();
+    machine.start();
+    machine.append(1, 1);
+    machine.admit(0);
+    machine.disk.restore(real);
+
+    assertStartsUnprovenWithItsLog();
+  }
+
+  @Test
+  void aDiskIsSetAsideOnceEveryGroupHasAdmittedAnother() throws IOException {
+    SimulatedDisk.Image real = machine.disk.image();
+    machine.disk.wipe();
+    machine.start();
+    machine.admit(0);
+    machine.start();
+    machine.disk.restore(real);
+
+    assertStartsBlank("admitted another data directory");
+  }
+
+  @Test
+  void aNewDiskIsWitnessedWithAllItsSyncsFromItsAdmission() throws IOException {
+    machine.disk.wipe();
+    machine.start();
+    SimulatedDisk.Image early = machine.disk.image();
+    machine.append(0, 1);
+    machine.admit(0);
+    machine.disk.restore(early);
+
+    assertStartsBlank("was synced");
+  }
+
+  private void assertStartsUnprovenWithItsLog() throws IOException {
+    DataDirectory directory = machine.start();
+    assertThat(directory.standing()).isEqualTo(Standing.UNPROVEN);
+    assertThat(directory.incarnation().disk()).isEqualTo(first.disk());
+    assertThat(directory.incarnation().start()).isNotEqualTo(first.start());
+    assertThat(directory.log().journal(0).lastIndex()).isOne();
   }
 
   @Test

@@ -15,6 +15,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 
@@ -30,14 +31,21 @@ public final class MappedWitness implements Witness, Closeable {
   private static final long VERSION = 1;
 
   // The file is an array of words. A testimony is written to the idle one of two slots, and then
-  // one store makes that slot the current one.
+  // one store makes that slot the current one. The slots' admissions come last, because the files
+  // of version 0.1.0 end before them.
   private static final int VERSION_WORD = 0;
   private static final int BOOT_HIGH_WORD = 1;
   private static final int BOOT_LOW_WORD = 2;
   private static final int CURRENT_SLOT_WORD = 3;
   private static final int SLOT_A = 4;
   private static final int SLOT_B = 7;
-  private static final int SIZE_BYTES = 10 * Long.BYTES;
+  private static final int ADMISSION_A = 10;
+  private static final int ADMISSION_B = 11;
+  private static final int SIZE_BYTES = 12 * Long.BYTES;
+
+  /** An admission is stored as its place in this list. */
+  private static final List<Admission> ADMISSIONS =
+      List.of(Admission.UNKNOWN, Admission.PARTIAL, Admission.COMPLETE);
 
   // Within a slot.
   private static final int DISK = 0;
@@ -51,9 +59,10 @@ public final class MappedWitness implements Witness, Closeable {
   private MappedWitness(ProcessLock lock, UUID bootId) throws IOException {
     this.lock = lock;
     this.bootId = bootId;
-    if (lock.channel().size() < SIZE_BYTES) {
+    long foundBytes = lock.channel().size();
+    if (foundBytes < SIZE_BYTES) {
       // A full tmpfs fails here with an error, where a store to a hole would raise SIGBUS.
-      lock.channel().write(ByteBuffer.allocate(SIZE_BYTES), 0);
+      lock.channel().write(ByteBuffer.allocate(SIZE_BYTES - (int) foundBytes), foundBytes);
     }
     this.words = lock.channel().map(FileChannel.MapMode.READ_WRITE, 0, SIZE_BYTES, Arena.ofAuto());
   }
@@ -111,7 +120,10 @@ public final class MappedWitness implements Witness, Closeable {
     }
     int slot = currentSlot();
     return Optional.of(
-        new Testimony(new Incarnation(get(slot + DISK), get(slot + START)), get(slot + SYNCS)));
+        new Testimony(
+            new Incarnation(get(slot + DISK), get(slot + START)),
+            get(slot + SYNCS),
+            ADMISSIONS.get((int) get(admissionWord(slot)))));
   }
 
   @Override
@@ -120,6 +132,7 @@ public final class MappedWitness implements Witness, Closeable {
     set(slot + DISK, testimony.incarnation().disk());
     set(slot + START, testimony.incarnation().start());
     set(slot + SYNCS, testimony.syncs());
+    set(admissionWord(slot), ADMISSIONS.indexOf(testimony.admission()));
     set(CURRENT_SLOT_WORD, slot);
     set(BOOT_HIGH_WORD, bootId.getMostSignificantBits());
     set(BOOT_LOW_WORD, bootId.getLeastSignificantBits());
@@ -129,6 +142,10 @@ public final class MappedWitness implements Witness, Closeable {
   @Override
   public void advance(long syncs) {
     set(currentSlot() + SYNCS, syncs);
+  }
+
+  private static int admissionWord(int slot) {
+    return slot == SLOT_A ? ADMISSION_A : ADMISSION_B;
   }
 
   private int currentSlot() {

@@ -13,7 +13,17 @@ public interface Witness {
    *
    * @param syncs counts the log's synced batches
    */
-  record Testimony(Incarnation incarnation, long syncs) {}
+  record Testimony(Incarnation incarnation, long syncs, Admission admission) {}
+
+  /** How far the node's groups have taken up the incarnation. */
+  enum Admission {
+    /** Version 0.1.0 swore the testimony. It noted neither admissions nor foundings. */
+    UNKNOWN,
+    /** Some group may still have a seat for another disk of the node. */
+    PARTIAL,
+    /** Every group has admitted the incarnation, so every other disk of the node is out of date. */
+    COMPLETE
+  }
 
   /** Returns nothing if the machine has been rebooted since the last {@link #swear}. */
   Optional<Testimony> testimony();

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.viewq.group.Incarnation;
 import io.viewq.group.NodeId;
+import io.viewq.storage.identity.Witness.Admission;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -22,8 +25,8 @@ class MappedWitnessTest {
   void swear() throws IOException {
     try (MappedWitness witness = MappedWitness.open(owner)) {
       assertThat(witness.testimony()).isEmpty();
-      witness.swear(new Witness.Testimony(new Incarnation(1, 2), 100));
-      witness.swear(new Witness.Testimony(INCARNATION, 1));
+      witness.swear(new Witness.Testimony(new Incarnation(1, 2), 100, Admission.PARTIAL));
+      witness.swear(new Witness.Testimony(INCARNATION, 1, Admission.COMPLETE));
       witness.advance(9);
     }
   }
@@ -36,7 +39,19 @@ class MappedWitnessTest {
   @Test
   void theLastTestimonyOutlivesItsWriter() throws IOException {
     try (MappedWitness witness = MappedWitness.open(owner)) {
-      assertThat(witness.testimony()).contains(new Witness.Testimony(INCARNATION, 9));
+      assertThat(witness.testimony())
+          .contains(new Witness.Testimony(INCARNATION, 9, Admission.COMPLETE));
+    }
+  }
+
+  @Test
+  void theShorterFileOfTheFirstReleaseKeepsItsTestimony() throws IOException {
+    Path file = MappedWitness.pathOf(owner);
+    Files.write(file, Arrays.copyOf(Files.readAllBytes(file), 80));
+
+    try (MappedWitness witness = MappedWitness.open(owner)) {
+      assertThat(witness.testimony())
+          .contains(new Witness.Testimony(INCARNATION, 9, Admission.UNKNOWN));
     }
   }
 

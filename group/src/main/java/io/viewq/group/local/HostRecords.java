@@ -1,0 +1,33 @@
+package io.viewq.group.local;
+
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * What a replica tells its host to remember outside the replica's disk. The replica calls these
+ * methods on its own thread, and may repeat a call.
+ */
+public interface HostRecords {
+  /** For a host that has nothing but its disk. */
+  HostRecords NONE =
+      new HostRecords() {
+        @Override
+        public void admitted() {}
+
+        @Override
+        public CompletableFuture<Void> founded() {
+          return CompletableFuture.completedFuture(null);
+        }
+      };
+
+  /**
+   * Says that this incarnation is about to become a voter. From now on, no other disk of the node
+   * may come back as one.
+   */
+  void admitted();
+
+  /**
+   * Says that the group has been founded. The replica delivers nothing more until the future is
+   * complete, so that no client gets an answer from a group that empty disks could found again.
+   */
+  CompletableFuture<Void> founded();
+}

@@ -1,0 +1,156 @@
+package io.viewq.server.directory;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.viewq.server.config.ConfigException;
+import io.viewq.server.config.TomlFile;
+import io.viewq.storage.disk.RealDisk;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The groups that this node has seen founded. It is kept beside {@code node.toml}, because an empty
+ * data directory looks the same in a new cluster as on a wrong path. Any thread may call it.
+ */
+public final class FoundingRecord {
+  public static final String NAME = "founded.toml";
+
+  /** How often to call {@link #save}, which tries a write that has failed again. */
+  public static final int RETRY_MILLIS = 1_000;
+
+  private static final Logger LOG = LoggerFactory.getLogger(FoundingRecord.class);
+  private static final int VERSION = 1;
+
+  private record Fields(int version, @Nullable String clusterId, @Nullable List<Integer> groups) {}
+
+  private final Path home;
+  private final String cluster;
+  private final Executor writer;
+
+  /** Each group's future is complete once a write that includes the group has been tried. */
+  private final Map<Integer, CompletableFuture<Void>> groups = new ConcurrentHashMap<>();
+
+  private final boolean isIncomplete;
+  private volatile Optional<String> obstacle = Optional.empty();
+  private Set<Integer> written;
+  private boolean hasComplained;
+
+  /**
+   * Reads the record, and writes it back to learn whether that is possible. It blocks.
+   *
+   * @param home the node's directory
+   * @param mayHaveServed whether the node is known to have run without keeping a record
+   * @param writer the one thread that calls {@link #save}
+   * @throws ConfigException if the file cannot be read, since to go on without it is not safe
+   */
+  public FoundingRecord(Path home, String cluster, boolean mayHaveServed, Executor writer) {
+    this.home = home;
+    this.cluster = cluster;
+    this.writer = writer;
+    written = read();
+    written.forEach(group -> groups.put(group, CompletableFuture.completedFuture(null)));
+    isIncomplete = mayHaveServed && written.isEmpty();
+    write(written);
+  }
+
+  /** Whether this node knows, or must assume, that the group has been founded. */
+  public boolean forbidsFounding(int group) {
+    return isIncomplete || groups.containsKey(group);
+  }
+
+  /** Whether the node has had a part in any group, or must assume so. */
+  public boolean hasServed() {
+    return isIncomplete || !groups.isEmpty();
+  }
+
+  /**
+   * Says what a founding must wait for, if the file cannot be written. Such a node would be no
+   * wiser after a founding than before, so it never begins one.
+   */
+  public Optional<String> obstacle() {
+    return obstacle;
+  }
+
+  /** Adds a group. The future is complete once that is durable, or there is an obstacle. */
+  public CompletableFuture<Void> add(int group) {
+    CompletableFuture<Void> tried = new CompletableFuture<>();
+    CompletableFuture<Void> earlier = groups.putIfAbsent(group, tried);
+    if (earlier != null) {
+      return earlier;
+    }
+    writer.execute(this::save);
+    return tried;
+  }
+
+  /** Brings the file up to date, blocking. */
+  public void save() {
+    Map<Integer, CompletableFuture<Void>> due = Map.copyOf(groups);
+    if (obstacle.isPresent() || !written.equals(due.keySet())) {
+      write(due.keySet());
+    }
+    due.values().forEach(tried -> tried.complete(null));
+  }
+
+  private void write(Set<Integer> founded) {
+    try (RealDisk disk = new RealDisk(home)) {
+      disk.replace(NAME, NAME + ".new", UTF_8.encode(textOf(founded)));
+      written = founded;
+      obstacle = Optional.empty();
+    } catch (IOException e) {
+      obstacle =
+          Optional.of(
+              "%s to be writable, so that the node can record the founding (%s)"
+                  .formatted(home, e.getMessage()));
+      if (!hasComplained && !written.equals(founded)) {
+        hasComplained = true;
+        LOG.warn(
+            "cannot write {} ({}); allow that, so that the node remembers that it has served",
+            home.resolve(NAME),
+            e.toString());
+      }
+    }
+  }
+
+  private String textOf(Set<Integer> founded) {
+    return """
+      version = %d
+      # The node writes this file. These groups have been founded, so they never start empty again
+      # unless an operator runs 'viewq recover'.
+      cluster_id = "%s"
+      groups = %s
+      """
+        .formatted(VERSION, cluster, new TreeSet<>(founded));
+  }
+
+  private Set<Integer> read() {
+    try {
+      return TomlFile.read(home.resolve(NAME), this::parse);
+    } catch (NoSuchFileException _) {
+      return Set.of();
+    } catch (IOException e) {
+      throw new ConfigException("cannot read %s (%s)".formatted(home.resolve(NAME), e), e);
+    }
+  }
+
+  /** Passes over a record that an earlier cluster left in the same directory. */
+  private Set<Integer> parse(String text) {
+    Fields fields = TomlFile.given(text, Fields.class);
+    TomlFile.requireVersion(fields.version(), VERSION);
+    if (fields.clusterId() == null || fields.groups() == null) {
+      throw new ConfigException("the file is incomplete; copy it from another node's directory");
+    }
+    return cluster.equals(fields.clusterId()) ? Set.copyOf(fields.groups()) : Set.of();
+  }
+}

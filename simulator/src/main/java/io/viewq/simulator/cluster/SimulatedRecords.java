@@ -1,0 +1,34 @@
+package io.viewq.simulator.cluster;
+
+import io.viewq.group.local.HostRecords;
+import java.util.concurrent.CompletableFuture;
+
+/** What a node keeps of one group outside its data directory. Recording a founding takes a sync. */
+final class SimulatedRecords implements HostRecords {
+  private final NodeProcess process;
+  private final int group;
+
+  SimulatedRecords(NodeProcess process, int group) {
+    this.process = process;
+    this.group = group;
+  }
+
+  @Override
+  public void admitted() {
+    process.directory.admissions().add(group);
+  }
+
+  @Override
+  public CompletableFuture<Void> founded() {
+    if (process.node.hasSeenFounded(group)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    CompletableFuture<Void> recorded = new CompletableFuture<>();
+    process.storing.execute(
+        () -> {
+          process.node.recordFounded(group);
+          recorded.complete(null);
+        });
+    return recorded;
+  }
+}
