@@ -58,3 +58,49 @@ unchanged cluster stores is meant to be in its data directories.
 
 The directory's first map could record it, but only if a restored node is among those that the directory hears.
 So `init --for-restore` writes it into every `node.toml`, and `restore` refuses any other cluster.
+
+## A wrong data path
+
+Writing the file only for a move was a mistake. Five nodes restarted without `--data` founded a second cluster, which gave a
+held task to a second robot. Their blank starts also replaced the witnesses, so the real disks were set aside on their return,
+and a second slip overwrote `set-aside/`. The options were weighed by argument, and the chosen ones built.
+
+### Remembering the founding
+
+| option | verdict |
+|---|---|
+| Write `cluster.map` whenever the map marks a group | A group serves before the directory hears of it, and for any time if the directory is down. |
+| One flag for the node, set at its first start | An interrupted first start could never be repeated, nor a skipped node restored. |
+| The sequencer records it before it orders the founding view | If that view is then lost, the record forbids a group that never existed. |
+| Each node lists the groups whose founding view is stable, before it delivers that view | Chosen. No answer can precede the record, and one node's record is a veto. |
+
+A node whose directory is read-only could refuse to start, which stops a working cluster at its upgrade, or warn and go on,
+which leaves the fault in place. It does neither: it serves what exists and begins no founding.
+
+An upgrade is when a unit file gets rewritten, and 0.1.0 left no record. But it left a witness, which is shorter than the new
+one. A node with no record, whose witness is of that kind and names another disk, vetoes every founding. Only an upgrade, a reboot
+and a wrong path at the very first start, all together, go unnoticed.
+
+### When the witness changes disks
+
+| option | verdict |
+|---|---|
+| At the first admission, after which the real disk is set aside | Four nodes, three replicas, two on a wrong path: half the groups admit them while the others wait. Back on the right path, both set aside the disks that the waiting groups need. |
+| Only when all groups have admitted the new disk | The real disk could return as a voter in a group where the new one has voted. |
+| Another disk is always just unproven | Safe for the protocol, as after a reboot. But a directory left by an earlier second founding would serve again. |
+| At the first admission; the real disk is unproven until all groups have admitted the new one, and set aside after | Chosen. |
+
+The same rule covers a disk that is not mounted at boot. The empty directory is sworn to the cleared witness, but no group has
+admitted it, so the real disk returns unproven.
+
+With a wrong-path fault, 8 of the first 6,000 seeds failed, all with one message of `FlushChecker`. In the one that was traced, a node
+had promised first from the wrong path and then from its real disk, and the checker remembered only the first answer. It now keeps both.
+
+### What counts as damage
+
+RocksDB calls a newer table format, and an unknown record in its manifest, corruption. It also opens only a few tables at first,
+so such a table could be met later, and leave the `damaged` mark. Start-up now reads every table's footer, and the catalog through
+a read-only open. The price is that a flipped bit in a footer's version is refused, where the node used to rebuild itself.
+
+Missing permissions were suspected of the same, but were not at fault: on a table, the manifest, `CURRENT` and the directory, each
+gave a plain I/O error, and the node set nothing aside.
