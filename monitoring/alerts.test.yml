@@ -141,6 +141,23 @@ tests:
             exp_annotations:
               summary: "n1 is short of disk space, and refuses enqueues."
 
+  - name: a node sets its data aside, and an operator deletes that later
+    interval: 1m
+    input_series:
+      - series: 'viewq_data_set_aside{job="viewq", instance="n1"}'
+        values: 0 0 1x3 0x3
+      - series: 'viewq_data_set_aside{job="viewq", instance="n2"}'
+        values: 0x9
+    alert_rule_test:
+      - { alertname: ViewqDataSetAside, eval_time: 1m }
+      - alertname: ViewqDataSetAside
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { job: viewq, instance: n1, severity: warning }
+            exp_annotations:
+              summary: "n1 did not trust its data, and has set it aside."
+      - { alertname: ViewqDataSetAside, eval_time: 7m }
+
   - name: one disk fills fast and one slowly
     interval: 1m
     input_series:

@@ -40,6 +40,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} runs, but has not caught up in 15 minutes."
 
+      - alert: ViewqDataSetAside
+        expr: viewq_data_set_aside == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} did not trust its data, and has set it aside."
+
       - alert: ViewqNodeStuck
         expr: avg_over_time(viewq_stuck[5m]) > 0.2
         labels: { severity: warning }
