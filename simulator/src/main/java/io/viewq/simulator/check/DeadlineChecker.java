@@ -46,7 +46,9 @@ final class DeadlineChecker extends Checker {
     List<EnqueuedTask> enqueued = result.reply().getEnqueued().getTasksList();
     for (int i = 0; i < enqueued.size(); i++) {
       TaskName task = TaskName.of(result.operation(), enqueued.get(i).getId());
-      dueMillis.put(task, beganMillis + write.getEnqueue().getTasks(i).getDelayMs());
+      if (enqueued.get(i).getCreated()) {
+        dueMillis.put(task, beganMillis + write.getEnqueue().getTasks(i).getDelayMs());
+      }
     }
     if (!result.reply().hasFailure()) {
       boolean delayed = result.reply().getChanged().getState() == TaskState.DELAYED;

@@ -10,8 +10,10 @@ import io.viewq.simulator.observe.Observation;
 import io.viewq.simulator.observe.Observation.Answered;
 import io.viewq.simulator.observe.Observation.Requested;
 import io.viewq.simulator.observe.Operation;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -28,7 +30,7 @@ final class ExactlyOnceChecker extends Checker {
     long completed;
 
     void add(Write write) {
-      created += write.getEnqueue().getTasksCount();
+      created += Collections.frequency(areNew(write), true);
       completed += write.hasComplete() ? 1 : 0;
     }
   }
@@ -88,11 +90,21 @@ final class ExactlyOnceChecker extends Checker {
             .anyMatch(copy -> history.departureOf(copy).head().position() < position),
         "a refused copy was applied",
         result.operation());
-    // Clients never give two tasks one id.
-    require(
-        result.reply().getEnqueued().getTasksList().stream().allMatch(EnqueuedTask::getCreated),
-        "an enqueue found its own task",
-        result.operation());
+    if (result.reply().hasEnqueued()) {
+      List<EnqueuedTask> answers = result.reply().getEnqueued().getTasksList();
+      require(
+          answers.stream().map(EnqueuedTask::getCreated).toList().equals(areNew(result.write())),
+          "an enqueue found its own task, or gave two tasks one id",
+          result.operation());
+    }
+  }
+
+  /** Says which of a write's tasks are new. Clients repeat an id only within one request. */
+  private static List<Boolean> areNew(Write write) {
+    Set<String> ids = new HashSet<>();
+    return write.getEnqueue().getTasksList().stream()
+        .map(task -> !task.hasId() || ids.add(task.getId()))
+        .toList();
   }
 
   private void checkCounts(History.Result read, Totals known, Totals unknown) {

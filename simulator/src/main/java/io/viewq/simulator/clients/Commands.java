@@ -116,6 +116,9 @@ final class Commands {
         task.setReplyTo(Queues.OUTCOMES);
       }
       enqueue.addTasks(task);
+      if (task.hasId() && dice.chance(0.05)) {
+        enqueue.addTasks(task.setPayload(payload()));
+      }
     }
     return enqueue;
   }
