@@ -29,7 +29,8 @@ launch() {
     # A driver's pauses would count as its devices' waits.
     drive) tuning=("${lasting[@]}" "${steady[@]}" -XX:+UseZGC -XX:ErgoHeapSizeLimit=3g -XX:+PerfDisableSharedMem) ;;
     backup | restore) tuning=(-XX:+UseParallelGC -XX:-UsePerfData -Xmx384m -Dviewq.log=warn) ;;
-    import) tuning=(-XX:+UseParallelGC -XX:-UsePerfData -XX:ErgoHeapSizeLimit=3g) ;;
+    # The young generation fills whatever it is given. As a share, it fits any -Xmx.
+    import) tuning=(-XX:+UseParallelGC -XX:-UsePerfData -XX:ErgoHeapSizeLimit=4g -XX:NewRatio=4) ;;
     warm-up) tuning=("${brief[@]}" -XX:AOTCacheOutput="$cache.new") ;;
     *)
       tuning=("${brief[@]}")

@@ -76,13 +76,13 @@ class ImportReadingTest extends CommandTest {
   void aPlaceholderIsNoValue() throws IOException {
     String rows =
         Stream.of(
-                "NULL", "null", "N/A", "n.a.", "NA", "\\N", "None", "NaN", "-", "—", "(null)",
-                "<NA>")
+                "NULL", "null", "N/A", "n.a.", "N / A", "----", "(blank)", "NA", "\\N", "None",
+                "NaN", "-", "—", "(null)", "<NA>")
             .map(none -> "%1$s,%1$s,%1$s,%1$s\n".formatted(none + "\u00A0"))
             .collect(joining());
 
     assertThat(sent("id,priority,lock,reply_to,sku\n" + rows.replace("\n", ",a\n")))
-        .hasSize(12)
+        .hasSize(15)
         .noneMatch(task -> task.hasLock() || task.hasReplyTo() || task.getPriority() != 0)
         .allMatch(task -> task.getId().matches("[0-9a-f]{20}-[0-9]+"));
   }
@@ -115,6 +115,7 @@ class ImportReadingTest extends CommandTest {
     "lokc,lock",
     "LOCKNAME,lock",
     "lock_id,lock",
+    "zone_id,zone",
     "Zones,zone",
     "zone name,zone",
     "Zona,zone",
@@ -141,6 +142,11 @@ class ImportReadingTest extends CommandTest {
         arguments("Orders\n\n" + HEADER + ROWS, "line 3 looks like the header", "--header-line 3"),
         arguments("Orders\nsku;qty\na;1\n", "line 2 looks like the header", "--header-line 2"),
         arguments("Order,Goods\nid,sku\no1,a\n", "line 2 looks like the header", "--header-line 2"),
+        arguments(
+            "Orders,March\nOrder ID,Locks\no1,p1\n",
+            "line 2 looks like the header",
+            "--header-line 2"),
+        arguments("id priority lock\no1 1 p1\n", "line 1: `id priority lock`", "--delimiter"),
         arguments("id,kg\n,(kg)\no1,2\n", "line 2 looks like units", "--literal"),
         arguments("qty,sku\n1,a\n,Subtotal\n2,b\n", "line 3: It looks like a total", "--literal"),
         arguments(HEADER + ROWS + "Summe,3,x,y\n", "line 4 looks like a total", "--literal"),
@@ -223,6 +229,7 @@ class ImportReadingTest extends CommandTest {
         "id,lock\n340123456789012000,\u0410-17\n340123456789012017,Зона\n",
         "id,lock\n1E5,10.1.200.100\n#1001,MAR-01\n",
         "zone,lock\n,p1\nNA,P1\n",
+        "queue,sku\nempty,a\n,b\n",
         "sku,qty\nTotal,1\nShell,2\n",
         "payload\n\"{\"\"id\"\": 1, \"\"lock\"\": 2}\"\n\"[1, 2]\"\n"
       })
@@ -258,7 +265,7 @@ class ImportReadingTest extends CommandTest {
 
     Outcome outcome = check(table);
 
-    assertThat(outcome.err()).contains("'NULL' read as no `lock`: 1");
+    assertThat(outcome.err()).contains("NULL in `lock`, read as empty: 1");
     assertThat(outcome.out())
         .containsPattern("y +q +2\nz +q +1\n")
         .contains("Rows: 3. With an id: 2. With a priority: 2. With a lock: 1.");

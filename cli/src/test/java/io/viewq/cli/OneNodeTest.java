@@ -81,6 +81,33 @@ class OneNodeTest {
   }
 
   @Test
+  void cancelledAndConflictingIdsAreToldApartFromRepeats() throws IOException {
+    String options = "--zone taken --queue q";
+    String table = "id,lock\nsame,p1\ngone,p2\nmoved,p3\n";
+    load("taken.csv", table, options);
+    viewq("cancel taken gone");
+
+    Outcome outcome = load("taken.csv", table.replace("p3", "p4") + "new,p5", options + " --json");
+
+    assertThat(outcome.exitCode()).isEqualTo(ExitCode.REFUSED.number());
+    assertThat(outcome.out())
+        .contains(
+            "\"created\":1,\"existing\":1,",
+            "\"cancelled\":1,\"conflicting\":1,",
+            "\"with_lock\":4");
+    assertThat(outcome.err())
+        .contains(
+            "line 3: The id 'gone' in taken is that of a cancelled task.",
+            "line 4: The id 'moved' in taken is that of a ready task with another payload or lock.",
+            "--reopen-cancelled");
+    assertThat(load("taken.csv", table, options).exitCode()).isEqualTo(ExitCode.REFUSED.number());
+    assertThat(load("taken.csv", table, options + " --reopen-cancelled").out())
+        .contains("1 task was added. 2 tasks were there already");
+    assertThat(viewq("task taken gone --json").out()).contains("\"state\":\"ready\"");
+    assertThat(load("taken.csv", table, options).exitCode()).isZero();
+  }
+
+  @Test
   void aBadRowIsNamedAndNothingIsImported() throws IOException {
     String table =
         """

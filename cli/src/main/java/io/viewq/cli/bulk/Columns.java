@@ -2,6 +2,7 @@ package io.viewq.cli.bulk;
 
 import static io.viewq.cli.CommandException.usage;
 import static io.viewq.dispatch.validation.InvalidRequestException.invalid;
+import static java.util.function.Predicate.not;
 
 import com.google.protobuf.ByteString;
 import io.viewq.dispatch.validation.InvalidRequestException;
@@ -18,7 +19,6 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.io.JsonStringEncoder;
 
@@ -29,6 +29,8 @@ import tools.jackson.core.io.JsonStringEncoder;
  */
 final class Columns {
   private static final Pattern OTHER_DELIMITER = Pattern.compile("[,;|\t]");
+
+  private static final int USUAL_PAYLOAD_CHARS = 256;
 
   private final long headerLine;
   private final List<String> header;
@@ -148,16 +150,24 @@ final class Columns {
   private void checkNoNearMiss() {
     List<String> doubts = new ArrayList<>();
     payloadFields.forEach(
-        (name, column) ->
-            Stream.of(Field.values())
-                .filter(field -> !settled.contains(column) && !taskFields.containsKey(field))
-                .filter(field -> field.resembles(name))
-                .reduce((_, later) -> later)
-                .ifPresent(
-                    field ->
-                        doubts.add(
-                            "`%1$s` looks like `%2$s`: if it is, give --map '%1$s=%2$s'."
-                                .formatted(name, field))));
+        (name, column) -> {
+          List<Field> fields =
+              Field.resembledBy(name).stream().filter(not(taskFields::containsKey)).toList();
+          if (!settled.contains(column) && !fields.isEmpty()) {
+            // A lock's or a zone's ID is that lock or zone.
+            Field likeliest =
+                fields.stream()
+                    .filter(not(Field.ID::equals))
+                    .reduce((_, later) -> later)
+                    .orElse(Field.ID);
+            doubts.add(
+                "`%1$s` looks like `%2$s`: if it is, give --map '%1$s=%2$s'%3$s."
+                    .formatted(
+                        name,
+                        likeliest,
+                        fields.size() > 1 ? ", or --delimiter if it is several columns" : ""));
+          }
+        });
     if (!doubts.isEmpty()) {
       throw refusal(
           String.join(" ", doubts)
@@ -197,7 +207,7 @@ final class Columns {
     if (taskFields.containsKey(Field.PAYLOAD)) {
       return Objects.requireNonNullElse(cell(Field.PAYLOAD, cells), "");
     }
-    StringBuilder json = new StringBuilder("{");
+    StringBuilder json = new StringBuilder(USUAL_PAYLOAD_CHARS).append('{');
     payloadFields.forEach(
         (name, column) -> {
           quote(name, json.length() == 1 ? json : json.append(','));
@@ -207,8 +217,23 @@ final class Columns {
   }
 
   private static void quote(String text, StringBuilder json) {
-    JsonStringEncoder.getInstance().quoteAsString(text, json.append('"'));
     json.append('"');
+    if (needsEscapes(text)) {
+      JsonStringEncoder.getInstance().quoteAsString(text, json);
+    } else {
+      json.append(text); // The encoder would copy it one character at a time.
+    }
+    json.append('"');
+  }
+
+  private static boolean needsEscapes(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      char next = text.charAt(i);
+      if (next < ' ' || next == '"' || next == '\\') {
+        return true;
+      }
+    }
+    return false;
   }
 
   private @Nullable String cell(Field field, List<String> cells) {

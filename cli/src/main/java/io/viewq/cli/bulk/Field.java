@@ -42,8 +42,13 @@ enum Field {
     return Stream.of(values()).filter(field -> field.letters.equals(given)).findFirst();
   }
 
+  /** Returns the fields that the heading may be meant to name. */
+  static List<Field> resembledBy(String heading) {
+    return Stream.of(values()).filter(field -> field.resembles(heading)).toList();
+  }
+
   /** Returns whether the heading, or a word of it, is this field's name, misspelt or reworded. */
-  boolean resembles(String heading) {
+  private boolean resembles(String heading) {
     List<String> words =
         Stream.concat(Stream.of(heading), BETWEEN_WORDS.splitAsStream(Spelling.visible(heading)))
             .map(Spelling::letters)

@@ -69,11 +69,11 @@ final class Header {
     String header = filled().findFirst().orElse("");
     List<Character> found =
         delimitersOf(header)
-            .sorted(Comparator.comparingLong(delimiter -> -known(header, delimiter)))
+            .sorted(Comparator.comparingLong(delimiter -> -count(header, delimiter, isKnown)))
             .toList();
     if (found.size() > 1
         && found.getFirst() != '\t'
-        && known(header, found.get(0)) == known(header, found.get(1))) {
+        && count(header, found.get(0), isKnown) == count(header, found.get(1), isKnown)) {
       throw usage(
           "line %d has both '%s' and '%s'. Give the one that divides cells as --delimiter, or --header-line if the header is further down."
               .formatted(numberOf(header), found.get(0), found.get(1)));
@@ -84,11 +84,18 @@ final class Header {
   /** Refuses a title, which would be taken for the header, and make a task of the real one. */
   void checkNothingAbove() {
     List<String> filled = filled().toList();
-    for (int i = 1; i < filled.size(); i++) {
-      String line = filled.get(i);
-      long known = mostKnown(line);
+    if (filled.isEmpty()) {
+      return;
+    }
+    long known = most(filled.getFirst(), isKnown);
+    Predicate<String> isNear = isKnown.or(cell -> !Field.resembledBy(cell).isEmpty());
+    long near = most(filled.getFirst(), isNear);
+    for (String line : filled) {
+      // A task may have a cell such as lock, but hardly two, or one and no digit anywhere.
       boolean namesMore =
-          known > mostKnown(filled.getFirst()) && (known > 1 || !Spelling.hasDigit(line));
+          Spelling.hasDigit(line)
+              ? most(line, isKnown) > Math.max(known, 1)
+              : most(line, isKnown) > known || (near == 0 && most(line, isNear) > 1);
       if (namesMore) {
         throw titleAbove(line);
       }
@@ -96,7 +103,7 @@ final class Header {
     boolean isUndivided = filled.size() > 2 && delimitersOf(filled.getFirst()).findAny().isEmpty();
     if (isUndivided
         && filled.stream().skip(1).allMatch(line -> delimitersOf(line).findAny().isPresent())
-        && mostKnown(filled.getFirst()) == 0) {
+        && known == 0) {
       throw titleAbove(filled.get(1));
     }
   }
@@ -122,7 +129,7 @@ final class Header {
       } else if (!heading.isEmpty() && !Values.isPlaceholder(heading)) {
         hasLabel |=
             USUAL_HEADING.matcher(Spelling.letters(heading)).matches()
-                || Stream.of(Field.values()).anyMatch(field -> field.resembles(heading))
+                || !Field.resembledBy(heading).isEmpty()
                 || values.stream().anyMatch(Spelling::hasDigit);
       }
     }
@@ -154,13 +161,14 @@ final class Header {
         .filter(line -> !Spelling.visible(line.replaceAll("[\"" + DELIMITERS + "]", "")).isEmpty());
   }
 
-  private long mostKnown(String line) {
-    return DELIMITERS.chars().mapToLong(each -> known(line, (char) each)).max().orElseThrow();
+  /** Counts a line's cells of a kind, with the delimiter that gives the most. */
+  private static long most(String line, Predicate<String> kind) {
+    return DELIMITERS.chars().mapToLong(each -> count(line, (char) each, kind)).max().orElseThrow();
   }
 
-  private long known(String line, char delimiter) {
+  private static long count(String line, char delimiter, Predicate<String> kind) {
     return cells(line, delimiter).stream()
-        .filter(cell -> !DELIMITER.matcher(cell.strip()).find() && isKnown.test(cell))
+        .filter(cell -> !DELIMITER.matcher(cell.strip()).find() && kind.test(cell))
         .count();
   }
 

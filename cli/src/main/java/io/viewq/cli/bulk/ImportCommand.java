@@ -42,7 +42,7 @@ public final class ImportCommand implements Callable<Integer> {
   private static final int CLIENTS = 4;
 
   /** What {@code --json} prints. */
-  record Result(@JsonUnwrapped Upload.Tally tally, @JsonUnwrapped Summary.Counts counts) {}
+  record Result(@JsonUnwrapped Tally.Totals totals, @JsonUnwrapped Summary.Counts counts) {}
 
   @Spec private CommandSpec spec;
 
@@ -58,6 +58,11 @@ public final class ImportCommand implements Callable<Integer> {
       description =
           "Tells this import from an earlier one of the same rows, so that those without an id are added again.")
   private String label = "";
+
+  @Option(
+      names = "--reopen-cancelled",
+      description = "Add a row again if its id is that of a cancelled task.")
+  private boolean reopensCancelled;
 
   @Option(names = "--dry-run", description = "Check the file, and send nothing.")
   private boolean dryRun;
@@ -92,9 +97,9 @@ public final class ImportCommand implements Callable<Integer> {
       try {
         ClusterOptions.reach(clients.getFirst());
         Intake.Contents contents = check(bytes, spool);
-        Upload.Tally tally = send(clients, spool, contents);
-        print(new Result(tally, contents.counts()), describe(tally));
-        return ExitCode.OK.number();
+        Tally.Totals totals = send(clients, spool, contents);
+        print(new Result(totals, contents.counts()), describe(totals));
+        return reportLeftOut(totals).number();
       } finally {
         clients.forEach(ViewqClient::close);
       }
@@ -131,7 +136,7 @@ public final class ImportCommand implements Callable<Integer> {
     return contents;
   }
 
-  private Upload.Tally send(List<ViewqClient> clients, Spool spool, Intake.Contents contents)
+  private Tally.Totals send(List<ViewqClient> clients, Spool spool, Intake.Contents contents)
       throws IOException, InterruptedException {
     try (ProgressBar bar = new ProgressBar(err(), "Sending");
         Parting _ = new Parting(() -> onInterrupt(bar))) {
@@ -139,19 +144,20 @@ public final class ImportCommand implements Callable<Integer> {
           new Upload(
               clients,
               contents.digest(),
+              reopensCancelled,
               timeout,
               tasks -> bar.show(tasks, (double) tasks / (double) contents.counts().valid()));
       try {
         spool.forEach(upload::send);
         upload.finish();
-        return upload.tally();
+        return upload.tally().totals();
       } catch (ViewqException | CommandException e) {
         boolean isDenied = e instanceof AccessException;
         throw new CommandException(
             isDenied ? ExitCode.DENIED : ExitCode.OUTCOME_UNKNOWN,
             "%s At least %d of %d tasks are in. %s"
                 .formatted(
-                    e.getMessage(), upload.tally().total(), contents.counts().valid(), RERUN));
+                    e.getMessage(), upload.tally().present(), contents.counts().valid(), RERUN));
       }
     }
   }
@@ -161,12 +167,43 @@ public final class ImportCommand implements Callable<Integer> {
     Terminal.complain(err(), "interrupted. " + RERUN);
   }
 
-  private static String describe(Upload.Tally tally) {
-    String created = tasks(tally.created()) + " added.";
-    return tally.existing() == 0
-        ? created
-        : "%s %s there already, the first on line %d."
-            .formatted(created, tasks(tally.existing()), tally.firstExistingLine());
+  private static String describe(Tally.Totals totals) {
+    StringBuilder words = new StringBuilder(tasks(totals.created()) + " added.");
+    if (totals.existing() > 0) {
+      words.append(
+          " %s there already, the first on line %d."
+              .formatted(tasks(totals.existing()), totals.firstExistingLine()));
+    }
+    if (totals.completed() + totals.dead() > 0) {
+      words.append(
+          " Of those, these will not be picked again: %d completed, %d dead."
+              .formatted(totals.completed(), totals.dead()));
+    }
+    return words.toString();
+  }
+
+  private ExitCode reportLeftOut(Tally.Totals totals) {
+    for (Tally.LeftOut row : totals.leftOut()) {
+      note(
+          "line %d: The id '%s' in %s is that of a %s task%s."
+              .formatted(
+                  row.line(),
+                  row.id(),
+                  row.zone(),
+                  row.state(),
+                  row.conflict() ? " with another payload or lock" : ""));
+    }
+    if (totals.cancelled() > 0) {
+      output.warn(
+          "%s not added, because a cancelled task has the id. To add such rows, run this again with --reopen-cancelled."
+              .formatted(tasks(totals.cancelled())));
+    }
+    if (totals.conflicting() > 0) {
+      output.warn(
+          "%s not added, because a different, unfinished task has the id. Give such rows other ids, or cancel those tasks and give --reopen-cancelled."
+              .formatted(tasks(totals.conflicting())));
+    }
+    return totals.leftOut().isEmpty() ? ExitCode.OK : ExitCode.REFUSED;
   }
 
   private static String tasks(long count) {

@@ -14,8 +14,10 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
 
 /**
@@ -53,6 +55,7 @@ final class Intake {
   private final Destination defaults;
   private final Spool spool;
   private final BadRows bad = new BadRows();
+  private final Map<Destination, Destination> destinations = new ConcurrentHashMap<>();
   private final Summary summary = new Summary();
   private final Clashes clashes;
   private final NumericNames numericNames;
@@ -136,14 +139,24 @@ final class Intake {
     try {
       Text.checkDecoded(row.cells());
       Source.Parsed parsed = source.parse(row.cells());
-      Destination to = values.destination(parsed, defaults);
+      Destination to = checked(values.destination(parsed, defaults));
       NewTask task = values.task(parsed);
-      to.check();
       ValidRequest.check(task);
       return good(to, new Batch.Row(row.line(), number, task), parsed.hasPriority(), hasher);
     } catch (InvalidRequestException e) {
       return new Bad(row.line(), String.valueOf(e.getMessage()));
     }
+  }
+
+  /** Rows share one instance, which the thread that takes them in order then finds in its cache. */
+  private Destination checked(Destination destination) throws InvalidRequestException {
+    Destination known = destinations.get(destination);
+    if (known != null) {
+      return known;
+    }
+    destination.check();
+    destinations.put(destination, destination);
+    return destination;
   }
 
   private Good good(Destination to, Batch.Row row, boolean hasPriority, MessageDigest hasher) {

@@ -51,7 +51,7 @@ final class Text extends FilterReader {
     for (String cell : cells) {
       if (cell.contains(UNDECODABLE) || cell.indexOf(0) >= 0 || cell.startsWith(MISREAD_MARK)) {
         throw invalid(
-            "It is not in the expected encoding. Save the file as UTF-8, or give --encoding, such as windows-1252 or UTF-16.");
+            "It is not in the expected encoding, or has a NUL. Save the file as UTF-8, or give --encoding, such as windows-1252 or UTF-16.");
       }
     }
   }

@@ -35,22 +35,12 @@ final class Upload {
 
   private static final long POLL_MILLIS = 100;
 
-  /**
-   * The tasks that have been acknowledged. It is also what {@code --json} prints.
-   *
-   * @param firstExistingLine of a task whose id was taken already
-   */
-  record Tally(long created, long existing, @Nullable Long firstExistingLine) {
-    long total() {
-      return created + existing;
-    }
-  }
-
   /** A batch as it is sent, and the rows that it was made from. */
-  private record Prepared(Write enqueue, List<Batch.Row> rows) {}
+  private record Prepared(String zone, Write enqueue, List<Batch.Row> rows) {}
 
   private final List<ViewqClient> clients;
   private final String digest;
+  private final boolean reopensCancelled;
   private final Duration patience;
   private final LongConsumer onTasks;
   private final Semaphore window = new Semaphore(WINDOW_BYTES);
@@ -58,13 +48,19 @@ final class Upload {
   /** Each completes once its zone's batches so far have been started. */
   private final Map<String, CompletableFuture<Session>> turns = new HashMap<>();
 
-  private volatile Tally tally = new Tally(0, 0, null);
+  private final Tally tally = new Tally();
   private volatile long lastAnswerNanos = System.nanoTime();
   private volatile @Nullable Throwable failure;
 
-  Upload(List<ViewqClient> clients, String digest, Duration patience, LongConsumer onTasks) {
+  Upload(
+      List<ViewqClient> clients,
+      String digest,
+      boolean reopensCancelled,
+      Duration patience,
+      LongConsumer onTasks) {
     this.clients = clients;
     this.digest = digest;
+    this.reopensCancelled = reopensCancelled;
     this.patience = patience;
     this.onTasks = onTasks;
   }
@@ -100,9 +96,13 @@ final class Upload {
 
   private Prepared prepare(Batch batch) {
     List<Batch.Row> rows = batch.rows();
-    Enqueue.Builder enqueue = Enqueue.newBuilder().setQueue(batch.destination().queue());
+    Enqueue.Builder enqueue =
+        Enqueue.newBuilder()
+            .setQueue(batch.destination().queue())
+            .setReopenCancelled(reopensCancelled);
     rows.forEach(row -> enqueue.addTasks(named(row)));
-    return new Prepared(Write.newBuilder().setEnqueue(enqueue).build(), rows);
+    return new Prepared(
+        batch.destination().zone(), Write.newBuilder().setEnqueue(enqueue).build(), rows);
   }
 
   private Session start(Session session, Prepared batch, int weight) {
@@ -110,7 +110,7 @@ final class Upload {
         session
             .write(batch.enqueue())
             .start()
-            .thenAccept(reply -> count(batch.rows(), reply.getEnqueued().getTasksList()))
+            .thenAccept(reply -> count(batch, reply.getEnqueued().getTasksList()))
             .thenRun(() -> window.release(weight))
             .whenComplete((_, refusal) -> noteFailure(refusal));
     return session;
@@ -124,7 +124,7 @@ final class Upload {
 
   private void reserve(int bytes) throws InterruptedException {
     do {
-      onTasks.accept(tally.total());
+      onTasks.accept(tally.answered());
       switch (failure) {
         case null -> {}
         case ViewqException refusal -> throw refusal;
@@ -139,19 +139,8 @@ final class Upload {
     } while (!window.tryAcquire(bytes, POLL_MILLIS, TimeUnit.MILLISECONDS));
   }
 
-  private synchronized void count(List<Batch.Row> rows, List<EnqueuedTask> answers) {
-    long existing = 0;
-    Long firstLine = tally.firstExistingLine();
-    for (int i = 0; i < answers.size(); i++) {
-      if (!answers.get(i).getCreated()) {
-        existing++;
-        long line = rows.get(i).line();
-        firstLine = firstLine == null ? line : Math.min(firstLine, line);
-      }
-    }
-    tally =
-        new Tally(
-            tally.created() + answers.size() - existing, tally.existing() + existing, firstLine);
+  private void count(Prepared batch, List<EnqueuedTask> answers) {
+    tally.add(batch.zone(), batch.rows(), answers);
     lastAnswerNanos = System.nanoTime();
   }
 

@@ -5,7 +5,6 @@ import static io.viewq.dispatch.validation.InvalidRequestException.invalid;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.protocol.wire.NewTask;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -22,17 +21,16 @@ final class Values {
   static final String UNLESS_TRUSTED = "or give --trust-names if it is meant so.";
 
   /** What databases, data frames and people write for an empty cell. */
-  private static final Set<String> PLACEHOLDERS =
-      words(
-          "null,\\n,nil,none,nan,nat,undefined,n/a,n.a.,n.a,n\\a,na,not applicable,not set,no lock,"
-              + "empty,blank,missing,k.a.,kein,keine,leer,aucun,néant,n/d,geen,n.v.t.,ninguno,"
-              + ".,-,--,---,_,/,–,—,−,∅");
+  private static final Pattern PLACEHOLDER =
+      Pattern.compile(
+          "(?iu)[(<\\[]?(null|\\\\n|nil|none|na[nt]?|undefined|n ?[./\\\\] ?[ad]\\.?|not (applicable|set)|no lock"
+              + "|k\\. ?a\\.?|n\\.v\\.t\\.?)[)>\\]]?|[(<\\[](blank|empty|leer|vide)[)>\\]]|[\\p{Pd}−_./∅ ]+");
 
   /** These may mean no lock, a lock that is not known, or a lock of that name. */
-  private static final Set<String> VAGUE_LOCKS =
-      words("?,??,???,tbd,tba,tbc,unknown,unlocked,locked,true,false,yes,no,ja,nein,oui,non,-1");
-
-  private static final Pattern BRACKETED = Pattern.compile("[(<\\[](.+)[)>\\]]");
+  private static final Pattern VAGUE_LOCK =
+      Pattern.compile(
+          "(?iu)\\?+|tb[acd]|unknown|missing|empty|blank|(un)?locked|true|false|yes|no|-1"
+              + "|wahr|falsch|ja|nein|leer|keine?|ohne|oui|non|aucun|néant|geen|ninguno|nessuno");
 
   /** A spreadsheet shows this formula as the text between its quotes. */
   private static final Pattern TEXT_FORMULA = Pattern.compile("=\"([^\"]*)\"");
@@ -77,13 +75,13 @@ final class Values {
       description = "Accept names that look like each other, or as if a spreadsheet changed them.")
   private boolean trustsNames;
 
-  /** A value that was not taken as written: a placeholder, or else one that was mended. */
-  private record Change(Field field, @Nullable String placeholder) {
+  /** What was done to a value that was not taken as written. */
+  private record Change(Field field, boolean isPlaceholder) {
     String describe(long count) {
-      return placeholder == null
-          ? "Stray spaces, invisible characters or loose accents mended in `%s`: %d"
-              .formatted(field, count)
-          : "'%s' read as no `%s`: %d".formatted(placeholder, field, count);
+      return (isPlaceholder
+              ? "Placeholders such as NULL in `%s`, read as empty: %d"
+              : "Stray spaces, invisible characters or loose accents in `%s`, mended: %d")
+          .formatted(field, count);
     }
   }
 
@@ -135,7 +133,7 @@ final class Values {
     if (name != null && !trustsNames && !Spelling.isDigits(name)) {
       checkUndamaged(field, name);
     }
-    if (field == Field.LOCK && name != null && VAGUE_LOCKS.contains(lower(name))) {
+    if (field == Field.LOCK && name != null && isWord(VAGUE_LOCK, name)) {
       throw invalid(vagueLock(name));
     }
     return name;
@@ -164,24 +162,29 @@ final class Values {
   }
 
   static boolean isPlaceholder(String text) {
-    boolean isBracketed =
-        !text.isEmpty() && "(<[".indexOf(text.charAt(0)) >= 0 && BRACKETED.matcher(text).matches();
-    return PLACEHOLDERS.contains(lower(isBracketed ? text.substring(1, text.length() - 1) : text));
+    return isWord(PLACEHOLDER, text);
+  }
+
+  /** Most names end in a number, and are spared the pattern. */
+  private static boolean isWord(Pattern words, String text) {
+    boolean isNumbered = text.length() > 2 && Character.isDigit(text.charAt(text.length() - 1));
+    return !isNumbered && !Spelling.isDigits(text) && words.matcher(text).matches();
   }
 
   private @Nullable String filled(Field field, String written) {
     String value = Spelling.visible(written);
     if (!value.equals(written)) {
-      count(new Change(field, null));
+      count(new Change(field, /* isPlaceholder= */ false));
     }
     if (value.startsWith("=")) {
       Matcher formula = TEXT_FORMULA.matcher(value);
       value = formula.matches() ? formula.group(1).strip() : value;
     }
     // NA is also a region.
-    boolean isRegion = (field == Field.ZONE || field == Field.QUEUE) && lower(value).equals("na");
+    boolean isRegion =
+        (field == Field.ZONE || field == Field.QUEUE) && value.equalsIgnoreCase("NA");
     if (nones.contains(value) || (isPlaceholder(value) && !isRegion)) {
-      count(new Change(field, value));
+      count(new Change(field, /* isPlaceholder= */ true));
       return null;
     }
     return value.isEmpty() ? null : value;
@@ -221,13 +224,5 @@ final class Values {
 
   private void count(Change change) {
     changes.computeIfAbsent(change, _ -> new LongAdder()).increment();
-  }
-
-  private static String lower(String text) {
-    return text.toLowerCase(Locale.ROOT);
-  }
-
-  private static Set<String> words(String list) {
-    return Set.of(list.split(","));
   }
 }
