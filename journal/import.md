@@ -72,6 +72,7 @@ bytes in 256 zones, each with an id and a lock.
 | A million rows into one node, seconds | 10.5; 8.7; 8.5; 8.1 | 7.4; 9.0; 9.3; 9.6 |
 | Only checking them on two cores, CPU seconds in user mode | 11.0; 11.4; 11.7 | 13.7; 13.3; 11.4 |
 | The same, once cells that need no escapes were copied whole | 11.0; 10.2; 10.1; 11.0 | 11.3; 12.9; 12.3; 8.7 |
+| The same, with placeholders matched by a pattern, as now | 10.3; 11.3; 8.5 | 11.7; 12.5; 11.0 |
 
 The profile gave the new checks about an eighth of the samples. Counting rows by queue was dear at first because
 the one thread that takes rows in order missed its cache on each row's own strings, so rows now share one `Destination`.
