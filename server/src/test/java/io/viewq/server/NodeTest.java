@@ -1,6 +1,7 @@
 package io.viewq.server;
 
 import static io.viewq.server.TestClusters.await;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -35,7 +36,9 @@ import io.viewq.storage.identity.MappedWitness;
 import io.viewq.storage.identity.Owner;
 import io.viewq.storage.identity.Witness;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.ServerSocket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -235,6 +238,18 @@ class NodeTest {
   }
 
   @Test
+  void aMetricShowsDataThatWasSetAside() throws Exception {
+    cluster = TestClusters.cluster(1, 1, 1);
+    restartAllOn("first");
+    assertThat(metrics()).contains("viewq_data_set_aside 0");
+    Files.createFile(disks.resolve("first1/damaged"));
+
+    restartAllOn("first");
+
+    assertThat(metrics()).contains("viewq_data_set_aside 1");
+  }
+
+  @Test
   void anOperatorCanBeginAgainOnEmptyDisks() throws Exception {
     cluster = TestClusters.cluster(1, 1, 1);
     restartAllOn("first");
@@ -339,6 +354,13 @@ class NodeTest {
     Path data = disks.resolve(disk + number);
     nodes.put(
         number, Node.start(config, null, seed, data, new Sizing(2, 1, 1, 4 << 20), failures::add));
+  }
+
+  private String metrics() throws IOException {
+    URI page = URI.create("http://" + cluster.nodes().getFirst() + "/metrics");
+    try (InputStream in = page.toURL().openStream()) {
+      return new String(in.readAllBytes(), UTF_8);
+    }
   }
 
   private Topology map(int node) {
