@@ -96,6 +96,11 @@ admitted it, so the real disk returns unproven.
 With a wrong-path fault, 8 of the first 6,000 seeds failed, all with one message of `FlushChecker`. In the one that was traced, a node
 had promised first from the wrong path and then from its real disk, and the checker remembered only the first answer. It now keeps both.
 
+One of the next 6,000 waited for ever. Two nodes of three had slipped, and the third had ordered the admission of one wrong disk
+before it missed the other node. That view never became stable, but a flush counts against the last roster, so the real disk had no
+seat until it was admitted again. Only one view is unstable at a time, so a slip can cost one disk in this way, which a group survives.
+The seed then wiped a second. The simulator now harms no disk until the nodes that returned are ready, and a scenario has the story.
+
 ### What counts as damage
 
 RocksDB calls a newer table format, and an unknown record in its manifest, corruption. It also opens only a few tables at first,

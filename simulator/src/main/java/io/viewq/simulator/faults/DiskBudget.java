@@ -28,6 +28,9 @@ final class DiskBudget implements Observer {
   private @Nullable NodeId deceptive;
   private boolean isReserved;
 
+  /** Nodes that are back on their real disks, of which an unstable view may have displaced one. */
+  private final Set<NodeId> returning = new HashSet<>();
+
   DiskBudget(Cluster cluster) {
     this.cluster = cluster;
   }
@@ -36,7 +39,7 @@ final class DiskBudget implements Observer {
   boolean spendOnLoss(NodeId node) {
     List.copyOf(forgetful).forEach(this::review);
     int minority = cluster.setup().size() - cluster.setup().majority();
-    if (forgetful.size() < minority && !isReserved) {
+    if (forgetful.size() < minority && !isOnHold()) {
       forgetful.add(node);
     }
     return forgetful.contains(node);
@@ -54,13 +57,19 @@ final class DiskBudget implements Observer {
   /** Returns whether no node is forgetful, and if so allows no loss until {@link #release}. */
   boolean reserve() {
     List.copyOf(forgetful).forEach(this::review);
-    boolean isFree = forgetful.isEmpty() && !isReserved;
+    boolean isFree = forgetful.isEmpty() && !isOnHold();
     isReserved |= isFree;
     return isFree;
   }
 
-  void release() {
+  /** Allows losses again, once those nodes are ready. */
+  void release(List<NodeId> returned) {
     isReserved = false;
+    returning.addAll(returned);
+  }
+
+  private boolean isOnHold() {
+    return isReserved || !returning.isEmpty();
   }
 
   @Override
@@ -74,6 +83,7 @@ final class DiskBudget implements Observer {
     Node node = cluster.node(id);
     if (IntStream.range(0, cluster.setup().groups()).allMatch(it -> hasRecovered(node, it))) {
       forgetful.remove(id);
+      returning.remove(id);
       if (id.equals(deceptive)) {
         deceptive = null;
       }

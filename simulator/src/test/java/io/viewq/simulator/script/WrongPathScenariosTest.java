@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes that start on a wrong data path found no second group, and spoil no real disk. */
 final class WrongPathScenariosTest {
@@ -67,6 +68,28 @@ final class WrongPathScenariosTest {
     switchPaths(story, false, A, B, C);
 
     assertThat(story.stateOf("x", A)).isEqualTo(TaskState.READY);
+    story.finish();
+  }
+
+  /**
+   * A, which has yet to miss C, orders the admission of B's wrong disk. Nobody can make it stable.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theRealDisksOutlastAnAdmissionThatNeverBecameStable(boolean reboots) {
+    Scenario story = withTask(3);
+    Interception toC = story.intercept(packets().to(C));
+    switchPaths(story, false, B);
+    View admission = story.awaitLogged(A, view -> view.cause() == View.Cause.JOINED);
+    switchPaths(story, false, C);
+    toC.lift();
+    story.runFor(ofSeconds(5));
+    assertThat(story.views()).doesNotContain(admission);
+
+    switchPaths(story, reboots, B, C);
+
+    story.awaitView(A, B, C);
+    assertThat(story.stateOf("x", B)).isEqualTo(TaskState.READY);
     story.finish();
   }
 
