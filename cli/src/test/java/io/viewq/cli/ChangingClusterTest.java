@@ -18,6 +18,7 @@ import io.viewq.protocol.Zones;
 import io.viewq.server.Node;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterDirectory;
+import io.viewq.server.config.MemoryPlan;
 import io.viewq.server.config.NodeConfig;
 import io.viewq.server.config.NodeFile;
 import io.viewq.server.config.Sizing;
@@ -249,7 +250,7 @@ class ChangingClusterTest {
     for (int number : numbers) {
       Path home = home(number);
       NodeConfig config = NodeFile.read(home);
-      Sizing small = new Sizing(1, 1, 1, 4 << 20);
+      Sizing small = new Sizing(1, 1, 1, new MemoryPlan(32 << 20));
       nodes.put(
           number,
           Node.start(

@@ -26,6 +26,7 @@ import io.viewq.protocol.wire.Update;
 import io.viewq.server.Node;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.config.MemoryPlan;
 import io.viewq.server.config.NodeConfig;
 import io.viewq.server.config.NodeFile;
 import io.viewq.server.config.Sizing;
@@ -376,7 +377,7 @@ class SecureClusterTest {
             NodeSecurity.read(home, config),
             new MapSeed(home, config.cluster().name()),
             home.resolve("data"),
-            new Sizing(1, 1, 1, 4 << 20),
+            new Sizing(1, 1, 1, new MemoryPlan(32 << 20)),
             FAILURES::add));
   }
 

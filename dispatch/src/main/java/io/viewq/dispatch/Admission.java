@@ -10,57 +10,50 @@ final class Admission {
 
   private static final long MAX_BYTES = 64 << 20;
 
-  /**
-   * A group may always take this much heap. Without a quorum, what a group has multicast stays
-   * under way, and that must not shut out the groups that can serve.
-   */
-  private static final long ASSURED_HEAP_BYTES = 1 << 20;
-
   /** A request is held decoded, as a message in a bundle, and as an entry of the log. */
   private static final int COPIES = 3;
 
   private static final int CALL_HEAP_BYTES = 768;
   private static final int PART_HEAP_BYTES = 192;
 
-  private final Budgets own = new Budgets(MAX_REQUESTS, MAX_BYTES);
-  private final Budgets shared;
+  private final Budgets own = new Budgets(MAX_REQUESTS, MAX_BYTES, MAX_BYTES);
+  private final RequestMemory shared;
   private long heapBytes;
 
-  Admission(RequestMemory memory) {
-    this.shared = memory.budgets;
+  Admission(RequestMemory shared) {
+    this.shared = shared;
   }
 
   boolean hasRoomFor(Request request) {
+    int heap = heapBytesOf(request);
     return own.of(request).hasRoom()
-        && (shared.of(request).hasRoom() || fitsIn(ASSURED_HEAP_BYTES, request));
+        && (shared.budgetFor(request, heap).hasRoom() || heapBytes + heap <= shared.assuredBytes);
   }
 
   /** Whether there is room outside the reserves, which are also kept of the assured heap. */
   boolean hasRoomToSpareFor(Request request) {
+    int heap = heapBytesOf(request);
     return own.of(request).hasRoomToSpare()
-        && (shared.of(request).hasRoomToSpare() || fitsIn(ASSURED_HEAP_BYTES / 2, request));
+        && (shared.budgetFor(request, heap).hasRoomToSpare()
+            || heapBytes + heap <= shared.assuredBytes / 2);
   }
 
   boolean hasRoomToWait() {
-    return own.hasRoomToWait() && shared.hasRoomToWait();
+    return own.hasRoomToWait() && shared.small.hasRoomToWait();
   }
 
   void take(Request request) {
     int heap = heapBytesOf(request);
     own.of(request).take(request.getSerializedSize());
-    shared.of(request).take(heap);
+    shared.budgetFor(request, heap).take(heap);
     heapBytes += heap;
   }
 
   void giveBack(Request request) {
     int heap = heapBytesOf(request);
     own.of(request).giveBack(request.getSerializedSize());
-    shared.of(request).giveBack(heap);
+    shared.budgetFor(request, heap).giveBack(heap);
     heapBytes -= heap;
-  }
-
-  private boolean fitsIn(long limitBytes, Request request) {
-    return heapBytes + heapBytesOf(request) <= limitBytes;
   }
 
   private static int heapBytesOf(Request request) {

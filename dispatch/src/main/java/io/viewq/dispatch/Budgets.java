@@ -16,11 +16,11 @@ final class Budgets {
   private final Budget reads;
   private final Budget waitingClaims;
 
-  Budgets(int maxCount, long maxBytes) {
+  Budgets(int maxCount, long maxBytes, long maxWaitingBytes) {
     requests = new Budget(maxCount, maxBytes);
     enqueues = requests.share(ENQUEUE_SHARE);
     reads = requests.share(READ_SHARE);
-    waitingClaims = new Budget(maxCount, maxBytes);
+    waitingClaims = new Budget(maxCount, maxWaitingBytes);
   }
 
   Budget of(Request request) {

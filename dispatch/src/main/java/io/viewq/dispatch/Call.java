@@ -2,11 +2,13 @@ package io.viewq.dispatch;
 
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Invariant;
+import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
 import java.util.Queue;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -45,16 +47,22 @@ final class Call {
   }
 
   static boolean isRead(Request request) {
-    return !(request.hasWrite() || request.hasResolve() || request.hasOpenSession());
+    return !Requests.mayChangeState(request);
   }
 
   /** Gives up the hopeless calls in a queue, and keeps the rest in their order. */
   static <T> void giveUpIn(Queue<T> queue, Function<T, Call> callOf, Predicate<Call> hopeless) {
+    removeFrom(queue, callOf, hopeless, Call::giveUp);
+  }
+
+  /** Hands the matching calls of a queue over, and keeps the rest in their order. */
+  static <T> void removeFrom(
+      Queue<T> queue, Function<T, Call> callOf, Predicate<Call> matches, Consumer<Call> removed) {
     for (int left = queue.size(); left > 0; left--) {
       T item = queue.remove();
       Call call = callOf.apply(item);
-      if (hopeless.test(call)) {
-        call.giveUp();
+      if (matches.test(call)) {
+        removed.accept(call);
       } else {
         queue.add(item);
       }
@@ -89,6 +97,10 @@ final class Call {
   /** Whether nobody is listening any more. */
   boolean isAbandoned() {
     return answered || caller.isGone();
+  }
+
+  boolean hasRoomFor(int replyBytes) {
+    return replyBytes <= RequestMemory.SMALL_BYTES || caller.hasRoomFor(replyBytes);
   }
 
   long deadlineMillis() {

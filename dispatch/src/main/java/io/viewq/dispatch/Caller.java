@@ -2,11 +2,16 @@ package io.viewq.dispatch;
 
 import io.viewq.protocol.wire.Reply;
 
-/** Whoever waits for one request's reply. Both methods may be called from any thread. */
+/** Whoever waits for one request's reply. Its methods may be called from any thread. */
 public interface Caller {
   /** Takes the reply, at most once. Its {@code id} and {@code sequencer} are not set. */
   void reply(Reply reply);
 
   /** Whether the caller has left, so that its waiting claim must take no task. */
   boolean isGone();
+
+  /** Whether a reply of that size could be sent now. One that could not is not worth building. */
+  default boolean hasRoomFor(int replyBytes) {
+    return true;
+  }
 }

@@ -47,7 +47,13 @@ public final class Dispatcher implements Application {
 
   /** Makes a dispatcher that is alone on its node, and so needs no bounds but its own. */
   public Dispatcher(DispatchConfig config, Store store, Group group, Clock clock, Executor thread) {
-    this(config, store, group, clock, thread, new RequestMemory(Long.MAX_VALUE / 2));
+    this(
+        config,
+        store,
+        group,
+        clock,
+        thread,
+        new RequestMemory(Long.MAX_VALUE / 2, 0, Long.MAX_VALUE / 2));
   }
 
   /**
@@ -69,7 +75,15 @@ public final class Dispatcher implements Application {
     this.standing = new Standing(clock);
     this.state = new StateMachine(config, store, waiters);
     this.service =
-        new Service(state, waiters, standing, memory, new BulkBrake(store, clock), group, clock);
+        new Service(
+            state,
+            waiters,
+            standing,
+            memory,
+            new BulkBrake(store, clock),
+            group,
+            clock,
+            this::drainAgain);
     this.attester = new Attester(state, group, clock);
     this.reportedPosition = state.checkpoint().position();
   }
@@ -97,7 +111,7 @@ public final class Dispatcher implements Application {
     }
     service.drain();
     if (service.hasReadsToAnswer()) {
-      thread.execute(() -> {}); // The host drains after each task.
+      drainAgain();
     }
   }
 
@@ -177,6 +191,7 @@ public final class Dispatcher implements Application {
       }
       Outcome outcome = state.apply(message, delivery.positionOf(i));
       hasDeferred |= outcome instanceof Outcome.Deferred;
+      service.observe(message, messages.get(i).remaining());
       if (delivery.local()) {
         service.delivered(message.tag(), outcome);
       }
@@ -230,6 +245,11 @@ public final class Dispatcher implements Application {
   @Override
   public CompletableFuture<Restore> restore(Checkpoint checkpoint) {
     return restored.thenApply(_ -> new Reloading(store.restore(checkpoint)));
+  }
+
+  /** For any thread. */
+  private void drainAgain() {
+    thread.execute(() -> {}); // The host drains after each task.
   }
 
   private void advanceTo(Checkpoint next) {

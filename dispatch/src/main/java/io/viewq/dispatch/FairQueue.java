@@ -94,7 +94,7 @@ final class FairQueue {
   }
 
   /** An opening has no session yet, so its worker stands in. */
-  private static String sessionOf(Request request) {
+  static String sessionOf(Request request) {
     return switch (request.getKindCase()) {
       case RESOLVE -> request.getResolve().getSession();
       case OPEN_SESSION -> request.getOpenSession().getWorker();

@@ -1,19 +1,69 @@
 package io.viewq.dispatch;
 
+import io.viewq.group.MemoryPool;
+import io.viewq.protocol.Limits;
+import io.viewq.protocol.wire.Request;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * The heap that requests under way may take, over all the dispatchers of one node. Each group's own
  * bounds are set for a busy group, and add up to more than a heap.
+ *
+ * <p>Half is for large requests and half for all others, so that no flood of the former gets a
+ * device's request refused.
  */
 public final class RequestMemory {
-  final Budgets budgets;
+  /** A request or an answer that takes more heap than this is large. */
+  static final int SMALL_BYTES = 16 << 10;
+
+  /** The rest is kept for other large requests, such as completions with a large result. */
+  private static final double LARGE_ENQUEUE_SHARE = 0.75;
+
+  /** Only an enqueue can be larger than this, since any other request has at most one payload. */
+  private static final int LARGEST_SINGLE_BYTES = 2 * Limits.PAYLOAD_BYTES;
+
+  private static final long MOST_ASSURED_BYTES = 1 << 20;
+
+  final Budgets small;
+  private final Budget large;
+  private final Budget largeEnqueues;
+
+  /**
+   * A group may always take this much heap. Without a quorum, what a group has multicast stays
+   * under way, and that must not shut out the groups that can serve.
+   */
+  final long assuredBytes;
 
   /** See {@link Allotment}. */
   final AtomicInteger busyReplicas = new AtomicInteger();
 
-  /** Waiting claims may take that much, and so may all other requests together. */
-  public RequestMemory(long heapBytes) {
-    budgets = new Budgets(Integer.MAX_VALUE, heapBytes);
+  /** See {@link LargeCalls}. */
+  final MemoryPool largeInFlight;
+
+  /**
+   * Makes the budgets of one node.
+   *
+   * @param heapBytes for waiting claims, and as much again for all other requests together
+   * @param assuredBytes for each group, when that is used up
+   * @param largeInFlightBytes the size of the large requests in flight, with that of their answers
+   */
+  public RequestMemory(long heapBytes, long assuredBytes, long largeInFlightBytes) {
+    this.largeInFlight = new MemoryPool(largeInFlightBytes);
+    this.small = new Budgets(Integer.MAX_VALUE, heapBytes / 2, heapBytes);
+    this.large = new Budget(Integer.MAX_VALUE, heapBytes / 2);
+    this.largeEnqueues = large.share(LARGE_ENQUEUE_SHARE);
+    this.assuredBytes = Math.clamp(assuredBytes, SMALL_BYTES, MOST_ASSURED_BYTES);
+  }
+
+  /** Whether a request of that size stands a chance of being admitted now. For any thread. */
+  public boolean mayAdmit(int requestBytes) {
+    return requestBytes <= LARGEST_SINGLE_BYTES || largeEnqueues.hasRoom();
+  }
+
+  Budget budgetFor(Request request, int heapBytes) {
+    if (heapBytes <= SMALL_BYTES || Call.isWaitingClaim(request)) {
+      return small.of(request);
+    }
+    return request.getWrite().hasEnqueue() ? largeEnqueues : large;
   }
 }

@@ -10,7 +10,9 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * Takes this replica's own requests from admission to their answers. A call is in one place at a
@@ -32,6 +34,8 @@ final class Service {
   private final StateMachine state;
   private final Waiters waiters;
   private final Admission admission;
+  private final AnswerSizes answerSizes;
+  private final LargeCalls largeCalls;
   private final Allotment allotment;
   private final Flights flights;
   private final Reads reads;
@@ -57,8 +61,11 @@ final class Service {
       RequestMemory memory,
       BulkBrake brake,
       Group group,
-      Clock clock) {
+      Clock clock,
+      Runnable wake) {
     this.admission = new Admission(memory);
+    this.answerSizes = new AnswerSizes(state);
+    this.largeCalls = new LargeCalls(answerSizes, memory, wake);
     this.allotment = new Allotment(memory.busyReplicas);
     this.brake = brake;
     this.clock = clock;
@@ -101,25 +108,31 @@ final class Service {
     deferred.noteEntry(entryBeganMillis, clock.monotonicMillis());
   }
 
+  /** Takes note of any sender's message, which has just been applied. */
+  void observe(Ordered message, int messageBytes) {
+    answerSizes.delivered(message, messageBytes);
+  }
+
   /** Answers those who wait for one of this process's messages, which has just been applied. */
   void delivered(long tag, Outcome outcome) {
     List<Call> calls = flights.land(tag);
     if (calls.isEmpty()) {
       return;
     }
+    calls.forEach(largeCalls::end);
     if (outcome instanceof Outcome.Deferred) {
       calls.forEach(deferred::add);
       return;
     }
     if (outcome instanceof Outcome.Lookup lookup && lookupBytes >= LOOKUP_BYTES_PER_ENTRY) {
       calls.forEach(waiters::leave);
-      calls.forEach(call -> reads.add(call, lookup.answer()));
+      calls.forEach(call -> answerLater(call, lookup.answer()));
       return;
     }
     // A reply can take megabytes to build, and one delivery can call for thousands. So none is
-    // built for a caller that has left, or whose time is up.
+    // built for a caller that has left, whose time is up, or to whom it could not be sent.
     Call first = calls.getFirst();
-    if (first.isOverdue(clock.monotonicMillis())) {
+    if (first.isOverdue(clock.monotonicMillis()) || lacksRoomForAnswer(first)) {
       first.answerUndecided();
     }
     Reply reply = calls.size() == 1 && first.isAbandoned() ? null : outcome.reply();
@@ -128,6 +141,7 @@ final class Service {
       return;
     }
     lookupBytes += outcome instanceof Outcome.Lookup ? reply.getSerializedSize() : 0;
+    answerSizes.answered(first.request(), reply);
     calls.forEach(waiters::leave);
     brake.finish(first, reply);
     for (int i = 1; i < calls.size(); i++) {
@@ -163,6 +177,7 @@ final class Service {
     standing.depart();
     flights.loseAll();
     allotment.setClaimed(false);
+    largeCalls.close();
     tick();
   }
 
@@ -177,9 +192,10 @@ final class Service {
     brake.releaseDueBy(out ? Long.MAX_VALUE : nowMillis);
     deferred.releaseIfRested(out ? Long.MAX_VALUE : nowMillis, this::sendAgain);
     giveUp(call -> out || call.isOverdue(nowMillis));
-    queue.removeIf(
-        call -> out || call.isOverdue(nowMillis + FLIGHT_ALLOWANCE_MILLIS),
-        standing.isServing() ? this::shed : this::lose);
+    Predicate<Call> isTooLate = call -> out || call.isOverdue(nowMillis + FLIGHT_ALLOWANCE_MILLIS);
+    Consumer<Call> refuse = standing.isServing() ? this::shed : this::lose;
+    queue.removeIf(isTooLate, refuse);
+    largeCalls.removeIf(isTooLate, refuse);
     if (!admission.hasRoomToWait() && nowMillis >= nextPurgeMillis) {
       nextPurgeMillis = nowMillis + PURGE_INTERVAL_MILLIS;
       waiters.endWaitsIf(Call::isAbandoned);
@@ -194,6 +210,9 @@ final class Service {
     if (standing.isServing()) {
       long nowMillis = clock.monotonicMillis();
       deferred.releaseIfRested(nowMillis, this::sendAgain);
+      for (Call call = largeCalls.poll(); call != null; call = largeCalls.poll()) {
+        sendNow(call);
+      }
       // Parked claims go first, as they have waited longer than any that is pending.
       waiters.wake(state::claimable, call -> queue.add(call, nowMillis));
       sendQueued(nowMillis);
@@ -207,6 +226,7 @@ final class Service {
       // ticks.
       sendTimerIfDueBy(state.checkpoint().timeMillis());
     }
+    largeCalls.endIdleTurn(standing.isServing());
     allotment.setClaimed(!flights.isEmpty());
   }
 
@@ -226,12 +246,33 @@ final class Service {
   private void route(Call call, long nowMillis) {
     Request request = call.request();
     if (Call.isRead(request)) {
-      reads.add(call, () -> state.read(request, groupMillis()));
+      answerLater(call, () -> state.read(request, groupMillis()));
     } else if (queue.isEmpty() ? maySend() : mayPass(call)) {
       send(call);
     } else {
       queue.add(call, nowMillis);
     }
+  }
+
+  /** Builds the answer behind a barrier, if by then there is room to send it. */
+  private void answerLater(Call call, Supplier<Reply> answer) {
+    reads.add(
+        call,
+        () -> {
+          if (lacksRoomForAnswer(call)) {
+            return Call.isRead(call.request()) ? Refusals.OVERLOADED : Refusals.OUTCOME_UNKNOWN;
+          }
+          Reply reply = answer.get();
+          answerSizes.answered(call.request(), reply);
+          return reply;
+        });
+  }
+
+  /**
+   * A write's result exists in any case, whereas other answers are built for their callers alone.
+   */
+  private boolean lacksRoomForAnswer(Call call) {
+    return !call.request().hasWrite() && !call.hasRoomFor(answerSizes.expectedFor(call.request()));
   }
 
   private void sendQueued(long nowMillis) {
@@ -254,7 +295,15 @@ final class Service {
   }
 
   private void send(Call call) {
-    if (Call.isWaitingClaim(call.request())) {
+    if (largeCalls.offer(call)) {
+      sendNow(call);
+    }
+  }
+
+  private void sendNow(Call call) {
+    if (lacksRoomForAnswer(call)) {
+      shed(call);
+    } else if (Call.isWaitingClaim(call.request())) {
       routeWaitingClaim(call);
     } else {
       flights.send(Kind.REQUEST, call);
@@ -272,13 +321,14 @@ final class Service {
     if (clock.monotonicMillis() >= call.waitEndMillis()) {
       flights.send(Kind.REQUEST, call);
     } else if (state.wouldFindNothing(call.request(), groupMillis())) {
-      waiters.park(call);
+      waitOn(call);
     } else {
       flights.send(Kind.PROBE, call);
     }
   }
 
   private void waitOn(Call call) {
+    largeCalls.end(call);
     if (!endIfAbandoned(call)) {
       waiters.park(call);
     }
@@ -293,6 +343,7 @@ final class Service {
   private boolean endIfAbandoned(Call call) {
     boolean isAbandoned = call.isAbandoned();
     if (isAbandoned) {
+      largeCalls.end(call);
       waiters.leave(call);
       call.end();
     }
@@ -313,11 +364,13 @@ final class Service {
   }
 
   private void lose(Call call) {
+    largeCalls.end(call);
     waiters.leave(call);
     call.giveUp();
   }
 
   private void shed(Call call) {
+    largeCalls.end(call);
     waiters.leave(call);
     call.shed();
   }
@@ -328,6 +381,7 @@ final class Service {
     flights.forEachCall(
         call -> {
           if (hopeless.test(call)) {
+            largeCalls.end(call);
             call.answerUndecided();
           }
         });

@@ -12,6 +12,8 @@ final class Client implements Caller {
   private Reply reply;
   private boolean gone;
 
+  int roomBytes = Integer.MAX_VALUE;
+
   @Override
   public void reply(Reply reply) {
     assertThat(this.reply).as("an earlier reply").isNull();
@@ -21,6 +23,11 @@ final class Client implements Caller {
   @Override
   public boolean isGone() {
     return gone;
+  }
+
+  @Override
+  public boolean hasRoomFor(int replyBytes) {
+    return replyBytes <= roomBytes;
   }
 
   void leave() {

@@ -44,10 +44,24 @@ final class FakeGroup implements Clock {
   private long position;
   private long groupMillis;
 
-  final Node a = new Node(1, 1 << 20);
-  final Node b = new Node(2, 64 << 20);
-  final Node c = new Node(3, 0);
-  final List<Node> nodes = List.of(a, b, c);
+  final Node a;
+  final Node b = new Node(2, 64 << 20, plenty());
+  final Node c = new Node(3, 0, plenty());
+  final List<Node> nodes;
+
+  FakeGroup() {
+    this(plenty());
+  }
+
+  /** Makes a group whose replica {@code a} shares its node's memory with other groups. */
+  FakeGroup(RequestMemory memoryOfA) {
+    a = new Node(1, 1 << 20, memoryOfA);
+    nodes = List.of(a, b, c);
+  }
+
+  private static RequestMemory plenty() {
+    return new RequestMemory(1L << 40, 0, 1L << 40);
+  }
 
   @Override
   public long monotonicMillis() {
@@ -130,7 +144,7 @@ final class FakeGroup implements Clock {
   final class Node implements Group {
     final WatchedStore store = new WatchedStore();
     final Queue<byte[]> outbox = new ArrayDeque<>();
-    final RequestMemory memory = new RequestMemory(1L << 40);
+    final RequestMemory memory;
     Dispatcher dispatcher;
 
     /** While false, its multicasts wait in the outbox. */
@@ -151,7 +165,8 @@ final class FakeGroup implements Clock {
     /** Rises with each start and each snapshot, after which earlier messages are not local. */
     private int era;
 
-    Node(int number, long cacheBytes) {
+    Node(int number, long cacheBytes, RequestMemory memory) {
+      this.memory = memory;
       id = new NodeId(number);
       config = new DispatchConfig(42, 7, RETRY_WINDOW_MILLIS, DAY_MILLIS, cacheBytes);
       start();
@@ -165,7 +180,10 @@ final class FakeGroup implements Clock {
     }
 
     Client submit(Request request) {
-      Client client = new Client();
+      return submit(request, new Client());
+    }
+
+    Client submit(Request request, Client client) {
       try {
         dispatcher.submit(ValidRequest.of(request), client);
       } catch (InvalidRequestException e) {

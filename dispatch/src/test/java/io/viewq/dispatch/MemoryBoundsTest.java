@@ -34,7 +34,7 @@ class MemoryBoundsTest {
 
   @Test
   void groupsWithoutAQuorumShareOneBoundAndLeaveRoomForSmallRequests() throws Exception {
-    RequestMemory memory = new RequestMemory(64 << 20);
+    RequestMemory memory = new RequestMemory(64 << 20, 1 << 20, 4 << 20);
     Enqueue.Builder enqueue =
         Enqueue.newBuilder()
             .setQueue(Device.QUEUE)

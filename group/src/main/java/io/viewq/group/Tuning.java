@@ -1,7 +1,8 @@
 package io.viewq.group;
 
 /**
- * A replica's bounds on memory. Safety depends on none of them.
+ * A replica's own bounds on memory; {@link EntryMemory} has those that a node's replicas share.
+ * Safety depends on none of them.
  *
  * @param batchBytes messages are packed into bundles, and entries into appends, up to this size
  * @param windowBytes caps each of: a sender's bundles on their way to the sequencer, the entries
@@ -15,6 +16,14 @@ public record Tuning(int batchBytes, int windowBytes, int cacheBytes) {
   /** Returns how much of the log's end is kept in memory at most. */
   public long tailBytes() {
     return (long) windowBytes + cacheBytes;
+  }
+
+  /**
+   * Returns how much a group may have on its way to a peer even if the link has no room, so that a
+   * quiet group does not wait for busy ones.
+   */
+  public int trickleBytes() {
+    return batchBytes / 8;
   }
 
   /** Returns how far the application may fall behind the log before the log waits for it. */

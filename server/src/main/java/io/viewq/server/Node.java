@@ -141,7 +141,7 @@ public final class Node implements AutoCloseable {
             sizing,
             ordering);
     closers.push(host::close);
-    router = new Router(identity, new HostedReplicas(host), clock, failed);
+    router = new Router(identity, new HostedReplicas(host), sizing.memory(), clock, failed);
     closers.push(router::close);
     host.passWaitsTo(router::submit);
     backend = new NodeBackend(config, host, router, directory);

@@ -44,6 +44,11 @@ final class NodeBackend implements Backend {
   }
 
   @Override
+  public boolean mayAdmit(int requestBytes) {
+    return host.mayAdmit(requestBytes);
+  }
+
+  @Override
   public ClusterMap clusterMap() {
     return map.get();
   }

@@ -23,6 +23,7 @@ import io.viewq.protocol.wire.Write;
 import io.viewq.server.api.Administration;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.config.MemoryPlan;
 import io.viewq.server.config.NodeConfig;
 import io.viewq.server.config.Sizing;
 import io.viewq.server.directory.FoundingRecord;
@@ -353,7 +354,14 @@ class NodeTest {
     MapSeed seed = new MapSeed(disks.resolve(home + "-home" + number), cluster.name());
     Path data = disks.resolve(disk + number);
     nodes.put(
-        number, Node.start(config, null, seed, data, new Sizing(2, 1, 1, 4 << 20), failures::add));
+        number,
+        Node.start(
+            config,
+            null,
+            seed,
+            data,
+            new Sizing(2, 1, 1, new MemoryPlan(32 << 20)),
+            failures::add));
   }
 
   private String metrics() throws IOException {

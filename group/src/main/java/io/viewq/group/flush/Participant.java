@@ -10,6 +10,7 @@ import io.viewq.group.log.LogOutline;
 import io.viewq.group.log.Mark;
 import io.viewq.group.message.Message;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A replica's part in another's {@link Flush}: it promises, then keeps its log still. */
 public final class Participant {
@@ -18,6 +19,7 @@ public final class Participant {
 
   private boolean promiseIsDurable;
   private int unanswered;
+  private Message.@Nullable Fetch fetch;
   private boolean reading;
 
   public Participant(Local local, NodeId candidate, Epoch epoch) {
@@ -41,26 +43,40 @@ public final class Participant {
       local.send(candidate.node(), new Message.Promise(unanswered, local.report(false)));
       unanswered = 0;
     }
+    if (fetch != null && tryToAnswer(fetch)) {
+      fetch = null;
+    }
   }
 
-  public void onFetch(Message.Fetch fetch) {
+  public void onFetch(Message.Fetch newest) {
+    if (newest.epoch().equals(candidate.epoch())) {
+      fetch = newest;
+    }
+  }
+
+  /** Returns false if the answer has to wait for room, on the link or in memory. */
+  private boolean tryToAnswer(Message.Fetch fetch) {
     GroupLog log = local.log();
     LogOutline outline = log.outline();
-    if (!fetch.epoch().equals(candidate.epoch()) || !fetch.end().equals(outline.end()) || reading) {
-      return;
+    if (!fetch.end().equals(outline.end()) || reading) {
+      return true;
     }
     long common = outline.resumePoint(fetch.log());
     if (common == LogOutline.UNKNOWN) {
       local.send(candidate.node(), new Message.NeedsSnapshot(fetch.epoch(), List.of(local.self())));
-      return;
+      return true;
+    }
+    if (!local.environment().transport().hasRoom(candidate.node())
+        && log.bytesAfter(common) > local.tuning().trickleBytes()) {
+      return false;
     }
     Mark previous = outline.markAt(common);
     if (log.isInMemory(common + 1)) {
       reply(previous, log.batchFrom(common + 1));
-    } else {
-      reading = true;
-      log.readFrom(common + 1, entries -> reply(previous, entries));
+      return true;
     }
+    reading = log.tryToRead(common + 1, local.memory().peerReads(), read -> reply(previous, read));
+    return reading;
   }
 
   private void reply(Mark previous, List<Entry> entries) {

@@ -29,7 +29,7 @@ public final class DurableState {
   private Epoch promised = Epoch.NONE;
   private Incarnation admitted = Incarnation.NONE;
   private Incarnation durablyAdmitted = Incarnation.NONE;
-  private Mark stableView = Mark.ORIGIN;
+  private Mark stable = Mark.ORIGIN;
   private WallAnchor wallAnchor = new WallAnchor(Epoch.NONE, 0);
   private String divergence = "";
 
@@ -67,8 +67,9 @@ public final class DurableState {
     return durablyAdmitted.disk() == incarnation.disk() ? Standing.UNPROVEN : Standing.BLANK;
   }
 
-  Mark stableView() {
-    return stableView;
+  /** Returns an entry that is known to be stable. Later ones may be stable too. */
+  Mark stable() {
+    return stable;
   }
 
   WallAnchor wallAnchor() {
@@ -100,11 +101,16 @@ public final class DurableState {
       records.admitted();
       admitted = incarnation;
     }
-    stableView = Mark.of(view);
-    save();
+    noteStable(Mark.of(view));
     if (admits && standing() != Standing.VOTER) {
       journal.sync(() -> durablyAdmitted = incarnation);
     }
+  }
+
+  /** Notes an entry of this replica's log that is stable. */
+  public void noteStable(Mark entry) {
+    stable = entry.isAfter(stable) ? entry : stable;
+    save();
   }
 
   void anchor(WallAnchor anchor) {
@@ -114,7 +120,7 @@ public final class DurableState {
 
   private void save() {
     Encoder out = new Encoder(128).number(VERSION).epoch(promised).incarnation(admitted);
-    out.epoch(stableView.epoch()).number(stableView.index()).text(divergence).number(tenure);
+    out.epoch(stable.epoch()).number(stable.index()).text(divergence).number(tenure);
     journal.saveState(out.epoch(wallAnchor.epoch).number(wallAnchor.offsetMillis).toArray());
   }
 
@@ -123,7 +129,7 @@ public final class DurableState {
     promised = in.epoch();
     admitted = in.incarnation();
     durablyAdmitted = admitted;
-    stableView = new Mark(in.epoch(), in.number());
+    stable = new Mark(in.epoch(), in.number());
     divergence = in.text();
     tenure = in.number();
     wallAnchor = in.end(new WallAnchor(in.epoch(), in.number()));

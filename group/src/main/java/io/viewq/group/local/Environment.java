@@ -1,6 +1,7 @@
 package io.viewq.group.local;
 
 import io.viewq.group.Clock;
+import io.viewq.group.EntryMemory;
 import io.viewq.group.Incarnation;
 import io.viewq.group.Journal;
 import io.viewq.group.message.Transport;
@@ -14,6 +15,7 @@ import java.util.random.RandomGenerator;
  * @param random differs for each replica that is started, even of one group in one process
  * @param thread runs a task on the replica's thread, later, and then {@link Replica#drain}
  * @param transferSlots shared by a node's replicas; one is held for each snapshot being received
+ * @param memory shared by a node's replicas
  */
 public record Environment(
     Incarnation incarnation,
@@ -23,4 +25,5 @@ public record Environment(
     HostRecords records,
     Transport transport,
     Executor thread,
-    Semaphore transferSlots) {}
+    Semaphore transferSlots,
+    EntryMemory memory) {}

@@ -17,6 +17,7 @@ public record Local(
     NodeId self,
     Tuning tuning,
     Environment environment,
+    MemoryAccounts memory,
     GroupLog log,
     Whereabouts whereabouts,
     DurableState state,
@@ -25,10 +26,12 @@ public record Local(
     Suspicions suspicions) {
 
   public static Local recover(GroupConfig config, Environment environment, Checkpoint saved) {
-    GroupLog log = new GroupLog(environment.journal(), config.tuning(), saved);
+    MemoryAccounts memory = MemoryAccounts.open(environment);
+    GroupLog log = new GroupLog(environment.journal(), config.tuning(), memory.tail(), saved);
     DurableState state = new DurableState(environment);
-    if (log.outline().holds(state.stableView())) {
-      log.stabilize(state.stableView().index());
+    if (log.outline().holds(state.stable())) {
+      log.stabilize(state.stable().index());
+      log.evict(0);
     }
     state.promise(log.outline().end().epoch());
     Clock clock = environment.clock();
@@ -36,6 +39,7 @@ public record Local(
         config.self(),
         config.tuning(),
         environment,
+        memory,
         log,
         new Whereabouts(config.self(), log, config.assignment()),
         state,

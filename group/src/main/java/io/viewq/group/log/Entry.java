@@ -11,6 +11,11 @@ public sealed interface Entry {
 
   byte[] bytes();
 
+  /** Returns about how much heap it takes, with the objects that describe and hold it. */
+  default int heapBytes() {
+    return bytes().length + 256;
+  }
+
   /**
    * What the sequencer adds as it orders an entry.
    *

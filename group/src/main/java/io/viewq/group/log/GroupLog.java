@@ -2,8 +2,10 @@ package io.viewq.group.log;
 
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Epoch;
+import io.viewq.group.Group;
 import io.viewq.group.Invariant;
 import io.viewq.group.Journal;
+import io.viewq.group.MemoryPool;
 import io.viewq.group.Tuning;
 import io.viewq.group.View;
 import java.util.ArrayList;
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class GroupLog {
   private final Journal journal;
   private final Tuning tuning;
+  private final MemoryPool.Account memory;
   private final List<View> views = new ArrayList<>();
   private Consumer<Entry> onStable = _ -> {};
 
@@ -35,9 +38,10 @@ public final class GroupLog {
   private long truncations;
 
   /** Recovers the log that goes on from the application's checkpoint. */
-  public GroupLog(Journal journal, Tuning tuning, Checkpoint saved) {
+  public GroupLog(Journal journal, Tuning tuning, MemoryPool.Account memory, Checkpoint saved) {
     this.journal = journal;
     this.tuning = tuning;
+    this.memory = memory;
     if (journal.firstIndex() > saved.index() + 1) {
       throw new IllegalArgumentException(
           "the log starts at %d, but the state ends at %d"
@@ -78,7 +82,7 @@ public final class GroupLog {
     synced = checkpoint.index();
     lastTimeMillis = checkpoint.timeMillis();
     undeliveredBytes = 0;
-    return new LogTail(checkpoint.index() + 1);
+    return new LogTail(checkpoint.index() + 1, memory);
   }
 
   public static int sizeOf(List<Entry> entries) {
@@ -168,15 +172,29 @@ public final class GroupLog {
     return tail.from(index, tuning.batchBytes());
   }
 
-  /** Reads one batch, starting with an entry that has left memory. It is empty if that is gone. */
-  public void readFrom(long index, Consumer<List<Entry>> batch) {
+  /**
+   * Reads one batch, starting with an entry that has left memory, unless the payer must first wait
+   * for its turn. The batch is empty if that entry is gone. How large it is shows only afterwards,
+   * so until then the payer is charged for the largest.
+   *
+   * @return whether the read has begun
+   */
+  public boolean tryToRead(long index, MemoryPool.Account payer, Consumer<List<Entry>> batch) {
+    long mostBytes = (long) tuning.batchBytes() + Group.MAX_MESSAGE_BYTES;
+    if (!payer.askFor(mostBytes)) {
+      return false;
+    }
+    payer.take(mostBytes);
     LogTail asked = tail;
     journal.read(
         index,
         tail.first() - 1,
         tuning.batchBytes(),
-        read ->
-            batch.accept(tail == asked ? read.stream().map(Entry::decode).toList() : List.of()));
+        read -> {
+          batch.accept(tail == asked ? read.stream().map(Entry::decode).toList() : List.of());
+          payer.giveBack(mostBytes);
+        });
+    return true;
   }
 
   public void append(Entry entry) {
@@ -241,6 +259,7 @@ public final class GroupLog {
   /** Discards the log, to go on from a snapshot that is already durable. */
   public void restartAt(Checkpoint checkpoint) {
     journal.restartAt(checkpoint.index() + 1);
+    tail.removeAll();
     tail = startAt(checkpoint);
     truncations++;
   }
@@ -276,7 +295,9 @@ public final class GroupLog {
   public void evict(long unneededIndex) {
     long settled = Math.min(stable, synced);
     while (tail.first() <= settled
-        && (tail.first() <= unneededIndex || bytesAfter(tail.first()) > tuning.tailBytes())) {
+        && (tail.first() <= unneededIndex
+            || bytesAfter(tail.first()) > tuning.tailBytes()
+            || memory.isOverdrawn())) {
       tail.removeFirst();
     }
   }

@@ -1,6 +1,7 @@
 package io.viewq.group.log;
 
 import io.viewq.group.Invariant;
+import io.viewq.group.MemoryPool;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -8,12 +9,14 @@ import java.util.List;
 final class LogTail {
   private record Slot(Entry entry, long bytesBefore) {}
 
+  private final MemoryPool.Account memory;
   private Slot[] ring = new Slot[16];
   private long first;
   private long next;
   private long totalBytes;
 
-  LogTail(long nextIndex) {
+  LogTail(long nextIndex, MemoryPool.Account memory) {
+    this.memory = memory;
     first = nextIndex;
     next = nextIndex;
   }
@@ -59,21 +62,31 @@ final class LogTail {
     }
     ring[offset(next++)] = new Slot(entry, totalBytes);
     totalBytes += entry.bytes().length;
+    memory.take(entry.heapBytes());
   }
 
   void removeFirst() {
-    clear(first++);
+    clear(first);
+    first++;
+  }
+
+  void removeAll() {
+    while (first < next) {
+      removeFirst();
+    }
   }
 
   Entry removeLast() {
     Slot removed = slot(last());
     totalBytes = removed.bytesBefore;
-    clear(--next);
+    clear(last());
+    next--;
     return removed.entry;
   }
 
   @SuppressWarnings("NullAway") // Slots outside [first, next) are never read.
   private void clear(long index) {
+    memory.giveBack(get(index).heapBytes());
     ring[offset(index)] = null;
   }
 

@@ -5,6 +5,7 @@ import io.viewq.group.Checkpoint;
 import io.viewq.group.Checkpoint.DeliveredView;
 import io.viewq.group.Delivery;
 import io.viewq.group.Invariant;
+import io.viewq.group.MemoryPool;
 import io.viewq.group.View;
 import io.viewq.group.local.Local;
 import io.viewq.group.log.Bundle;
@@ -26,12 +27,13 @@ public final class Deliverer {
   /** A replica that delivers what was stable this long ago keeps up. */
   private static final long LAG_MILLIS = 1_000;
 
-  private record Unapplied(long index, int bytes) {}
+  private record Unapplied(long index, int bytes, int heapBytes) {}
 
   private final Local local;
   private final GroupLog log;
   private final Application application;
   private final Outbox outbox;
+  private final MemoryPool.Account memory;
   private final CRC32C checksum = new CRC32C();
   private final Deque<Unapplied> unapplied = new ArrayDeque<>();
   private final Deque<Entry> readAhead = new ArrayDeque<>();
@@ -51,6 +53,7 @@ public final class Deliverer {
     this.log = local.log();
     this.application = application;
     this.outbox = outbox;
+    this.memory = local.memory().deliveries();
     delivered = saved;
     installed = Mark.of(saved);
     savedIndex = saved.index();
@@ -72,26 +75,32 @@ public final class Deliverer {
       long next = delivered.index() + 1;
       if (!readAhead.isEmpty()) {
         deliver(readAhead.remove());
-      } else if (log.isInMemory(next)) {
+      } else if (!log.isInMemory(next)) {
+        read(next);
+        return;
+      } else if (memory.askFor(log.entry(next).heapBytes())) {
+        memory.take(log.entry(next).heapBytes());
         deliver(log.entry(next));
       } else {
-        read(next);
+        return;
       }
     }
   }
 
   private void read(long index) {
     Mark installedBefore = installed;
-    reading = true;
-    log.readFrom(
-        index,
-        entries -> {
-          reading = false;
-          if (installed.equals(installedBefore)) {
-            Invariant.check(!entries.isEmpty(), "entry %s was trimmed before delivery", index);
-            readAhead.addAll(entries);
-          }
-        });
+    reading =
+        log.tryToRead(
+            index,
+            memory,
+            entries -> {
+              reading = false;
+              if (installed.equals(installedBefore)) {
+                Invariant.check(!entries.isEmpty(), "entry %s was trimmed before delivery", index);
+                entries.forEach(entry -> memory.take(entry.heapBytes()));
+                readAhead.addAll(entries);
+              }
+            });
   }
 
   private void deliver(Entry entry) {
@@ -100,7 +109,7 @@ public final class Deliverer {
     long digest = digestWith(entry);
     Invariant.check(timeMillis >= delivered.timeMillis(), "group time ran backwards");
     log.delivered(entry);
-    unapplied.add(new Unapplied(index, entry.bytes().length));
+    unapplied.add(new Unapplied(index, entry.bytes().length, entry.heapBytes()));
     unappliedBytes += entry.bytes().length;
     switch (entry) {
       case Entry.Messages(_, Bundle bundle, _) -> {
@@ -138,7 +147,9 @@ public final class Deliverer {
     while (!unapplied.isEmpty()
         && unapplied.element().index <= checkpoint.index()
         && isCurrent(checkpoint)) {
-      unappliedBytes -= unapplied.remove().bytes;
+      Unapplied done = unapplied.remove();
+      unappliedBytes -= done.bytes;
+      memory.giveBack(done.heapBytes);
     }
   }
 
@@ -168,6 +179,7 @@ public final class Deliverer {
     delivered = checkpoint;
     installed = Mark.of(checkpoint);
     savedIndex = checkpoint.index();
+    readAhead.forEach(entry -> memory.giveBack(entry.heapBytes()));
     readAhead.clear();
   }
 

@@ -3,6 +3,7 @@ package io.viewq.group.member;
 import io.viewq.group.Epoch;
 import io.viewq.group.Group;
 import io.viewq.group.Invariant;
+import io.viewq.group.NodeId;
 import io.viewq.group.local.Local;
 import io.viewq.group.log.Bundle;
 import io.viewq.group.log.Entry;
@@ -20,6 +21,9 @@ import java.util.List;
  */
 public final class Outbox {
   private static final long RESEND_MILLIS = 200;
+
+  /** A large bundle is given more time, or its copies would only add to what delays it. */
+  private static final long RESEND_BYTES_PER_MILLI = 2 << 10;
 
   private final Local local;
   private final Deque<byte[]> unbundled = new ArrayDeque<>();
@@ -55,7 +59,7 @@ public final class Outbox {
       inherited = lastOrdered();
       mustResend = true;
     }
-    if (mustResend || (!unstable.isEmpty() && local.awake().since(progressAt) > RESEND_MILLIS)) {
+    if (mustResend || seemsLost(route)) {
       resend(route);
     }
     while (!unbundled.isEmpty() && unstableBytes < local.tuning().windowBytes()) {
@@ -99,6 +103,14 @@ public final class Outbox {
     sender = local.environment().random().nextLong();
     lastBundled = 0;
     epoch = Epoch.NONE;
+  }
+
+  /** While the link is full, what was sent is most likely still in it. */
+  private boolean seemsLost(Route route) {
+    NodeId sequencer = route.view().sequencer();
+    return !unstable.isEmpty()
+        && local.awake().since(progressAt) > RESEND_MILLIS + unstableBytes / RESEND_BYTES_PER_MILLI
+        && (sequencer.equals(local.self()) || local.environment().transport().hasRoom(sequencer));
   }
 
   private void resend(Route route) {

@@ -65,6 +65,7 @@ public final class Replica implements Group {
   private final StatusReporter reporter;
 
   private CompletableFuture<Void> foundingRecorded = CompletableFuture.completedFuture(null);
+  private long unnotedBytes;
 
   /**
    * Recovers from the journal. The application hears nothing before the first {@link #drain}. Every
@@ -175,6 +176,7 @@ public final class Replica implements Group {
     if (local.whereabouts().hasLeft() && !receiver.isCommitting()) {
       receiver.abandon();
       allegiance.depart();
+      local.memory().close();
       reporter.update(allegiance.phase());
     }
   }
@@ -185,6 +187,7 @@ public final class Replica implements Group {
    */
   public void drain() {
     if (hasStopped()) {
+      local.memory().close();
       return;
     }
     allegiance.step();
@@ -205,6 +208,7 @@ public final class Replica implements Group {
       }
     } while (barriers.pass(deliverer.delivered().index()) || outbox.canSendMore());
     receiver.step();
+    local.memory().endTurns();
     local.log().evict(Math.min(wantedIndex(), deliverer.delivered().index()));
     reporter.update(phase);
   }
@@ -242,8 +246,23 @@ public final class Replica implements Group {
 
   private void onStable(Entry entry) {
     switch (entry) {
-      case Entry.Messages messages -> outbox.stable(messages.bundle());
+      case Entry.Messages messages -> {
+        outbox.stable(messages.bundle());
+        noteStableIfDue(entry);
+      }
       case Entry.ViewChange change -> noteStable(change.view());
+    }
+  }
+
+  /**
+   * A log says that an entry is stable only in a later one. Without these notes, a restart would
+   * have to keep the last entry of each group in memory, however large they all are.
+   */
+  private void noteStableIfDue(Entry entry) {
+    unnotedBytes += entry.bytes().length;
+    if (unnotedBytes > local.tuning().batchBytes()) {
+      unnotedBytes = 0;
+      local.state().noteStable(new Mark(entry.stamp().epoch(), local.log().stable()));
     }
   }
 

@@ -123,21 +123,25 @@ final class Feed {
   }
 
   private List<Entry> nextBatch() {
-    if (next > log.last()
-        || needsSnapshot
-        || unacknowledgedBytes >= local.tuning().windowBytes()
-        || !local.environment().transport().hasRoom(replica.node())) {
+    if (next > log.last() || needsSnapshot || unacknowledgedBytes >= local.tuning().windowBytes()) {
       return List.of();
     }
+    if (!readAhead.isEmpty()) {
+      // The link had room when the read began. Were all feeds to keep a batch until it has room
+      // again, they would fill the heap.
+      return readAhead;
+    }
+    boolean hasRoom = local.environment().transport().hasRoom(replica.node());
     if (log.isInMemory(next)) {
-      return log.batchFrom(next);
+      boolean isLittle =
+          unacknowledgedBytes + log.bytesAfter(next - 1) <= local.tuning().trickleBytes();
+      return hasRoom || isLittle ? log.batchFrom(next) : List.of();
     }
-    if (readAhead.isEmpty() && !reading && pace.allowsRead()) {
-      reading = true;
+    if (hasRoom && !reading && pace.allowsRead()) {
       readingFrom = next;
-      log.readFrom(next, onRead);
+      reading = log.tryToRead(next, local.memory().peerReads(), onRead);
     }
-    return readAhead;
+    return List.of();
   }
 
   private void onRead(List<Entry> entries) {

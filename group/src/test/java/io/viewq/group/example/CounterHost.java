@@ -1,7 +1,9 @@
 package io.viewq.group.example;
 
+import io.viewq.group.Application;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Clock;
+import io.viewq.group.EntryMemory;
 import io.viewq.group.GroupConfig;
 import io.viewq.group.Incarnation;
 import io.viewq.group.NodeId;
@@ -19,6 +21,8 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
 
 /** All that a group needs of its host, for three counters on one thread. */
 final class CounterHost {
@@ -27,26 +31,51 @@ final class CounterHost {
   private final SplittableRandom random = new SplittableRandom(1);
   private final Queue<Runnable> events = new ArrayDeque<>();
   private final Map<NodeId, Replica> replicas = new TreeMap<>();
+  private final IntFunction<EntryMemory> memoryOf;
   private long nowMillis;
+
+  /** Whether the links can take more bulk data. */
+  boolean linksHaveRoom = true;
+
+  /** Decides which messages arrive. */
+  Predicate<Message> network = _ -> true;
+
+  CounterHost() {
+    this(_ -> new EntryMemory(8 << 20, 8 << 20, 8 << 20));
+  }
+
+  /** Hosts one of several groups on the same nodes, whose memory it shares with the others. */
+  CounterHost(IntFunction<EntryMemory> memoryOf) {
+    this.memoryOf = memoryOf;
+  }
 
   /** Starts a node with an empty disk. */
   ReplicatedCounter start(int number) {
+    ReplicatedCounter counter = new ReplicatedCounter(() -> replica(number));
+    start(number, counter, emptyJournal());
+    return counter;
+  }
+
+  void start(int number, Application application, MemoryJournal journal) {
     NodeId self = new NodeId(number);
-    ReplicatedCounter counter = new ReplicatedCounter(() -> replicas.get(self));
     Environment environment =
         new Environment(
             new Incarnation(random.nextLong(), random.nextLong()),
             Clock.following(() -> nowMillis),
             random.split(),
-            new MemoryJournal(events::add),
+            journal,
             HostRecords.NONE,
             transportFrom(self),
             events::add,
-            new Semaphore(1));
+            new Semaphore(1),
+            memoryOf.apply(number));
     GroupConfig config = new GroupConfig(self, NODES, Tuning.DEFAULT);
-    replicas.put(self, new Replica(config, environment, counter, Checkpoint.ORIGIN));
+    replicas.put(self, new Replica(config, environment, application, Checkpoint.ORIGIN));
     replicas.values().forEach(replica -> replicas.keySet().forEach(replica::trust));
-    return counter;
+  }
+
+  MemoryJournal emptyJournal() {
+    return new MemoryJournal(events::add);
   }
 
   Replica replica(int number) {
@@ -74,6 +103,9 @@ final class CounterHost {
     return new Transport() {
       @Override
       public void send(NodeId to, Message message) {
+        if (!network.test(message)) {
+          return;
+        }
         events.add(
             () ->
                 Optional.ofNullable(replicas.get(to))
@@ -82,7 +114,7 @@ final class CounterHost {
 
       @Override
       public boolean hasRoom(NodeId to) {
-        return true;
+        return linksHaveRoom;
       }
     };
   }

@@ -14,6 +14,9 @@ final class MemoryJournal implements Journal {
   private final NavigableMap<Long, byte[]> entries = new TreeMap<>();
   private final Executor later;
   private long lastIndex;
+  private byte[] state;
+
+  Runnable onRead = () -> {};
 
   MemoryJournal(Executor later) {
     this.later = later;
@@ -31,7 +34,7 @@ final class MemoryJournal implements Journal {
 
   @Override
   public Optional<byte[]> recoveredState() {
-    return Optional.empty();
+    return Optional.ofNullable(state);
   }
 
   @Override
@@ -53,7 +56,9 @@ final class MemoryJournal implements Journal {
   }
 
   @Override
-  public void saveState(byte[] state) {}
+  public void saveState(byte[] state) {
+    this.state = state;
+  }
 
   @Override
   public void sync(Runnable synced) {
@@ -62,6 +67,7 @@ final class MemoryJournal implements Journal {
 
   @Override
   public void read(long fromIndex, long toIndex, int maxBytes, Consumer<List<byte[]>> result) {
+    onRead.run();
     byte[] entry = entries.get(fromIndex);
     later.execute(() -> result.accept(entry == null ? List.of() : List.of(entry)));
   }

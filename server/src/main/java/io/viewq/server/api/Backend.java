@@ -25,6 +25,14 @@ public interface Backend {
    */
   void submit(ValidRequest request, Caller caller);
 
+  /**
+   * Whether a request of that size is worth decoding. It is not if {@link #submit} would refuse it
+   * for its size, since decoding takes several times as much memory.
+   */
+  default boolean mayAdmit(int requestBytes) {
+    return true;
+  }
+
   /** Returns the nodes and the placement of groups, with the sequencers known here. */
   ClusterMap clusterMap();
 

@@ -2,12 +2,8 @@ package io.viewq.server.config;
 
 import java.util.OptionalLong;
 
-/**
- * How much of its machine a node uses.
- *
- * @param cacheBytes heap for cached rows, shared out among the node's groups
- */
-public record Sizing(int applyThreads, int clientThreads, int handshakeThreads, long cacheBytes) {
+/** How much of its machine a node uses. */
+public record Sizing(int applyThreads, int clientThreads, int handshakeThreads, MemoryPlan memory) {
   /** These sleep until they are needed, and this many keep up with one ordering thread. */
   private static final int MOST_APPLY_THREADS = 4;
 
@@ -34,11 +30,6 @@ public record Sizing(int applyThreads, int clientThreads, int handshakeThreads, 
     return kibibytes == null ? OptionalLong.empty() : OptionalLong.of((long) kibibytes << 10);
   }
 
-  /** Returns the heap for requests under way, over all groups: as much as for cached rows. */
-  public long requestBytes() {
-    return cacheBytes;
-  }
-
   /**
    * Fits the JVM's cores and heap. The properties {@code viewq.applyThreads}, {@code
    * viewq.clientThreads} and {@code viewq.handshakeThreads} override the numbers of threads.
@@ -50,6 +41,6 @@ public record Sizing(int applyThreads, int clientThreads, int handshakeThreads, 
         Integer.getInteger("viewq.applyThreads", Math.min(half, MOST_APPLY_THREADS)),
         Integer.getInteger("viewq.clientThreads", Math.min(half, MOST_CLIENT_THREADS)),
         Integer.getInteger("viewq.handshakeThreads", Math.min(half, MOST_HANDSHAKE_THREADS)),
-        runtime.maxMemory() / 8);
+        MemoryPlan.ofThisProcess());
   }
 }

@@ -13,12 +13,13 @@ import java.util.function.Consumer;
  * @param admitted bounds those that the dispatchers have under way
  */
 record Applying(Workers workers, Budget waiting, RequestMemory admitted) {
-  private static final long WAITING_BYTES_PER_THREAD = 32 << 20;
-
-  Applying(Sizing sizing, Consumer<Throwable> failed) {
+  Applying(Sizing sizing, int groups, Consumer<Throwable> failed) {
     this(
         new Workers("apply", sizing.applyThreads(), failed),
-        new Budget(WAITING_BYTES_PER_THREAD * sizing.applyThreads()),
-        new RequestMemory(sizing.requestBytes()));
+        new Budget(sizing.memory().arrivalBytes()),
+        new RequestMemory(
+            sizing.memory().requestBytes(),
+            sizing.memory().assuredRequestBytes() / groups,
+            sizing.memory().largeInFlightBytes()));
   }
 }

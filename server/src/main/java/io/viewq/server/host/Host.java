@@ -52,9 +52,9 @@ public final class Host implements AutoCloseable {
    */
   public Host(Surroundings node, Sizing sizing, IoLoop loop) {
     this.node = node;
-    ordering = new OrderingThread(loop, node);
-    applying = new Applying(sizing, node.failed());
-    tenants = new Tenants(node, ordering, applying, sizing.cacheBytes());
+    ordering = new OrderingThread(loop, node, sizing.memory());
+    applying = new Applying(sizing, node.cluster().groups(), node.failed());
+    tenants = new Tenants(node, ordering, applying, sizing.memory().rowBytes());
     groups = tenants.groups();
     detector = new DetectorThread(node, ordering, stallWatches(node.storage(), node.log()));
     mover = new Mover(node, ordering, detector, tenants);
@@ -85,6 +85,11 @@ public final class Host implements AutoCloseable {
 
   public @Nullable HostedGroup group(int number) {
     return tenants.group(number);
+  }
+
+  /** See {@link io.viewq.dispatch.RequestMemory#mayAdmit}. */
+  public boolean mayAdmit(int requestBytes) {
+    return applying.admitted().mayAdmit(requestBytes);
   }
 
   /** Starts, steers and drops replicas as a map says, which must be on this node's disk. */

@@ -1,10 +1,12 @@
 package io.viewq.server.host;
 
 import io.viewq.group.Encoder;
+import io.viewq.group.EntryMemory;
 import io.viewq.group.NodeId;
 import io.viewq.group.message.Message;
 import io.viewq.group.message.Transport;
 import io.viewq.group.replica.Replica;
+import io.viewq.server.config.MemoryPlan;
 import io.viewq.server.loop.IoLoop;
 import io.viewq.server.peer.BadFrameException;
 import io.viewq.server.peer.Link;
@@ -32,6 +34,7 @@ final class OrderingThread {
 
   private final IoLoop loop;
   private final Mesh mesh;
+  private final EntryMemory memory;
   private final Suspicions suspicions;
   private final Semaphore transferSlots = new Semaphore(TRANSFER_SLOTS);
   private final List<ReplicaHost> replicas = new ArrayList<>();
@@ -40,12 +43,19 @@ final class OrderingThread {
   /** Grows to fit the largest message, which {@link Message#MAX_BYTES} bounds. */
   private final Encoder encoder = new Encoder(0);
 
-  OrderingThread(IoLoop loop, Surroundings node) {
+  OrderingThread(IoLoop loop, Surroundings node, MemoryPlan plan) {
+    this.memory = new EntryMemory(plan.tailBytes(), plan.deliveryBytes(), plan.peerReadBytes());
     this.loop = loop;
     this.byGroup = new ReplicaHost[node.cluster().directory() + 1];
     this.suspicions = new Suspicions(node.self(), loop, this::tellGroups);
     this.mesh = new Mesh(node.identity(), Purpose.DATA, loop, new DataListener());
-    loop.afterWork(node.log()::commit);
+    loop.afterWork(
+        () -> {
+          node.log().commit();
+          // Each group may be sent a window beyond what it has synced, and all of those together
+          // would fill the heap of a node whose disk is slower than the others'.
+          mesh.setReading(node.log().pendingBytes() < plan.unsyncedBytes());
+        });
     loop.every(Replica.TICK_MILLIS, () -> replicas.forEach(host -> host.touch().tick()));
   }
 
@@ -80,6 +90,10 @@ final class OrderingThread {
   /** The directory is tiny, and does not queue behind a rebuilt node's other groups. */
   Semaphore transferSlots(int group) {
     return group == byGroup.length - 1 ? new Semaphore(1) : transferSlots;
+  }
+
+  EntryMemory memory() {
+    return memory;
   }
 
   PeerPort.Acceptor acceptor() {
@@ -142,6 +156,7 @@ final class OrderingThread {
 
     @Override
     public void hasRoomAgain(NodeId peer) {
+      Collections.rotate(replicas, -1); // The first may take all the room, so they take turns.
       tellGroups(_ -> {}); // Being drained is all that they need.
     }
   }

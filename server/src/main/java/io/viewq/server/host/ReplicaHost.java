@@ -58,7 +58,8 @@ final class ReplicaHost {
             new Records(node, group),
             thread.transport(group),
             task -> execute(_ -> task.run()),
-            thread.transferSlots(group));
+            thread.transferSlots(group),
+            thread.memory());
     Checkpoint saved = node.storage().store(group).checkpoint();
     GroupConfig config = new GroupConfig(node.self(), assignment, Tuning.DEFAULT);
     this.replica = new Replica(config, environment, application, saved);

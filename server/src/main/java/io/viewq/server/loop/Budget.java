@@ -2,25 +2,53 @@ package io.viewq.server.loop;
 
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Bounds the memory of a queue that many threads fill. */
+/** A quantity, mostly of memory, that many threads draw on. */
 public final class Budget {
-  private final long limitBytes;
-  private final AtomicLong takenBytes = new AtomicLong();
+  private final long limit;
+  private final AtomicLong used = new AtomicLong();
 
-  public Budget(long limitBytes) {
-    this.limitBytes = limitBytes;
+  public Budget(long limit) {
+    this.limit = limit;
   }
 
-  /** Succeeds while anything is left, so that small items cannot keep a large one out for ever. */
-  public boolean tryTake(long bytes) {
-    if (takenBytes.getAndAdd(bytes) < limitBytes) {
+  /**
+   * Whether an item of that size would leave as much room as it takes, so that large items never
+   * crowd small ones out. While half is free any item fits, so small ones cannot keep a large one
+   * out for ever either.
+   *
+   * @param taken the part of the item that is counted already
+   */
+  public boolean hasRoomFor(long size, long taken) {
+    return fits(size, used.get() - taken);
+  }
+
+  public boolean isUsedUp() {
+    return used.get() >= limit;
+  }
+
+  /** Takes that much if there {@linkplain #hasRoomFor is room for it}. */
+  public boolean tryTake(long size) {
+    if (fits(size, used.getAndAdd(size))) {
       return true;
     }
-    giveBack(bytes);
+    giveBack(size);
     return false;
   }
 
-  public void giveBack(long bytes) {
-    takenBytes.addAndGet(-bytes);
+  /** Counts that much whether or not there is room. */
+  public void take(long size) {
+    used.addAndGet(size);
+  }
+
+  public void giveBack(long size) {
+    used.addAndGet(-size);
+  }
+
+  public long used() {
+    return used.get();
+  }
+
+  private boolean fits(long size, long usedByOthers) {
+    return usedByOthers + Math.min(2 * size, limit / 2) < limit;
   }
 }

@@ -1,22 +1,31 @@
 package io.viewq.server.loop;
 
 import io.viewq.protocol.Replies;
+import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
 
 /**
  * Bounds the large replies that wait for the thread that sends them, since small requests can have
- * them built faster than they can be sent. Small ones are bounded by the requests in flight. Any
+ * them built faster than they can be sent. Small ones take no more than their requests did. Any
  * thread may call it.
  */
 public final class ReplyBacklog {
-  private static final int UNCOUNTED_BYTES = 16 << 10;
+  private static final int UNCOUNTED_BYTES = 1 << 10;
+  private static final int RETRY_AFTER_MILLIS = 100;
 
   /** A write has been applied by now, so "not applied" would be a lie. Its retry is replayed. */
-  private static final Reply DROPPED =
+  private static final Reply RESULT_DROPPED =
       Replies.failure(
           ErrorCode.OUTCOME_UNKNOWN,
           "This node has too many large replies to send, and dropped this one. Retry with the same operation ID.");
+
+  private static final Reply READ_DROPPED =
+      Replies.retryAfter(
+          RETRY_AFTER_MILLIS,
+          ErrorCode.OVERLOADED,
+          "This node has too many large replies to send. Ask again soon, or ask for less.");
 
   private final Budget budget;
 
@@ -24,15 +33,29 @@ public final class ReplyBacklog {
     budget = new Budget(limitBytes);
   }
 
-  /** Returns what to send: the reply, or an error if there is no room for it. */
-  public Reply add(Reply reply) {
-    int bytes = reply.getSerializedSize();
-    return bytes <= UNCOUNTED_BYTES || budget.tryTake(bytes) ? reply : DROPPED;
+  public static boolean isLarge(Reply reply) {
+    return reply.getSerializedSize() > UNCOUNTED_BYTES;
   }
 
-  /** Takes what {@link #add} returned, once the sending thread has it. */
+  /** Returns the error that takes the place of a reply for which there is no memory. */
+  public static Reply substituteFor(Request request) {
+    return Requests.mayChangeState(request) ? RESULT_DROPPED : READ_DROPPED;
+  }
+
+  public boolean hasRoomFor(int replyBytes) {
+    return budget.hasRoomFor(replyBytes, 0);
+  }
+
+  /** Returns what to send: the reply, or its substitute if there is no room for it. */
+  public Reply add(Request request, Reply reply) {
+    return !isLarge(reply) || budget.tryTake(reply.getSerializedSize())
+        ? reply
+        : substituteFor(request);
+  }
+
+  /** Takes what {@link #add} returned, once the sending thread has encoded or dropped it. */
   public void remove(Reply reply) {
-    if (reply.getSerializedSize() > UNCOUNTED_BYTES) {
+    if (isLarge(reply)) {
       budget.giveBack(reply.getSerializedSize());
     }
   }

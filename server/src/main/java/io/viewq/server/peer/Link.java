@@ -120,6 +120,13 @@ public final class Link {
     var _ = channel.close();
   }
 
+  /**
+   * Stops or resumes reading. TCP then holds the peer back, and its silence is not held against it.
+   */
+  void setReading(boolean reading) {
+    channel.config().setAutoRead(reading);
+  }
+
   long peerProcess() {
     return theirs.process();
   }
@@ -147,7 +154,7 @@ public final class Link {
       checks = loop.repeat(MAX_REST_MILLIS, this::close);
       return;
     }
-    silentMillis += CHECK_MILLIS;
+    silentMillis += channel.config().isAutoRead() ? CHECK_MILLIS : 0;
     if (silentMillis > theirs.purpose().silenceMillis) {
       close();
     } else if (!sentSinceCheck) {
@@ -194,6 +201,14 @@ public final class Link {
           endRest();
           listener.received(Link.this, in.nioBuffer(start, bytes));
         }
+      }
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+      // A decoder that has passed no message on asks for more, even when reading has been stopped.
+      if (channel.config().isAutoRead()) {
+        super.channelReadComplete(context);
       }
     }
 

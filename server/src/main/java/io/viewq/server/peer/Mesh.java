@@ -46,6 +46,7 @@ public final class Mesh {
   private final Dialer dialer;
   private final Listener listener;
   private final Map<NodeId, Neighbour> neighbours = new HashMap<>();
+  private boolean isReading = true;
 
   /** It has no peers until {@link #setPeers}. */
   public Mesh(Identity identity, Purpose purpose, IoLoop loop, Listener listener) {
@@ -70,6 +71,18 @@ public final class Mesh {
   public @Nullable Link linkTo(NodeId peer) {
     Neighbour neighbour = neighbours.get(peer);
     return neighbour == null ? null : neighbour.link;
+  }
+
+  /** See {@link Link#setReading}. It also holds for links that are opened later. */
+  public void setReading(boolean reading) {
+    if (reading != isReading) {
+      isReading = reading;
+      for (Neighbour neighbour : neighbours.values()) {
+        if (neighbour.link != null) {
+          neighbour.link.setReading(reading);
+        }
+      }
+    }
   }
 
   public PeerPort.Acceptor acceptor() {
@@ -135,6 +148,7 @@ public final class Mesh {
         link.close();
       }
       link = connection.open(this);
+      link.setReading(isReading);
       linkedNanos = System.nanoTime();
       awaitsRefusal = false;
       listener.connected(peer);

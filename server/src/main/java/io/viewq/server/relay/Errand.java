@@ -4,6 +4,7 @@ import io.viewq.dispatch.Caller;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.NodeId;
 import io.viewq.protocol.Replies;
+import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.server.loop.Budget;
@@ -79,6 +80,11 @@ final class Errand implements Caller {
     return request.waitingUntil(begunMillis + waitMillis(), nowMillis);
   }
 
+  /** Whether it adds so little to a link that it need not wait for room there. */
+  boolean isSmall() {
+    return request.request().getSerializedSize() <= OVERHEAD_BYTES;
+  }
+
   boolean isWaitingClaim() {
     return waitMillis() > 0;
   }
@@ -94,7 +100,7 @@ final class Errand implements Caller {
    */
   boolean copyLost() {
     Request sent = request.request();
-    mayBeApplied |= sent.hasWrite() || sent.hasResolve() || sent.hasOpenSession();
+    mayBeApplied |= Requests.mayChangeState(sent);
     return !sent.hasOpenSession() || sent.getOpenSession().hasKey();
   }
 

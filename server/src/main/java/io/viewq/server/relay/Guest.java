@@ -9,8 +9,10 @@ import io.viewq.server.loop.ReplyBacklog;
 import io.viewq.server.peer.BadFrameException;
 import io.viewq.server.peer.Link;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Queue;
 
 /** Serves the requests that one other node passes to this one. It never passes them further. */
 final class Guest implements Link.Listener {
@@ -20,6 +22,10 @@ final class Guest implements Link.Listener {
   private final ReplyBacklog backlog;
   // Bounded by the dispatchers, which refuse claims when too many wait.
   private final Map<Long, RemoteCaller> waitingClaims = new HashMap<>();
+
+  /** Large answers that wait for room on the link. They still count in the backlog. */
+  private final Queue<RelayFrame.Answer> unsent = new ArrayDeque<>();
+
   private int otherRequests;
   private volatile boolean hasLeft;
 
@@ -47,12 +53,33 @@ final class Guest implements Link.Listener {
 
   @Override
   public boolean mayRest() {
-    return otherRequests == 0 && waitingClaims.isEmpty();
+    return otherRequests == 0 && waitingClaims.isEmpty() && unsent.isEmpty();
   }
 
   @Override
   public void closed(Link link) {
     hasLeft = true;
+    hasRoomAgain(link);
+  }
+
+  @Override
+  public void hasRoomAgain(Link link) {
+    while (!unsent.isEmpty() && (hasLeft || link.hasRoom())) {
+      RelayFrame.Answer answer = unsent.remove();
+      backlog.remove(answer.reply());
+      if (!hasLeft) {
+        answer.sendOn(link);
+      }
+    }
+  }
+
+  private void send(Link link, RelayFrame.Answer answer) {
+    if (ReplyBacklog.isLarge(answer.reply())) {
+      unsent.add(answer);
+      hasRoomAgain(link);
+    } else {
+      answer.sendOn(link);
+    }
   }
 
   private void serve(Link link, RelayFrame.Ask ask) {
@@ -60,11 +87,9 @@ final class Guest implements Link.Listener {
     int group = Zones.groupOf(request, groups);
     if (!(ask.insists() ? replicas.holds(group) : replicas.serves(group))) {
       new RelayFrame.Decline(ask.id()).sendOn(link);
-    } else if (!link.hasRoom()) {
-      new RelayFrame.Answer(ask.id(), 0, Refusals.OVERLOADED).sendOn(link);
     } else {
       boolean waits = request.getWrite().getWaitMs() > 0;
-      RemoteCaller caller = new RemoteCaller(link, ask.id(), group, waits);
+      RemoteCaller caller = new RemoteCaller(link, ask.id(), request, group, waits);
       if (waits) {
         waitingClaims.put(ask.id(), caller);
       } else {
@@ -77,11 +102,13 @@ final class Guest implements Link.Listener {
   private final class RemoteCaller implements Caller {
     private final Link link;
     private final long id;
+    private final Request request;
     private final int group;
     private final boolean waits;
     volatile boolean isCancelled;
 
-    RemoteCaller(Link link, long id, int group, boolean waits) {
+    RemoteCaller(Link link, long id, Request request, int group, boolean waits) {
+      this.request = request;
       this.link = link;
       this.id = id;
       this.group = group;
@@ -90,22 +117,26 @@ final class Guest implements Link.Listener {
 
     @Override
     public void reply(Reply reply) {
-      Reply queued = backlog.add(reply);
+      Reply queued = backlog.add(request, reply);
       loop.execute(
           () -> {
-            backlog.remove(queued);
             if (waits) {
               waitingClaims.remove(id);
             } else {
               otherRequests--;
             }
-            new RelayFrame.Answer(id, replicas.sequencerOf(group), queued).sendOn(link);
+            send(link, new RelayFrame.Answer(id, replicas.sequencerOf(group), queued));
           });
     }
 
     @Override
     public boolean isGone() {
       return isCancelled || hasLeft;
+    }
+
+    @Override
+    public boolean hasRoomFor(int replyBytes) {
+      return backlog.hasRoomFor(replyBytes);
     }
   }
 }

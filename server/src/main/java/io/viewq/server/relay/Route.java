@@ -67,7 +67,7 @@ final class Route implements Dialer.Outcome, Link.Listener {
     if (link == null) {
       errands.put(++lastId, errand);
       dial();
-    } else if (link.hasRoom()) {
+    } else if (link.hasRoom() || errand.isSmall()) {
       errands.put(++lastId, errand);
       send(link, lastId, errand);
     } else {

@@ -7,6 +7,7 @@ import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Clock;
 import io.viewq.group.NodeId;
 import io.viewq.protocol.Zones;
+import io.viewq.server.config.MemoryPlan;
 import io.viewq.server.loop.Budget;
 import io.viewq.server.loop.IoLoop;
 import io.viewq.server.loop.ReplyBacklog;
@@ -32,9 +33,6 @@ import java.util.function.Supplier;
  * traffic never delays the ordering of messages. Any thread may use the public methods.
  */
 public final class Router implements AutoCloseable {
-  /** Errands beyond this are refused as overload. */
-  private static final long ERRAND_BYTES = 64 << 20;
-
   /** A claim whose caller has left stops waiting within this time, and a trip. */
   private static final int SWEEP_MILLIS = 20;
 
@@ -48,19 +46,26 @@ public final class Router implements AutoCloseable {
   private final Clock clock;
   private final IoLoop loop;
   private final Dialer dialer;
-  private final Budget budget = new Budget(ERRAND_BYTES);
-  private final ReplyBacklog backlog = new ReplyBacklog(ERRAND_BYTES);
+  private final Budget budget;
+  private final ReplyBacklog backlog;
   private final AtomicIntegerArray sequencersSeen;
   private final LongAdder passedOn = new LongAdder();
   private final Map<NodeId, Route> routes = new HashMap<>();
   private final Set<Errand> returnedHere = new LinkedHashSet<>();
   private final Route.Owner owner = new RouteOwner();
 
-  public Router(Identity identity, Replicas replicas, Clock clock, Consumer<Throwable> failed) {
+  public Router(
+      Identity identity,
+      Replicas replicas,
+      MemoryPlan memory,
+      Clock clock,
+      Consumer<Throwable> failed) {
     this.self = identity.self();
     this.groups = identity.config().cluster().groups();
     this.map = identity.map();
     this.replicas = replicas;
+    this.budget = new Budget(memory.relayedBytes());
+    this.backlog = new ReplyBacklog(memory.relayedBytes());
     this.clock = clock;
     this.loop = new IoLoop("relay", failed);
     this.dialer = new Dialer(identity, Purpose.RELAY, loop);

@@ -13,7 +13,9 @@ import com.google.protobuf.ByteString;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.wire.Changed;
+import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.TaskInfo;
@@ -22,6 +24,7 @@ import io.viewq.server.api.HttpSocket.Answer;
 import io.viewq.server.api.connection.PortLimits;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
@@ -43,7 +46,7 @@ class BoundsTest {
 
   @Test
   void aConnectionIsNotReadWhileItHasTooManyRequestsInFlight() throws Exception {
-    node = new TestPorts(new PortLimits(MANY, PLENTY, LONG, MANY, LONG, 2, MANY));
+    node = new TestPorts(new PortLimits(MANY, PLENTY, PLENTY, LONG, MANY, LONG, 2, MANY));
     node.greeted().send(read(1)).send(read(2)).send(read(3));
     Call first = node.backend.nextCall();
     node.backend.nextCall();
@@ -57,7 +60,7 @@ class BoundsTest {
 
   @Test
   void aSessionThatSendsOnAfterARefusalIsRefusedAtThePort() throws Exception {
-    node = new TestPorts(new PortLimits(MANY, PLENTY, LONG, MANY, LONG, MANY, MANY));
+    node = new TestPorts(new PortLimits(MANY, PLENTY, PLENTY, LONG, MANY, LONG, MANY, MANY));
     Request.Builder claim = waitingClaim(1);
     claim.setWrite(claim.getWrite().toBuilder().clearWaitMs());
     NativeSocket client = node.greeted().send(claim);
@@ -73,7 +76,7 @@ class BoundsTest {
 
   @Test
   void waitingClaimsHaveABoundOfTheirOwn() throws Exception {
-    node = new TestPorts(new PortLimits(MANY, PLENTY, LONG, MANY, LONG, 1, 2));
+    node = new TestPorts(new PortLimits(MANY, PLENTY, PLENTY, LONG, MANY, LONG, 1, 2));
     NativeSocket client = node.greeted();
 
     client.send(waitingClaim(1)).send(waitingClaim(2)).send(waitingClaim(3)).send(ping(4));
@@ -85,7 +88,7 @@ class BoundsTest {
 
   @Test
   void noRequestIsTakenBehindUnreadReplies() throws Exception {
-    node = new TestPorts(new PortLimits(MANY, PLENTY, LONG, MANY, LONG, MANY, MANY));
+    node = new TestPorts(new PortLimits(MANY, PLENTY, PLENTY, LONG, MANY, LONG, MANY, MANY));
     NativeSocket client = node.greeted().send(read(1));
     node.backend.nextCall().reply(HUGE_REPLY);
     eventually(() -> node.gauge(BUFFERED) > 0);
@@ -100,7 +103,7 @@ class BoundsTest {
 
   @Test
   void aClientThatNeverReadsIsDropped() throws Exception {
-    node = new TestPorts(new PortLimits(MANY, PLENTY, SHORT, MANY, LONG, MANY, MANY));
+    node = new TestPorts(new PortLimits(MANY, PLENTY, PLENTY, SHORT, MANY, LONG, MANY, MANY));
     node.greeted().send(read(1));
     Call call = node.backend.nextCall();
 
@@ -110,8 +113,24 @@ class BoundsTest {
   }
 
   @Test
+  void aReplyThatUnreadOnesLeaveNoRoomForIsRefusedAndTheConnectionStays() throws Exception {
+    node = new TestPorts(new PortLimits(MANY, 1 << 20, PLENTY, LONG, MANY, LONG, MANY, MANY));
+    node.greeted().send(read(1));
+    node.backend.nextCall().reply(HUGE_REPLY);
+    eventually(() -> node.gauge(BUFFERED) > 0);
+    NativeSocket client = node.greeted().send(read(2));
+    Call call = node.backend.nextCall();
+
+    assertThat(call.caller().hasRoomFor(1 << 20)).isFalse();
+    call.reply(HUGE_REPLY);
+
+    assertThat(client.receive().getFailure().getCode()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(client.send(ping(3)).receive().hasCluster()).isTrue();
+  }
+
+  @Test
   void unreadRepliesCountAgainstTheNodesBuffers() throws Exception {
-    node = new TestPorts(new PortLimits(MANY, 1 << 20, LONG, MANY, LONG, MANY, MANY));
+    node = new TestPorts(new PortLimits(MANY, 1 << 20, PLENTY, LONG, MANY, LONG, MANY, MANY));
     node.greeted().send(read(1)).send(read(2));
     Call first = node.backend.nextCall();
     Call second = node.backend.nextCall();
@@ -125,8 +144,39 @@ class BoundsTest {
   }
 
   @Test
+  void aFrameThatOutgrowsTheBuffersIsRefusedByItsIdWhileSmallerOnesPass() throws Exception {
+    node = new TestPorts(new PortLimits(MANY, 3 << 20, PLENTY, LONG, MANY, LONG, MANY, MANY));
+    byte[] large = NativeSocket.frame(enqueue(1, 7).build().toByteArray());
+    node.greeted().out.write(large, 0, large.length - 1);
+    eventually(() -> node.gauge(BUFFERED) > large.length);
+
+    NativeSocket client = node.greeted().send(enqueue(2, 7));
+    Reply refusal = client.receive();
+    client.send(enqueue(3, 1));
+
+    assertThat(refusal.getId()).isEqualTo(2);
+    assertThat(refusal.getFailure().getCode()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(node.backend.nextCall().request().getId()).isEqualTo(3);
+  }
+
+  @Test
+  void aRequestThatCouldNotBeAdmittedIsRefusedUndecodedOnBothPorts() throws Exception {
+    node = new TestPorts();
+    node.backend.mostRequestBytes = 100 << 10;
+
+    HttpSocket http = node.http().send(write("enqueue", "not JSON".repeat(20_000)));
+    NativeSocket client = node.greeted().send(enqueue(1, 1));
+
+    assertThat(http.receive().error()).isEqualTo("429 overloaded");
+    assertThat(http.get("/live").status()).isEqualTo(200);
+    assertThat(client.receive().getFailure().getCode()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(client.send(ping(2)).receive().hasCluster()).isTrue();
+    assertThat(node.backend.calls).isEmpty();
+  }
+
+  @Test
   void largeRepliesThatComeFasterThanTheyAreSentAreReplacedByAnError() throws Exception {
-    node = new TestPorts(new PortLimits(MANY, 64 << 20, LONG, MANY, LONG, MANY, MANY));
+    node = new TestPorts(new PortLimits(MANY, PLENTY, 16 << 20, LONG, MANY, LONG, MANY, MANY));
     Queue<Call> calls = node.backend.calls;
     node.backend.afterSubmit =
         () -> {
@@ -135,17 +185,18 @@ class BoundsTest {
             calls.remove().reply(HUGE_REPLY);
           }
         };
-    NativeSocket client = node.greeted().send(read(1)).send(read(2));
+    NativeSocket client = node.greeted().send(read(1)).send(waitingClaim(2));
 
     assertThat(client.receive().hasTask()).isTrue();
     assertThat(client.receive().getFailure().getCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
     client.send(read(3)).send(read(4));
     assertThat(client.receive().hasTask()).isTrue();
+    assertThat(client.receive().getFailure().getCode()).isEqualTo(ErrorCode.OVERLOADED);
   }
 
   @Test
   void slowRequestsAreCutOffButIdleAndWaitingConnectionsAreNot() throws Exception {
-    node = new TestPorts(new PortLimits(MANY, PLENTY, SHORT, MANY, LONG, MANY, MANY));
+    node = new TestPorts(new PortLimits(MANY, PLENTY, PLENTY, SHORT, MANY, LONG, MANY, MANY));
     HttpSocket idle = node.http();
     node.http().send(write("claim", "{\"queues\":[\"q\"],\"wait_ms\":9000}") + head("GET /live"));
     Call waiting = node.backend.nextCall();
@@ -164,7 +215,7 @@ class BoundsTest {
 
   @Test
   void aWaitingClaimEndsAsSoonAsItsReplyCouldNotBeSent() throws Exception {
-    node = new TestPorts(new PortLimits(MANY, PLENTY, SHORT, MANY, LONG, MANY, MANY));
+    node = new TestPorts(new PortLimits(MANY, PLENTY, PLENTY, SHORT, MANY, LONG, MANY, MANY));
     NativeSocket client = node.greeted().send(waitingClaim(1));
     Call claim = node.backend.nextCall();
     client.out.writeInt(9);
@@ -177,7 +228,7 @@ class BoundsTest {
 
   @Test
   void whenBuffersAreFullLargeRequestsAreRefusedAndSmallOnesPass() throws Exception {
-    node = new TestPorts(new PortLimits(MANY, 1, LONG, MANY, LONG, MANY, MANY));
+    node = new TestPorts(new PortLimits(MANY, 1, PLENTY, LONG, MANY, LONG, MANY, MANY));
     String unfinished = head("POST /live", "Content-Length: 999999") + " ".repeat(6_000);
     HttpSocket hog = node.http().send(unfinished);
     eventually(() -> node.gauge(BUFFERED) > 0);
@@ -195,7 +246,7 @@ class BoundsTest {
 
   @Test
   void aConnectionBeyondTheLimitIsClosed() throws Exception {
-    node = new TestPorts(new PortLimits(1, PLENTY, LONG, MANY, LONG, MANY, MANY));
+    node = new TestPorts(new PortLimits(1, PLENTY, PLENTY, LONG, MANY, LONG, MANY, MANY));
     NativeSocket first = node.greeted();
 
     assertThat(node.http().isAtEnd()).isTrue();
@@ -262,5 +313,17 @@ class BoundsTest {
                     null))
         .isInstanceOf(IOException.class)
         .hasMessageContaining("127.0.0.1:" + node.port);
+  }
+
+  /** Returns an enqueue of so many tasks of 200 KiB. */
+  private static Request.Builder enqueue(long id, int tasks) {
+    NewTask task =
+        NewTask.newBuilder()
+            .setPayload(ByteString.copyFromUtf8('"' + "a".repeat(200 << 10) + '"'))
+            .build();
+    Enqueue.Builder enqueue =
+        Enqueue.newBuilder().setQueue("q").addAllTasks(Collections.nCopies(tasks, task));
+    Request.Builder request = waitingClaim(id);
+    return request.setWrite(request.getWrite().toBuilder().clearWaitMs().setEnqueue(enqueue));
   }
 }

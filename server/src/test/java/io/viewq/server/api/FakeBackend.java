@@ -37,6 +37,7 @@ final class FakeBackend implements Backend {
 
   final BlockingQueue<Call> calls = new LinkedBlockingQueue<>();
   volatile boolean ready = true;
+  volatile int mostRequestBytes = Integer.MAX_VALUE;
 
   /** Runs on the connection's thread after each request, and so holds up its replies. */
   volatile Runnable afterSubmit = () -> {};
@@ -53,6 +54,11 @@ final class FakeBackend implements Backend {
   public void submit(ValidRequest request, Caller caller) {
     calls.add(new Call(request.request(), caller));
     afterSubmit.run();
+  }
+
+  @Override
+  public boolean mayAdmit(int requestBytes) {
+    return requestBytes <= mostRequestBytes;
   }
 
   @Override

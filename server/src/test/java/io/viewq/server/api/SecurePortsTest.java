@@ -191,7 +191,7 @@ class SecurePortsTest {
   private void open(int handshakes, Duration patience) {
     node =
         new TestPorts(
-            new PortLimits(MANY, 1 << 20, LONG, handshakes, patience, MANY, MANY),
+            new PortLimits(MANY, 1 << 20, 1 << 20, LONG, handshakes, patience, MANY, MANY),
             new ClientPorts.Secured(security, 1));
   }
 

@@ -9,6 +9,7 @@ import io.viewq.group.NodeId;
 import io.viewq.server.Node;
 import io.viewq.server.TestClusters;
 import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.config.MemoryPlan;
 import io.viewq.server.config.NodeConfig;
 import io.viewq.server.config.Sizing;
 import io.viewq.server.topology.Change;
@@ -98,7 +99,7 @@ class SpreadingTest {
         others.addFirst(new Bystander(config, home, groups, failures::add));
       } else {
         MapSeed seed = new MapSeed(home, cluster.name());
-        Sizing sizing = new Sizing(1, 1, 1, 4 << 20);
+        Sizing sizing = new Sizing(1, 1, 1, new MemoryPlan(32 << 20));
         roots.addFirst(Node.start(config, null, seed, home.resolve("data"), sizing, failures::add));
       }
     }

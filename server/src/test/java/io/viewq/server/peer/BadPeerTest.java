@@ -33,6 +33,7 @@ import io.viewq.server.TestClusters;
 import io.viewq.server.api.Mutations;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.config.MemoryPlan;
 import io.viewq.server.config.NodeConfig;
 import io.viewq.server.config.Sizing;
 import io.viewq.server.directory.MapSeed;
@@ -86,7 +87,7 @@ class BadPeerTest {
               null,
               new MapSeed(disks, cluster.name()),
               disks.resolve("n" + n),
-              new Sizing(1, 1, 1, 4 << 20),
+              new Sizing(1, 1, 1, new MemoryPlan(32 << 20)),
               failures::add));
     }
     await("ready", () -> nodes.stream().allMatch(node -> node.backend().isReady()));

@@ -119,6 +119,28 @@ class MeshTest {
   }
 
   @Test
+  void aMeshThatHasStoppedReadingTakesNothingInUntilItResumes() throws Exception {
+    Peer one = new Peer(1);
+    Peer two = new Peer(2);
+    assertThat(next(one.events)).isEqualTo("connected n2");
+    assertThat(next(two.events)).isEqualTo("connected n1");
+    two.loop.execute(() -> two.mesh.setReading(false));
+    two.send(1, "stopped");
+    assertThat(next(one.events)).isEqualTo("n2: stopped");
+
+    // A mesh that was reading would take the first in before the third had been answered.
+    for (int i = 0; i < 3; i++) {
+      one.send(2, "a");
+      two.send(1, "b");
+      assertThat(next(one.events)).isEqualTo("n2: b");
+    }
+    assertThat(two.events).isEmpty();
+
+    two.loop.execute(() -> two.mesh.setReading(true));
+    assertThat(next(two.events)).isEqualTo("n1: a");
+  }
+
+  @Test
   void aSilentLinkIsClosed() throws Exception {
     Peer two = new Peer(2);
     try (Socket _ = connect(2, hello(identity(cluster, 1), 2))) {

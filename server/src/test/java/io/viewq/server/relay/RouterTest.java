@@ -4,6 +4,7 @@ import static io.viewq.server.TestClusters.await;
 import static io.viewq.server.TestClusters.next;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.viewq.dispatch.Caller;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.dispatch.validation.ValidRequest;
@@ -15,11 +16,13 @@ import io.viewq.protocol.wire.ListQueues;
 import io.viewq.protocol.wire.OpenSession;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.Write;
 import io.viewq.server.RecordingCaller;
 import io.viewq.server.SystemClock;
 import io.viewq.server.TestClusters;
 import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.config.MemoryPlan;
 import io.viewq.server.peer.Identity;
 import io.viewq.server.peer.PeerPort;
 import java.io.IOException;
@@ -30,6 +33,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -57,7 +61,8 @@ class RouterTest {
     FakeNode(int number) throws IOException {
       Identity identity = TestClusters.identity(cluster, number);
       this.number = number;
-      router = new Router(identity, this, new SystemClock(), failures::add);
+      router =
+          new Router(identity, this, new MemoryPlan(2L << 30), new SystemClock(), failures::add);
       port = PeerPort.open(identity, _ -> router.acceptor(), failures::add);
       router.start();
     }
@@ -255,6 +260,25 @@ class RouterTest {
     node(2).router.submit(second.request, second.caller);
     arrivalAt(3).caller.reply(RESULT);
     assertThat(caller.await()).isEqualTo(RESULT);
+  }
+
+  @Test
+  void largeRepliesWaitForRoomOnTheLinkAndSmallRequestsPassThem() throws Exception {
+    Reply large =
+        Reply.newBuilder()
+            .setTask(TaskInfo.newBuilder().setPayload(ByteString.copyFrom(new byte[8 << 20])))
+            .build();
+    List<RecordingCaller> callers = Stream.generate(() -> node(4).ask(claim(0))).limit(4).toList();
+    List<Arrival> taken = List.of(arrivalAt(1), arrivalAt(1), arrivalAt(1), arrivalAt(1));
+
+    taken.forEach(arrival -> arrival.caller.reply(large));
+    RecordingCaller small = node(4).ask(claim(0));
+
+    next(arrivals).caller.reply(RESULT);
+    assertThat(small.await()).isEqualTo(RESULT);
+    for (RecordingCaller caller : callers) {
+      assertThat(caller.await().hasTask()).isTrue();
+    }
   }
 
   private FakeNode node(int number) {

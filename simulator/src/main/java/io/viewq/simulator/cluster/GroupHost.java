@@ -67,7 +67,8 @@ final class GroupHost {
                 new SimulatedRecords(process, group),
                 node.cluster.network().transport(id),
                 process.ordering,
-                process.transferSlots),
+                process.transferSlots,
+                process.memory),
             application,
             store.checkpoint());
     if (node.hasSeenFounded(group)) {

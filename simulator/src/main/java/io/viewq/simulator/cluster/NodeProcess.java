@@ -1,6 +1,7 @@
 package io.viewq.simulator.cluster;
 
 import io.viewq.dispatch.Dispatcher;
+import io.viewq.group.EntryMemory;
 import io.viewq.group.NodeId;
 import io.viewq.group.detector.FailureDetector;
 import io.viewq.group.detector.Health;
@@ -29,6 +30,7 @@ final class NodeProcess {
   final Lane applying;
   final Lane storing;
   final Semaphore transferSlots = new Semaphore(1);
+  final EntryMemory memory;
   final DataDirectory directory;
   final Tenancy tenancy;
   private final Lane watching;
@@ -47,6 +49,9 @@ final class NodeProcess {
     this.node = node;
     tenancy = new Tenancy(this);
     Setup setup = node.cluster.setup();
+    // Half of the pools are small enough for groups to take turns, and to read entries again.
+    long poolBytes = node.dice.chance(0.5) ? setup.tuning().windowBytes() : 64 << 20;
+    memory = new EntryMemory(poolBytes, poolBytes, poolBytes);
     int applyMicros = node.dice.chance(0.1) ? node.dice.spread(100, 10_000) : USUAL_CPU_MICROS;
     ordering = newLane(Lane.Kind.CPU, USUAL_CPU_MICROS, this::drainReplicas);
     applying =

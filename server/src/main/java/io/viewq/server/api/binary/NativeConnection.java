@@ -43,6 +43,9 @@ public final class NativeConnection extends Connection {
           ErrorCode.OVERLOADED,
           "The session sends more than its group gets through. Pause, and retry the same ID.");
 
+  private static final Reply NO_MEMORY =
+      overloaded("The node has no memory left for large requests. Try again.");
+
   private final Gate gate;
   private final Backend backend;
 
@@ -99,6 +102,9 @@ public final class NativeConnection extends Connection {
     if (input.readableBytes() < Integer.BYTES + needed) {
       return false;
     }
+    if (!backend.mayAdmit(needed) && refuseUnfinished(input)) {
+      return true;
+    }
     byte[] frame = ByteBufUtil.getBytes(input, input.readerIndex() + Integer.BYTES, needed);
     input.skipBytes(Integer.BYTES + needed);
     bytesToSkip = length - needed;
@@ -118,6 +124,23 @@ public final class NativeConnection extends Connection {
   @Override
   protected int partialRequestBytes() {
     return Long.signum(bytesToSkip);
+  }
+
+  @Override
+  protected boolean refuseUnfinished(ByteBuf input) {
+    if (!greeted || bytesToSkip > 0 || input.readableBytes() < Integer.BYTES + Frames.ID_BYTES) {
+      return false;
+    }
+    long id =
+        Frames.idOf(
+            ByteBufUtil.getBytes(input, input.readerIndex() + Integer.BYTES, Frames.ID_BYTES));
+    if (id == NO_REQUEST) {
+      return false;
+    }
+    bytesToSkip = input.readUnsignedInt();
+    skip(input);
+    refuse(id, NO_MEMORY);
+    return true;
   }
 
   @Override
@@ -146,7 +169,7 @@ public final class NativeConnection extends Connection {
           NO_REQUEST,
           reason == Drop.SLOW_REQUEST
               ? invalid("The rest of a frame did not arrive in time. Connect again.").reply()
-              : overloaded("The node has no memory left for large requests. Try again."));
+              : NO_MEMORY);
     }
   }
 

@@ -10,6 +10,9 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.viewq.group.Invariant;
 import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import io.viewq.server.loop.Budget;
+import io.viewq.server.loop.ReplyBacklog;
 import io.viewq.server.security.Tls;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -53,6 +56,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
   private ByteBuf input = Unpooled.EMPTY_BUFFER;
   private Phase phase = Phase.SERVING;
   private long countedBytes;
+  private int sweepsOfLingering = SWEEPS_OF_LINGERING;
   private int sweepsAwaitingInput;
   private int sweepsAwaitingReader;
   private boolean hasNewReplies;
@@ -85,6 +89,17 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
 
   /** Tells the client that its unfinished request is dropped, as too slow or for lack of memory. */
   protected abstract void explain(Drop reason);
+
+  /**
+   * Refuses the unfinished request for lack of memory, and skips the rest of it, if the protocol
+   * can do that and keep the connection.
+   */
+  protected boolean refuseUnfinished(ByteBuf input) {
+    return false;
+  }
+
+  /** Frees what is held for an unfinished request, once the connection has closed. */
+  protected void forgetUnfinished() {}
 
   /** Asks the client to move to another node and hang up, if the protocol has a way to. */
   protected void askToMove() {}
@@ -139,6 +154,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
   public final void handlerRemoved(ChannelHandlerContext context) {
     close();
     discardInput();
+    forgetUnfinished();
     outbox.discard();
     loop.buffers().giveBack(countedBytes);
     loop.forget(this);
@@ -155,7 +171,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
 
   /** Writes a reply. Returns true for the first since {@link #proceed}, which is then due. */
   final boolean deliver(Exchange exchange) {
-    Reply reply = exchange.takeReply();
+    Reply reply = affordable(exchange.request(), exchange.takeReply());
     loop.metrics().answered(port, exchange, reply);
     guarded(
         () -> {
@@ -194,7 +210,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     sweepsAwaitingReader = outbox.blockedBytes() > 0 ? sweepsAwaitingReader + 1 : 0;
     if (sweepsAwaitingReader > Loop.SWEEPS_OF_PATIENCE) {
       drop(Drop.NOT_READING);
-    } else if (phase == Phase.LINGERING && sweepsAwaitingInput > SWEEPS_OF_LINGERING) {
+    } else if (phase == Phase.LINGERING && sweepsAwaitingInput > sweepsOfLingering) {
       close();
     } else if (sweepsAwaitingInput > Loop.SWEEPS_OF_PATIENCE) {
       dropPartialRequest(Drop.SLOW_REQUEST);
@@ -232,7 +248,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
       }
     }
     if (isServing() && input.isReadable()) {
-      input.discardSomeReadBytes();
+      compactInput();
     } else {
       discardInput();
     }
@@ -240,7 +256,11 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private boolean awaitsInput() {
-    return phase == Phase.LINGERING || (isServing() && !isFull() && hasPartialRequest());
+    return phase == Phase.LINGERING || isReceiving();
+  }
+
+  private boolean isReceiving() {
+    return isServing() && !isFull() && hasPartialRequest();
   }
 
   private boolean isFull() {
@@ -251,23 +271,55 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     return input.isReadable() || partialRequestBytes() > 0;
   }
 
+  /** A buffer that has grown for one large request must not stay so large for the next. */
+  private void compactInput() {
+    if (input.capacity() > BATCH_BYTES && input.capacity() > 4L * input.readableBytes()) {
+      ByteBuf rest = input.copy();
+      input.release();
+      input = rest;
+    } else {
+      input.discardSomeReadBytes();
+    }
+  }
+
   private void discardInput() {
     input.release();
     input = Unpooled.EMPTY_BUFFER;
   }
 
+  /** Returns the reply, or an error if the node could not hold it until the client reads it. */
+  private Reply affordable(Request request, Reply reply) {
+    long bytes = outbox.blockedBytes() + reply.getSerializedSize();
+    return reply.getSerializedSize() < BATCH_BYTES || loop.buffers().hasRoomFor(bytes, countedBytes)
+        ? reply
+        : ReplyBacklog.substituteFor(request);
+  }
+
   private void countMemory() {
+    Budget buffers = loop.buffers();
     long held = input.capacity() + (long) partialRequestBytes() + outbox.blockedBytes();
     long growth = Math.max(0, held - UNCOUNTED_BYTES) - countedBytes;
+    if (growth == 0) {
+      return;
+    }
+    boolean wasUsedUp = buffers.isUsedUp();
     countedBytes += growth;
+    buffers.take(growth);
     if (growth < 0) {
-      loop.buffers().giveBack(-growth);
-    } else if (growth > 0 && !loop.buffers().take(growth)) {
-      if (isServing() && !isFull() && outbox.blockedBytes() == 0) {
-        dropPartialRequest(Drop.BUFFERS_FULL);
-      } else {
-        drop(Drop.BUFFERS_FULL);
-      }
+      return;
+    }
+    if (isReceiving() && !buffers.hasRoomFor(countedBytes, countedBytes)) {
+      shedPartialRequest();
+    } else if (!isReceiving() && wasUsedUp) {
+      drop(Drop.BUFFERS_FULL);
+    }
+  }
+
+  private void shedPartialRequest() {
+    if (refuseUnfinished(input)) {
+      proceed();
+    } else {
+      dropPartialRequest(Drop.BUFFERS_FULL);
     }
   }
 
@@ -291,6 +343,10 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void dropPartialRequest(Drop reason) {
+    if (reason == Drop.BUFFERS_FULL) {
+      // Many clients look for an answer only when they have sent all, which may take long.
+      sweepsOfLingering = Loop.SWEEPS_OF_PATIENCE;
+    }
     finish(reason);
     guarded(() -> explain(reason));
     proceed();

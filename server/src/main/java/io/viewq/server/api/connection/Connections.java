@@ -10,6 +10,8 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.util.concurrent.EventExecutor;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.viewq.server.loop.Budget;
+import io.viewq.server.loop.ReplyBacklog;
 import java.time.Duration;
 import java.util.IdentityHashMap;
 import java.util.concurrent.CompletableFuture;
@@ -30,12 +32,13 @@ public final class Connections {
 
   public Connections(EventLoopGroup threads, PortLimits limits, PrometheusRegistry registry) {
     this.threads = threads;
-    Allowance open = new Allowance(limits.connections());
-    Allowance buffers = new Allowance(limits.bufferedBytes());
+    Budget open = new Budget(limits.connections());
+    Budget buffers = new Budget(limits.bufferedBytes());
+    ReplyBacklog backlog = new ReplyBacklog(limits.replyBytes());
     metrics = new PortMetrics(registry, open, buffers);
     seats = new Seats(open, metrics);
     for (EventExecutor thread : threads) {
-      loops.put(thread, new Loop(thread, limits, buffers, metrics));
+      loops.put(thread, new Loop(thread, limits, buffers, backlog, metrics));
     }
   }
 

@@ -29,13 +29,19 @@ public final class Exchange implements Caller {
   @Override
   public void reply(Reply reply) {
     Invariant.check(this.reply == null, "A request got a second reply");
-    this.reply = connection.loop().backlog().add(reply);
+    this.reply = connection.loop().backlog().add(request, reply);
     connection.loop().post(this);
   }
 
   @Override
   public boolean isGone() {
     return abandoned || connection.isUnreachable();
+  }
+
+  @Override
+  public boolean hasRoomFor(int replyBytes) {
+    Loop loop = connection.loop();
+    return loop.backlog().hasRoomFor(replyBytes) && loop.buffers().hasRoomFor(replyBytes, 0);
   }
 
   public void abandon() {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.socket.SocketChannel;
 import io.netty.util.concurrent.EventExecutor;
+import io.viewq.server.loop.Budget;
 import io.viewq.server.loop.ReplyBacklog;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,14 +25,11 @@ public final class Loop {
   /** Deadlines are counted in sweeps, so a pause of the process is not held against clients. */
   static final int SWEEPS_OF_PATIENCE = 30;
 
-  /** The replies that wait for one loop may take this fraction of what all buffers may. */
-  private static final int BACKLOG_DIVISOR = 4;
-
   private static final long DISMISSAL_GAP_NANOS = 250_000;
 
   private final EventExecutor thread;
   private final PortLimits limits;
-  private final Allowance buffers;
+  private final Budget buffers;
   private final ReplyBacklog backlog;
   private final PortMetrics metrics;
   private final Arrivals arrivals;
@@ -48,11 +46,16 @@ public final class Loop {
   /** A stack linked through the exchanges themselves, so bounded by the requests in flight. */
   private final AtomicReference<@Nullable Exchange> newestReply = new AtomicReference<>();
 
-  Loop(EventExecutor thread, PortLimits limits, Allowance buffers, PortMetrics metrics) {
+  Loop(
+      EventExecutor thread,
+      PortLimits limits,
+      Budget buffers,
+      ReplyBacklog backlog,
+      PortMetrics metrics) {
     this.thread = thread;
     this.limits = limits;
     this.buffers = buffers;
-    this.backlog = new ReplyBacklog(limits.bufferedBytes() / BACKLOG_DIVISOR);
+    this.backlog = backlog;
     this.metrics = metrics;
     this.arrivals = new Arrivals(thread);
     long periodNanos = limits.patience().toNanos() / SWEEPS_OF_PATIENCE;
@@ -67,7 +70,7 @@ public final class Loop {
     return metrics;
   }
 
-  Allowance buffers() {
+  Budget buffers() {
     return buffers;
   }
 

@@ -1,6 +1,7 @@
 package io.viewq.server.api.connection;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import io.viewq.server.config.MemoryPlan;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 
@@ -9,7 +10,8 @@ import java.time.Duration;
  *
  * @param connections on both ports together; one more is closed as soon as it is accepted
  * @param bufferedBytes of unfinished requests and unsent replies, over all connections; beyond it,
- *     a connection that needs more is dropped
+ *     the largest are refused
+ * @param replyBytes of replies that wait to be encoded; beyond it, an error takes their place
  * @param patience how long one request may take to arrive, and a reply to be read
  * @param handshakes TLS handshakes in progress; beyond it, the oldest is closed
  * @param handshakePatience how long one may take
@@ -19,6 +21,7 @@ import java.time.Duration;
 public record PortLimits(
     int connections,
     long bufferedBytes,
+    long replyBytes,
     Duration patience,
     int handshakes,
     Duration handshakePatience,
@@ -30,7 +33,6 @@ public record PortLimits(
   /** For the log, the peers and the JVM itself. */
   private static final int OWN_FILES = 512;
 
-  private static final long MAX_BUFFERED_BYTES = 256L << 20;
   private static final Duration PATIENCE = Duration.ofSeconds(60);
   private static final int HANDSHAKES = 16_384;
   private static final Duration HANDSHAKE_PATIENCE = Duration.ofSeconds(10);
@@ -43,9 +45,12 @@ public record PortLimits(
         ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
             .getMaxFileDescriptorCount();
     long kept = Math.max(files / 8, files / 16 + OWN_FILES); // The store may take a sixteenth.
+    MemoryPlan memory = MemoryPlan.ofThisProcess();
+    long connections = Math.min(MAX_CONNECTIONS, memory.connections());
     return new PortLimits(
-        (int) Math.min(MAX_CONNECTIONS, Math.max(files / 4, files - kept)),
-        Math.min(MAX_BUFFERED_BYTES, Runtime.getRuntime().maxMemory() / 4),
+        (int) Math.min(connections, Math.max(files / 4, files - kept)),
+        memory.socketBytes(),
+        memory.replyBytes(),
         PATIENCE,
         HANDSHAKES,
         HANDSHAKE_PATIENCE,

@@ -10,6 +10,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.Unit;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
+import io.viewq.server.loop.Budget;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
@@ -30,7 +31,7 @@ public final class PortMetrics {
   private final Map<ErrorCode, AtomicReferenceArray<@Nullable DistributionDataPoint>> byOutcome =
       new EnumMap<>(ErrorCode.class);
 
-  PortMetrics(PrometheusRegistry registry, Allowance seats, Allowance buffers) {
+  PortMetrics(PrometheusRegistry registry, Budget seats, Budget buffers) {
     for (ErrorCode code : ErrorCode.values()) {
       byOutcome.put(code, new AtomicReferenceArray<>(Port.values().length * VERBS));
     }

@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.viewq.server.loop.Budget;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,11 +22,11 @@ final class Seats extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(Seats.class);
   private static final long WARNING_GAP_NANOS = SECONDS.toNanos(30);
 
-  private final Allowance seats;
+  private final Budget seats;
   private final PortMetrics metrics;
   private long nextWarningNanos = System.nanoTime();
 
-  Seats(Allowance seats, PortMetrics metrics) {
+  Seats(Budget seats, PortMetrics metrics) {
     this.seats = seats;
     this.metrics = metrics;
   }
@@ -33,11 +34,11 @@ final class Seats extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object accepted) {
     Channel channel = (Channel) accepted;
-    if (seats.take(1)) {
+    if (!seats.isUsedUp()) {
+      seats.take(1);
       var _ = channel.closeFuture().addListener(_ -> seats.giveBack(1));
       context.fireChannelRead(channel);
     } else {
-      seats.giveBack(1);
       channel.unsafe().closeForcibly(); // It has no event loop yet.
       metrics.dropped(Drop.TOO_MANY_CONNECTIONS);
       warn();
@@ -48,8 +49,8 @@ final class Seats extends ChannelInboundHandlerAdapter {
     if (System.nanoTime() - nextWarningNanos >= 0) {
       nextWarningNanos = System.nanoTime() + WARNING_GAP_NANOS;
       LOG.warn(
-          "turning clients away, with {} connected: raise the limit on open files (ulimit -Hn), or"
-              + " add nodes",
+          "turning clients away, with {} connected: raise the limit on open files (ulimit -Hn) or"
+              + " the heap (-Xmx), or add nodes",
           seats.used());
     }
   }

@@ -28,12 +28,15 @@ import org.jspecify.annotations.Nullable;
 /** One HTTP connection. It serves one request at a time, so pipelined ones keep their order. */
 public final class HttpConnection extends Connection {
   private static final byte[] CONTINUE = "HTTP/1.1 100 Continue\r\n\r\n".getBytes(US_ASCII);
+  private static final Response NO_MEMORY =
+      Errors.of(
+          ErrorCode.OVERLOADED,
+          "The node has no memory left for large requests. Try again, here or elsewhere.");
 
   private final Gate gate;
   private final Backend backend;
   private final HttpApi api;
-  private final RequestReader reader =
-      new RequestReader(() -> output(CONTINUE.length).writeBytes(CONTINUE));
+  private final RequestReader reader;
 
   /** The request that is being served. */
   private @Nullable HttpRequest current;
@@ -57,6 +60,8 @@ public final class HttpConnection extends Connection {
     this.tokenChecks = tokenChecks;
     this.backend = backend;
     this.api = api;
+    this.reader =
+        new RequestReader(() -> output(CONTINUE.length).writeBytes(CONTINUE), backend::mayAdmit);
   }
 
   /** Returns all that a client without TLS gets from a port that has it. */
@@ -107,17 +112,22 @@ public final class HttpConnection extends Connection {
   @Override
   protected void explain(Drop reason) {
     reader.forget();
-    respond(
-        reason == Drop.SLOW_REQUEST
-            ? Errors.requestTimeout()
-            : Errors.of(
-                ErrorCode.OVERLOADED,
-                "The node has no memory left for large requests. Try again, here or elsewhere."));
+    respond(reason == Drop.SLOW_REQUEST ? Errors.requestTimeout() : NO_MEMORY);
+  }
+
+  @Override
+  protected void forgetUnfinished() {
+    reader.forget();
   }
 
   private void serve(Received received) {
     current = received.head();
     currentWaits = false;
+    if (received.isDiscarded()) {
+      loop().metrics().refused(Port.HTTP, ErrorCode.OVERLOADED);
+      respond(NO_MEMORY);
+      return;
+    }
     Executor elsewhere = tokenChecks;
     tokenChecks = null;
     if (elsewhere == null) {

@@ -5,7 +5,9 @@ import static io.viewq.dispatch.validation.InvalidRequestException.tooLarge;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.HttpContent;
@@ -19,9 +21,9 @@ import io.netty.util.AsciiString;
 import io.netty.util.ReferenceCountUtil;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.protocol.Limits;
-import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,14 +44,24 @@ final class RequestReader extends HttpRequestDecoder {
           .setMaxChunkSize(Limits.REQUEST_BYTES);
 
   private final Runnable inviteBody;
+  private final IntPredicate isWanted;
   private final List<Object> parts = new ArrayList<>(2);
   private @Nullable HttpRequest head;
-  private @Nullable ByteArrayOutputStream body;
+
+  /** Lies outside the heap, so that bodies that are refused leave the collector nothing to do. */
+  private ByteBuf body = Unpooled.EMPTY_BUFFER;
+
   private int heldBytes;
 
-  /** Runs {@code inviteBody} when a client waits for leave to send an acceptable body. */
-  RequestReader(Runnable inviteBody) {
+  /**
+   * Makes a reader for one connection.
+   *
+   * @param inviteBody runs when a client waits for leave to send an acceptable body
+   * @param isWanted says whether a body of that size, which has just arrived, should be kept
+   */
+  RequestReader(Runnable inviteBody, IntPredicate isWanted) {
     super(CONFIG);
+    this.isWanted = isWanted;
     this.inviteBody = inviteBody;
   }
 
@@ -80,12 +92,13 @@ final class RequestReader extends HttpRequestDecoder {
 
   /** Returns about how much memory the unfinished request takes; 0 only if there is none. */
   int heldBytes() {
-    return heldBytes;
+    return heldBytes + body.writableBytes();
   }
 
   void forget() {
     head = null;
-    body = null;
+    body.release();
+    body = Unpooled.EMPTY_BUFFER;
     heldBytes = 0;
   }
 
@@ -110,13 +123,11 @@ final class RequestReader extends HttpRequestDecoder {
       if (part instanceof HttpRequest request) {
         begin(request);
       }
+      if (part instanceof LastHttpContent last) {
+        return end(last.content());
+      }
       if (part instanceof HttpContent content) {
         append(content.content());
-      }
-      if (part instanceof LastHttpContent) {
-        Received received = new Received(requireNonNull(head), requireNonNull(body).toByteArray());
-        forget();
-        return received;
       }
     }
     // Tiny chunks can take far more bytes than the body that they carry.
@@ -127,16 +138,32 @@ final class RequestReader extends HttpRequestDecoder {
   private void begin(HttpRequest request) throws InvalidRequestException {
     checkSize(HttpUtil.getContentLength(request, 0L));
     head = request;
-    body = new ByteArrayOutputStream(0);
     if (HttpUtil.is100ContinueExpected(request)) {
       inviteBody.run();
     }
   }
 
   private void append(ByteBuf content) throws InvalidRequestException {
-    ByteArrayOutputStream bytes = requireNonNull(body);
-    checkSize(bytes.size() + (long) content.readableBytes());
-    bytes.writeBytes(ByteBufUtil.getBytes(content));
+    checkSize(body.readableBytes() + (long) content.readableBytes());
+    if (body.capacity() == 0) {
+      body = ByteBufAllocator.DEFAULT.directBuffer(Math.max(1, content.readableBytes()));
+    }
+    body.writeBytes(content);
+  }
+
+  private Received end(ByteBuf lastContent) throws InvalidRequestException {
+    ByteBuf whole = lastContent;
+    if (body.isReadable()) {
+      append(lastContent);
+      whole = body;
+    }
+    checkSize(whole.readableBytes());
+    Received received =
+        isWanted.test(whole.readableBytes())
+            ? new Received(requireNonNull(head), ByteBufUtil.getBytes(whole))
+            : Received.discarded(requireNonNull(head));
+    forget();
+    return received;
   }
 
   private static void checkDecoded(HttpObject part) throws InvalidRequestException {

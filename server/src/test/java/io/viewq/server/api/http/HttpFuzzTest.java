@@ -92,7 +92,7 @@ class HttpFuzzTest {
   /** Returns the requests that come before the first refusal. */
   private static List<String> read(byte[] stream, int step) {
     List<String> requests = new ArrayList<>();
-    RequestReader reader = new RequestReader(() -> {});
+    RequestReader reader = new RequestReader(() -> {}, _ -> true);
     ByteBuf input = Unpooled.buffer();
     try {
       for (int at = 0; at < stream.length; at += step) {
@@ -108,6 +108,7 @@ class HttpFuzzTest {
     } catch (InvalidRequestException e) {
       assertWellFormed(e);
     }
+    reader.forget();
     return requests;
   }
 

@@ -1,0 +1,84 @@
+package io.viewq.server.config;
+
+/**
+ * How a node divides its heap. Whatever grows with the number of groups, connections or requests is
+ * charged to one of these shares, which all of those draw on together. They leave about a quarter
+ * of the heap for idle connections, the request that each thread is working on, and the collector.
+ */
+public record MemoryPlan(long heapBytes) {
+  public static MemoryPlan ofThisProcess() {
+    return new MemoryPlan(Runtime.getRuntime().maxMemory());
+  }
+
+  /** Rows that are cached or unwritten. */
+  public long rowBytes() {
+    return sixtyFourths(8);
+  }
+
+  /** Requests that no dispatcher has seen yet. */
+  public long arrivalBytes() {
+    return sixtyFourths(2);
+  }
+
+  /** Requests that the dispatchers have under way. Waiting claims have as much again. */
+  public long requestBytes() {
+    return sixtyFourths(8);
+  }
+
+  /** What the groups together may have under way when the share for requests is used up. */
+  public long assuredRequestBytes() {
+    return sixtyFourths(4);
+  }
+
+  /**
+   * Large requests in flight, with their answers. It is small because each of a group's replicas
+   * copies them many times over, and so takes in as much from each of its neighbours.
+   */
+  public long largeInFlightBytes() {
+    return sixtyFourths(1) / 3;
+  }
+
+  /** Requests that are being passed to other nodes. Replies to other nodes have as much again. */
+  public long relayedBytes() {
+    return sixtyFourths(2);
+  }
+
+  /** Replies that wait for the thread that sends them to a client. */
+  public long replyBytes() {
+    return sixtyFourths(4);
+  }
+
+  /** The newest entries of the groups' logs. */
+  public long tailBytes() {
+    return sixtyFourths(3);
+  }
+
+  /** Entries on their way to the dispatchers. */
+  public long deliveryBytes() {
+    return sixtyFourths(2);
+  }
+
+  /** Entries that are being read from the log for other nodes. */
+  public long peerReadBytes() {
+    return sixtyFourths(1);
+  }
+
+  /** Entries that wait for the disk. */
+  public long unsyncedBytes() {
+    return sixtyFourths(1);
+  }
+
+  /** Unfinished requests and unread replies. These lie outside the heap, in direct buffers. */
+  public long socketBytes() {
+    return Math.min(256L << 20, sixtyFourths(16));
+  }
+
+  /** Returns how many clients may be connected. An idle connection takes about 2 KiB. */
+  public long connections() {
+    return heapBytes / (12 << 10);
+  }
+
+  private long sixtyFourths(int count) {
+    return heapBytes / 64 * count;
+  }
+}
