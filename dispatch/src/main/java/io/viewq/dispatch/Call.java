@@ -134,7 +134,12 @@ final class Call {
 
   /** Ends a call for which a serving replica found no room in time. */
   void shed() {
-    finish(multicast ? Refusals.OUTCOME_UNKNOWN : Refusals.OVERLOADED);
+    refuse(Refusals.OVERLOADED);
+  }
+
+  /** Ends a call that will not be sent. Only one that never left may be told "not applied". */
+  void refuse(Reply refusal) {
+    finish(multicast ? Refusals.OUTCOME_UNKNOWN : refusal);
   }
 
   /** Ends a waiting claim, none of whose copies is in flight, and leaves its answer to another. */

@@ -138,6 +138,11 @@ public final class Dispatcher implements Application {
     service.setDiskLow(diskLow);
   }
 
+  /** Sets what tells whether the disks have room for other operations, and for how many at once. */
+  public void setDiskRoom(DiskRoom room) {
+    service.setDiskRoom(room);
+  }
+
   /** Sets whether enqueues are refused to leave room in the log for a replica to catch up. */
   public void setLogCrowded(boolean logCrowded) {
     service.setLogCrowded(logCrowded);

@@ -37,7 +37,7 @@ final class Flights {
       long fingerprint) {}
 
   private record Flight(
-      long tag, long sentMillis, int work, @Nullable Copy copy, List<Call> calls) {}
+      long tag, long sentMillis, int work, long diskBytes, @Nullable Copy copy, List<Call> calls) {}
 
   private final StateMachine state;
   private final Group group;
@@ -48,6 +48,7 @@ final class Flights {
 
   private final Window window = new Window();
   private final RowWriter encoder = new RowWriter();
+  private long diskBytes;
   private long sentTag;
   private long endedTag;
   private long timerTag;
@@ -65,7 +66,13 @@ final class Flights {
     call.markMulticast();
     Copy copy = call.request().hasWrite() ? copyOf(kind, call) : null;
     Flight flight =
-        new Flight(sentTag + 1, clock.monotonicMillis(), call.work(), copy, new ArrayList<>(1));
+        new Flight(
+            sentTag + 1,
+            clock.monotonicMillis(),
+            call.work(),
+            DiskGate.mostBytesOf(call.request()),
+            copy,
+            new ArrayList<>(1));
     Flight earlier = copy == null ? null : byCopy.putIfAbsent(copy, flight);
     if (earlier != null) {
       if (flight.sentMillis() - earlier.sentMillis() <= BOARDING_MILLIS) {
@@ -77,6 +84,7 @@ final class Flights {
     flight.calls().add(call);
     inOrder.add(flight);
     window.take(flight.work());
+    diskBytes += flight.diskBytes();
     LogMessage message = new LogMessage(kind, ++sentTag, call.fingerprint(), call.request());
     group.multicast(message.encode(state.checkIds(call.request()), encoder));
   }
@@ -109,6 +117,11 @@ final class Flights {
 
   boolean isEmpty() {
     return inOrder.isEmpty();
+  }
+
+  /** Returns the most that those in flight can add to a disk. */
+  long diskBytes() {
+    return diskBytes;
   }
 
   /** See {@link Window#hasRoom}. */
@@ -150,6 +163,7 @@ final class Flights {
   private List<Call> removeFirst() {
     Flight flight = inOrder.removeFirst();
     window.giveBack(flight.work());
+    diskBytes -= flight.diskBytes();
     if (flight.copy() != null) {
       byCopy.remove(flight.copy(), flight);
     }

@@ -34,6 +34,11 @@ final class Refusals {
           ErrorCode.OVERLOADED,
           "Enqueues are slowed while a replica catches up. Retry the same ID soon.");
 
+  static final Reply DISK_RESERVE_USED =
+      Replies.retryAfter(
+          500,
+          ErrorCode.OVERLOADED,
+          "The disks are nearly full, so work is slowed until space comes back. Retry the same ID.");
   static final Reply NO_QUORUM =
       Replies.retryAfter(
           200,

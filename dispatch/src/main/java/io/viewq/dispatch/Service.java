@@ -40,6 +40,7 @@ final class Service {
   private final Flights flights;
   private final Reads reads;
   private final BulkBrake brake;
+  private final DiskGate disk;
 
   /** Calls on their way in, in order of arrival. They stay here while the replica cannot serve. */
   private final Queue<Call> pending = new ArrayDeque<>();
@@ -68,6 +69,7 @@ final class Service {
     this.largeCalls = new LargeCalls(answerSizes, memory, wake);
     this.allotment = new Allotment(memory.busyReplicas);
     this.brake = brake;
+    this.disk = new DiskGate(state);
     this.clock = clock;
     this.standing = standing;
     this.waiters = waiters;
@@ -78,6 +80,10 @@ final class Service {
 
   void setDiskLow(boolean diskLow) {
     this.diskLow = diskLow;
+  }
+
+  void setDiskRoom(DiskRoom room) {
+    disk.setRoom(room);
   }
 
   void setLogCrowded(boolean logCrowded) {
@@ -178,6 +184,7 @@ final class Service {
     flights.loseAll();
     allotment.setClaimed(false);
     largeCalls.close();
+    disk.setReserved(0);
     tick();
   }
 
@@ -207,6 +214,8 @@ final class Service {
     if (!standing.isRestoring()) {
       reads.answerPassed();
     }
+    // What is stuck in a group without a quorum must not shut out the groups that can serve.
+    disk.setReserved(standing.isServing() ? flights.diskBytes() : 0);
     if (standing.isServing()) {
       long nowMillis = clock.monotonicMillis();
       deferred.releaseIfRested(nowMillis, this::sendAgain);
@@ -247,7 +256,8 @@ final class Service {
     Request request = call.request();
     if (Call.isRead(request)) {
       answerLater(call, () -> state.read(request, groupMillis()));
-    } else if (queue.isEmpty() ? maySend() : mayPass(call)) {
+    } else if ((queue.isEmpty() ? maySend() : mayPass(call))
+        && (disk.hasRoomInFlight() || disk.isSlight(request))) {
       send(call);
     } else {
       queue.add(call, nowMillis);
@@ -276,7 +286,7 @@ final class Service {
   }
 
   private void sendQueued(long nowMillis) {
-    while (!queue.isEmpty() && maySend()) {
+    while (!queue.isEmpty() && maySend() && disk.hasRoomInFlight()) {
       send(queue.remove(nowMillis, resumedMillis));
     }
   }
@@ -303,11 +313,15 @@ final class Service {
   private void sendNow(Call call) {
     if (lacksRoomForAnswer(call)) {
       shed(call);
+    } else if (!disk.admit(call.request())) {
+      waiters.leave(call);
+      call.refuse(call.write().hasEnqueue() ? Refusals.DISK_FULL : Refusals.DISK_RESERVE_USED);
     } else if (Call.isWaitingClaim(call.request())) {
       routeWaitingClaim(call);
     } else {
       flights.send(Kind.REQUEST, call);
     }
+    disk.setReserved(flights.diskBytes());
   }
 
   /**

@@ -24,6 +24,11 @@ public abstract class ForwardingJournal implements Journal {
   }
 
   @Override
+  public long sizeBytes() {
+    return journal.sizeBytes();
+  }
+
+  @Override
   public Optional<byte[]> recoveredState() {
     return journal.recoveredState();
   }

@@ -19,6 +19,9 @@ public interface Journal {
   /** Returns the newest index written, synced or not; 0 at first. */
   long lastIndex();
 
+  /** Returns roughly how much room the synced entries take. */
+  long sizeBytes();
+
   /** Returns the state record that was found at start-up. */
   Optional<byte[]> recoveredState();
 

@@ -24,10 +24,7 @@ import java.util.function.Consumer;
 public final class NodeStorage implements AutoCloseable {
   private static final int LOG_READERS = 2;
 
-  /**
-   * After a full disk RocksDB waits for room for a whole memtable, so a small disk needs small
-   * ones.
-   */
+  /** Memtables are bytes that the disk must still take, so a small disk needs small ones. */
   private static final int DISK_BYTES_PER_MEMORY_BYTE = 8;
 
   /** What is open, newest first, which is the order in which to close it. */
@@ -56,6 +53,7 @@ public final class NodeStorage implements AutoCloseable {
             config.directory(), Layout.LOCK, disk + " is in use by another process"));
     witness = own(MappedWitness.open(config.owner()));
     own(disk);
+    new Headroom(disk).releaseIfNeeded();
     mapFile = WholeFile.map(disk);
     addressFile = WholeFile.addresses(disk);
     state =
@@ -85,7 +83,7 @@ public final class NodeStorage implements AutoCloseable {
                 new SecureRandom(),
                 config.logLimits(disk.totalBytes()),
                 host));
-    space = own(new SpaceWatch(disk, directory.log()));
+    space = own(new SpaceWatch(disk, directory.log(), state.stores()));
     threads.start("space-watch", 1).execute(space::run);
   }
 
@@ -182,6 +180,20 @@ public final class NodeStorage implements AutoCloseable {
   /** Returns whether space is so short that enqueues should be refused. Cheap, for any thread. */
   public boolean isDiskLow() {
     return space.isLow() || directory.log().isOutOfSpace();
+  }
+
+  public SpaceWatch space() {
+    return space;
+  }
+
+  /** See {@link RocksStores#storedBytes}. */
+  public long storedBytes(int group) {
+    return state.stores().storedBytes(group);
+  }
+
+  /** See {@link RocksStores#isStateInTheWay}. */
+  public boolean isStateInTheWay(int group) {
+    return state.stores().isStateInTheWay(group);
   }
 
   /** Returns the disk's free space, as of a moment ago. Cheap, for any thread. */

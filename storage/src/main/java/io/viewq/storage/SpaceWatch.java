@@ -1,71 +1,181 @@
 package io.viewq.storage;
 
+import io.viewq.dispatch.DiskRoom;
+import io.viewq.dispatch.Growth;
 import io.viewq.storage.disk.Disk;
 import io.viewq.storage.log.SharedLog;
+import io.viewq.storage.store.Reclaimer;
+import io.viewq.storage.store.RocksStores;
+import io.viewq.storage.store.StoreUsage;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Measures the disk's free space on a thread of its own, since asking can block. */
-final class SpaceWatch implements Closeable {
+/**
+ * Knows the disk's <i>room</i>: its free space, less what has been taken on and is still to be
+ * written. It measures on a thread of its own, since asking can block, and counts what is written
+ * in between. Its public methods are cheap, and for any thread.
+ */
+public final class SpaceWatch implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(SpaceWatch.class);
+
   private static final Duration INTERVAL = Duration.ofMillis(100);
 
-  // The reserve is for completions, which free space only after a flush and a compaction.
-  private static final int RESERVE_SHARE = 10;
-  private static final long MAX_RESERVE_BYTES = 2L << 30;
+  /**
+   * The other replicas' operations land here too, so a node reserves only this part of its room.
+   */
+  private static final int IN_FLIGHT_SHARE = 8;
+
+  /** One large operation may exceed that part, if there is room for this many nodes to do alike. */
+  private static final int ADMITTING_NODES = 3;
+
+  /** A store that takes less than this part of a full disk is not what has filled it. */
+  private static final int CULPRIT_SHARE = 4;
+
+  /** The room was {@code roomBytes} when {@link #writtenBytes} returned {@code writtenBytes}. */
+  private record Measurement(
+      long freeBytes, long roomBytes, long writtenBytes, StoreUsage store, boolean isStoreLarge) {}
 
   private final Disk disk;
   private final SharedLog log;
-  private final long reserveBytes;
-  private volatile long freeBytes;
+  private final RocksStores stores;
+  private final Reserve reserve;
+  private final Headroom headroom;
+  private final AtomicLong inFlightBytes = new AtomicLong();
+  private long roundsRationed;
+  private volatile Measurement last;
   private volatile boolean low;
+  private volatile long rationedMillis;
   private volatile boolean closed;
 
-  SpaceWatch(Disk disk, SharedLog log) throws IOException {
+  SpaceWatch(Disk disk, SharedLog log, RocksStores stores) throws IOException {
     this.disk = disk;
     this.log = log;
-    this.reserveBytes = Math.min(disk.totalBytes() / RESERVE_SHARE, MAX_RESERVE_BYTES);
-    measure();
+    this.stores = stores;
+    this.headroom = new Headroom(disk);
+    this.reserve = Reserve.ofDisk(disk.totalBytes());
+    this.last = measure();
+    stores.takeSnapshotsWhile(this::hasRoomForSnapshot);
+    judge();
   }
 
   /** Measures until it is closed. */
   void run() {
     try {
       while (!closed) {
-        measure();
         LockSupport.parkNanos(INTERVAL.toNanos());
+        last = measure();
+        judge();
+        headroom.keep();
       }
     } catch (IOException e) {
       throw new UncheckedIOException("cannot measure the free space in " + disk, e);
     }
   }
 
-  private void measure() throws IOException {
-    freeBytes = disk.freeBytes();
+  /** Bytes are looked for in the order in which they move, so none is missed on its way. */
+  private Measurement measure() throws IOException {
+    long writtenBytes = writtenBytes();
+    long unsavedBytes = log.bytesSinceCheckpoint();
+    StoreUsage store = stores.usage();
+    long freeBytes = disk.freeBytes();
+    return new Measurement(
+        freeBytes,
+        freeBytes - unsavedBytes - store.unflushedBytes(),
+        writtenBytes,
+        store,
+        store.fileBytes() > disk.totalBytes() / CULPRIT_SHARE);
+  }
+
+  private long writtenBytes() {
+    return log.bytesWritten() + stores.bytesTaken();
+  }
+
+  private void judge() {
     // It takes more to end a shortage than to begin one, so that the answer does not flicker.
-    boolean nowLow = freeBytes < (low ? reserveBytes + reserveBytes / 4 : reserveBytes);
+    long lowBytes = reserve.lowBytes(last.store().rows()) + (low ? reserve.bytes() / 4 : 0);
+    boolean nowLow = last.roomBytes() < lowBytes;
     if (nowLow != low) {
       LOG.warn(
           "Disk space is {} low: {} MiB are free in {}",
           nowLow ? "now" : "no longer",
-          freeBytes >> 20,
+          freeBytes() >> 20,
           disk);
       low = nowLow;
       log.setDiskLow(nowLow);
     }
+    roundsRationed = last.roomBytes() < reserve.rationedBytes(0) ? roundsRationed + 1 : 0;
+    rationedMillis = roundsRationed * INTERVAL.toMillis();
+    stores.reclaim(
+        shortage() > 0 ? Reclaimer.Need.URGENT : low ? Reclaimer.Need.SOME : Reclaimer.Need.NONE);
+  }
+
+  public long roomBytes() {
+    Measurement measured = last;
+    return measured.roomBytes() - (writtenBytes() - measured.writtenBytes());
+  }
+
+  private boolean hasRoomForSnapshot(long receivedBytes) {
+    return roomBytes() > reserve.snapshotStopBytes(last.store().fileBytes() + receivedBytes);
   }
 
   long freeBytes() {
-    return freeBytes;
+    return last.freeBytes();
   }
 
   boolean isLow() {
     return low;
+  }
+
+  /** See {@link Reserve#shortageAt}. */
+  public int shortage() {
+    return reserve.shortageAt(roomBytes());
+  }
+
+  /** Whether the node's own store takes much of the disk, rather than other programs' files. */
+  public boolean isStoreLarge() {
+    return last.isStoreLarge();
+  }
+
+  /** Returns the room of a group that needs this disk, and another that has that shortage. */
+  public DiskRoom roomOf(int group, int otherShortage) {
+    LongSupplier groupResultBytes = stores.resultBytesOf(group);
+    long otherRoomBytes = reserve.roomAt(otherShortage);
+    return new DiskRoom() {
+      @Override
+      public boolean admits(Growth growth) {
+        return spareBytes(growth) > 0
+            && (growth == Growth.SLIGHT
+                || spareBytes(Growth.SLIGHT) > ADMITTING_NODES * inFlightBytes.get());
+      }
+
+      // With no room at all, operations must not wait, but go on to be refused.
+      @Override
+      public long unreservedBytes() {
+        long spareBytes = spareBytes(Growth.SLIGHT);
+        return spareBytes > 0
+            ? Math.ceilDiv(spareBytes, IN_FLIGHT_SHARE) - inFlightBytes.get()
+            : Long.MAX_VALUE;
+      }
+
+      @Override
+      public void reserve(long bytes) {
+        inFlightBytes.addAndGet(bytes);
+      }
+
+      private long spareBytes(Growth growth) {
+        Reserve.Pressure pressure =
+            new Reserve.Pressure(
+                last.store().resultBytes(), groupResultBytes.getAsLong(), rationedMillis);
+        return Math.min(roomBytes(), otherRoomBytes) - reserve.stopBytes(growth, pressure);
+      }
+    };
   }
 
   @Override

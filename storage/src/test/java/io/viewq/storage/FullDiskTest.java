@@ -4,11 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.viewq.dispatch.DiskRoom;
+import io.viewq.dispatch.Growth;
+import io.viewq.dispatch.store.Changes;
 import io.viewq.dispatch.store.Table;
 import io.viewq.group.NodeId;
+import io.viewq.group.Restore;
+import io.viewq.group.Snapshot;
+import io.viewq.storage.disk.DiskFullException;
 import io.viewq.storage.identity.MappedWitness;
 import io.viewq.storage.identity.Owner;
+import io.viewq.storage.identity.Standing;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,6 +26,8 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -58,6 +68,89 @@ class FullDiskTest {
     }
   }
 
+  /** Goes through one node's life on a disk that its own rows fill. Fails by throwing. */
+  static final class Outgrown {
+    private static final int ROW_BYTES = 64 << 10;
+    private static final SplittableRandom RANDOM = new SplittableRandom(1);
+
+    private static long writes;
+
+    private Outgrown() {}
+
+    public static void main(String[] args) throws Exception {
+      Path data = Path.of(args[0], "data");
+      Owner owner = new Owner(args[1], new NodeId(1));
+      try (RealNode node = new RealNode(data, owner)) {
+        int rows = fillAsFarAsAllowed(node);
+        failToTakeASnapshotBesideTheRows(node, data);
+        deleteMostRows(node, rows);
+        node.runUntil(() -> node.storage.freeBytes() > DISK_BYTES / 2 && !node.storage.isDiskLow());
+      }
+      assertThatThrownBy(() -> Files.write(Path.of(args[0], "ballast"), new byte[DISK_BYTES]))
+          .isInstanceOf(IOException.class);
+      try (RealNode node = new RealNode(data, owner)) {
+        assertThat(node.standing()).isEqualTo(Standing.PROVEN);
+        assertThat(node.storage.store(0).get(Table.ROWS, key(0))).hasSize(ROW_BYTES);
+      }
+    }
+
+    /** It writes far faster than free space is measured, and never waits for a flush. */
+    private static int fillAsFarAsAllowed(RealNode node) throws InterruptedException {
+      DiskRoom room = node.storage.space().roomOf(0, 0);
+      int rows = 0;
+      while (!node.storage.isDiskLow()) {
+        while (room.admits(Growth.LASTING)) {
+          byte[] key = key(rows++);
+          byte[] value = new byte[ROW_BYTES];
+          RANDOM.nextBytes(value);
+          write(node, changes -> changes.put(Table.ROWS, key, value));
+        }
+        node.storage.flushStores().join();
+        node.runUntil(() -> room.admits(Growth.LASTING) || node.storage.isDiskLow());
+      }
+      assertThat(rows * ROW_BYTES).isBetween(DISK_BYTES / 2, DISK_BYTES * 7 / 8);
+      return rows;
+    }
+
+    private static void failToTakeASnapshotBesideTheRows(RealNode node, Path data)
+        throws IOException {
+      try (Snapshot snapshot = node.storage.store(0).snapshot()) {
+        Restore restore = node.storage.store(0).restore(snapshot.checkpoint());
+        assertThatThrownBy(
+                () -> {
+                  for (var chunk = snapshot.next().join();
+                      chunk.isPresent();
+                      chunk = snapshot.next().join()) {
+                    restore.write(chunk.get()).join();
+                  }
+                })
+            .hasRootCauseInstanceOf(DiskFullException.class);
+        assertThat(Files.getFileStore(data).getUsableSpace()).isGreaterThan(DISK_BYTES / 32);
+        assertThat(node.storage.isStateInTheWay(0)).isTrue();
+        restore.abandon();
+      }
+    }
+
+    /** One small file of deletions is too little for RocksDB to compact by itself. */
+    private static void deleteMostRows(RealNode node, int rows) {
+      write(
+          node,
+          changes ->
+              IntStream.range(0, rows)
+                  .filter(row -> row % 4 > 0)
+                  .forEach(row -> changes.delete(Table.ROWS, key(row))));
+      node.storage.flushStores().join();
+    }
+
+    private static void write(RealNode node, Consumer<Changes> changes) {
+      node.storage.store(0).write(RealNode.checkpointAt(++writes), changes);
+    }
+
+    private static byte[] key(int row) {
+      return ByteBuffer.allocate(Integer.BYTES).putInt(row).array();
+    }
+  }
+
   private static final int DISK_BYTES = 64 << 20;
 
   private final Owner owner = new Owner("test-" + UUID.randomUUID(), new NodeId(1));
@@ -71,9 +164,17 @@ class FullDiskTest {
 
   @Test
   void theLogAndTheStoreStallAndThenResume() throws Exception {
+    runOnSmallDisk(Child.class);
+  }
+
+  @Test
+  void writesAndSnapshotsStopInTimeDeletedRowsComeBackAndAFullDiskStarts() throws Exception {
+    runOnSmallDisk(Outgrown.class);
+  }
+
+  private void runOnSmallDisk(Class<?> main) throws Exception {
     assumeTrue(startWithSmallDisk(List.of("true")).waitFor() == 0, "cannot mount a file system");
-    Process child =
-        startWithSmallDisk(ChildJvm.command(temporaryFiles, Child.class, mountPoint, owner));
+    Process child = startWithSmallDisk(ChildJvm.command(temporaryFiles, main, mountPoint, owner));
     try {
       assertThat(child.waitFor(2, TimeUnit.MINUTES)).as("the child has ended").isTrue();
       assertThat(child.exitValue()).as(Files.readString(output())).isZero();

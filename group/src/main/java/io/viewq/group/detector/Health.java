@@ -6,7 +6,13 @@ package io.viewq.group.detector;
  * @param stuck its disk, or a thread that orders or applies, has work and makes no progress
  * @param diskLow it is short of disk space
  * @param logCrowded its log is running out of room for what a replica needs to catch up
+ * @param diskShortage how far it has gone into its disk's reserve, from 0 to 15
  */
-public record Health(boolean stuck, boolean diskLow, boolean logCrowded) {
+public record Health(boolean stuck, boolean diskLow, boolean logCrowded, int diskShortage) {
   public static final Health GOOD = new Health(false, false, false);
+
+  /** Describes a node that has its disk's reserve left. */
+  public Health(boolean stuck, boolean diskLow, boolean logCrowded) {
+    this(stuck, diskLow, logCrowded, 0);
+  }
 }

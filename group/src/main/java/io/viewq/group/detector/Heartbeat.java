@@ -21,7 +21,8 @@ public record Heartbeat(
         (hearsYou ? 1 : 0)
             | (health.stuck() ? 2 : 0)
             | (health.diskLow() ? 4 : 0)
-            | (health.logCrowded() ? 8 : 0);
+            | (health.logCrowded() ? 8 : 0)
+            | health.diskShortage() << 4;
     return ByteBuffer.allocate(BYTES)
         .putLong(process)
         .putLong(sentMillis)
@@ -36,7 +37,8 @@ public record Heartbeat(
     long sentMillis = bytes.getLong();
     long echoMillis = bytes.getLong();
     int flags = bytes.get();
-    Health health = new Health((flags & 2) != 0, (flags & 4) != 0, (flags & 8) != 0);
+    Health health =
+        new Health((flags & 2) != 0, (flags & 4) != 0, (flags & 8) != 0, flags >> 4 & 15);
     return new Heartbeat(process, sentMillis, echoMillis, (flags & 1) != 0, health);
   }
 }

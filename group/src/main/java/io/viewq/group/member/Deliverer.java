@@ -42,6 +42,7 @@ public final class Deliverer {
   private Mark installed;
   private long savedIndex;
   private long unappliedBytes;
+  private long limitBytes = Long.MAX_VALUE;
   private boolean reading;
   private boolean paused;
 
@@ -67,11 +68,15 @@ public final class Deliverer {
     return savedIndex;
   }
 
+  public void limitTo(long bytes) {
+    limitBytes = bytes;
+  }
+
   public void deliver() {
     while (!paused
         && !reading
         && delivered.index() < log.stable()
-        && unappliedBytes < local.tuning().windowBytes()) {
+        && unappliedBytes < Math.min(local.tuning().windowBytes(), limitBytes)) {
       long next = delivered.index() + 1;
       if (!readAhead.isEmpty()) {
         deliver(readAhead.remove());

@@ -174,11 +174,16 @@ public final class Replica implements Group {
     }
     local.environment().journal().release(deliverer.savedIndex(), wantedIndex());
     if (local.whereabouts().hasLeft() && !receiver.isCommitting()) {
-      receiver.abandon();
-      allegiance.depart();
-      local.memory().close();
-      reporter.update(allegiance.phase());
+      depart();
     }
+  }
+
+  private void depart() {
+    donor.closeAll();
+    receiver.abandon();
+    allegiance.depart();
+    local.memory().close();
+    reporter.update(allegiance.phase());
   }
 
   /**
@@ -356,6 +361,30 @@ public final class Replica implements Group {
       outbox.interrupt();
       barriers.interrupt();
     }
+  }
+
+  /** Narrows how much the application is given before it has applied it; 0 stops deliveries. */
+  public void limitDeliveries(long bytes) {
+    deliverer.limitTo(bytes);
+  }
+
+  /**
+   * Departs though the group has not moved, so that the host can drop this replica's data and start
+   * a blank one. It does so only if the sequencer has made an entry stable that this replica lacks:
+   * a majority of others then hold all that it has ever acknowledged.
+   *
+   * @return false, with nothing changed, if that is not known
+   */
+  public boolean withdraw() {
+    boolean isDispensable =
+        allegiance.phase() instanceof Following(Follower follower)
+            && follower.leader().loss() == null
+            && follower.sequencerStable() > local.log().synced()
+            && !receiver.isCommitting();
+    if (isDispensable) {
+      depart();
+    }
+    return isDispensable;
   }
 
   /** Prepares for shutdown: hands over if this is the sequencer, and never becomes it again. */

@@ -16,6 +16,9 @@ final class Feed {
   /** The state is smaller than the whole log that led to it, and quicker to copy than to redo. */
   private static final long LONGEST_REPLAY_ENTRIES = 5_000;
 
+  /** Redoing a log passes through every state that the group has had, and some may not fit. */
+  private static final long LONGEST_REPLAY_BYTES = 8 << 20;
+
   private record Batch(long lastIndex, int bytes) {}
 
   private final Local local;
@@ -50,8 +53,9 @@ final class Feed {
     this.epoch = epoch;
     this.replica = replica;
     pace = new ReplayPace(log.last());
-    resumedAfter = common;
-    next = common + 1;
+    // From the log's end, the replica's mismatch leads to a snapshot.
+    resumedAfter = common == 0 && isTooLongToRedo() ? log.last() : common;
+    next = resumedAfter + 1;
   }
 
   Progress replica() {
@@ -95,8 +99,7 @@ final class Feed {
     snapshotIndex = mismatch.snapshotIndex();
     if (mismatch.ack().round() >= rewoundInRound || needsSnapshot) {
       long common = log.outline().resumePoint(mismatch.log());
-      needsSnapshot =
-          common == LogOutline.UNKNOWN || (common == 0 && log.stable() > LONGEST_REPLAY_ENTRIES);
+      needsSnapshot = common == LogOutline.UNKNOWN || (common == 0 && isTooLongToRedo());
       next = needsSnapshot ? log.last() + 1 : common + 1;
       resumedAfter = next - 1;
       unacknowledged.clear();
@@ -106,6 +109,11 @@ final class Feed {
       owesNews |= !needsSnapshot;
     }
     return !needsSnapshot;
+  }
+
+  private boolean isTooLongToRedo() {
+    return log.stable() > LONGEST_REPLAY_ENTRIES
+        || local.environment().journal().sizeBytes() > LONGEST_REPLAY_BYTES;
   }
 
   void send(long round, long wantedIndex) {

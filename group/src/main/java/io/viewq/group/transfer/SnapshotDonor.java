@@ -54,11 +54,16 @@ public final class SnapshotDonor {
 
   public void tick() {
     for (Donation donation : donations) {
-      if (local.awake().since(donation.askedAt) > IDLE_MILLIS || local.whereabouts().hasLeft()) {
+      if (local.awake().since(donation.askedAt) > IDLE_MILLIS) {
         donation.close();
       }
     }
     donations.removeIf(donation -> donation.closed);
+  }
+
+  public void closeAll() {
+    donations.forEach(Donation::close);
+    donations.clear();
   }
 
   private final class Donation {

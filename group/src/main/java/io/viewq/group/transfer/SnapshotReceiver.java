@@ -23,6 +23,15 @@ public final class SnapshotReceiver {
   private static final long RESEND_MILLIS = 300;
   private static final long GIVE_UP_MILLIS = 5_000;
 
+  /**
+   * A snapshot that the application could not store, as on a full disk, is unlikely to fit a moment
+   * later. The next one waits this many times as long as the attempt took, within these limits.
+   */
+  private static final int REST_FACTOR = 4;
+
+  private static final long SHORTEST_REST_MILLIS = 2_000;
+  private static final long LONGEST_REST_MILLIS = 600_000;
+
   private enum Step {
     AWAITING_CHUNK,
     WRITING,
@@ -33,6 +42,7 @@ public final class SnapshotReceiver {
   private final class Transfer {
     final NodeId donor;
     final long id = local.environment().random().nextLong();
+    final long startedAt = local.awake().now();
     Step step = Step.AWAITING_CHUNK;
     long snapshot;
     long chunk;
@@ -56,6 +66,7 @@ public final class SnapshotReceiver {
 
   private @Nullable Transfer transfer;
   private @Nullable NodeId lastDonor;
+  private long restingUntil = Long.MIN_VALUE;
 
   public SnapshotReceiver(
       Local local, Application application, Deliverer deliverer, Consumer<Checkpoint> installed) {
@@ -87,6 +98,7 @@ public final class SnapshotReceiver {
             .filter(local.suspicions()::trusts)
             .toList();
     if (transfer == null
+        && local.awake().now() >= restingUntil
         && !trusted.isEmpty()
         && local.environment().transferSlots().tryAcquire()) {
       // A donor that has just failed to help is asked again only if there is no other.
@@ -156,6 +168,9 @@ public final class SnapshotReceiver {
 
   private void failed(Transfer current) {
     if (current == transfer) {
+      long restMillis = REST_FACTOR * local.awake().since(current.startedAt);
+      restingUntil =
+          local.awake().now() + Math.clamp(restMillis, SHORTEST_REST_MILLIS, LONGEST_REST_MILLIS);
       abandon();
     }
   }

@@ -33,6 +33,11 @@ final class MemoryJournal implements Journal {
   }
 
   @Override
+  public long sizeBytes() {
+    return entries.values().stream().mapToLong(entry -> entry.length).sum();
+  }
+
+  @Override
   public Optional<byte[]> recoveredState() {
     return Optional.ofNullable(state);
   }

@@ -94,7 +94,12 @@ final class DetectorThread implements AutoCloseable {
       anyStuck |= watch.tick();
     }
     isStuck = anyStuck;
-    detector.tick(new Health(anyStuck, node.storage().isDiskLow(), node.log().isCrowded()));
+    detector.tick(
+        new Health(
+            anyStuck,
+            node.storage().isDiskLow(),
+            node.log().isCrowded(),
+            node.storage().space().shortage()));
   }
 
   private final class Input implements Mesh.Listener {

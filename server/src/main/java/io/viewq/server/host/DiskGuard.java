@@ -1,23 +1,31 @@
 package io.viewq.server.host;
 
+import io.viewq.dispatch.DiskRoom;
 import io.viewq.group.NodeId;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Has enqueues refused before disks fill, so that there is room left to finish tasks. */
+/**
+ * Tells each group how short of space the disks are that it needs: this node's, and those of a
+ * majority. Enqueues are refused first, so that there is room left to finish tasks.
+ */
 final class DiskGuard {
   private static final Logger LOG = LoggerFactory.getLogger(DiskGuard.class);
 
-  static final int PERIOD_MILLIS = 200;
+  static final int PERIOD_MILLIS = 30;
 
   private final Surroundings node;
   private final Suspicions suspicions;
   private final List<HostedGroup> groups;
   private final Set<HostedGroup> refusing = new HashSet<>();
+  private final Map<HostedGroup, Integer> shortages = new HashMap<>();
 
   DiskGuard(Surroundings node, Suspicions suspicions, List<HostedGroup> groups) {
     this.node = node;
@@ -40,18 +48,42 @@ final class DiskGuard {
     return low > 0 && roomy <= roster.size() / 2;
   }
 
+  /**
+   * Returns the greatest shortage that the group, with the replicas that it can reach, must meet.
+   */
+  static int shortageOfMajority(
+      List<NodeId> roster, Predicate<NodeId> isSuspected, ToIntFunction<NodeId> shortageOf) {
+    int worst = 0;
+    for (NodeId replica : roster) {
+      int shortage = shortageOf.applyAsInt(replica);
+      if (shortage > worst
+          && isMajorityThreatened(
+              roster, isSuspected, it -> shortageOf.applyAsInt(it) >= shortage)) {
+        worst = shortage;
+      }
+    }
+    return worst;
+  }
+
   /** For the ordering thread. */
   void check() {
     boolean isOwnLow = node.storage().isDiskLow();
+    if (shortages.size() > groups.size()) {
+      shortages.keySet().retainAll(groups);
+    }
     refusing.retainAll(groups);
     int refusedBefore = refusing.size();
     for (HostedGroup group : groups) {
+      List<NodeId> roster = group.replica().roster();
       boolean refuse =
-          isOwnLow
-              || isMajorityThreatened(
-                  group.replica().roster(), suspicions::isSuspected, suspicions::isDiskLow);
+          isOwnLow || isMajorityThreatened(roster, suspicions::isSuspected, suspicions::isDiskLow);
       if (refuse ? refusing.add(group) : refusing.remove(group)) {
         group.execute(dispatcher -> dispatcher.setDiskLow(refuse));
+      }
+      int shortage = shortageOfMajority(roster, suspicions::isSuspected, suspicions::diskShortage);
+      if (!Integer.valueOf(shortage).equals(shortages.put(group, shortage))) {
+        DiskRoom room = node.storage().space().roomOf(group.number(), shortage);
+        group.execute(dispatcher -> dispatcher.setDiskRoom(room));
       }
     }
     if (refusing.size() > refusedBefore) {

@@ -66,6 +66,7 @@ public final class Host implements AutoCloseable {
     loop.every(DiskGuard.PERIOD_MILLIS, new DiskGuard(node, suspicions(), groups)::check);
     loop.every(
         LogGuard.PERIOD_MILLIS, new LogGuard(node.log()::isCrowded, suspicions(), groups)::check);
+    loop.every(OverflowGuard.PERIOD_MILLIS, new OverflowGuard(node, suspicions(), groups)::check);
     loop.every(WaitLog.PERIOD_MILLIS, new WaitLog(groups)::check);
     loop.every(Dispatcher.TICK_MILLIS, tenants::tickDispatchers);
     loop.every(SAMPLE_MILLIS, () -> groups.forEach(HostedGroup::sample));

@@ -134,6 +134,12 @@ public final class HostedGroup {
     strand.askForTurn(Haste.URGENT);
   }
 
+  /** Narrows how much may be delivered and not yet applied. For the ordering thread. */
+  void limitDeliveries(long bytes) {
+    replica.peek().limitDeliveries(bytes);
+    toDispatcher.gatherLessThan(bytes);
+  }
+
   /** For the ordering thread. */
   void tick() {
     toDispatcher.tick();

@@ -107,6 +107,10 @@ public final class Suspicions {
     return subject(node).health.diskLow();
   }
 
+  int diskShortage(NodeId node) {
+    return subject(node).health.diskShortage();
+  }
+
   boolean isLogCrowded(NodeId node) {
     return !isSuspected(node) && subject(node).health.logCrowded();
   }

@@ -142,7 +142,7 @@ final class Tenants {
     }
     occupied.clear(number);
     LOG.info(
-        "{} has moved away, and its data here is deleted",
+        "{} has left this node, and its data here is deleted",
         number == node.cluster().directory() ? "the directory" : "group " + number);
   }
 }

@@ -36,6 +36,7 @@ final class ToDispatcher implements Application {
   private final Agenda.Item leisurelyTurn;
 
   private long gatheredBytes;
+  private long mostGatheredBytes = GATHERED_BYTES;
   private volatile boolean hasWaitingClaims;
 
   ToDispatcher(
@@ -60,6 +61,11 @@ final class ToDispatcher implements Application {
     askForTurn(Haste.LEISURELY);
   }
 
+  /** Says that the replica delivers no more until that much is applied, headers included. */
+  void gatherLessThan(long bytes) {
+    mostGatheredBytes = Math.min(GATHERED_BYTES, bytes / 4);
+  }
+
   /** Learns whether any delivery may now end a wait. For the end of the dispatcher's turns. */
   void turnEnded() {
     // Set before the check: a delivery that is added after the check sees it.
@@ -77,7 +83,7 @@ final class ToDispatcher implements Application {
     strand.addEvent(() -> dispatcher.deliver(delivery));
     if (delivery.local() || hasWaitingClaims) {
       urgentTurn.markDue();
-    } else if (gatheredBytes >= GATHERED_BYTES) {
+    } else if (gatheredBytes >= mostGatheredBytes) {
       leisurelyTurn.markDue();
     }
   }

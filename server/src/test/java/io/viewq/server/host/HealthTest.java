@@ -3,8 +3,11 @@ package io.viewq.server.host;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.group.NodeId;
+import io.viewq.group.detector.Health;
+import io.viewq.group.detector.Heartbeat;
 import io.viewq.group.detector.StallWatch;
 import io.viewq.server.loop.IoLoop;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -63,6 +66,27 @@ class HealthTest {
                 node -> states.charAt(node.number()) == 'S',
                 node -> states.charAt(node.number()) == 'L'))
         .isEqualTo(isThreatened);
+  }
+
+  /** Each character is a replica: its shortage, or S if it is suspected. */
+  @ParameterizedTest
+  @CsvSource({"00099,0", "01299,2", "0129S,2", "012SS,2", "019SS,9", "00SSS,0", "370,3"})
+  void aGroupIsAsShortOfSpaceAsItsRoomiestMajority(String states, int shortage) {
+    List<NodeId> roster = IntStream.range(0, states.length()).mapToObj(NodeId::new).toList();
+
+    assertThat(
+            DiskGuard.shortageOfMajority(
+                roster,
+                node -> states.charAt(node.number()) == 'S',
+                node -> Math.max(0, Character.digit(states.charAt(node.number()), 10))))
+        .isEqualTo(shortage);
+  }
+
+  @Test
+  void aHeartbeatCarriesTheGreatestShortage() {
+    Heartbeat sent = new Heartbeat(1, 2, 3, true, new Health(false, true, false, 15));
+
+    assertThat(Heartbeat.decode(ByteBuffer.wrap(sent.encode()))).isEqualTo(sent);
   }
 
   private static boolean isStuckAfter(int ticks, StallWatch watch) {

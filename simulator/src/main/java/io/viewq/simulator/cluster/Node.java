@@ -120,6 +120,15 @@ public final class Node {
     return host(group).map(host -> host.replica().recover()).orElse(false);
   }
 
+  /** Has a replica give up its data if it may, which for its group is like a wiped disk. */
+  public boolean withdraw(int group) {
+    boolean withdrew = host(group).orElseThrow().replica().withdraw();
+    if (withdrew) {
+      world.report(new DiskHarmed(id));
+    }
+    return withdrew;
+  }
+
   /** Tells the running process that the group is on record as founded. */
   public void forbidFounding(int group) {
     host(group).orElseThrow().replica().forbidFounding();

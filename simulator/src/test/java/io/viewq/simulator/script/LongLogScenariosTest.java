@@ -1,14 +1,19 @@
 package io.viewq.simulator.script;
 
 import static io.viewq.simulator.script.Scenario.A;
+import static io.viewq.simulator.script.Scenario.B;
 import static io.viewq.simulator.script.Scenario.C;
+import static io.viewq.simulator.script.Scenario.D;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.group.Tuning;
+import io.viewq.simulator.clients.Queues;
 import io.viewq.simulator.cluster.Setup;
 import io.viewq.storage.log.LogLimits;
+import java.time.Duration;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The log is never trimmed here, so a wiped replica could always redo it from the start. */
 final class LongLogScenariosTest extends DeviceStory {
@@ -30,6 +35,29 @@ final class LongLogScenariosTest extends DeviceStory {
     story.awaitView(ALL);
 
     assertThat(snapshotsInstalledOn(C)).hasSize(snapshots);
+    story.finish();
+  }
+
+  /** A small disk may hold the state, and not the backlog that the log would take it through. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBlankReplicaCopiesTheStateOfAFewLargeEntries(boolean afterAFlush) {
+    for (int i = 0; i < 36; i++) {
+      succeed(manager, A, Verbs.enqueue(Queues.PUT, Verbs.task("t" + i, 250 * KIBIBYTE)));
+    }
+
+    story.wipe(C);
+    if (afterAFlush) {
+      story.crash(A, B, D);
+      story.start(C);
+      story.runFor(Duration.ofSeconds(1));
+      story.start(A, B, D);
+    } else {
+      story.start(C);
+    }
+    story.runUntil("it is ready", () -> story.isReady(C));
+
+    assertThat(snapshotsInstalledOn(C)).hasSize(1);
     story.finish();
   }
 }

@@ -31,6 +31,10 @@ final class GroupIndex {
     return lastIndex;
   }
 
+  long sizeBytes() {
+    return spans.stream().mapToLong(Span::sizeBytes).sum();
+  }
+
   Optional<byte[]> state() {
     return state;
   }

@@ -48,6 +48,11 @@ final class GroupJournal implements Journal {
   }
 
   @Override
+  public long sizeBytes() {
+    return synced.sizeBytes();
+  }
+
+  @Override
   public Optional<byte[]> recoveredState() {
     return recoveredState;
   }

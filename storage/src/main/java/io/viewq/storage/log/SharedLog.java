@@ -41,7 +41,10 @@ public final class SharedLog {
   private boolean writing;
   private boolean callingBack;
   private long choresMillis = Long.MIN_VALUE;
-  private long bytesSinceCheckpoint;
+  private boolean paused;
+
+  /** The mark of the last record that drops a group, which not even a pause holds back. */
+  private long dropMark;
 
   /** The mark up to which records have been handed to the writer. */
   private long handedMark;
@@ -53,6 +56,8 @@ public final class SharedLog {
   private volatile long pendingBytes;
   private volatile long sizeBytes;
   private volatile long syncs;
+  private volatile long bytesWritten;
+  private volatile long checkpointBegunAtBytes;
   private volatile boolean outOfSpace;
   private volatile boolean diskLow;
   private volatile boolean crowded;
@@ -68,7 +73,7 @@ public final class SharedLog {
     this.reprieve = new Reprieve(chain, limits);
     this.sizeBytes = chain.sizeBytes();
     // Otherwise a node that restarts often would never reach a checkpoint.
-    this.bytesSinceCheckpoint = chain.sizeBytes() - chain.newest().sizeBytes();
+    this.bytesWritten = chain.sizeBytes() - chain.newest().sizeBytes();
     index
         .groups()
         .forEach(group -> journals.put(group.group(), new GroupJournal(group, queue, host)));
@@ -94,6 +99,7 @@ public final class SharedLog {
     if (journal != null) {
       journal.drop();
     }
+    dropMark = queue.mark();
     queue.await(
         () -> {
           journals.remove(group);
@@ -113,7 +119,8 @@ public final class SharedLog {
       waitingSinceMillis = Math.min(waitingSinceMillis, nowMillis);
     }
     pendingBytes = queue.sizeBytes();
-    if (!writing && queue.sizeBytes() > 0 && (!outOfSpace || choresDue)) {
+    boolean mayWrite = (!outOfSpace || choresDue) && !(paused && queue.isSynced(dropMark));
+    if (!writing && queue.sizeBytes() > 0 && mayWrite) {
       chain.placeFor(BatchHeader.batchBytes(queue.sizeBytes())).ifPresent(this::startBatch);
     }
     if (!callingBack && queue.canCallBack()) {
@@ -181,7 +188,7 @@ public final class SharedLog {
     }
     int batchBytes = BatchHeader.batchBytes(batch.bodyBytes());
     chain.batchSynced(batch.segment(), batchBytes);
-    bytesSinceCheckpoint += batchBytes;
+    bytesWritten = bytesWritten() + batchBytes;
     syncs = batch.number();
     writing = false;
     outOfSpace = false;
@@ -195,14 +202,30 @@ public final class SharedLog {
    * write back every group's state, make the store durable and tell the replicas.
    */
   public boolean isCheckpointDue() {
-    return bytesSinceCheckpoint
+    return bytesSinceCheckpoint()
         >= (isSpaceShort()
             ? Math.min(limits.segmentBytes(), limits.checkpointBytes())
             : limits.checkpointBytes());
   }
 
   public void checkpointBegun() {
-    bytesSinceCheckpoint = 0;
+    checkpointBegunAtBytes = bytesWritten;
+  }
+
+  /** Returns how much has been logged that the store has not begun to save. For any thread. */
+  public long bytesSinceCheckpoint() {
+    long begunAtBytes = checkpointBegunAtBytes;
+    return bytesWritten - begunAtBytes;
+  }
+
+  /** Rises by the size of each batch. For any thread. */
+  public long bytesWritten() {
+    return bytesWritten;
+  }
+
+  /** Sets whether writes wait, as they would on a full disk. */
+  public void setPaused(boolean paused) {
+    this.paused = paused;
   }
 
   /** Sets whether the log should give back all the space that it can. For any thread. */

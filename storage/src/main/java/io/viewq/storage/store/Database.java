@@ -7,6 +7,7 @@ import io.viewq.dispatch.store.Table;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.DirectoryStream;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -14,18 +15,25 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.DBOptions;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.LevelMetaData;
 import org.rocksdb.Options;
+import org.rocksdb.Range;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.SizeApproximationFlag;
+import org.rocksdb.Slice;
 import org.rocksdb.SstFileWriter;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
@@ -37,6 +45,14 @@ import org.rocksdb.WriteOptions;
 final class Database implements AutoCloseable {
   private static final Duration DISK_FULL_PAUSE = Duration.ofMillis(100);
   private static final Duration FLUSH_POLL = Duration.ofMillis(2);
+
+  private static final int FILES_PER_INGEST = 8;
+
+  /** Short of the number at which RocksDB slows writes. */
+  private static final int MOST_FILES_IN_LEVEL_0 = 32;
+
+  /** Level 0 may grow to this part of the free space, since compacting it takes as much again. */
+  private static final int LEVEL_0_SHARE = 4;
 
   /** A call into RocksDB. */
   interface Call {
@@ -50,10 +66,14 @@ final class Database implements AutoCloseable {
   private final WriteOptions writeOptions;
   private final FlushOptions flushOptions;
   private final Path incoming;
+  private final FileStore fileSystem;
   private final Map<Table, Options> fileOptions = new EnumMap<>(Table.class);
   private final EnvOptions fileWrites;
   private final IngestExternalFileOptions ingestOptions;
+  private final CompactRangeOptions compactOptions;
+  private final LongAdder incomingBytes = new LongAdder();
   private final Consumer<Throwable> failed;
+  private volatile LongPredicate hasRoomForSnapshot = _ -> true;
   private volatile boolean closing;
 
   Database(Path directory, boolean create, long memoryBytes, Consumer<Throwable> failed)
@@ -61,9 +81,16 @@ final class Database implements AutoCloseable {
     NativeLibrary.load();
     this.failed = failed;
     incoming = directory.resolve("incoming");
-    tuning = new RocksTuning(memoryBytes);
+    fileSystem = Files.getFileStore(directory);
+    tuning = new RocksTuning(memoryBytes, fileSystem.getTotalSpace());
     writeOptions = tuning.writes();
     flushOptions = tuning.own(new FlushOptions()).setWaitForFlush(true);
+    compactOptions =
+        tuning
+            .own(new CompactRangeOptions())
+            .setExclusiveManualCompaction(false)
+            .setAllowWriteStall(true);
+    compactOptions.setCanceled(false); // Makes the flag that closing sets.
     DBOptions options =
         tuning.database().setCreateIfMissing(create).setCreateMissingColumnFamilies(create);
     options.setLogger(tuning.own(new RocksLogger()));
@@ -99,6 +126,77 @@ final class Database implements AutoCloseable {
     } catch (RocksDBException e) {
       throw fail(e);
     }
+  }
+
+  /** Returns the size of a table's files, leaving out those that only wait to be deleted. */
+  long fileBytes(Table table) {
+    return property(table, "rocksdb.live-sst-files-size")
+        + property(table, "rocksdb.live-blob-file-size");
+  }
+
+  /** Estimates the size of a key space's part of a table's files, but for blobs. */
+  long keyedBytes(Table table, KeySpace space) {
+    try (Slice from = new Slice(space.prefix());
+        Slice to = new Slice(space.end())) {
+      return rocks
+          .getApproximateSizes(
+              family(table), List.of(new Range(from, to)), SizeApproximationFlag.INCLUDE_FILES)[0];
+    }
+  }
+
+  long memtableBytes(Table table) {
+    return property(table, "rocksdb.cur-size-all-mem-tables");
+  }
+
+  /** Whether nothing has been written to the table since it was last flushed. */
+  boolean isIdle(Table table) {
+    return property(table, "rocksdb.num-entries-active-mem-table") == 0;
+  }
+
+  long estimateRows(Table table) {
+    return property(table, "rocksdb.estimate-num-keys");
+  }
+
+  /** Whether the table is more than one compaction's work. */
+  boolean isLarge(Table table) {
+    return fileBytes(table) > tuning.compactionBytes();
+  }
+
+  List<LevelMetaData> levels(Table table) {
+    return rocks.getColumnFamilyMetaData(family(table)).levels();
+  }
+
+  private long property(Table table, String name) {
+    try {
+      return rocks.getLongProperty(family(table), name);
+    } catch (RocksDBException e) {
+      throw fail(e);
+    }
+  }
+
+  /**
+   * Merges a table's files into its last level, blocking.
+   *
+   * @return false if it was cut short, as by a full disk. A failure that matters is thrown by the
+   *     next write, like that of any compaction
+   */
+  boolean compact(Table table) {
+    return compact(table, null, null);
+  }
+
+  private boolean compact(Table table, byte @Nullable [] from, byte @Nullable [] to) {
+    try (WriteBatch nothing = new WriteBatch()) {
+      rocks.write(writeOptions, nothing); // It begins with a flush; see flush for why that matters.
+      rocks.compactRange(family(table), from, to, compactOptions);
+      return true;
+    } catch (RocksDBException _) {
+      return false;
+    }
+  }
+
+  /** Returns the size of a table file. */
+  long targetFileBytes() {
+    return tuning.fileBytes();
   }
 
   private static List<ColumnFamilyDescriptor> descriptors(RocksTuning tuning) {
@@ -150,14 +248,55 @@ final class Database implements AutoCloseable {
     }
   }
 
+  void takeSnapshotsWhile(LongPredicate hasRoom) {
+    hasRoomForSnapshot = hasRoom;
+  }
+
+  /**
+   * Counts bytes that are about to be written to that directory, and returns false instead if the
+   * disk should take no more of their snapshot.
+   */
+  boolean takeIncoming(long bytes, long bytesSoFar) {
+    if (!hasRoomForSnapshot.test(bytesSoFar)) {
+      return false;
+    }
+    incomingBytes.add(bytes);
+    return true;
+  }
+
+  /** Counts all that {@link #takeIncoming} has allowed. */
+  long incomingBytes() {
+    return incomingBytes.sum();
+  }
+
   SstFileWriter newFileWriter(Table table) {
     return new SstFileWriter(fileWrites, requireNonNull(fileOptions.get(table)));
   }
 
-  /** Moves sorted files into a table, durably, waiting for as long as the disk is full. */
-  void ingest(Table table, List<Path> files) {
-    List<String> names = files.stream().map(Path::toString).toList();
-    outwaitFullDisk(() -> rocks.ingestExternalFile(family(table), names, ingestOptions));
+  /**
+   * Moves a key space's sorted files into a table, durably, waiting for as long as the disk is
+   * full. They often land in level 0, all of which one compaction rewrites. So they go a few at a
+   * time.
+   */
+  void ingest(Table table, KeySpace space, List<Path> files) {
+    for (int from = 0; from < files.size(); from += FILES_PER_INGEST) {
+      List<String> names =
+          files.stream().skip(from).limit(FILES_PER_INGEST).map(Path::toString).toList();
+      outwaitFullDisk(() -> rocks.ingestExternalFile(family(table), names, ingestOptions));
+      if (isLevel0Overgrown(table)) {
+        compact(table, space.prefix(), space.end());
+      }
+    }
+  }
+
+  private boolean isLevel0Overgrown(Table table) {
+    LevelMetaData level = levels(table).getFirst();
+    try {
+      return level.files().size() >= MOST_FILES_IN_LEVEL_0
+          || level.size() > fileSystem.getUsableSpace() / LEVEL_0_SHARE;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Makes all writes so far durable, waiting for as long as the disk is full. */
@@ -218,6 +357,7 @@ final class Database implements AutoCloseable {
   /** Makes the calls that wait for disk space give up. */
   void beginClosing() {
     closing = true;
+    compactOptions.setCanceled(true);
   }
 
   @Override

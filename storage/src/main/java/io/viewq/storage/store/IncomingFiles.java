@@ -18,7 +18,8 @@ import org.rocksdb.SstFileWriter;
  * sorted, so the memtable and the compactions that would sort them again are spared.
  */
 final class IncomingFiles {
-  private static final long FILE_BYTES = 128 << 20;
+  /** Rows are counted before they are compressed, so a file takes twice its size of them. */
+  private static final int COMPRESSION = 2;
 
   private final Database database;
   private final KeySpace space;
@@ -35,7 +36,9 @@ final class IncomingFiles {
   /** A table's rows must come together, in ascending order. */
   void add(Chunk.Row row) throws RocksDBException {
     SstFileWriter file = writer;
-    if (file == null || row.table() != table || fileBytes > FILE_BYTES) {
+    if (file == null
+        || row.table() != table
+        || fileBytes > COMPRESSION * database.targetFileBytes()) {
       file = begin(row.table());
     }
     file.put(space.qualify(row.key()), row.value());
@@ -67,7 +70,7 @@ final class IncomingFiles {
 
   /** Moves the finished files into the database, where they are durable at once. */
   void ingest() {
-    files.forEach(database::ingest);
+    files.forEach((into, paths) -> database.ingest(into, space, paths));
   }
 
   void delete() {

@@ -41,6 +41,7 @@ final class PendingWrite implements Changes {
 
   private final Map<Table, List<Step>> steps = new EnumMap<>(Table.class);
   private long sizeBytes;
+  private long resultBytes;
 
   @Override
   public void put(Table table, byte[] key, byte[] value) {
@@ -50,7 +51,7 @@ final class PendingWrite implements Changes {
   @Override
   public void putAll(Table table, PackedRows rows) {
     stepsOf(table).add(new Packed(rows));
-    sizeBytes += rows.sizeBytes();
+    count(table, rows.sizeBytes());
   }
 
   @Override
@@ -67,6 +68,11 @@ final class PendingWrite implements Changes {
 
   long sizeBytes() {
     return sizeBytes;
+  }
+
+  /** Returns the part of the size that is results. */
+  long resultBytes() {
+    return resultBytes;
   }
 
   /** Returns the row after this write, or null if the write leaves it alone. */
@@ -95,7 +101,12 @@ final class PendingWrite implements Changes {
       soFar.add(new Rows(new HashMap<>()));
     }
     ((Rows) soFar.getLast()).byKey().put(row.key(), row);
-    sizeBytes += row.key().length() + (row.value() == null ? 0 : row.value().length);
+    count(table, row.key().length() + (row.value() == null ? 0 : row.value().length));
+  }
+
+  private void count(Table table, long bytes) {
+    sizeBytes += bytes;
+    resultBytes += table == Table.RESULTS ? bytes : 0;
   }
 
   private List<Step> stepsOf(Table table) {

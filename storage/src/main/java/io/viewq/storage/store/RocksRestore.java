@@ -1,6 +1,8 @@
 package io.viewq.storage.store;
 
 import io.viewq.group.Restore;
+import io.viewq.storage.disk.DiskFullException;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -50,6 +52,9 @@ final class RocksRestore implements Restore {
       throw new IllegalArgumentException(
           "chunk " + chunk.number() + " is not this snapshot's next");
     }
+    if (!database.takeIncoming(sizeBytes, receivedBytes)) {
+      throw giveUp(new DiskFullException("the store"));
+    }
     try {
       for (Chunk.Row row : chunk.rows()) {
         files.add(row);
@@ -58,13 +63,20 @@ final class RocksRestore implements Restore {
         files.finish();
       }
     } catch (RocksDBException e) {
-      // The database is untouched, so even a full disk costs only this transfer.
-      LOG.warn("group {} could not store a snapshot: {}", head.space().group(), e.getMessage());
-      throw new UncheckedIOException(RocksErrors.translate(e));
+      throw giveUp(RocksErrors.translate(e));
     }
     chunks++;
     receivedBytes += sizeBytes;
     complete = chunk.last();
+  }
+
+  /** The database is untouched, so even a full disk costs only this transfer. */
+  private UncheckedIOException giveUp(IOException cause) {
+    LOG.warn("group {} could not store a snapshot: {}", head.space().group(), cause.getMessage());
+    if (cause instanceof DiskFullException) {
+      store.snapshotFoundNoRoom();
+    }
+    return new UncheckedIOException(cause);
   }
 
   /**

@@ -14,6 +14,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
@@ -35,6 +36,11 @@ final class RocksStore implements Store {
   private final Deque<PendingWrite> pending = new ConcurrentLinkedDeque<>();
 
   private int lastGeneration;
+
+  /** The results that it has written, less its part of those that have left the disk since. */
+  private final AtomicLong resultBytes = new AtomicLong();
+
+  private volatile boolean inTheWay;
 
   RocksStore(Database database, StoreThreads threads, Catalog.Head head) {
     this.database = database;
@@ -106,6 +112,8 @@ final class RocksStore implements Store {
     Catalog.Head next = new Catalog.Head(head.space(), checkpoint);
     lastWrite.getNow(null); // Throws if one has failed.
     head = next;
+    resultBytes.addAndGet(write.resultBytes());
+    inTheWay = false; // It has found a way to go on.
     pending.addFirst(write);
     lastWrite =
         threads
@@ -149,8 +157,34 @@ final class RocksStore implements Store {
 
   @Override
   public Restore restore(Checkpoint checkpoint) {
+    inTheWay = false;
     KeySpace space = new KeySpace(head.space().group(), ++lastGeneration);
     return new RocksRestore(database, this, new Catalog.Head(space, checkpoint), threads);
+  }
+
+  /** Notes that a snapshot did not fit on the disk. */
+  void snapshotFoundNoRoom() {
+    inTheWay = head.checkpoint().index() > 0;
+  }
+
+  /** Whether it holds a state beside which the last snapshot did not fit. For any thread. */
+  boolean isInTheWay() {
+    return inTheWay;
+  }
+
+  /** Estimates its part of the files, but for blobs. For any thread. */
+  long keyedBytes() {
+    return Arrays.stream(Table.values())
+        .mapToLong(table -> database.keyedBytes(table, head.space()))
+        .sum();
+  }
+
+  long resultBytes() {
+    return resultBytes.get();
+  }
+
+  void forgetHalfOfResults() {
+    resultBytes.updateAndGet(bytes -> bytes / 2);
   }
 
   /** Switches to a generation that has been received, and deletes the old one, in one step. */
@@ -175,6 +209,8 @@ final class RocksStore implements Store {
           Catalog.deleteHead(batch, space.group());
         });
     head = new Catalog.Head(space, Checkpoint.ORIGIN);
+    resultBytes.set(0);
+    inTheWay = false;
   }
 
   private void commit(Catalog.Head next, Consumer<AtomicWrite> rows) {

@@ -1,6 +1,7 @@
 package io.viewq.storage.store;
 
 import io.viewq.dispatch.store.Store;
+import io.viewq.dispatch.store.Table;
 import io.viewq.storage.disk.DamageException;
 import io.viewq.storage.disk.IoThreads;
 import io.viewq.storage.identity.RefusedException;
@@ -12,6 +13,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 
 /** The node's RocksDB, as one {@link Store} for each group. Any thread may call it. */
 public final class RocksStores implements AutoCloseable {
@@ -28,6 +31,7 @@ public final class RocksStores implements AutoCloseable {
   private final Catalog catalog;
   private final IoThreads pools;
   private final StoreThreads threads;
+  private final Reclaimer reclaimer;
   private final Map<Integer, RocksStore> stores = new ConcurrentHashMap<>();
 
   RocksStores(Database database, Catalog catalog, IoThreads pools, StoreThreads threads) {
@@ -35,6 +39,7 @@ public final class RocksStores implements AutoCloseable {
     this.catalog = catalog;
     this.pools = pools;
     this.threads = threads;
+    this.reclaimer = new Reclaimer(database, pools.start("store-reclaimer", 1));
   }
 
   /** Makes an empty store, durably, in a directory that does not exist yet. */
@@ -116,6 +121,55 @@ public final class RocksStores implements AutoCloseable {
   /** Counts what flushes and compactions have written. Not to be called after {@link #close}. */
   public long bytesWritten() {
     return database.bytesWritten();
+  }
+
+  /** Counts what has been handed to the store, as writes and as snapshots. It is cheap. */
+  public long bytesTaken() {
+    return threads.writers().takenBytes() + database.incomingBytes();
+  }
+
+  public StoreUsage usage() {
+    long unflushedBytes = threads.writers().pendingBytes();
+    long fileBytes = 0;
+    for (Table table : Table.values()) {
+      unflushedBytes += database.memtableBytes(table);
+      fileBytes += database.fileBytes(table);
+    }
+    long resultBytes = database.memtableBytes(Table.RESULTS) + database.fileBytes(Table.RESULTS);
+    long countedBytes = stores.values().stream().mapToLong(RocksStore::resultBytes).sum();
+    if (countedBytes > 2 * resultBytes + unflushedBytes) {
+      stores.values().forEach(RocksStore::forgetHalfOfResults);
+    }
+    return new StoreUsage(
+        fileBytes, unflushedBytes, resultBytes, database.estimateRows(Table.ROWS));
+  }
+
+  /**
+   * Returns a rough and cheap estimate of a group's results. They share files with other groups',
+   * so it goes by what each has written lately, which {@link #usage} keeps in line with the files.
+   */
+  public LongSupplier resultBytesOf(int group) {
+    return rocksStore(group)::resultBytes;
+  }
+
+  /** Estimates what erasing a group would free. */
+  public long storedBytes(int group) {
+    return rocksStore(group).keyedBytes() + rocksStore(group).resultBytes();
+  }
+
+  /** Whether a group has a state beside which its last snapshot did not fit. */
+  public boolean isStateInTheWay(int group) {
+    return rocksStore(group).isInTheWay();
+  }
+
+  /** Makes a snapshot that is on its way in fail unless the test passes for its size so far. */
+  public void takeSnapshotsWhile(LongPredicate hasRoom) {
+    database.takeSnapshotsWhile(hasRoom);
+  }
+
+  /** Frees the space of deleted rows, in the background. One thread calls it, often. */
+  public void reclaim(Reclaimer.Need need) {
+    reclaimer.reclaim(need);
   }
 
   /** Call it once no thread uses a store. */

@@ -36,21 +36,40 @@ final class RocksTuning implements AutoCloseable {
    */
   private static final int FILES_THAT_SLOW_WRITES = 40;
 
-  /** So 2 GiB by default, which is several seconds' work, and less on a small disk. */
+  /**
+   * A flush or a compaction needs room for its output before it frees anything. So on a small disk
+   * files are small, and all that is sized by them stays well within the disk's reserve.
+   */
+  private static final int FILES_PER_DISK = 512;
+
+  private static final long MAX_FILE_BYTES = 64 * MIB;
+  private static final int FILES_PER_MEMTABLE = 4;
+  private static final int COMPACTIONS_PER_DISK = 64;
+  private static final long MAX_COMPACTION_BYTES = 1024 * MIB;
+
+  /** So 2 GiB by default, which is several seconds' work. */
   private static final int DEBT_BYTES_PER_MEMORY_BYTE = 4;
+
+  /** The same on a large disk, and 1/16 of a small one. */
+  private static final int FILES_OF_DEBT = 32;
 
   /** On a quiet node, deletes reach the rows that they cover after about this long. */
   private static final long MAX_FILE_AGE_SECONDS = 3600;
 
   private final Deque<AbstractNativeReference> owned = new ArrayDeque<>();
   private final long memoryBytes;
+  private final long fileBytes;
+  private final long compactionBytes;
   private final Cache cache;
 
   /** Its rate is beyond any disk's: it only counts. */
   private final RateLimiter meter = own(new RateLimiter(1L << 40));
 
   /** Memtables, indexes, filters and blocks are all charged to one cache of this size. */
-  RocksTuning(long memoryBytes) {
+  RocksTuning(long memoryBytes, long diskBytes) {
+    this.fileBytes = Math.clamp(diskBytes / FILES_PER_DISK, 64 << 10, MAX_FILE_BYTES);
+    this.compactionBytes =
+        Math.clamp(diskBytes / COMPACTIONS_PER_DISK, fileBytes, MAX_COMPACTION_BYTES);
     this.memoryBytes = memoryBytes;
     this.cache = own(new LRUCache(memoryBytes, -1, false, INDEX_SHARE_OF_CACHE));
   }
@@ -66,7 +85,17 @@ final class RocksTuning implements AutoCloseable {
 
   /** Returns how much compaction may be outstanding before bulk loads are slowed. */
   long maxDebtBytes() {
-    return DEBT_BYTES_PER_MEMORY_BYTE * memoryBytes;
+    return Math.min(DEBT_BYTES_PER_MEMORY_BYTE * memoryBytes, FILES_OF_DEBT * fileBytes);
+  }
+
+  /** Returns the size of a table file. */
+  long fileBytes() {
+    return fileBytes;
+  }
+
+  /** Returns the most that one compaction reads, but for those of level 0. */
+  long compactionBytes() {
+    return compactionBytes;
   }
 
   /** Half of the eighth that a node keeps from its clients, who could else make a write fail. */
@@ -82,6 +111,9 @@ final class RocksTuning implements AutoCloseable {
         .setWriteBufferManager(own(new WriteBufferManager(memoryBytes / 2, cache)))
         .setMaxBackgroundJobs(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 6))
         .setMaxOpenFiles(maxOpenFiles())
+        // Each flush adds to the manifest, which by default is rewritten only at 1 GiB.
+        .setMaxManifestFileSize(fileBytes)
+        .setManifestPreallocationSize(MIB / 4)
         // A flush that wrote all its pages at once would hold up the log's syncs.
         .setBytesPerSync(MIB)
         // Otherwise that only starts the writing, and the disk's queue can grow to seconds.
@@ -155,7 +187,10 @@ final class RocksTuning implements AutoCloseable {
     return own(new ColumnFamilyOptions())
         .setTableFormatConfig(blocks)
         .setCompressionType(CompressionType.LZ4_COMPRESSION)
-        .setWriteBufferSize(Math.min(memoryBytes / 4, 256 * MIB))
+        .setWriteBufferSize(Math.min(memoryBytes / 4, FILES_PER_MEMTABLE * fileBytes))
+        .setTargetFileSizeBase(fileBytes)
+        .setMaxBytesForLevelBase(FILES_PER_MEMTABLE * fileBytes)
+        .setMaxCompactionBytes(compactionBytes)
         // With more, RocksDB slows writes to 16 MB/s before the last fills, far below a flush's
         // pace.
         .setMaxWriteBufferNumber(3)

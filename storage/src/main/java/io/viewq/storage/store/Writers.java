@@ -3,6 +3,7 @@ package io.viewq.storage.store;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.LongAdder;
 
 /** Runs the groups' writes in the background. Callers wait while too much is unwritten. */
 final class Writers {
@@ -14,6 +15,9 @@ final class Writers {
   private final Executor threads;
   private final Semaphore room = new Semaphore(MAX_PENDING_BYTES, true);
 
+  private final LongAdder takenBytes = new LongAdder();
+  private final LongAdder writtenBytes = new LongAdder();
+
   Writers(Executor threads) {
     this.threads = threads;
   }
@@ -21,7 +25,25 @@ final class Writers {
   CompletableFuture<Void> startAfter(
       CompletableFuture<Void> earlier, long sizeBytes, Runnable write) {
     int bytes = (int) Math.min(sizeBytes, MAX_PENDING_BYTES);
+    takenBytes.add(sizeBytes);
     room.acquireUninterruptibly(bytes);
-    return earlier.thenRunAsync(write, threads).whenComplete((_, _) -> room.release(bytes));
+    return earlier
+        .thenRunAsync(write, threads)
+        .whenComplete(
+            (_, _) -> {
+              writtenBytes.add(sizeBytes);
+              room.release(bytes);
+            });
+  }
+
+  /** Counts the bytes of all writes that have begun. */
+  long takenBytes() {
+    return takenBytes.sum();
+  }
+
+  /** Returns the size of the writes that the database does not have yet. */
+  long pendingBytes() {
+    long written = writtenBytes.sum();
+    return takenBytes.sum() - written;
   }
 }

@@ -1,0 +1,104 @@
+package io.viewq.dispatch;
+
+import io.viewq.protocol.Limits;
+import io.viewq.protocol.wire.Claim;
+import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Write;
+
+/**
+ * Keeps a replica from multicasting what the disks could not hold. Once an operation is ordered,
+ * every replica must store it and keep its result, so this is the last moment to say no.
+ *
+ * <p>A claim of a few bytes may store megabytes. So each operation reserves the most that it could
+ * add, until it has been applied and the disk's own figures count it.
+ */
+final class DiskGate {
+  /** A completion's result up to this size costs about as much as the finished task's own row. */
+  private static final int SLIGHT_RESULT_BYTES = 128;
+
+  /** Names, tokens and links, in the log, the task's rows and the remembered result. */
+  private static final int OVERHEAD_BYTES = 512;
+
+  /** In the log and in the store, or later as a completion's result and a reply's payload. */
+  private static final int COPIES = 2;
+
+  /** A claim ends with the task that takes its payloads to the size of the largest request. */
+  private static final long MOST_CLAIMED_BYTES = Limits.REQUEST_BYTES + Limits.PAYLOAD_BYTES;
+
+  private final StateMachine state;
+  private DiskRoom room = DiskRoom.UNLIMITED;
+  private long reservedBytes;
+
+  DiskGate(StateMachine state) {
+    this.state = state;
+  }
+
+  /** Returns the most that a request can add to a disk. */
+  static long mostBytesOf(Request request) {
+    Write write = request.getWrite();
+    Claim claim = claimIn(write);
+    long tasks =
+        claim.getQueuesCount() > 0 || write.hasClaimTask() ? Math.max(1, claim.getMax()) : 0;
+    return Math.min(tasks * Limits.PAYLOAD_BYTES, MOST_CLAIMED_BYTES)
+        + OVERHEAD_BYTES * (1 + tasks + write.getEnqueue().getTasksCount())
+        + (long) COPIES * request.getSerializedSize();
+  }
+
+  void setRoom(DiskRoom next) {
+    room.reserve(-reservedBytes);
+    next.reserve(reservedBytes);
+    room = next;
+  }
+
+  /** Replaces this replica's reservation. */
+  void setReserved(long bytes) {
+    if (bytes != reservedBytes) {
+      room.reserve(bytes - reservedBytes);
+      reservedBytes = bytes;
+    }
+  }
+
+  /**
+   * Whether another operation may take off. A group stops at as much as it leaves to the others.
+   * The last operation may overshoot, or else a large one could never go.
+   */
+  boolean hasRoomInFlight() {
+    return reservedBytes < room.unreservedBytes();
+  }
+
+  /** Whether the request adds too little to have to wait for those in flight. */
+  boolean isSlight(Request request) {
+    return growthOf(request) == Growth.SLIGHT;
+  }
+
+  /**
+   * Whether the request may be sent. It reserves before it asks, so that groups that ask at once
+   * see each other; the caller then sets the reservation right. The retry of a finished operation
+   * stores nothing, and must get its result.
+   */
+  boolean admit(Request request) {
+    setReserved(reservedBytes + mostBytesOf(request));
+    return room.admits(Growth.LASTING)
+        || room.admits(growthOf(request))
+        || (request.hasWrite() && state.isDone(request.getZone(), request.getWrite()));
+  }
+
+  private Growth growthOf(Request request) {
+    Write write = request.getWrite();
+    if (request.hasOpenSession()) {
+      return Growth.SESSION;
+    }
+    if (write.hasEnqueue() || write.getComplete().getResult().size() > SLIGHT_RESULT_BYTES) {
+      return Growth.LASTING;
+    }
+    boolean mayFindTasks =
+        write.hasClaimTask()
+            || claimIn(write).getQueuesList().stream()
+                .anyMatch(queue -> state.claimable(request.getZone(), queue) > 0);
+    return mayFindTasks ? Growth.PAYLOADS : Growth.SLIGHT;
+  }
+
+  private static Claim claimIn(Write write) {
+    return write.hasComplete() ? write.getComplete().getNext() : write.getClaim();
+  }
+}

@@ -1,0 +1,30 @@
+package io.viewq.dispatch;
+
+/** What a replica is told of the space on its group's disks. It is cheap to ask, on any thread. */
+public interface DiskRoom {
+  /** Disks that never fill. */
+  DiskRoom UNLIMITED =
+      new DiskRoom() {
+        @Override
+        public boolean admits(Growth growth) {
+          return true;
+        }
+
+        @Override
+        public long unreservedBytes() {
+          return Long.MAX_VALUE;
+        }
+
+        @Override
+        public void reserve(long bytes) {}
+      };
+
+  /** Whether there is room for an operation of that kind, for which bytes have been reserved. */
+  boolean admits(Growth growth);
+
+  /** Returns how much more the operations that this node has in flight may turn out to add. */
+  long unreservedBytes();
+
+  /** Counts that much more as in flight, or less if it is negative. */
+  void reserve(long bytes);
+}

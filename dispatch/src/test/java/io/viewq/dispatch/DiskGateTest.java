@@ -1,0 +1,150 @@
+package io.viewq.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.viewq.protocol.Limits;
+import io.viewq.protocol.wire.Claim;
+import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.TaskState;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class DiskGateTest extends GroupScenario {
+  private static final class Room implements DiskRoom {
+    final Set<Growth> refused = EnumSet.noneOf(Growth.class);
+    long limitBytes = Long.MAX_VALUE;
+    long reservedBytes;
+
+    @Override
+    public boolean admits(Growth growth) {
+      return !refused.contains(growth);
+    }
+
+    @Override
+    public long unreservedBytes() {
+      return limitBytes - reservedBytes;
+    }
+
+    @Override
+    public void reserve(long bytes) {
+      reservedBytes += bytes;
+    }
+
+    void refuseUpTo(Growth last) {
+      refused.addAll(EnumSet.range(Growth.LASTING, last));
+    }
+  }
+
+  private final Room room = new Room();
+
+  @BeforeEach
+  void limitTheDisk() {
+    b.dispatcher.setDiskRoom(room);
+  }
+
+  @Test
+  void claimsThatWouldStorePayloadsWaitWhileTasksCanStillBeFinished() {
+    b.send(manager.enqueue("x", "y"));
+    ClaimedTask held = b.send(robot.claim()).tasks().getFirst();
+    Request claim = robot.claim();
+    room.refuseUpTo(Growth.PAYLOADS);
+
+    assertThat(b.send(claim).error()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(b.send(robot.completeAndClaim(held)).error()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(b.send(Device.open("newcomer")).error()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(b.send(manager.enqueue("z")).error()).isEqualTo(ErrorCode.DISK_FULL);
+    assertThat(b.send(claimOfNothing()).tasks()).isEmpty();
+    assertThat(b.send(complete(held, 2)).result().hasCompleted()).isTrue();
+
+    room.refused.clear();
+    assertThat(b.send(claim).taskIds()).containsExactly("y");
+    assertThat(room.reservedBytes).isZero();
+  }
+
+  @Test
+  void aLargeResultCountsLikeANewTask() {
+    b.send(manager.enqueue("x"));
+    ClaimedTask held = b.send(robot.claim()).tasks().getFirst();
+    room.refuseUpTo(Growth.LASTING);
+
+    assertThat(b.send(complete(held, 1_000)).error()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(stateOf("x")).isEqualTo(TaskState.CLAIMED);
+  }
+
+  @Test
+  void retriesAndReadsAreAnsweredWhenNothingNewIs() {
+    b.send(manager.enqueue("x"));
+    Request claim = robot.claim();
+    b.send(claim);
+    room.refuseUpTo(Growth.SLIGHT);
+
+    assertThat(b.send(claimOfNothing()).error()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(b.send(claim).taskIds()).containsExactly("x");
+    assertThat(b.send(Device.getTask("x")).result().hasTask()).isTrue();
+  }
+
+  @Test
+  void aWaitingClaimIsRefusedOnlyWhenATaskComesForIt() {
+    room.refuseUpTo(Growth.PAYLOADS);
+    Client waiter = b.send(robot.claim(10_000));
+    assertThat(waiter.isWaiting()).isTrue();
+
+    a.send(manager.enqueue("x"));
+
+    assertThat(waiter.error()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(stateOf("x")).isEqualTo(TaskState.READY);
+  }
+
+  @Test
+  void onlyAsManyClaimsAreInFlightAsCouldAllHaveTheLargestPayload() {
+    b.send(manager.enqueue("1", "2", "3", "4", "5", "6"));
+    room.limitBytes = 4L * Limits.PAYLOAD_BYTES;
+    b.hearing = false;
+    int entries = group.logSize();
+
+    List<Client> claims = Stream.generate(() -> b.send(robot.claim())).limit(6).toList();
+    assertThat(group.logSize()).as("the group takes half of the room").isEqualTo(entries + 2);
+
+    b.hearing = true;
+    group.settle();
+    assertThat(claims).allSatisfy(claim -> assertThat(claim.tasks()).hasSize(1));
+    assertThat(room.reservedBytes).isZero();
+  }
+
+  @Test
+  void anEmptyClaimDoesNotWaitForOtherGroups() {
+    room.limitBytes = 0;
+
+    assertThat(b.send(claimOfNothing()).tasks()).isEmpty();
+  }
+
+  @Test
+  void aGroupThatCannotServeGivesItsReservationBack() {
+    b.sending = false;
+    b.send(manager.enqueue("x"));
+    assertThat(room.reservedBytes).isPositive();
+
+    b.setServing(false);
+    group.settle();
+
+    assertThat(room.reservedBytes).isZero();
+  }
+
+  private Request claimOfNothing() {
+    return robot.claim(0, Claim.newBuilder().addQueues("unused"));
+  }
+
+  private Request complete(ClaimedTask task, int resultBytes) {
+    ByteString result = ByteString.copyFromUtf8('"' + "r".repeat(resultBytes - 2) + '"');
+    return Device.edit(
+        robot.completeAndClaim(task),
+        write -> write.setComplete(write.getComplete().toBuilder().clearNext().setResult(result)));
+  }
+}

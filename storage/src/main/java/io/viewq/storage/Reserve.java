@@ -1,0 +1,93 @@
+package io.viewq.storage;
+
+import io.viewq.dispatch.Growth;
+
+/**
+ * The part of a disk that new tasks may not take, because finishing tasks needs room before it
+ * frees any. As it is used up, operations stop in the order of how much they add and for how long,
+ * so that the last of it is left to the log, flushes and compactions.
+ */
+record Reserve(long bytes) {
+  /** The greatest {@linkplain #shortageAt shortage}, which fits in four bits of a heartbeat. */
+  private static final int MAX_SHORTAGE = 15;
+
+  private static final int DISK_SHARE = 4;
+  private static final long MAX_BYTES = 4L << 30;
+
+  /** What a claim and a completion store besides the payload: two results and a finished task. */
+  private static final int DRAIN_BYTES_PER_ROW = 64;
+
+  /** A group is held back by this many times its own results, since others may have as many. */
+  private static final int GROUP_WEIGHT = 4;
+
+  /** The default retry window. */
+  private static final long RATION_MILLIS = 600_000;
+
+  /**
+   * What has used the reserve.
+   *
+   * @param resultBytes the results on this disk, which the retry window will give back
+   * @param groupResultBytes the part of them that is the asking group's
+   * @param rationedMillis for how long the room has been less than claims may take at once
+   */
+  record Pressure(long resultBytes, long groupResultBytes, long rationedMillis) {}
+
+  static Reserve ofDisk(long totalBytes) {
+    return new Reserve(Math.min(totalBytes / DISK_SHARE, MAX_BYTES));
+  }
+
+  /** Returns the room below which the disk is low. Small tasks leave more behind than they take. */
+  long lowBytes(long rows) {
+    return bytes + DRAIN_BYTES_PER_ROW * rows;
+  }
+
+  /**
+   * Returns the room below which such operations wait. Waiting helps only as far as results will
+   * expire. So claims may go further while few are remembered, as when another program has filled
+   * the disk, and in a group that has had little part in the shortage.
+   */
+  long stopBytes(Growth growth, Pressure pressure) {
+    return switch (growth) {
+      case LASTING -> roomAt(1);
+      case SESSION -> bytes / 12;
+      case PAYLOADS ->
+          Math.min(
+              rationedBytes(pressure.rationedMillis()),
+              Math.min(
+                  bytes / 16 + pressure.resultBytes(),
+                  bytes / 4 + GROUP_WEIGHT * pressure.groupResultBytes()));
+      // After a failed flush RocksDB waits for room for a memtable, which is up to 1/32.
+      case SLIGHT -> bytes / 24;
+    };
+  }
+
+  /**
+   * Returns the room down to which claims may have gone, that long after they first had to wait. It
+   * falls steadily, so that some work goes on until the first results expire.
+   */
+  long rationedBytes(long rationedMillis) {
+    return bytes * 5 / 8 - bytes / 4 * Math.min(rationedMillis, RATION_MILLIS) / RATION_MILLIS;
+  }
+
+  /** Returns the room that a snapshot must leave, in a store that would then be that large. */
+  long snapshotStopBytes(long storeBytes) {
+    return Math.min(bytes / 2, bytes / 16 + storeBytes);
+  }
+
+  /**
+   * Tells other nodes, whose disks may be of any size, how much of the reserve is used. It is 0
+   * while most is left, and rises by two each time that the room is halved.
+   */
+  int shortageAt(long roomBytes) {
+    int shortage = 0;
+    while (shortage < MAX_SHORTAGE && roomBytes <= roomAt(shortage + 1)) {
+      shortage++;
+    }
+    return shortage;
+  }
+
+  /** Returns the most room that a disk with that shortage has. */
+  long roomAt(int shortage) {
+    return shortage == 0 ? Long.MAX_VALUE : (long) (bytes / Math.pow(2, shortage / 2.0));
+  }
+}

@@ -1,0 +1,118 @@
+package io.viewq.storage.store;
+
+import io.viewq.dispatch.store.Table;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import org.rocksdb.LevelMetaData;
+import org.rocksdb.SstFileMetaData;
+
+/**
+ * Turns deleted rows into free space. RocksDB compacts as new writes push on the old, so a store
+ * that is only being emptied, or can take no more, would keep its dead rows for hours.
+ *
+ * <p>A <i>pass</i> merges all of a table's files into its last level, a few at a time. It can cost
+ * as much as rewriting the table, so one that frees little is followed by a rest.
+ */
+public final class Reclaimer {
+  /** How much the disk needs the space. */
+  public enum Need {
+    /** Only a large table that is mostly dead is worth a pass. */
+    NONE(20),
+    /** New tasks are refused. */
+    SOME(10),
+    /** Other work is being slowed, or is about to be. */
+    URGENT(1);
+
+    /** A rest is so many times as long as the pass before it. */
+    private final int restFactor;
+
+    Need(int restFactor) {
+      this.restFactor = restFactor;
+    }
+  }
+
+  private static final Duration SHORTEST_PASS = Duration.ofMillis(200);
+
+  /** A pass that fills the disk holds up writes for seconds, so it is not tried again soon. */
+  private static final Duration FAILED_PASS = Duration.ofSeconds(15);
+
+  /** A pass that frees this part of its table needs no rest. */
+  private static final int GOOD_YIELD_SHARE = 50;
+
+  /** A deletion is an entry too, so with one in this many a third of the rows are dead. */
+  private static final int DELETION_SHARE = 4;
+
+  /** When a table was last looked at, and for how long that was work in vain. */
+  private record Visit(long endNanos, long wastedNanos) {}
+
+  private final Database database;
+  private final Executor thread;
+  private final Map<Table, Visit> visits = new EnumMap<>(Table.class);
+  private volatile boolean busy;
+
+  Reclaimer(Database database, Executor thread) {
+    this.database = database;
+    this.thread = thread;
+  }
+
+  /** Starts the passes that are due, unless some are under way. One thread calls it, often. */
+  void reclaim(Need need) {
+    if (!busy) {
+      busy = true;
+      thread.execute(
+          () -> {
+            for (Table table : Table.values()) {
+              visit(table, need);
+            }
+            busy = false;
+          });
+    }
+  }
+
+  private void visit(Table table, Need need) {
+    Visit last = visits.get(table);
+    if (last != null
+        && System.nanoTime() - last.endNanos() < need.restFactor * last.wastedNanos()) {
+      return;
+    }
+    long wastedNanos = isWorthAPass(table, need) ? pass(table) : SHORTEST_PASS.toNanos();
+    visits.put(table, new Visit(System.nanoTime(), wastedNanos));
+  }
+
+  /** Makes a pass, and returns for how long it counts as work in vain. */
+  private long pass(Table table) {
+    long startNanos = System.nanoTime();
+    long bytesBefore = database.fileBytes(table);
+    if (!database.compact(table)) {
+      return FAILED_PASS.toNanos();
+    }
+    boolean paid = bytesBefore - database.fileBytes(table) > bytesBefore / GOOD_YIELD_SHARE;
+    return paid ? 0 : Math.max(System.nanoTime() - startNanos, SHORTEST_PASS.toNanos());
+  }
+
+  /** Only a file above the last level can make a row dead. */
+  private boolean isWorthAPass(Table table, Need need) {
+    if (need == Need.NONE && !database.isLarge(table)) {
+      return false;
+    }
+    List<LevelMetaData> levels = database.levels(table);
+    long upperFiles = 0;
+    long entries = 0;
+    long deletions = 0;
+    for (LevelMetaData level : levels) {
+      for (SstFileMetaData file : level.files()) {
+        upperFiles += level.level() < levels.size() - 1 ? 1 : 0;
+        entries += file.numEntries();
+        deletions += file.numDeletions();
+      }
+    }
+    // One deletion drops many results, and their pass is cheap, as it moves only keys. RocksDB gets
+    // to it soon enough while more are being written.
+    boolean hasExpired = table == Table.RESULTS && deletions > 0 && database.isIdle(table);
+    return upperFiles > 0
+        && (need != Need.NONE || hasExpired || deletions > entries / DELETION_SHARE);
+  }
+}

@@ -1,0 +1,53 @@
+package io.viewq.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.dispatch.Growth;
+import io.viewq.storage.Reserve.Pressure;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class ReserveTest {
+  private static final long MIB = 1 << 20;
+  private static final long MANY = 700 * MIB;
+
+  private final Reserve reserve = Reserve.ofDisk(1024 * MIB);
+
+  @Test
+  void whatAddsMostStopsFirstAndSomethingIsAlwaysLeft() {
+    assertThat(
+            Stream.of(Growth.SLIGHT, Growth.SESSION, Growth.PAYLOADS, Growth.LASTING)
+                .map(growth -> reserve.stopBytes(growth, new Pressure(MANY, MANY, 0))))
+        .isSorted()
+        .allSatisfy(bytes -> assertThat(bytes).isStrictlyBetween(0L, reserve.lowBytes(0)));
+  }
+
+  @Test
+  void claimsDoNotWaitForResultsThatAreNotThere() {
+    Pressure none = new Pressure(0, 0, 0);
+
+    assertThat(reserve.stopBytes(Growth.PAYLOADS, none))
+        .isLessThan(reserve.stopBytes(Growth.SESSION, none))
+        .isGreaterThan(reserve.stopBytes(Growth.SLIGHT, none));
+  }
+
+  @Test
+  void theGroupThatFilledTheDiskIsRationedAndAQuietOneGoesFurther() {
+    long atOnce = reserve.stopBytes(Growth.PAYLOADS, new Pressure(MANY, MANY, 0));
+    long later = reserve.stopBytes(Growth.PAYLOADS, new Pressure(MANY, MANY, 60_000));
+    long atLast = reserve.stopBytes(Growth.PAYLOADS, new Pressure(MANY, MANY, Long.MAX_VALUE));
+    long quiet = reserve.stopBytes(Growth.PAYLOADS, new Pressure(MANY, MIB, 0));
+
+    assertThat(later).isStrictlyBetween(atLast, atOnce);
+    assertThat(quiet).isStrictlyBetween(reserve.bytes() / 4, atLast);
+  }
+
+  @Test
+  void aShortageBoundsTheRoomClosely() {
+    assertThat(reserve.shortageAt(reserve.bytes())).isZero();
+    assertThat(reserve.shortageAt(-1)).isEqualTo(15);
+    for (long room = 2 * MIB; room < reserve.bytes() / 2; room += MIB) {
+      assertThat(reserve.roomAt(reserve.shortageAt(room))).isBetween(room, room * 3 / 2);
+    }
+  }
+}
