@@ -13,6 +13,7 @@ import com.google.protobuf.ByteString;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.wire.Changed;
+import io.viewq.protocol.wire.Claims;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.NewTask;
@@ -242,6 +243,23 @@ class BoundsTest {
 
     hog.close();
     eventually(() -> node.gauge(BUFFERED) == 0);
+  }
+
+  @Test
+  void longHeadersCountAgainstTheBuffersForAsLongAsTheirClaimWaits() throws Exception {
+    node = new TestPorts();
+    String claim = write("claim", "{\"queues\":[\"q\"],\"wait_ms\":9000}");
+    String cookie = "\r\nCookie: " + "a".repeat(15_000) + "\r\n";
+    HttpSocket client = node.http().send(claim.replaceFirst("\r\n", cookie));
+    Call waiting = node.backend.nextCall();
+    node.settle();
+    assertThat(node.gauge(BUFFERED)).isGreaterThan(10_000);
+
+    waiting.reply(Reply.newBuilder().setClaims(Claims.getDefaultInstance()));
+
+    assertThat(client.receive().status()).isEqualTo(200);
+    assertThat(client.get("/live").status()).isEqualTo(200);
+    assertThat(node.gauge(BUFFERED)).isZero();
   }
 
   @Test

@@ -78,7 +78,10 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
   /** Consumes input, up to the end of one request. Returns false if that needs more bytes. */
   protected abstract boolean takeRequest(ByteBuf input);
 
-  /** Returns the memory held for a request that is partly consumed; 0 only if there is none. */
+  /**
+   * Returns the memory held for a request, beside the input. It is 0 only if none is partly
+   * consumed.
+   */
   protected abstract int partialRequestBytes();
 
   /** Writes the reply to an exchange. */

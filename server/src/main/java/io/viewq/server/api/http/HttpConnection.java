@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** One HTTP connection. It serves one request at a time, so pipelined ones keep their order. */
 public final class HttpConnection extends Connection {
   private static final byte[] CONTINUE = "HTTP/1.1 100 Continue\r\n\r\n".getBytes(US_ASCII);
+  private static final int USUAL_HEAD_BYTES = 4 << 10;
   private static final Response NO_MEMORY =
       Errors.of(
           ErrorCode.OVERLOADED,
@@ -36,7 +37,7 @@ public final class HttpConnection extends Connection {
   private final Gate gate;
   private final Backend backend;
   private final HttpApi api;
-  private final RequestReader reader;
+  private RequestReader reader;
 
   /** The request that is being served. */
   private @Nullable HttpRequest current;
@@ -60,8 +61,7 @@ public final class HttpConnection extends Connection {
     this.tokenChecks = tokenChecks;
     this.backend = backend;
     this.api = api;
-    this.reader =
-        new RequestReader(() -> output(CONTINUE.length).writeBytes(CONTINUE), backend::mayAdmit);
+    this.reader = newReader();
   }
 
   /** Returns all that a client without TLS gets from a port that has it. */
@@ -96,7 +96,7 @@ public final class HttpConnection extends Connection {
 
   @Override
   protected int partialRequestBytes() {
-    return reader.heldBytes() + bytesAwaitingCheck;
+    return reader.heldBytes() + bytesAwaitingCheck + (current == null ? 0 : reader.headBytes());
   }
 
   @Override
@@ -118,6 +118,10 @@ public final class HttpConnection extends Connection {
   @Override
   protected void forgetUnfinished() {
     reader.forget();
+  }
+
+  private RequestReader newReader() {
+    return new RequestReader(() -> output(CONTINUE.length).writeBytes(CONTINUE), backend::mayAdmit);
   }
 
   private void serve(Received received) {
@@ -172,6 +176,9 @@ public final class HttpConnection extends Connection {
   private void respond(Response response) {
     HttpRequest request = current;
     current = null;
+    if (reader.headBytes() > USUAL_HEAD_BYTES) {
+      reader = newReader(); // A decoder keeps a buffer as long as the longest line that it has met.
+    }
     if (request != null && !HttpUtil.isKeepAlive(request)) {
       finish();
     }

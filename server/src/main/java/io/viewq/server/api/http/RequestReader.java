@@ -52,6 +52,7 @@ final class RequestReader extends HttpRequestDecoder {
   private ByteBuf body = Unpooled.EMPTY_BUFFER;
 
   private int heldBytes;
+  private int headBytes;
 
   /**
    * Makes a reader for one connection.
@@ -93,6 +94,11 @@ final class RequestReader extends HttpRequestDecoder {
   /** Returns about how much memory the unfinished request takes; 0 only if there is none. */
   int heldBytes() {
     return heldBytes + body.writableBytes();
+  }
+
+  /** Returns about how much memory the last request's line and headers take. */
+  int headBytes() {
+    return headBytes;
   }
 
   void forget() {
@@ -138,6 +144,7 @@ final class RequestReader extends HttpRequestDecoder {
   private void begin(HttpRequest request) throws InvalidRequestException {
     checkSize(HttpUtil.getContentLength(request, 0L));
     head = request;
+    headBytes = heldBytes;
     if (HttpUtil.is100ContinueExpected(request)) {
       inviteBody.run();
     }
