@@ -132,11 +132,6 @@ final class Call {
     answerUndecided();
   }
 
-  /** Ends a call for which a serving replica found no room in time. */
-  void shed() {
-    refuse(Refusals.OVERLOADED);
-  }
-
   /** Ends a call that will not be sent. Only one that never left may be told "not applied". */
   void refuse(Reply refusal) {
     finish(multicast ? Refusals.OUTCOME_UNKNOWN : refusal);

@@ -314,8 +314,7 @@ final class Service {
     if (lacksRoomForAnswer(call)) {
       shed(call);
     } else if (!disk.admit(call.request())) {
-      waiters.leave(call);
-      call.refuse(call.write().hasEnqueue() ? Refusals.DISK_FULL : Refusals.DISK_RESERVE_USED);
+      refuse(call, call.write().hasEnqueue() ? Refusals.DISK_FULL : Refusals.DISK_RESERVE_USED);
     } else if (Call.isWaitingClaim(call.request())) {
       routeWaitingClaim(call);
     } else {
@@ -383,10 +382,15 @@ final class Service {
     call.giveUp();
   }
 
+  /** Ends a call for which a serving replica found no room in time. */
   private void shed(Call call) {
+    refuse(call, Refusals.OVERLOADED);
+  }
+
+  private void refuse(Call call, Reply refusal) {
     largeCalls.end(call);
     waiters.leave(call);
-    call.shed();
+    call.refuse(refusal);
   }
 
   private void giveUp(Predicate<Call> hopeless) {

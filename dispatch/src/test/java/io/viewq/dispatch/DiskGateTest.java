@@ -137,6 +137,21 @@ class DiskGateTest extends GroupScenario {
     assertThat(room.reservedBytes).isZero();
   }
 
+  @Test
+  void aLargeCallThatIsRefusedGivesItsTurnToTheNext() {
+    FakeGroup tight = new FakeGroup(new RequestMemory(1L << 30, 0, 1));
+    Device loader = tight.open("loader");
+    ByteString payload = ByteString.copyFromUtf8('"' + "p".repeat(200_000) + '"');
+    Request large = loader.enqueue(Device.QUEUE, Device.task("x").setPayload(payload));
+    tight.a.dispatcher.setDiskRoom(room);
+    room.refuseUpTo(Growth.LASTING);
+    assertThat(tight.a.send(large).error()).isEqualTo(ErrorCode.DISK_FULL);
+
+    room.refused.clear();
+
+    assertThat(tight.a.send(large).result().hasEnqueued()).isTrue();
+  }
+
   private Request claimOfNothing() {
     return robot.claim(0, Claim.newBuilder().addQueues("unused"));
   }
