@@ -64,3 +64,22 @@ last two changes were measured only together. The shapes below have one queue, a
 | 250,000 notices due | 20.0 | 210 |
 | 100,000 held locks in one queue | 8.1 | 210 |
 | Completing a task whose lock is parked in 60,000 queues | under 0.1 | 97 |
+
+## What a review found
+
+The first version was wrong in a way that its tests did not reach. A reviewer, who had written none of it, killed all three replicas again
+with one claim: `max` 1,000 over 32 queues that shared 999 locks, with ids of 200 bytes. A claim was allowed to park the lanes of the locks that it took
+itself, since the request bounds their number. But that bound is 32,000, and each lane rewrote a page of its own.
+
+| finding | change |
+|---|---|
+| A claim read and parked 32 lanes for each lock that it took | The search notes a lock's other offers while its page is at hand, and passes them unread. The claim then takes just what was found, and parks nothing on its way. |
+| Eight lanes for each lock are 8,000 for one claim | The entry has a limit on those too. |
+| Claims by task, and repeated ids, were never deferred | Any write can be. Work is counted for each zone, or one zone would have the others deferred. |
+| A repeated id read its finished task's result, 256 MiB for one enqueue | A large result has a row of its own. |
+| 3,000 claims stuck in one queue took a lane each in every entry | Only the first of them tries. |
+| A woken claim that was deferred kept its task from the next in line | It gives up its turn. |
+| 100,000 lapsed leases left followers seconds behind | Timer messages rest too, after the first second. |
+
+One finding is left. A completion with `next` is deferred whole, so in a queue that requeues, its lease can lapse meanwhile. Any other delay does the
+same, and extending the lease would be an effect of an operation that may yet be aborted.

@@ -4,19 +4,12 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
 
-/**
- * The calls that their entry had no room for, until they are sent again.
- *
- * <p>Their messages are tiny and their work is not, so no window of bytes holds them back. Sent
- * again at once, they would go at this replica's full speed, and any slower replica would fall
- * behind for as long as they took, with all its clients. So such entries get half of the time.
- */
+/** The calls that their entry had no room for, until they are sent again after a {@link Rest}. */
 final class DeferredCalls {
-  /** A stall of this replica must not keep its calls waiting as long again. */
-  private static final long LONGEST_REST_MILLIS = 250;
-
   private final Queue<Call> calls = new ArrayDeque<>();
-  private long restUntilMillis = Long.MIN_VALUE;
+
+  /** A rest ends only at a tick, so the burst makes up for what it overran. */
+  private final Rest rest = new Rest(Dispatcher.TICK_MILLIS);
 
   /**
    * Set by the first entry that defers a call, so that other senders cannot put it off for ever.
@@ -29,12 +22,9 @@ final class DeferredCalls {
 
   /** Must hear of each entry in which any sender's operation was deferred. */
   void noteEntry(long beganMillis, long endedMillis) {
-    // A rest ends only at a tick, so what it overran is made up for.
-    long fromMillis = Math.max(restUntilMillis, beganMillis - Dispatcher.TICK_MILLIS);
-    restUntilMillis =
-        Math.min(fromMillis + 2 * (endedMillis - beganMillis), endedMillis + LONGEST_REST_MILLIS);
+    rest.noteEntry(beganMillis, endedMillis);
     if (!calls.isEmpty()) {
-      releaseMillis = Math.min(releaseMillis, restUntilMillis);
+      releaseMillis = Math.min(releaseMillis, rest.endMillis());
     }
   }
 

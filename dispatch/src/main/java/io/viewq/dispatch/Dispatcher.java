@@ -189,6 +189,7 @@ public final class Dispatcher implements Application {
     service.beginEntry();
     List<ByteBuffer> messages = delivery.messages();
     boolean hasDeferred = false;
+    boolean hasTimer = false;
     for (int i = 0; i < messages.size(); i++) {
       Ordered message = LogMessage.decode(messages.get(i));
       if (message == null) {
@@ -196,6 +197,7 @@ public final class Dispatcher implements Application {
       }
       Outcome outcome = state.apply(message, delivery.positionOf(i));
       hasDeferred |= outcome instanceof Outcome.Deferred;
+      hasTimer |= message instanceof Ordered.Timer;
       service.observe(message, messages.get(i).remaining());
       if (delivery.local()) {
         service.delivered(message.tag(), outcome);
@@ -204,9 +206,7 @@ public final class Dispatcher implements Application {
     if (state.needsWriteBack()) {
       state.writeBack();
     }
-    if (hasDeferred) {
-      service.endDeferringEntry();
-    }
+    service.endEntry(hasDeferred, hasTimer);
   }
 
   @Override

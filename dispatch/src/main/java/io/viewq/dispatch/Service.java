@@ -29,6 +29,9 @@ final class Service {
   /** Once so much has been looked up for one entry, the rest is answered in turns, like reads. */
   private static final long LOOKUP_BYTES_PER_ENTRY = 1 << 20;
 
+  /** Timers should end within a second, so only a backlog that misses that anyway is slowed. */
+  private static final long TIMER_BURST_MILLIS = 1_000;
+
   private final Clock clock;
   private final Standing standing;
   private final StateMachine state;
@@ -47,6 +50,7 @@ final class Service {
 
   private final FairQueue queue = new FairQueue();
   private final DeferredCalls deferred = new DeferredCalls();
+  private final Rest timerRest = new Rest(TIMER_BURST_MILLIS);
 
   private boolean diskLow;
   private boolean logCrowded;
@@ -109,9 +113,14 @@ final class Service {
     entryBeganMillis = clock.monotonicMillis();
   }
 
-  /** Ends an entry in which an operation was deferred. */
-  void endDeferringEntry() {
-    deferred.noteEntry(entryBeganMillis, clock.monotonicMillis());
+  /** Takes whether any of the entry's operations was deferred, and whether it ran timers. */
+  void endEntry(boolean hasDeferred, boolean hasTimer) {
+    if (hasDeferred) {
+      deferred.noteEntry(entryBeganMillis, clock.monotonicMillis());
+    }
+    if (hasTimer) {
+      timerRest.noteEntry(entryBeganMillis, clock.monotonicMillis());
+    }
   }
 
   /** Takes note of any sender's message, which has just been applied. */
@@ -127,6 +136,7 @@ final class Service {
     }
     calls.forEach(largeCalls::end);
     if (outcome instanceof Outcome.Deferred) {
+      calls.forEach(waiters::leave); // Other claims may have the task that woke one of these.
       calls.forEach(deferred::add);
       return;
     }
@@ -406,7 +416,10 @@ final class Service {
   }
 
   private void sendTimerIfDueBy(long groupMillis) {
-    if (standing.isServing() && standing.isSequencer() && state.nextTimerMillis() <= groupMillis) {
+    if (standing.isServing()
+        && standing.isSequencer()
+        && state.nextTimerMillis() <= groupMillis
+        && timerRest.endMillis() <= clock.monotonicMillis()) {
       flights.sendTimer();
     }
   }

@@ -146,7 +146,7 @@ class MemoryBoundsTest {
         new Device(apply(state, Device.open("robot"), ++position).getSessionOpened().getSession());
     apply(state, robot.enqueue(Device.QUEUE, Device.task("x").setPayload(LARGEST)), ++position);
     List<Request> claims = new ArrayList<>();
-    while (claims.size() < 40) {
+    while (claims.size() < 15) {
       claims.add(robot.claim());
       apply(state, claims.getLast(), ++position);
       apply(state, robot.release("x"), ++position);

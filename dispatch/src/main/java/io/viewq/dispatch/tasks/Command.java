@@ -1,6 +1,7 @@
 package io.viewq.dispatch.tasks;
 
 import io.viewq.dispatch.store.Key;
+import io.viewq.dispatch.store.RowCache;
 import io.viewq.group.Invariant;
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Changed;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 record Command(
     Tables tables,
     Lifecycle lifecycle,
-    ClaimSearch search,
+    RowCache cache,
     String zone,
     String worker,
     LogVersion version,
@@ -34,10 +35,11 @@ record Command(
   /** An enqueue of this many tasks is taken for a load, which devices will not keep up with. */
   private static final int BULK_TASKS = 500;
 
-  Result apply(Instruction instruction) throws Refusal {
+  /** Returns null, having changed no task, if a claim has run out of budget. */
+  @Nullable Result apply(Instruction instruction) throws Refusal {
     return switch (instruction) {
       case Instruction.Add add -> enqueue(add);
-      case Instruction.Take take -> claim(take);
+      case Instruction.Take take -> tables.locks().reopenAllButFew(zone) ? claim(take) : null;
       case Instruction.Finish finish -> complete(finish);
       case Instruction.Other(Write write) -> apply(write);
     };
@@ -66,6 +68,7 @@ record Command(
     for (Instruction.Add.Entry given : enqueue.tasks()) {
       String id = given.id() != null ? given.id() : TaskIds.madeUp(tables, zone, nowMillis);
       Key key = Keys.task(zone, id);
+      tables.budget().spendOnTask();
       boolean isSurelyFree =
           given.id() == null || tables.births().isNoneSince(enqueue.freeAtTicket(), key);
       Result.Added.Entry entry =
@@ -87,6 +90,7 @@ record Command(
     }
     Task live = tables.live().peek(key);
     if (live != null) {
+      tables.budget().spendOnBytes(LiveTasks.mostBytesLike(given.payload()));
       boolean isAlike =
           Objects.equals(live.lock, given.lock())
               && tables.live().hasPayloadLike(live, given.payload());
@@ -112,22 +116,38 @@ record Command(
     }
   }
 
-  private Result.Claimed claim(Instruction.Take claim) {
+  private Result.@Nullable Claimed claim(Instruction.Take claim) {
     List<Grant> granted = new ArrayList<>(1);
     ReplyRoom room = new ReplyRoom(claim.max());
-    boolean hasLease = claim.leaseMillis() != Instruction.QUEUES_LEASE;
-    for (int i = 0; i < claim.queues().size() && !room.isFull(); i++) {
-      Key queue = search.enter(zone, claim.queues().get(i));
-      for (Task task; queue != null && !room.isFull() && (task = search.first(queue)) != null; ) {
-        long queuesLeaseMillis = tables.queues().of(task).settings.getLeaseMs();
-        Grant taken = take(task, hasLease ? claim.leaseMillis() : queuesLeaseMillis);
-        granted.add(taken);
-        room.add(taken.payload());
-        // The claim may meet this task's lock once more in each of its queues.
-        tables.budget().earnLanes(task.lock == null ? 0 : claim.queues().size());
+    if (tables.budget().isUnbounded()) {
+      for (String queue : claim.queues()) {
+        for (Task task; !room.isFull() && (task = search().firstUnbounded(queue)) != null; ) {
+          granted.add(take(task, claim, room));
+        }
       }
+      return new Result.Claimed(granted);
+    }
+    List<IndexEntry> offers = search().find(claim);
+    if (offers == null) {
+      return null;
+    }
+    for (int i = 0; i < offers.size() && !room.isFull(); i++) {
+      cache.trim();
+      granted.add(take(tables.live().get(offers.get(i)), claim, room));
     }
     return new Result.Claimed(granted);
+  }
+
+  private ClaimSearch search() {
+    return new ClaimSearch(tables, cache, zone);
+  }
+
+  private Grant take(Task task, Instruction.Take claim, ReplyRoom room) {
+    boolean hasLease = claim.leaseMillis() != Instruction.QUEUES_LEASE;
+    Grant grant =
+        take(task, hasLease ? claim.leaseMillis() : tables.queues().of(task).settings.getLeaseMs());
+    room.add(grant.payload());
+    return grant;
   }
 
   private Result claimTask(ClaimTask claim) throws Refusal {
@@ -145,13 +165,21 @@ record Command(
   private Grant take(Task task, long leaseMillis) {
     lifecycle.claim(task, worker, leaseMillis, nowMillis);
     Grant grant = tables.live().asGrant(task, nowMillis);
-    tables.budget().spendOnPayload(grant.payload().size());
+    tables.budget().spendOnBytes(grant.payload().size());
     return grant;
   }
 
-  private Result complete(Instruction.Finish complete) throws Refusal {
+  private @Nullable Result complete(Instruction.Finish complete) throws Refusal {
+    Instruction.Take next = complete.next();
+    if (next != null && !tables.budget().isUnbounded()) {
+      heldWith(complete.task(), complete.token());
+      // Once the task is completed, it is too late to defer.
+      if (!tables.locks().reopenAllButFew(zone) || search().find(next) == null) {
+        return null;
+      }
+    }
     lifecycle.complete(heldWith(complete.task(), complete.token()), complete.result(), nowMillis);
-    return new Result.Finished(complete.next() == null ? null : claim(complete.next()));
+    return new Result.Finished(next == null ? null : Invariant.present(claim(next)));
   }
 
   private Changed.Builder requeue(Requeue requeue) throws Refusal {
@@ -260,7 +288,7 @@ record Command(
   }
 
   private TaskInfo finished(String id) throws Refusal {
-    return tables.finished().require(zone, id, nowMillis);
+    return tables.finished().require(zone, id, nowMillis, /* needsResult= */ false);
   }
 
   private Refusal unavailable(Task task) {

@@ -1,25 +1,43 @@
 package io.viewq.dispatch.tasks;
 
 import io.viewq.group.Invariant;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
 
 /**
  * What is left of the {@link EntryLimits} in the entry that is being delivered. It counts only what
  * every replica does alike, so never a look-up in the store or a miss in the cache.
  */
 final class EntryBudget {
-  private static final int PAYLOAD_BYTES_PER_WORK = 1 << 10;
+  private static final int BYTES_PER_WORK = 1 << 10;
+
+  /** So one zone cannot use up an entry and keep the others out. */
+  private static final int ZONES_PER_ENTRY = 2;
+
+  private static final class Work {
+    long done;
+  }
 
   private final EntryLimits limits;
-  private long workLeft;
-  private long entryLanesLeft;
+  private Map<String, Work> workOfZones = Map.of();
+  private long workOfEntry;
+  private long lanesOfEntry;
+  private long lanesOfLocks;
 
-  /** The lanes that the present operation may still take from those of the entry. */
+  /** The numbers of the queues in which a claim of this entry has run out of lanes. */
+  private Set<Long> stuckQueues = Set.of();
+
+  // The rest is about the present operation.
+  private Work workOfZone = new Work();
+  private boolean isUnbounded;
+
+  /** The lanes that it may still take from those of the entry. */
   private long sharedLanes;
 
-  /** The lanes that it has earned by taking and freeing locks, which it spends first. */
-  private long earnedLanes;
-
-  private boolean isUnbounded;
+  /** The lanes that go with the lock that it last took or freed. It spends them first. */
+  private int earnedLanes;
 
   EntryBudget(EntryLimits limits) {
     this.limits = limits;
@@ -27,18 +45,22 @@ final class EntryBudget {
   }
 
   void beginEntry() {
-    workLeft = limits.workPerEntry();
-    entryLanesLeft = limits.lanesPerEntry();
+    workOfZones = new HashMap<>();
+    workOfEntry = 0;
+    lanesOfEntry = limits.lanesPerEntry();
+    lanesOfLocks = limits.lanesPerEntry();
+    stuckQueues = new HashSet<>();
   }
 
   /**
    * An operation gets half of the lanes that are left, and at least one. So each makes progress in
    * every entry, however many before it have a long way to go.
    */
-  void beginOperation(LogVersion version) {
-    sharedLanes = Math.max(1, entryLanesLeft / 2);
-    earnedLanes = 0;
+  void beginOperation(String zone, LogVersion version) {
+    workOfZone = workOfZones.computeIfAbsent(zone, _ -> new Work());
     isUnbounded = !version.isAtLeast(LogVersion.V4);
+    sharedLanes = Math.max(1, lanesOfEntry / 2);
+    earnedLanes = 0;
   }
 
   /** Whether the operation was logged by a release without limits, and must do all it did then. */
@@ -46,40 +68,65 @@ final class EntryBudget {
     return isUnbounded;
   }
 
+  /** Whether an operation may begin. */
+  boolean hasRoom() {
+    return isUnbounded
+        || (workOfZone.done < limits.workPerZone()
+            && workOfEntry < (long) ZONES_PER_ENTRY * limits.workPerZone());
+  }
+
+  void spendOnTask() {
+    spend(1);
+  }
+
+  void spendOnBytes(int bytes) {
+    spend(bytes / BYTES_PER_WORK);
+  }
+
   int lanesPerLock() {
     return limits.lanesPerLock();
   }
 
-  /** Allows for lanes whose number depends on the request alone. */
-  void earnLanes(int lanes) {
-    earnedLanes += lanes;
+  /** Returns how many lanes have been allowed for a lock that is being taken or freed. */
+  int earnLanesOfLock() {
+    earnedLanes = isUnbounded || lanesOfLocks > 0 ? limits.lanesPerLock() : 0;
+    return earnedLanes;
+  }
+
+  /** Allows for a lane that a claim cannot do without, of which it has few. */
+  void earnLane() {
+    earnedLanes++;
   }
 
   boolean hasLane() {
     return isUnbounded || earnedLanes + sharedLanes > 0;
   }
 
+  /**
+   * Whether a claim may tidy a lane of the queue. Claims that are stuck in one queue share their
+   * progress, so once one of them has run out, the others of its entry need not try.
+   */
+  boolean hasLaneIn(TaskQueue queue) {
+    if (!hasLane()) {
+      stuckQueues.add(queue.number);
+    }
+    return !stuckQueues.contains(queue.number);
+  }
+
   /** Must hear of every lane that is parked, reopened or renewed. */
   void spendLane() {
     Invariant.check(hasLane(), "an operation moved more lanes than one entry allows");
-    workLeft--;
     if (earnedLanes > 0) {
       earnedLanes--;
+      lanesOfLocks--;
     } else {
       sharedLanes--;
-      entryLanesLeft--;
+      lanesOfEntry--;
     }
   }
 
-  boolean hasRoomForClaim() {
-    return workLeft > 0;
-  }
-
-  void spendOnOffer() {
-    workLeft--;
-  }
-
-  void spendOnPayload(int bytes) {
-    workLeft -= bytes / PAYLOAD_BYTES_PER_WORK;
+  private void spend(int work) {
+    workOfZone.done += work;
+    workOfEntry += work;
   }
 }

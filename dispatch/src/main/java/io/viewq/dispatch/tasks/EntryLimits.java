@@ -1,16 +1,18 @@
 package io.viewq.dispatch.tasks;
 
 /**
- * Bounds what one log entry may do, whatever the state. They decide in which entry a claim is
+ * Bounds what one log entry may do, whatever the state. They decide in which entry an operation is
  * applied, so all replicas of a group must have the same, and changing them changes the log's
  * format.
  *
  * @param lanesPerLock how many of a lock's {@linkplain Lane lanes} are parked as it is taken, and
  *     reopened as it is freed
- * @param lanesPerEntry how many more lanes the operations of one entry share
- * @param workPerEntry once an entry has done this much, its remaining claims are deferred. Moving a
- *     lane, looking at a task and handing out a KiB of payload each count as one.
+ * @param lanesPerEntry how many lanes one entry moves in that way, and how many more its operations
+ *     share
+ * @param workPerZone once one zone has done this much in an entry, its remaining operations are
+ *     deferred, and all are once the entry has done twice as much. Each task and each KiB that is
+ *     read counts as one.
  */
-public record EntryLimits(int lanesPerLock, int lanesPerEntry, int workPerEntry) {
-  public static final EntryLimits DEFAULT = new EntryLimits(8, 2_048, 16_384);
+public record EntryLimits(int lanesPerLock, int lanesPerEntry, int workPerZone) {
+  public static final EntryLimits DEFAULT = new EntryLimits(8, 1_024, 4_096);
 }

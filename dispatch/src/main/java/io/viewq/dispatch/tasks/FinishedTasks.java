@@ -2,6 +2,7 @@ package io.viewq.dispatch.tasks;
 
 import com.google.protobuf.ByteString;
 import io.viewq.dispatch.store.Changes;
+import io.viewq.dispatch.store.EncodedRows;
 import io.viewq.dispatch.store.Key;
 import io.viewq.dispatch.store.RowCache;
 import io.viewq.dispatch.store.RowCodec;
@@ -26,15 +27,21 @@ final class FinishedTasks {
   private static final int GENERATIONS_PER_WINDOW = 2;
 
   /** A task that has reached its last state, and when it is forgotten. */
-  private record Finished(long deadlineMillis, Task task, @Nullable ByteString result) {}
+  private record Finished(
+      long deadlineMillis, Task task, @Nullable ByteString result, boolean isResultApart) {}
 
   private final Rows<Finished> rows;
+
+  /** Large results, which a refusal or a repeated id should not have to read. */
+  private final Rows<byte[]> results;
+
   private final Ledger ledger;
   private final long generationMillis;
   private boolean dropUnwritten;
 
   FinishedTasks(RowCache cache, Ledger ledger) {
     this.rows = cache.rows(Table.FINISHED, new Codec());
+    this.results = cache.rows(Table.FINISHED, new EncodedRows());
     this.ledger = ledger;
     this.generationMillis = ledger.keepFinishedMillis / GENERATIONS_PER_WINDOW + 1;
   }
@@ -47,18 +54,18 @@ final class FinishedTasks {
     }
     ledger.newestGeneration = generation;
     long deadlineMillis = Deadlines.after(nowMillis, ledger.keepFinishedMillis);
-    rows.pack(Keys.finished(generation, task.key), new Finished(deadlineMillis, task, result));
+    Key key = Keys.finished(generation, task.key);
+    if (result != null && result.size() > LiveTasks.INLINE_PAYLOAD_BYTES) {
+      results.pack(Keys.resultOf(key), result.toByteArray());
+      rows.pack(key, new Finished(deadlineMillis, task, null, true));
+    } else {
+      rows.pack(key, new Finished(deadlineMillis, task, result, false));
+    }
   }
 
+  /** Leaves out a large result. */
   @Nullable TaskInfo find(Key task, long nowMillis) {
-    long oldest = oldestKept(nowMillis);
-    for (long generation = ledger.newestGeneration; generation >= oldest; generation--) {
-      Finished row = rows.peek(Keys.finished(generation, task));
-      if (row != null) {
-        return nowMillis < row.deadlineMillis() ? describe(row) : null;
-      }
-    }
-    return null;
+    return find(task, nowMillis, false);
   }
 
   @Nullable TaskState stateOf(Key task, long nowMillis) {
@@ -84,8 +91,8 @@ final class FinishedTasks {
     return true;
   }
 
-  TaskInfo require(String zone, String id, long nowMillis) throws Refusal {
-    TaskInfo info = find(Keys.task(zone, id), nowMillis);
+  TaskInfo require(String zone, String id, long nowMillis, boolean needsResult) throws Refusal {
+    TaskInfo info = find(Keys.task(zone, id), nowMillis, needsResult);
     if (info == null) {
       throw Refusal.notFound();
     }
@@ -128,8 +135,23 @@ final class FinishedTasks {
     return Math.floorDiv(nowMillis - ledger.keepFinishedMillis, generationMillis);
   }
 
-  private static TaskInfo describe(Finished row) {
+  private @Nullable TaskInfo find(Key task, long nowMillis, boolean needsResult) {
+    long oldest = oldestKept(nowMillis);
+    for (long generation = ledger.newestGeneration; generation >= oldest; generation--) {
+      Key key = Keys.finished(generation, task);
+      Finished row = rows.peek(key);
+      if (row != null) {
+        return nowMillis < row.deadlineMillis() ? describe(key, row, needsResult) : null;
+      }
+    }
+    return null;
+  }
+
+  private TaskInfo describe(Key key, Finished row, boolean needsResult) {
     TaskInfo.Builder info = row.task().describe();
+    if (row.isResultApart() && needsResult) {
+      info.setResult(ByteString.copyFrom(Linked.row(results.peek(Keys.resultOf(key)), key)));
+    }
     return (row.result() == null ? info : info.setResult(row.result())).build();
   }
 
@@ -146,6 +168,9 @@ final class FinishedTasks {
           .optionalText(task.lock)
           .optionalText(task.reason)
           .optionalBytes(row.result());
+      if (row.isResultApart()) {
+        out.flag(true);
+      }
     }
 
     @Override
@@ -160,7 +185,7 @@ final class FinishedTasks {
       task.cancelRequested = in.flag();
       task.lock = in.optionalText();
       task.reason = in.optionalText();
-      return new Finished(deadlineMillis, task, in.optionalBytes());
+      return new Finished(deadlineMillis, task, in.optionalBytes(), in.hasMore() && in.flag());
     }
 
     @Override

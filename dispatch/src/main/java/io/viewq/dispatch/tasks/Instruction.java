@@ -13,15 +13,6 @@ public sealed interface Instruction {
   /** The lease of a claim that names none. */
   long QUEUES_LEASE = 0;
 
-  /** Returns the claim on queues that it makes, if any. */
-  default @Nullable Take claim() {
-    return switch (this) {
-      case Take take -> take;
-      case Finish finish -> finish.next();
-      case Add _, Other _ -> null;
-    };
-  }
-
   /**
    * An {@code enqueue}.
    *

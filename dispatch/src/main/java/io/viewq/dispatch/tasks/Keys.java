@@ -46,6 +46,11 @@ final class Keys {
     return inGeneration(generation).fieldsOf(task).build();
   }
 
+  /** A finished task's large result. No name is empty, so this is no other task's key. */
+  static Key resultOf(Key finished) {
+    return Key.tagged(0x12).fieldsOf(finished).text("").build();
+  }
+
   /** Sorts before the generation's finished tasks and after all earlier ones. */
   static Key generationStart(long generation) {
     return inGeneration(generation).build();

@@ -105,13 +105,18 @@ final class LiveTasks {
    * different unread, or a small enqueue could have every replica read and parse 256 MiB.
    */
   boolean hasPayloadLike(Task task, ByteString given) {
-    int mostBytes = RESPELLING_FACTOR * given.size() + RESPELLING_SLACK_BYTES;
+    int mostBytes = mostBytesLike(given);
     if (task.separatePayloadBytes > mostBytes) {
       return false;
     }
     // Not every replica need know the size of an old task's payload, and all must answer alike.
     ByteString stored = payload(task);
     return stored.size() <= mostBytes && JsonText.meanTheSame(stored, given);
+  }
+
+  /** Returns the most that {@link #hasPayloadLike} parses. */
+  static int mostBytesLike(ByteString given) {
+    return RESPELLING_FACTOR * given.size() + RESPELLING_SLACK_BYTES;
   }
 
   /** Returns a held task as its holder sees it. */

@@ -91,7 +91,7 @@ final class Locks {
     for (ReopeningLocks.Name name : firstReopening(queue.zone)) {
       Lock lock = named(name.zone(), name.lock());
       if (lock.isParked(queue)) {
-        budget.earnLanes(1);
+        budget.earnLane();
         lock.reopen(queue);
       }
     }
@@ -132,9 +132,9 @@ final class Locks {
       Invariant.check(holder() == null, "a lock is taken twice");
       holders.create(holder, new Holder(worker, task));
       reopening.remove(zone, name);
-      budget.earnLanes(budget.lanesPerLock());
+      int most = budget.earnLanesOfLock();
       IndexEntry front = indexes.first(lanes);
-      for (int seen = 0; front != null && seen < budget.lanesPerLock(); seen++) {
+      for (int seen = 0; front != null && seen < most; seen++) {
         TaskQueue queue = queues.numbered(zone, front.rank().queue());
         if (!isParked(queue)) {
           tidy(queue);
@@ -150,14 +150,15 @@ final class Locks {
       if (indexes.first(lanes) == null) {
         return; // Spares the store a look-up, since only lanes with tasks are parked.
       }
-      budget.earnLanes(budget.lanesPerLock());
+      budget.earnLanesOfLock();
       if (!reopenParked()) {
         reopening.add(zone, name, token);
       }
     }
 
-    boolean isOfferedIn(TaskQueue queue) {
-      return !lane(queue).isEmpty() && !isParked(queue);
+    @Nullable IndexEntry offerIn(TaskQueue queue) {
+      Lane.Front shown = shown(queue);
+      return shown == null || isParked(queue) ? null : shown.task();
     }
 
     /** Parks a lane of a held lock, or else renews the offer of one whose notice has come due. */

@@ -63,7 +63,9 @@ final class Reads {
 
   private TaskInfo task(String zone, String id, long nowMillis) throws Refusal {
     Task task = tables.live().find(zone, id);
-    return task == null ? tables.finished().require(zone, id, nowMillis) : describe(task);
+    return task == null
+        ? tables.finished().require(zone, id, nowMillis, /* needsResult= */ true)
+        : describe(task);
   }
 
   private TaskInfo describe(Task task) {

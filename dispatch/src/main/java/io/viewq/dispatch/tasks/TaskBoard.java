@@ -36,7 +36,6 @@ public final class TaskBoard {
   private final Filing filing;
   private final FreshClaims freshClaims;
   private final Lifecycle lifecycle;
-  private final ClaimSearch search;
   private final Reads reads;
   private final Timers timers;
 
@@ -53,7 +52,6 @@ public final class TaskBoard {
     filing = new Filing(tables);
     freshClaims = filing.freshClaims;
     lifecycle = new Lifecycle(tables, filing);
-    search = new ClaimSearch(tables, cache);
     reads = new Reads(tables);
     timers = new Timers(tables, filing, lifecycle);
   }
@@ -68,17 +66,16 @@ public final class TaskBoard {
    * no task, and leaves {@link #claimable} at 0 for its queues.
    *
    * @return null if the command has more to do than this entry has room for. No task has changed
-   *     then, and a later copy of the command has less to do.
+   *     then, and a later copy of the command has no more to do.
    */
   public @Nullable Result apply(
       String zone, String worker, Instruction instruction, LogVersion version, long nowMillis) {
-    beginOperation(version);
-    Instruction.Take claim = instruction.claim();
-    if (claim != null && !tables.budget().isUnbounded() && !search.prepare(zone, claim)) {
+    beginOperation(zone, version);
+    if (!tables.budget().hasRoom()) {
       return null;
     }
     try {
-      return new Command(tables, lifecycle, search, zone, worker, version, nowMillis)
+      return new Command(tables, lifecycle, cache, zone, worker, version, nowMillis)
           .apply(instruction);
     } catch (Refusal refusal) {
       return new Result.Other(refusal.reply().build());
@@ -148,7 +145,7 @@ public final class TaskBoard {
 
   /** Does a bounded part of the work of ending timers and reopening locks, and drops old tasks. */
   public void runTimers(LogVersion version, long nowMillis) {
-    beginOperation(version);
+    beginOperation("", version); // Timers belong to no zone.
     timers.run(nowMillis);
   }
 
@@ -193,8 +190,8 @@ public final class TaskBoard {
     tables.ledger().writeBack(changes);
   }
 
-  private void beginOperation(LogVersion version) {
+  private void beginOperation(String zone, LogVersion version) {
     cache.trim();
-    tables.budget().beginOperation(version);
+    tables.budget().beginOperation(zone, version);
   }
 }

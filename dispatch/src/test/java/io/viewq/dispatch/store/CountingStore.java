@@ -20,12 +20,15 @@ public final class CountingStore implements Store {
   public long deletes;
   public long rangeDeletes;
   public long bytesPut;
+  public long bytesGot;
 
   private final MemoryStore rows = new MemoryStore();
   private final Set<Key> prefetched = new HashSet<>();
 
   public void resetCounts() {
-    gets = unannouncedGets = prefetches = scans = puts = deletes = rangeDeletes = bytesPut = 0;
+    gets =
+        unannouncedGets =
+            prefetches = scans = puts = deletes = rangeDeletes = bytesPut = bytesGot = 0;
   }
 
   /** Returns a table's rows in order, as hexadecimal {@code key=value}. */
@@ -48,7 +51,9 @@ public final class CountingStore implements Store {
   public byte[] get(Table table, byte[] key) {
     gets++;
     unannouncedGets += prefetched.contains(Key.wrap(key)) ? 0 : 1;
-    return rows.get(table, key);
+    byte[] value = rows.get(table, key);
+    bytesGot += value == null ? 0 : value.length;
+    return value;
   }
 
   @Override

@@ -8,6 +8,7 @@ import static io.viewq.dispatch.tasks.TestBoard.task;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.MessageLite;
+import io.viewq.protocol.wire.ClaimTask;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.Enqueue;
@@ -16,6 +17,7 @@ import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.TaskState;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -155,6 +157,55 @@ class EntryLimitsTest {
     assertThat(board.applyInThisEntry(claim)).isNotNull();
     assertThat(board.applyInThisEntry(claim)).isNotNull();
     assertThat(board.applyInThisEntry(claim)).isNull();
+  }
+
+  @Test
+  void scannedClaimsAndRepeatedIdsCountTooButOnlyAgainstTheirZone() {
+    TestBoard board = newBoard();
+    board.enqueue("pick", task("a").setPayload(jsonOfBytes(64 << 10)), task("b"));
+    Enqueue.Builder again = Enqueue.newBuilder().setQueue("pick");
+    IntStream.range(0, 13).forEach(_ -> again.addTasks(task("b")));
+
+    for (MessageLite.Builder first : List.of(again, ClaimTask.newBuilder().setTask("a"))) {
+      board.zone = "zone";
+      board.board.beginEntry();
+      assertThat(board.applyInThisEntry(board.send(first))).isNotNull();
+      assertThat(board.applyInThisEntry(board.send(ClaimTask.newBuilder().setTask("b")))).isNull();
+      board.zone = "other";
+      assertThat(board.applyInThisEntry(board.send(claimOf("pick")))).isNotNull();
+    }
+  }
+
+  @Test
+  void aClaimOfManyLocksThatAllItsQueuesShareNeitherReadsNorParksTheirOtherTasks() {
+    TestBoard board = newBoard();
+    int locks = 100;
+    List<String> queues = IntStream.range(0, 32).mapToObj(i -> "queue-" + i).toList();
+    for (String queue : queues) {
+      IntStream.range(0, locks).forEach(i -> board.enqueue(queue, task().setLock("lock-" + i)));
+    }
+    board.enqueue(queues.getLast(), task("last"));
+    byte[] claim = board.send(claimOf().addAllQueues(queues).setMax(1_000));
+
+    Cost cost = accessesOf(board, () -> board.applyInThisEntry(claim));
+
+    assertThat(ids(cost.reply().getClaims().getTasksList())).hasSize(locks + 1).endsWith("last");
+    assertThat(cost.accesses()).isLessThan(12L * locks);
+  }
+
+  @Test
+  void aRepeatedIdDoesNotReadALargeResult() {
+    TestBoard board = newBoard();
+    board.enqueue("pick", task("a"));
+    board.apply(completion(board.take("pick")).setResult(jsonOfBytes(64 << 10)));
+    board.restart();
+    assertThat(board.lookUp("a").getTask().getResult()).isEqualTo(jsonOfBytes(64 << 10));
+    board.store.resetCounts();
+
+    assertThat(board.enqueue("pick", task("a")).getFirst().getState())
+        .isEqualTo(TaskState.COMPLETED);
+
+    assertThat(board.store.bytesGot).isLessThan(1_000);
   }
 
   @Test

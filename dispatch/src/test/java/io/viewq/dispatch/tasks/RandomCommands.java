@@ -76,7 +76,11 @@ final class RandomCommands {
       case 7, 8 ->
           maybe(
               Complete.newBuilder().setTask(heldId).setToken(token),
-              it -> it.setResult(TestBoard.json("[1.10]")),
+              it ->
+                  it.setResult(
+                      chance(10)
+                          ? TestBoard.jsonOfBytes(LiveTasks.INLINE_PAYLOAD_BYTES + 1)
+                          : TestBoard.json("[1.10]")),
               it -> it.setNext(claim()));
       case 9, 10 ->
           maybe(
