@@ -39,13 +39,16 @@ The machine was shared and heavily loaded, so times say little. The parts were n
 
 The price is capacity on small disks: 1 GiB takes 685 MiB of payloads, where it took 872.
 
+`viewq bench --rate 30000`, run alternately, took 464, 317 and 292 CPU-seconds for a million operations before, and 338, 281 and 250 after.
+The load average was 85 to 140 on 32 cores and the figures fell from run to run, so this only rules out a large cost.
+
 ## Options and wrong guesses
 
 | option | verdict |
 |---|---|
 | Refuse enqueues when any replica is low | Not built. One log file on one machine would stop the warehouse, and a node that was down while the others filled would still need a way back. |
 | One fixed limit for claims | Not built. If another program has taken the room, no result will expire, and only claims can free anything. So the limit follows the size of the results. |
-| The same limit for all groups | One group's requeue loop would stop every group for a whole window. With 16 as the weight of a group's own results and no floor, a quiet group still stalled after 1.4 MiB, and 32 groups that all began quiet filled all three disks. The floor of a quarter, a weight of 4, and reserving before asking cured both. |
+| The same limit for all groups | One group's requeue loop would stop every group for a whole window. With 16 as the weight of a group's own results and no floor, a quiet group still stalled after 8,125 small tasks, and 32 groups that all began quiet filled two disks of three. With a floor of a quarter, a weight of 4, and reserving before asking, the 32 drained, and a quiet group finished a smaller load of 6,000. |
 | Let `SstFileManager` put off compactions that might not fit | Built and taken out. It goes by a compaction's input, so it refused the one that would delete a dropped group, over a hundred times. A range of finished tasks would have met the same. Giving it a Java logger also crashes the process. |
 | Stop only the small node's log | Not enough. Claims that are already logged are tiny, and applying them filled the disk within half a second. Deliveries now stop too, and narrow as the room shrinks. With 32 groups claiming 4 MiB at a time on 256 MiB, a lagging node filled up in one run of two before that narrowing went down to one entry, and in none of two after it. It is still possible. |
 | Ingest a snapshot in one call | Its files landed in level 0, 48 at once, and one compaction would have needed the snapshot's size again. They now go eight at a time. |
