@@ -10,6 +10,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.viewq.cli.text.Terminal;
 import io.viewq.client.OperationId;
 import io.viewq.fleet.FleetException;
+import io.viewq.fleet.driver.Part;
 import io.viewq.fleet.scenario.Scenario;
 import io.viewq.protocol.wire.OnOverdue;
 import io.viewq.protocol.wire.TaskState;
@@ -73,6 +74,7 @@ public final class Viewq {
             .registerConverter(TaskState.class, oneOf(READY, DELAYED, CLAIMED, OVERDUE, DEAD))
             .registerConverter(OnOverdue.class, oneOf(OnOverdue.HOLD, OnOverdue.REQUEUE))
             .registerConverter(Scenario.class, converter(Scenario::named))
+            .registerConverter(Part.class, converter(Part::parse))
             .registerConverter(Duration.class, converter(Durations::parse))
             .registerConverter(Role.class, converter(Role::parse))
             .registerConverter(OperationId.class, converter(OperationId::parse))

@@ -47,6 +47,28 @@ class RealProcessesTest {
   }
 
   @Test
+  void aKeptClusterServesItsBacklogAgainOverTheOtherInterface() {
+    String options =
+        "bench --json --keep %s --servers 1 --groups 2 --devices 40 --zones 2 --backlog 3000"
+                .formatted(scratch.resolve("kept"))
+            + " --warmup 1ms --duration 1s";
+
+    JsonNode first = new JsonMapper().readTree(viewq(options.split(" ", -1)));
+    JsonNode second = new JsonMapper().readTree(viewq((options + " --http").split(" ", -1)));
+
+    assertThat(first.at("/loading/enqueued").intValue()).isEqualTo(3_000);
+    assertThat(second.at("/loading/enqueued").intValue()).isZero();
+    assertThat(second.at("/check/tasks/completed").longValue()).isPositive();
+    assertThat(second.at("/security").stringValue()).isEqualTo("OWN_TOKENS");
+    assertThat(second.at("/nodes/0/residentBytes").longValue()).isPositive();
+    StringWriter err = new StringWriter();
+    PrintWriter complaints = new PrintWriter(err);
+    assertThat(Viewq.run(complaints, complaints, (options + " --payload 40").split(" ", -1)))
+        .isEqualTo(ExitCode.USAGE.number());
+    assertThat(err.toString()).contains("needs the options --backlog 3000 --payload 200");
+  }
+
+  @Test
   void aScenarioScoresEachTrialAndDrawsItsWaits() {
     Path plot = scratch.resolve("waits.svg");
     String options =
@@ -54,7 +76,13 @@ class RealProcessesTest {
             + " --duration 300ms --trials 2 --data %s --plot %s".formatted(scratch, plot);
 
     assertThat(viewq(("bench " + options).split(" ", -1)))
-        .contains("with TLS", "view changes: 0  0", "all met", "answers were right");
+        .contains(
+            "warehouse",
+            "10,000 tasks",
+            "with TLS",
+            "view changes: 0  0",
+            "all met",
+            "answers were right");
     assertThat(plot).content().contains("<polyline");
   }
 

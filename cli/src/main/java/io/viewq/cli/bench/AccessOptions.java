@@ -1,6 +1,8 @@
 package io.viewq.cli.bench;
 
 import io.viewq.fleet.link.Access;
+import io.viewq.fleet.load.Profile;
+import io.viewq.fleet.load.Workload;
 import java.util.Optional;
 import picocli.CommandLine.Option;
 
@@ -52,9 +54,16 @@ final class AccessOptions {
    * Gives each device its own connection. But a failover can take every Java client to one node, so
    * on this machine there are no more clients than a process can hold sockets.
    */
-  Access spreadAccess(int devices, boolean nodesAreLocal) {
+  Access spreadAccess(Workload workload, boolean nodesAreLocal) {
+    int devices = workload.devices();
     boolean limited = nodesAreLocal && !http;
-    return access(devices, limited ? Math.clamp(Access.socketsPerProcess(), 1, devices) : devices);
+    Access access =
+        access(devices, limited ? Math.clamp(Access.socketsPerProcess(), 1, devices) : devices);
+    if (http && access.connections() < devices && workload.profile() == Profile.WAREHOUSE) {
+      throw new IllegalArgumentException(
+          "a long poll takes up its HTTP connection, so the warehouse's devices cannot share them");
+    }
+    return access;
   }
 
   private Access access(int devices, int byDefault) {

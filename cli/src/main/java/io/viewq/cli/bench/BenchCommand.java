@@ -5,9 +5,14 @@ import static io.viewq.cli.CommandException.usage;
 import io.viewq.cli.ClusterOptions;
 import io.viewq.cli.ExitCode;
 import io.viewq.client.ViewqClient;
+import io.viewq.fleet.FleetException;
 import io.viewq.fleet.cluster.Launcher;
 import io.viewq.fleet.cluster.LocalCluster;
+import io.viewq.fleet.cluster.Meter;
+import io.viewq.fleet.driver.Part;
 import io.viewq.fleet.link.Access;
+import io.viewq.fleet.link.Credentials;
+import io.viewq.fleet.load.Profile;
 import io.viewq.fleet.load.Workload;
 import io.viewq.fleet.measure.Figures.Interval;
 import io.viewq.fleet.measure.Plot;
@@ -53,7 +58,7 @@ import tools.jackson.databind.json.JsonMapper;
 public final class BenchCommand implements Callable<Integer> {
   private static final Duration DURATION = Duration.ofSeconds(10);
   private static final Duration WARMUP = Duration.ofSeconds(10);
-  private static final Duration SCENARIO_WARMUP = Duration.ofSeconds(30);
+  private static final Duration FULL_SIZE_WARMUP = Duration.ofSeconds(30);
 
   @Spec private CommandSpec spec;
 
@@ -62,7 +67,7 @@ public final class BenchCommand implements Callable<Integer> {
       paramLabel = "NAME",
       description = {
         "Play a scenario and compare it with its targets: ${COMPLETION-CANDIDATES}.",
-        "Its defaults are 40000 devices with a connection each, a rate of 30000 and TLS."
+        "Its defaults are the warehouse load and a rate of 30000."
       })
   private @Nullable Scenario scenario;
 
@@ -85,7 +90,7 @@ public final class BenchCommand implements Callable<Integer> {
       names = "--warmup",
       paramLabel = "DURATION",
       description =
-          "How long to run first, checked but not measured (default: 10s; 30s in a scenario).")
+          "How long to run first, checked but not measured (default: 10s; 30s in a scenario or a warehouse).")
   private Optional<Duration> warmup = Optional.empty();
 
   @Option(
@@ -107,6 +112,20 @@ public final class BenchCommand implements Callable<Integer> {
       description =
           "Play the scenario on a cluster whose other nodes run elsewhere. The bench runs and harms this one, such as cluster/n2.")
   private @Nullable Path victim;
+
+  @Option(
+      names = "--part",
+      paramLabel = "I/N",
+      description =
+          "Be one of N benches that share the fleet's zones. Give each the whole fleet's options.")
+  private Part part = Part.WHOLE;
+
+  @Option(
+      names = "--costs-of",
+      paramLabel = "PID",
+      split = ",",
+      description = "Put no load on anything, but measure nodes that run on this machine.")
+  private List<Long> pids = new ArrayList<>();
 
   @Option(names = "--json", description = "Print the report, with its timeline, as JSON.")
   private boolean json;
@@ -159,15 +178,47 @@ public final class BenchCommand implements Callable<Integer> {
     if (parts != null) {
       return print(ScenarioReport.merge(parts, trialsAt)).number();
     }
+    if (!pids.isEmpty()) {
+      return printCosts().number();
+    }
+    if (!part.equals(Part.WHOLE)
+        && !(scenario == null ? isOnRunningCluster() : scenario == Scenario.EXTERNAL)) {
+      throw usage("--part needs a running cluster");
+    }
     return (scenario == null ? measure() : play(scenario)).number();
+  }
+
+  private ExitCode printCosts() throws IOException, InterruptedException {
+    for (long pid : pids) {
+      if (ProcessHandle.of(pid).isEmpty()) {
+        throw usage("no process has the id " + pid);
+      }
+    }
+    Thread.sleep(Instant.now().until(measureFrom));
+    List<Meter> meters = new ArrayList<>();
+    for (long pid : pids) {
+      meters.add(new Meter(Long.toString(pid), pid));
+    }
+    Thread.sleep(duration.orElse(DURATION));
+    record Costs(List<Meter.Cost> nodes) {}
+    Costs costs = new Costs(Meter.costs(meters));
+    if (costs.nodes().size() < pids.size()) {
+      throw new FleetException("a process ended while it was being measured");
+    }
+    print(costs, out -> new SharedRows(out).nodes(costs.nodes()));
+    return ExitCode.OK;
   }
 
   private ExitCode measure() throws IOException, InterruptedException {
     Plan plan = checked(this::plan);
     Job job = venue -> print(new Run(plan, venue, progress()).execute());
-    return running != null || (temporary == null && ClusterOptions.isNamedByEnvironment())
+    return isOnRunningCluster()
         ? onRunning(job)
-        : onTemporary(TemporaryOptions::shape, job);
+        : onTemporary(plan.workload(), options -> options.shape(plan.workload()), job);
+  }
+
+  private boolean isOnRunningCluster() {
+    return running != null || (temporary == null && ClusterOptions.isNamedByEnvironment());
   }
 
   private ExitCode play(Scenario chosen) throws IOException, InterruptedException {
@@ -184,52 +235,67 @@ public final class BenchCommand implements Callable<Integer> {
     Job job =
         venue -> {
           Outcome outcome = Stage.play(chosen.script(), setup, venue, progress()::println);
-          boolean tls = venue.credentials().source().authority() != null;
-          return print(ScenarioReport.of(chosen.toString(), tls, setup, outcome));
+          return print(
+              ScenarioReport.of(
+                  chosen.toString(), venue.credentials().security(), setup, venue.part(), outcome));
         };
     if (victim != null) {
       return around(victim, job);
     }
-    return isExternal ? onRunning(job) : onTemporary(options -> options.shape(chosen, setup), job);
+    return isExternal
+        ? onRunning(job)
+        : onTemporary(setup.workload(), options -> options.shape(chosen, setup), job);
   }
 
   private Plan plan() {
-    Workload workload = workloadOptions.workload();
-    Access access = accessOptions.access(workload.devices());
+    Workload workload = workload();
+    boolean isSimple = workload.profile() == Profile.SIMPLE;
+    Access access =
+        isSimple
+            ? accessOptions.access(workload.devices())
+            : accessOptions.spreadAccess(workload, !isOnRunningCluster());
     return new Plan(
         workload,
         access,
         rate.orElse(null),
-        warmup.orElse(WARMUP),
+        warmup.orElse(isSimple ? WARMUP : FULL_SIZE_WARMUP),
         measureFrom,
         duration.orElse(DURATION));
   }
 
   private Setup setup(Scenario chosen) {
-    Workload workload = workloadOptions.workload(chosen);
+    Workload workload = workload();
     return new Setup(
         workload,
         chosen.access(
-            accessOptions.spreadAccess(
-                workload.devices(), chosen != Scenario.EXTERNAL && victim == null),
+            accessOptions.spreadAccess(workload, chosen != Scenario.EXTERNAL && victim == null),
             workload),
         rate.orElse(Setup.FULL_RATE),
         trials.orElse(chosen.trials()),
-        warmup.orElse(SCENARIO_WARMUP),
+        warmup.orElse(FULL_SIZE_WARMUP),
         measureFrom,
         duration.orElse(chosen.duration()),
         rest);
   }
 
-  private ExitCode onTemporary(Function<TemporaryOptions, LocalCluster.Shape> shaping, Job job)
+  private Workload workload() {
+    Workload workload = workloadOptions.workload(scenario, temporary != null && temporary.isKept());
+    if (part.count() > workload.zones()) {
+      throw usage("each part needs a zone: use fewer parts or more zones");
+    }
+    return workload;
+  }
+
+  private ExitCode onTemporary(
+      Workload workload, Function<TemporaryOptions, LocalCluster.Shape> shaping, Job job)
       throws IOException, InterruptedException {
     TemporaryOptions options = temporary == null ? new TemporaryOptions() : temporary;
     LocalCluster.Shape shape = checked(() -> shaping.apply(options));
-    // A heap that grows stalls its node. One on loopback claims no memory ahead, though a node with
-    // a machine of its own does; with 100 GB or more, this lets it have all from the start.
-    Launcher launcher = Launcher.current().withJavaOptions("-XX:InitialRAMPercentage=3");
-    try (LocalCluster cluster = LocalCluster.temporary(launcher, checked(options::parent), shape)) {
-      progress().printf("Starting %d nodes with %d groups%n", shape.nodes(), shape.groups());
+    try (LocalCluster cluster = options.open(shape, workload)) {
+      progress()
+          .printf(
+              "Starting %d nodes with %d groups%n",
+              cluster.nodes().size(), cluster.config().groups());
       return on(cluster, job);
     }
   }
@@ -256,7 +322,19 @@ public final class BenchCommand implements Callable<Integer> {
     try (ViewqClient client = options.client()) {
       map = ClusterOptions.reach(client);
     }
-    return job.on(Venue.of(map, options.credentials()));
+    return job.on(Venue.of(map, withOwnTokens(options), part));
+  }
+
+  /** Devices get tokens of their own if the cluster's directory has the key that signs them. */
+  private static Credentials withOwnTokens(ClusterOptions options) throws IOException {
+    Credentials given = options.credentials();
+    try {
+      return options.directory().isEmpty() || given.security() == Credentials.Security.NONE
+          ? given
+          : given.issuingFrom(options.directory().get());
+    } catch (ConfigException _) {
+      return given;
+    }
   }
 
   private ExitCode print(Report report) throws IOException {

@@ -1,18 +1,23 @@
 package io.viewq.cli.bench;
 
 import io.viewq.fleet.cluster.Inspector;
+import io.viewq.fleet.cluster.Meter;
 import io.viewq.fleet.cluster.Usage;
-import io.viewq.fleet.driver.Driver;
-import io.viewq.fleet.link.Connector;
-import io.viewq.fleet.load.Fleet;
+import io.viewq.fleet.driver.Drivers;
+import io.viewq.fleet.driver.InProcess;
+import io.viewq.fleet.driver.Order;
+import io.viewq.fleet.driver.Workforce;
+import io.viewq.fleet.load.Profile;
 import io.viewq.fleet.load.Verdict;
 import io.viewq.fleet.measure.Figures;
+import io.viewq.fleet.measure.Loading;
 import io.viewq.fleet.measure.Measurement;
 import io.viewq.fleet.stage.Venue;
 import io.viewq.server.config.Durations;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 
 /** Carries out a plan on a cluster that is ready. */
@@ -20,16 +25,19 @@ record Run(Plan plan, Venue venue, PrintWriter progress) {
   private record Reading(Usage servers, Usage driver) {}
 
   Report execute() throws IOException, InterruptedException {
-    try (Connector connector =
-        plan.access().connect(venue.nodes(), venue.credentials(), plan.workload().devices())) {
-      progress.printf(
-          "Opening %,d sessions and enqueueing %,d tasks%n",
-          plan.workload().devices(), plan.workload().backlog());
-      return measure(new Fleet(plan.workload(), connector, Driver.PATIENCE));
+    // The warehouse load has more sockets than a process may, and too large a heap for short
+    // pauses.
+    try (Workforce workforce =
+        plan.workload().profile() == Profile.SIMPLE
+            ? new InProcess(Duration.ZERO)
+            : new Drivers()) {
+      Order order = venue.order(venue.nodes(), plan.workload(), plan.access(), plan.rate());
+      return measure(workforce, workforce.prepare(order, progress::println));
     }
   }
 
-  private Report measure(Fleet fleet) throws IOException, InterruptedException {
+  private Report measure(Workforce workforce, Loading loading)
+      throws IOException, InterruptedException {
     Inspector inspector = new Inspector(venue.nodes(), venue.credentials());
     Map<Integer, Inspector.View> views = inspector.views();
     Duration warmup = plan.warmupFromNow();
@@ -38,30 +46,33 @@ record Run(Plan plan, Venue venue, PrintWriter progress) {
         Durations.format(warmup), Durations.format(plan.duration()));
     Measurement measurement =
         new Measurement(System.nanoTime() + warmup.toNanos(), plan.duration());
-    Fleet.Load load =
-        plan.rate() == null ? fleet.saturate(measurement) : fleet.offer(plan.rate(), measurement);
+    workforce.begin(measurement);
 
     measurement.awaitStart();
-    Reading first = read();
+    Reading first = read(workforce);
+    List<Meter> meters = venue.meters();
     measurement.awaitEnd();
-    Reading last = read();
-    load.stop();
+    Reading last = read(workforce);
+    List<Meter.Cost> nodes = Meter.costs(meters);
+    Verdict verdict = workforce.stop();
 
     Figures figures = measurement.figures();
-    Verdict verdict = fleet.audit();
     return new Report(
         verdict.passed(),
         plan,
+        venue.part(),
+        venue.credentials().security(),
+        loading,
         figures,
         inspector.countChangesSince(views),
         venue.local() == null ? null : Cost.between(first.servers(), last.servers(), figures),
+        nodes,
         Cost.between(first.driver(), last.driver(), figures),
         verdict);
   }
 
-  private Reading read() throws IOException {
+  private Reading read(Workforce workforce) throws IOException {
     return new Reading(
-        venue.local() == null ? Usage.NONE : venue.local().usage(),
-        Usage.of(ProcessHandle.current()));
+        venue.local() == null ? Usage.NONE : venue.local().usage(), workforce.usage());
   }
 }

@@ -3,10 +3,13 @@ package io.viewq.cli.bench;
 import static io.viewq.cli.CommandException.usage;
 
 import io.viewq.cli.ExitCode;
+import io.viewq.fleet.driver.Part;
+import io.viewq.fleet.link.Credentials.Security;
 import io.viewq.fleet.stage.Outcome;
 import io.viewq.fleet.stage.Setup;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
@@ -22,7 +25,9 @@ record ScenarioReport(
     boolean passed,
     boolean metTargets,
     boolean tls,
+    Security security,
     Setup setup,
+    Part part,
     Outcome outcome) {
   ExitCode exitCode() {
     if (!passed) {
@@ -31,9 +36,17 @@ record ScenarioReport(
     return metTargets ? ExitCode.OK : ExitCode.MISSED;
   }
 
-  static ScenarioReport of(String scenario, boolean tls, Setup setup, Outcome outcome) {
+  static ScenarioReport of(
+      String scenario, Security security, Setup setup, Part part, Outcome outcome) {
     return new ScenarioReport(
-        scenario, outcome.complaints().isEmpty(), outcome.metTargets(), tls, setup, outcome);
+        scenario,
+        outcome.complaints().isEmpty(),
+        outcome.metTargets(),
+        security != Security.NONE,
+        security,
+        setup,
+        part,
+        outcome);
   }
 
   /**
@@ -49,9 +62,26 @@ record ScenarioReport(
             : trials.stream().map(Instant::toEpochMilli).sorted().toList();
     return of(
         first.scenario(),
-        first.tls(),
-        parts.stream().map(ScenarioReport::setup).reduce(Setup::plus).orElseThrow(),
+        first.security(),
+        wholeSetup(parts),
+        Part.WHOLE,
         Outcome.merge(parts.stream().map(ScenarioReport::outcome).toList(), trialsMillis));
+  }
+
+  /** The parts of one fleet each have its whole setup, so only the first of them counts. */
+  private static Setup wholeSetup(List<ScenarioReport> reports) {
+    List<Part> parts = reports.stream().map(ScenarioReport::part).toList();
+    for (Part part : parts) {
+      Part next = new Part(part.number() % part.count() + 1, part.count());
+      if (Collections.frequency(parts, next) < Collections.frequency(parts, part)) {
+        throw usage("the report of part %d/%d is missing".formatted(next.number(), next.count()));
+      }
+    }
+    return reports.stream()
+        .filter(report -> report.part().number() == 1)
+        .map(ScenarioReport::setup)
+        .reduce(Setup::plus)
+        .orElseThrow();
   }
 
   private static ScenarioReport read(Path file) {

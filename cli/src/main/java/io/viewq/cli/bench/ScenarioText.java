@@ -26,23 +26,24 @@ record ScenarioText(PrintWriter out) {
     Outcome outcome = report.outcome();
     out.println();
     row("scenario", report.scenario() + (report.tls() ? ", with TLS" : ", without TLS"));
-    row(
-        "load",
-        "%,d operations a second; %,d devices in %,d zones"
-            .formatted(setup.rate(), setup.workload().devices(), setup.workload().zones()));
+    SharedRows shared = new SharedRows(out);
+    shared.load(setup.workload(), setup.rate(), report.part());
+    shared.clients(setup.access(), report.security());
     row(
         "connections",
-        "%s; %,d %s; driver processes: %d"
+        "%s; driver processes: %d"
             .formatted(
                 outcome.connections() == 0
                     ? "not counted"
                     : "%,d open after the warm-up".formatted(outcome.connections()),
-                setup.access().connections(),
-                setup.access().http() ? "HTTP clients" : "Java clients",
                 outcome.drivers()));
+    shared.backlog(setup.workload(), outcome.loading());
     out.println();
     outcome.scores().forEach(this::score);
-    out.println();
+    shared.nodes(outcome.nodes());
+    if (outcome.nodes().isEmpty()) {
+      out.println();
+    }
     if (report.scenario().equals(Scenario.EXTERNAL.toString()) && !outcome.minutes().isEmpty()) {
       minutes(outcome.minutes());
     }
@@ -52,8 +53,8 @@ record ScenarioText(PrintWriter out) {
     Counts tasks = outcome.tasks();
     row(
         "tasks",
-        "%,d ready, %,d held, %,d completed"
-            .formatted(tasks.ready(), tasks.held(), tasks.completed()));
+        "%,d ready, %,d held, %,d completed, %,d cancelled"
+            .formatted(tasks.ready(), tasks.held(), tasks.completed(), tasks.cancelled()));
     row(
         "check",
         report.passed()
@@ -104,6 +105,6 @@ record ScenarioText(PrintWriter out) {
   }
 
   private void row(String label, String text) {
-    out.printf("%-14s%s%n", label, text);
+    new SharedRows(out).row(label, text);
   }
 }

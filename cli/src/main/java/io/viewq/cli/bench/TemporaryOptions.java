@@ -1,15 +1,29 @@
 package io.viewq.cli.bench;
 
+import static io.viewq.cli.CommandException.usage;
+
+import io.viewq.fleet.cluster.Launcher;
 import io.viewq.fleet.cluster.LocalCluster;
+import io.viewq.fleet.load.Profile;
+import io.viewq.fleet.load.Workload;
 import io.viewq.fleet.scenario.Scenario;
 import io.viewq.fleet.stage.Setup;
+import io.viewq.server.config.ClusterConfig;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The options of a temporary cluster. */
+/** The options of a cluster that the bench starts. */
 final class TemporaryOptions {
+  // A rough figure for what a replica stores of a task besides its payload.
+  private static final int TASK_OVERHEAD_BYTES = 50;
+
   @Option(names = "--servers", paramLabel = "N", description = "Its nodes (default: 5).")
   private int nodes = LocalCluster.Shape.DEFAULT.nodes();
 
@@ -20,23 +34,67 @@ final class TemporaryOptions {
       names = "--data",
       paramLabel = "DIR",
       description = "A directory on the disk to measure (default: /var/tmp).")
-  private Path parent = LocalCluster.SCRATCH;
+  private Optional<Path> parent = Optional.empty();
 
-  @Option(names = "--secure", description = "Give it TLS and tokens, as a scenario's has.")
+  @Option(
+      names = "--keep",
+      paramLabel = "DIR",
+      description =
+          "Keep the cluster in DIR. If DIR has one, start that, and use its backlog again.")
+  private @Nullable Path kept;
+
+  @Option(
+      names = "--launcher",
+      paramLabel = "FILE",
+      description = "Run the nodes with another build's viewq.")
+  private @Nullable Path launcher;
+
+  @Option(
+      names = "--secure",
+      description = "Give it TLS and tokens, as in a scenario or a warehouse.")
   private boolean secure;
 
-  @Option(names = "--insecure", description = "Give a scenario's no TLS and no tokens.")
+  @Option(names = "--insecure", description = "Give it no TLS and no tokens, even there.")
   private boolean insecure;
 
-  Path parent() {
-    if (!Files.isDirectory(parent)) {
-      throw new IllegalArgumentException(parent + " is not a directory; name one with --data");
-    }
-    return parent;
+  boolean isKept() {
+    return kept != null;
   }
 
-  LocalCluster.Shape shape() {
-    return shape(secure, LocalCluster.Shape.DEFAULT.retryWindow());
+  /** Creates or opens the cluster, and starts no node. */
+  LocalCluster open(LocalCluster.Shape shape, Workload workload) throws IOException {
+    if (kept != null && parent.isPresent()) {
+      throw usage("give --data or --keep, not both");
+    }
+    Launcher nodeLauncher = launcher();
+    if (kept == null) {
+      Path directory = parent.orElse(LocalCluster.SCRATCH);
+      if (!Files.isDirectory(directory)) {
+        throw usage(directory + " is not a directory; name one with --data");
+      }
+      requireRoom(directory, shape, workload);
+      return LocalCluster.temporary(nodeLauncher, directory, shape);
+    }
+    // This file has the options with which the backlog was loaded.
+    Path record = kept.resolve("backlog-" + workload.backlogName() + ".txt");
+    if (Files.exists(record)) {
+      String loaded = Files.readString(record).strip();
+      if (!loaded.equals(workload.describeBacklog())) {
+        throw usage("the backlog in %s needs the options %s".formatted(kept, loaded));
+      }
+      return LocalCluster.kept(nodeLauncher, kept, shape);
+    }
+    requireRoom(Files.createDirectories(kept), shape, workload);
+    LocalCluster cluster = LocalCluster.kept(nodeLauncher, kept, shape);
+    if (workload.backlogName() != null) {
+      Files.writeString(record, workload.describeBacklog() + "\n");
+    }
+    return cluster;
+  }
+
+  LocalCluster.Shape shape(Workload workload) {
+    boolean byDefault = workload.profile() == Profile.WAREHOUSE && !insecure;
+    return shape(secure || byDefault, LocalCluster.Shape.DEFAULT.retryWindow());
   }
 
   LocalCluster.Shape shape(Scenario scenario, Setup setup) {
@@ -45,6 +103,40 @@ final class TemporaryOptions {
           "%s needs at least %d servers".formatted(scenario, scenario.fewestNodes()));
     }
     return shape(!insecure, scenario.retryWindow(setup.duration()));
+  }
+
+  private Launcher launcher() {
+    if (launcher != null && !(Files.isRegularFile(launcher) && Files.isExecutable(launcher))) {
+      throw usage(launcher + " is not a program; give --launcher another build's viewq");
+    }
+    Launcher plain =
+        launcher == null
+            ? Launcher.current()
+            : new Launcher(List.of(launcher.toAbsolutePath().toString()), Map.of());
+    // A heap that grows stalls its node. One on loopback claims no memory ahead, though a node with
+    // a machine of its own does; with 100 GB or more, this lets it have all from the start.
+    return plain.withJavaOptions("-XX:InitialRAMPercentage=3");
+  }
+
+  /** Otherwise the loading would fill the disk, and fail only then. */
+  private static void requireRoom(Path directory, LocalCluster.Shape shape, Workload workload)
+      throws IOException {
+    double needed =
+        (double) workload.backlog()
+            * (workload.payloadBytes() + TASK_OVERHEAD_BYTES)
+            * ClusterConfig.defaultReplicas(shape.nodes());
+    long free = Files.getFileStore(directory).getUsableSpace();
+    if (needed > free) {
+      throw usage(
+          ("%,d tasks with payloads of %,d bytes need about %,.0f GB, and %s has %,.0f GB free."
+                  + " Use a larger disk, a smaller --payload or a smaller --backlog")
+              .formatted(
+                  workload.backlog(),
+                  workload.payloadBytes(),
+                  needed / 1e9,
+                  directory,
+                  free / 1e9));
+    }
   }
 
   private LocalCluster.Shape shape(boolean withTls, Duration retryWindow) {

@@ -1,8 +1,6 @@
 package io.viewq.cli.bench;
 
-import io.viewq.fleet.link.Access;
 import io.viewq.fleet.load.Verdict;
-import io.viewq.fleet.load.Workload;
 import io.viewq.fleet.measure.Figures;
 import java.io.PrintWriter;
 import java.util.Locale;
@@ -12,7 +10,11 @@ record TextReport(PrintWriter out) {
   void print(Report report) {
     Figures figures = report.figures();
     out.println();
-    load(report.plan());
+    Plan plan = report.plan();
+    SharedRows shared = new SharedRows(out);
+    shared.load(plan.workload(), plan.rate(), report.part());
+    shared.clients(plan.access(), report.security());
+    shared.backlog(plan.workload(), report.loading());
     row(
         "throughput",
         "%,.0f operations a second (%,d in %.1f s; %,d empty claims, %,d replays)"
@@ -29,29 +31,16 @@ record TextReport(PrintWriter out) {
       cost("servers", report.servers());
     }
     cost("driver", report.driver());
+    shared.nodes(report.nodes());
     check(report.check());
-  }
-
-  private void load(Plan plan) {
-    Workload workload = plan.workload();
-    Access access = plan.access();
-    row(
-        "load",
-        "%s; %,d devices in %,d zones, on %,d %s"
-            .formatted(
-                plan.rate() == null
-                    ? "saturation"
-                    : "%,d a second, open loop".formatted(plan.rate()),
-                workload.devices(),
-                workload.zones(),
-                access.connections(),
-                access.http() ? "HTTP connections" : "Java clients"));
   }
 
   private void waits(Figures figures) {
     out.println();
     row("wait in ms", "%11s %9s %9s %9s %9s".formatted("count", "p50", "p99", "p99.9", "longest"));
-    figures.waitsByVerb().forEach((verb, w) -> waits(verb.name().toLowerCase(Locale.ROOT), w));
+    figures
+        .waitsByVerb()
+        .forEach((verb, w) -> waits(verb.name().toLowerCase(Locale.ROOT).replace('_', '-'), w));
     waits("all", figures.waits());
     out.println();
   }
@@ -80,10 +69,11 @@ record TextReport(PrintWriter out) {
     if (verdict.passed()) {
       row(
           "tasks",
-          "%,d enqueued = %,d completed + %,d ready + %,d held, as the cluster also counts"
+          "%,d enqueued = %,d completed + %,d cancelled + %,d ready + %,d held, as the cluster also counts"
               .formatted(
                   verdict.tasks().total(),
                   verdict.tasks().completed(),
+                  verdict.tasks().cancelled(),
                   verdict.tasks().ready(),
                   verdict.tasks().held()));
     }
@@ -91,6 +81,6 @@ record TextReport(PrintWriter out) {
   }
 
   private void row(String label, String text) {
-    out.printf("%-14s%s%n", label, text);
+    new SharedRows(out).row(label, text);
   }
 }

@@ -1,9 +1,11 @@
 package io.viewq.cli.bench;
 
+import io.viewq.fleet.load.Profile;
 import io.viewq.fleet.load.Workload;
 import io.viewq.fleet.scenario.Scenario;
 import io.viewq.fleet.stage.Setup;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that describe the fleet. */
@@ -11,12 +13,26 @@ final class WorkloadOptions {
   private static final int DEFAULT_DEVICES = 4_096;
   private static final long DEFAULT_BACKLOG = 10_000;
   private static final int DEFAULT_ZONES = 256;
+  private static final long WAREHOUSE_BACKLOG = 200_000_000;
+  private static final String KEPT_BACKLOG = "kept";
+
+  @Option(
+      names = "--load",
+      paramLabel = "NAME",
+      description = {
+        "simple, or warehouse, which is the default in a scenario and with --keep.",
+        "The warehouse has 40000 devices with a connection each, TLS, 200 million tasks, priorities,"
+            + " pallets, long polls, cancels, updates and look-ups."
+      })
+  private Optional<Profile> profile = Optional.empty();
 
   @Option(
       names = "--devices",
       paramLabel = "N",
       description =
-          "Each has a session and one operation at a time (default: " + DEFAULT_DEVICES + ").")
+          "Each has a session and one operation at a time (default: "
+              + DEFAULT_DEVICES
+              + "; 40000 in a warehouse or a scenario).")
   private Optional<Integer> devices = Optional.empty();
 
   @Option(
@@ -34,8 +50,8 @@ final class WorkloadOptions {
   @Option(
       names = "--queues",
       paramLabel = "N",
-      description = "Queues in each zone (default: ${DEFAULT-VALUE}).")
-  private int queues = 1;
+      description = "Queues in each zone (default: 1; 3 in a warehouse).")
+  private Optional<Integer> queues = Optional.empty();
 
   @Option(
       names = "--skew",
@@ -52,14 +68,23 @@ final class WorkloadOptions {
   @Option(
       names = "--backlog",
       paramLabel = "TASKS",
-      description = "Tasks to enqueue first (default: " + DEFAULT_BACKLOG + ").")
+      description =
+          "Tasks to enqueue first (default: "
+              + DEFAULT_BACKLOG
+              + "; 200 million in a warehouse, unless --devices is given).")
   private Optional<Long> backlog = Optional.empty();
+
+  @Option(
+      names = "--backlog-name",
+      paramLabel = "NAME",
+      description = "Use the backlog of that name if an earlier run has loaded it, else load it.")
+  private Optional<String> backlogName = Optional.empty();
 
   @Option(
       names = "--locked",
       paramLabel = "SHARE",
-      description = "Share of tasks with a lock (default: ${DEFAULT-VALUE}).")
-  private double locked = 0.1;
+      description = "Share of tasks with a lock (default: 0.1; 0.3 in a warehouse).")
+  private Optional<Double> locked = Optional.empty();
 
   @Option(
       names = "--requeued",
@@ -70,27 +95,31 @@ final class WorkloadOptions {
   @Option(
       names = "--next",
       paramLabel = "SHARE",
-      description = "Share of completions that claim the next task (default: ${DEFAULT-VALUE}).")
-  private double withNext = 0;
+      description =
+          "Share of completions that claim the next task (default: 0; a third in a warehouse).")
+  private Optional<Double> withNext = Optional.empty();
 
-  Workload workload() {
-    return workload(devices.orElse(DEFAULT_DEVICES), backlog.orElse(DEFAULT_BACKLOG));
-  }
-
-  Workload workload(Scenario scenario) {
-    int count = devices.orElse(Setup.FULL_DEVICES);
-    return workload(count, backlog.or(() -> scenario.backlog(count)).orElse(DEFAULT_BACKLOG));
-  }
-
-  private Workload workload(int devices, long backlog) {
+  Workload workload(@Nullable Scenario scenario, boolean clusterIsKept) {
+    Profile chosen =
+        profile.orElse(scenario != null || clusterIsKept ? Profile.WAREHOUSE : Profile.SIMPLE);
+    boolean isWarehouse = chosen == Profile.WAREHOUSE;
+    int count =
+        devices.orElse(isWarehouse || scenario != null ? Setup.FULL_DEVICES : DEFAULT_DEVICES);
     return new Workload(
+        chosen,
         site,
-        devices,
-        zones.orElse(Math.clamp(devices, 1, DEFAULT_ZONES)),
-        queues,
+        count,
+        zones.orElse(Math.clamp(count, 1, DEFAULT_ZONES)),
+        queues.orElse(isWarehouse ? 3 : 1),
         skew,
         payloadBytes,
-        backlog,
-        new Workload.Mix(locked, requeued, withNext));
+        backlog
+            .or(() -> scenario == null ? Optional.empty() : scenario.backlog(count))
+            .orElse(isWarehouse && devices.isEmpty() ? WAREHOUSE_BACKLOG : DEFAULT_BACKLOG),
+        backlogName.orElse(clusterIsKept && isWarehouse ? KEPT_BACKLOG : null),
+        new Workload.Mix(
+            locked.orElse(isWarehouse ? 0.3 : 0.1),
+            requeued,
+            withNext.orElse(isWarehouse ? 1 / 3.0 : 0)));
   }
 }

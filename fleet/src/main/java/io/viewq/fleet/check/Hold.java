@@ -8,16 +8,21 @@ final class Hold {
   private static final long NEVER = Long.MAX_VALUE;
   private static final long NOT_YET_KNOWN = 0;
 
-  private final int attempt;
+  private final String name;
   private long releasedAt = NEVER;
   private long succeededAt = NEVER;
 
-  Hold(int attempt) {
-    this.attempt = attempt;
+  Hold(String name) {
+    this.name = name;
   }
 
-  int attempt() {
-    return attempt;
+  String name() {
+    return name;
+  }
+
+  /** Whether the holder has yet to send its release. */
+  boolean isOn() {
+    return releasedAt == NEVER;
   }
 
   void releaseSent() {

@@ -11,13 +11,32 @@ final class NumberSet {
   private final BitSet fullPages = new BitSet();
   private final Map<Integer, BitSet> partialPages = new HashMap<>();
 
-  void add(long number) {
+  /** Returns false if the set had it already. */
+  boolean add(long number) {
+    if (contains(number)) {
+      return false;
+    }
     int index = pageOf(number);
     BitSet page = partialPages.computeIfAbsent(index, _ -> new BitSet());
     page.set((int) (number % PAGE_SIZE));
     if (page.nextClearBit(0) == PAGE_SIZE) {
       partialPages.remove(index);
       fullPages.set(index);
+    }
+    return true;
+  }
+
+  /** Returns the lowest number from this one up that the set lacks. */
+  long nextAbsent(long from) {
+    for (int index = pageOf(from); ; index++) {
+      index = fullPages.nextClearBit(index);
+      long start = (long) index * PAGE_SIZE;
+      int offset = (int) Math.max(0, from - start);
+      BitSet page = partialPages.get(index);
+      int absent = page == null ? offset : page.nextClearBit(offset);
+      if (absent < PAGE_SIZE) {
+        return start + absent;
+      }
     }
   }
 

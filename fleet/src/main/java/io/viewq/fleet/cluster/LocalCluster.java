@@ -21,6 +21,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.AbstractList;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -37,11 +38,14 @@ public final class LocalCluster implements AutoCloseable {
 
   private static final Duration POLL = Duration.ofMillis(100);
   private static final Duration START_LIMIT = Duration.ofSeconds(90);
+  // Its nodes may first have to upgrade a deep backlog that another build stored.
+  private static final Duration KEPT_START_LIMIT = Duration.ofHours(1);
   private static final Duration STOP_LIMIT = Duration.ofSeconds(10);
 
   /** The size of a new cluster, whether it has TLS and tokens, and how long it keeps results. */
   public record Shape(int nodes, int groups, boolean secure, Duration retryWindow) {
     public static final Shape DEFAULT = new Shape(5, 64);
+    public static final Duration KEEP_FINISHED = Duration.ofHours(24);
     private static final int MAX_NODES = 1_000;
 
     public Shape {
@@ -55,8 +59,21 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
+  /** What is left of a cluster once it is closed. */
+  private enum Tenure {
+    /** Nothing. */
+    TEMPORARY,
+    /**
+     * Its directory alone, as after a reboot. A witness would have the nodes set their data aside
+     * if an earlier copy of that directory were put back.
+     */
+    KEPT,
+    /** Its directory and its witnesses. */
+    LASTING
+  }
+
   private final Path directory;
-  private final boolean temporary;
+  private final Tenure tenure;
 
   private final List<LocalNode> own = new CopyOnWriteArrayList<>();
   private final Launcher launcher;
@@ -66,10 +83,10 @@ public final class LocalCluster implements AutoCloseable {
   private final Reshaper reshaper;
   private boolean closed;
 
-  private LocalCluster(Launcher launcher, Path directory, boolean temporary) throws IOException {
+  private LocalCluster(Launcher launcher, Path directory, Tenure tenure) throws IOException {
     this.launcher = launcher;
     this.directory = directory;
-    this.temporary = temporary;
+    this.tenure = tenure;
     for (NodeId node : ClusterDirectory.nodesIn(directory)) {
       adopt(directory.resolve(node.toString()));
     }
@@ -86,7 +103,16 @@ public final class LocalCluster implements AutoCloseable {
     ClusterConfig config = newConfig(Ports.free(shape.nodes()), shape);
     Path directory = Files.createTempDirectory(parent, "viewq-");
     create(directory, config);
-    return new LocalCluster(launcher, directory, true);
+    return new LocalCluster(launcher, directory, Tenure.TEMPORARY);
+  }
+
+  /** Opens the cluster in a directory, or creates one there on free ports, to be measured again. */
+  public static LocalCluster kept(Launcher launcher, Path directory, Shape shape)
+      throws IOException {
+    if (!Files.exists(directory.resolve(ClusterDirectory.CLIENT_FILE))) {
+      create(directory, newConfig(Ports.free(shape.nodes()), shape));
+    }
+    return new LocalCluster(launcher, directory, Tenure.KEPT);
   }
 
   /** Opens the cluster in a directory, or creates one there with ports from the given one up. */
@@ -100,7 +126,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Opens the cluster in a directory, which it leaves in place. */
   public static LocalCluster open(Launcher launcher, Path directory) throws IOException {
-    return new LocalCluster(launcher, directory, false);
+    return new LocalCluster(launcher, directory, Tenure.LASTING);
   }
 
   /** Opens the cluster that a node's directory is in, to run only that node here. */
@@ -127,7 +153,7 @@ public final class LocalCluster implements AutoCloseable {
         shape.groups(),
         ClusterConfig.defaultReplicas(shape.nodes()),
         shape.retryWindow(),
-        Duration.ofHours(24),
+        Shape.KEEP_FINISHED,
         shape.secure() ? Protection.SECURE : Protection.LOOPBACK);
   }
 
@@ -202,13 +228,14 @@ public final class LocalCluster implements AutoCloseable {
         node.start();
       }
     }
-    Instant deadline = Instant.now().plus(START_LIMIT);
+    Duration limit = tenure == Tenure.KEPT ? KEPT_START_LIMIT : START_LIMIT;
+    Instant deadline = Instant.now().plus(limit);
     for (LocalNode node : nodes) {
       while (!inspector.isReady(node.address())) {
         // It may be waiting for another node, so the failure of any ends the wait.
         requireRunning();
         if (Instant.now().isAfter(deadline)) {
-          String what = "was not ready after " + START_LIMIT.toSeconds() + " s";
+          String what = "was not ready after " + limit.toSeconds() + " s";
           throw own.contains(node)
               ? node.failure(what)
               : new FleetException(node.name() + " " + what);
@@ -258,6 +285,15 @@ public final class LocalCluster implements AutoCloseable {
     return total;
   }
 
+  /** Begins to measure each running process. */
+  public List<Meter> meters() throws IOException {
+    List<Meter> meters = new ArrayList<>();
+    for (LocalNode node : running()) {
+      meters.add(new Meter(node.name(), node.pid()));
+    }
+    return meters;
+  }
+
   public synchronized boolean isClosed() {
     return closed;
   }
@@ -270,12 +306,12 @@ public final class LocalCluster implements AutoCloseable {
     }
     closed = true;
     nodes.forEach(LocalNode::retire);
-    if (!temporary) {
+    if (tenure != Tenure.TEMPORARY) {
       askToStop();
     }
     running().forEach(LocalNode::kill);
-    if (temporary) {
-      delete();
+    if (tenure != Tenure.LASTING) {
+      cleanUp();
     }
   }
 
@@ -291,14 +327,18 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  private void delete() {
+  private void cleanUp() {
     try {
       for (LocalNode node : nodes) {
-        node.forgetWitness();
+        if (node.hasRun()) {
+          node.forgetWitness();
+        }
       }
-      Directories.delete(directory);
+      if (tenure == Tenure.TEMPORARY) {
+        Directories.delete(directory);
+      }
     } catch (IOException e) {
-      throw new UncheckedIOException("could not delete the cluster in " + directory, e);
+      throw new UncheckedIOException("could not clean up after the cluster in " + directory, e);
     }
   }
 

@@ -56,6 +56,10 @@ public final class LocalNode {
     return child != null && child.isAlive();
   }
 
+  synchronized boolean hasRun() {
+    return child != null;
+  }
+
   public long pid() {
     return started().pid();
   }

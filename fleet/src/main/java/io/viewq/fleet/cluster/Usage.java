@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 
 /** The CPU time that processes have used, and the most resident memory that any one has held. */
 public record Usage(Duration cpu, long peakResidentBytes) {
@@ -16,13 +17,18 @@ public record Usage(Duration cpu, long peakResidentBytes) {
 
   /** Reads one of the sizes in a process's status file. */
   static long bytesOf(long pid, String label) throws IOException {
-    return Files.readAllLines(Path.of("/proc", Long.toString(pid), "status")).stream()
+    return numberAt(Files.readAllLines(Path.of("/proc", Long.toString(pid), "status")), label)
+        << 10;
+  }
+
+  static long numberAt(List<String> lines, String label) {
+    return lines.stream()
         .filter(line -> line.startsWith(label))
-        .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) << 10)
+        .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
         .sum();
   }
 
-  Usage plus(Usage other) {
+  public Usage plus(Usage other) {
     return new Usage(cpu.plus(other.cpu), Math.max(peakResidentBytes, other.peakResidentBytes));
   }
 }

@@ -4,9 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.viewq.fleet.FleetException;
 import io.viewq.fleet.cluster.Launcher;
+import io.viewq.fleet.cluster.Usage;
 import io.viewq.fleet.load.Verdict;
+import io.viewq.fleet.measure.Loading;
 import io.viewq.fleet.measure.Sample;
 import java.io.DataInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.util.concurrent.ExecutionException;
@@ -14,46 +17,73 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The parent's side of one {@link Driver}. */
 final class DriverProcess {
   private final Process process;
-  private final AtomicLongArray lastDueNanosByDevice;
-  private final FutureTask<Verdict> verdict;
-  private volatile boolean hasBegun;
+  private final DataInputStream reports;
+  private final AtomicLongArray lastDueNanosByWorker;
+  private @Nullable FutureTask<Verdict> verdict;
 
-  DriverProcess(Launcher launcher, Order order, Consumer<Sample> observer) throws IOException {
+  DriverProcess(Launcher launcher, Order order) throws IOException {
     process =
         launcher.viewq("drive").redirectErrorStream(false).redirectError(Redirect.INHERIT).start();
-    process
-        .getOutputStream()
-        .write((Reports.JSON.writeValueAsString(order) + "\n").getBytes(UTF_8));
-    process.getOutputStream().flush();
-    lastDueNanosByDevice = new AtomicLongArray(order.workload().devices());
-    verdict = new FutureTask<>(() -> listen(observer));
-    Thread.ofPlatform().daemon().name("driver-" + process.pid()).start(verdict);
+    reports = new DataInputStream(process.getInputStream());
+    lastDueNanosByWorker = new AtomicLongArray(order.assignment().workers());
+    tell(Reports.JSON.writeValueAsString(order));
   }
 
-  boolean isPreparing() {
-    return !hasBegun && !verdict.isDone();
-  }
-
-  /** A device's operations are answered in turn, so one that was due later vouches for the rest. */
-  boolean hasAnsweredAllDueBefore(long nanos) throws IOException {
-    if (verdict.isDone()) {
+  void awaitConnected() throws IOException {
+    try {
+      Reports.awaitConnected(reports);
+    } catch (EOFException _) {
       throw ended();
     }
-    return IntStream.range(0, lastDueNanosByDevice.length())
-        .allMatch(device -> lastDueNanosByDevice.get(device) >= nanos);
+  }
+
+  void load() throws IOException {
+    tell("load");
+  }
+
+  Loading awaitLoaded() throws IOException {
+    try {
+      return Reports.awaitLoaded(reports);
+    } catch (EOFException _) {
+      throw ended();
+    }
+  }
+
+  void begin(Consumer<Sample> observer) throws IOException {
+    verdict = new FutureTask<>(() -> Reports.read(reports, observer.andThen(this::note)));
+    Thread.ofPlatform().daemon().name("driver-" + process.pid()).start(verdict);
+    tell("begin");
+  }
+
+  /** A worker's operations are answered in turn, so one that was due later vouches for the rest. */
+  boolean hasAnsweredAllDueBefore(long nanos) throws IOException {
+    if (verdict == null || verdict.isDone()) {
+      throw ended();
+    }
+    return IntStream.range(0, lastDueNanosByWorker.length())
+        .allMatch(worker -> lastDueNanosByWorker.get(worker) >= nanos);
+  }
+
+  Usage usage() throws IOException {
+    if (!process.isAlive()) {
+      throw ended();
+    }
+    return Usage.of(process.toHandle());
   }
 
   void dismiss() throws IOException {
     process.getOutputStream().close();
   }
 
+  /** A driver that never began has nothing to say. */
   Verdict awaitVerdict() throws IOException, InterruptedException {
     try {
-      return verdict.get();
+      return verdict == null ? Verdict.NONE : verdict.get();
     } catch (ExecutionException _) {
       throw ended();
     }
@@ -63,16 +93,15 @@ final class DriverProcess {
     process.destroyForcibly();
   }
 
-  private Verdict listen(Consumer<Sample> observer) throws IOException {
-    DataInputStream reports = new DataInputStream(process.getInputStream());
-    Reports.awaitBeginning(reports);
-    hasBegun = true;
-    return Reports.read(
-        reports,
-        answered -> {
-          observer.accept(answered.sample());
-          lastDueNanosByDevice.set(answered.device(), answered.sample().dueNanos());
-        });
+  private void note(Sample sample) {
+    if (sample.device() < lastDueNanosByWorker.length()) {
+      lastDueNanosByWorker.set(sample.device(), sample.dueNanos());
+    }
+  }
+
+  private void tell(String line) throws IOException {
+    process.getOutputStream().write((line + "\n").getBytes(UTF_8));
+    process.getOutputStream().flush();
   }
 
   private FleetException ended() {

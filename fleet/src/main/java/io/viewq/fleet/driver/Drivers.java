@@ -2,8 +2,10 @@ package io.viewq.fleet.driver;
 
 import io.viewq.fleet.FleetException;
 import io.viewq.fleet.cluster.Launcher;
+import io.viewq.fleet.cluster.Usage;
 import io.viewq.fleet.link.Access;
 import io.viewq.fleet.load.Verdict;
+import io.viewq.fleet.measure.Loading;
 import io.viewq.fleet.measure.Sample;
 import java.io.IOException;
 import java.time.Duration;
@@ -12,28 +14,52 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** One fleet at work in several processes. Each has queues of its own, and checks their answers. */
-public final class Drivers implements AutoCloseable {
+/** One fleet at work in several processes. Each has zones of its own, and checks their answers. */
+public final class Drivers implements Workforce {
   private static final Duration POLL = Duration.ofMillis(20);
 
   private final List<DriverProcess> processes = new ArrayList<>();
 
-  /** Starts the processes, and returns at once. The observer is called on a thread for each. */
-  public void start(Launcher launcher, Order order, Consumer<Sample> observer) throws IOException {
+  @Override
+  public void connect(Order order) throws IOException {
     for (Order share : order.split(Access.socketsPerProcess())) {
-      processes.add(new DriverProcess(launcher, share, observer));
+      processes.add(new DriverProcess(Launcher.current(), share));
     }
+    for (DriverProcess process : processes) {
+      process.awaitConnected();
+    }
+  }
+
+  @Override
+  public Loading load() throws IOException {
+    for (DriverProcess process : processes) {
+      process.load();
+    }
+    Loading all = Loading.NONE;
+    for (DriverProcess process : processes) {
+      all = all.plus(process.awaitLoaded());
+    }
+    return all;
+  }
+
+  @Override
+  public void begin(Consumer<Sample> observer) throws IOException {
+    for (DriverProcess process : processes) {
+      process.begin(observer);
+    }
+  }
+
+  @Override
+  public Usage usage() throws IOException {
+    Usage all = Usage.NONE;
+    for (DriverProcess process : processes) {
+      all = all.plus(process.usage());
+    }
+    return all;
   }
 
   public int count() {
     return processes.size();
-  }
-
-  /** Waits for the backlog, however large. A driver ends by itself if its cluster stalls. */
-  public void awaitPrepared() throws InterruptedException {
-    while (processes.stream().anyMatch(DriverProcess::isPreparing)) {
-      Thread.sleep(POLL);
-    }
   }
 
   /** Returns once the observer has seen each operation that was due before the given time. */
@@ -49,7 +75,7 @@ public final class Drivers implements AutoCloseable {
     }
   }
 
-  /** Ends the load, and returns what all the drivers' checks found. */
+  @Override
   public Verdict stop() throws IOException, InterruptedException {
     for (DriverProcess process : processes) {
       process.dismiss();

@@ -2,53 +2,69 @@ package io.viewq.fleet.driver;
 
 import io.viewq.fleet.link.Access;
 import io.viewq.fleet.link.Credentials;
-import io.viewq.fleet.load.Workload;
+import io.viewq.fleet.load.Assignment;
+import io.viewq.fleet.load.ZoneShare;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A fleet to run in an open loop. It reaches a driver as a line of JSON on its standard input.
+ * A fleet to run. It reaches a driver as a line of JSON on its standard input.
  *
  * @param nodes as {@code host:port}
  * @param groups how many the cluster has
- * @param rate operations a second
+ * @param rate operations a second in an open loop, or null to saturate
  */
 public record Order(
     List<String> nodes,
     Credentials.Source credentials,
     int groups,
-    Workload workload,
+    Assignment assignment,
     Access access,
-    double rate) {
+    @Nullable Double rate) {
   // A Java client is given this many nodes, and learns the rest.
   private static final int SEEDS = 5;
   // A group's replicas, and the seed that gave the client its map.
   private static final int NODES_PER_CLIENT = 6;
 
-  /** Divides the fleet among as few drivers as can open all the sockets that it may need. */
+  /** Deals the zones to as few drivers as can open all the sockets that they may need. */
   List<Order> split(long socketsPerDriver) {
     // In a failover, a Java client may try every replica, and keeps those connections for minutes.
-    long sockets =
-        (long) access.connections()
-            * (access.http() ? 1 : Math.min(nodes.size(), NODES_PER_CLIENT));
-    int drivers = Math.clamp(Math.ceilDiv(sockets, socketsPerDriver), 1, access.connections());
-    return IntStream.range(0, drivers).mapToObj(driver -> share(driver, drivers)).toList();
+    int socketsEach = access.http() ? 1 : Math.min(nodes.size(), NODES_PER_CLIENT);
+    int connections = Math.clamp(socketsPerDriver / socketsEach, 1, access.connections());
+    int mostDevices = (int) ((long) assignment.devices() * connections / access.connections());
+    List<ZoneShare> shares =
+        assignment.shares().stream().flatMap(share -> share.slices(mostDevices)).toList();
+    for (int drivers = Math.ceilDiv(access.connections(), connections); ; drivers++) {
+      List<List<ZoneShare>> parts = ZoneShare.deal(shares, drivers);
+      if (parts.stream().allMatch(part -> ZoneShare.devices(part) <= mostDevices)) {
+        return ordersFor(parts, Math.ceilDiv(access.threads(), drivers));
+      }
+    }
   }
 
-  private Order share(int driver, int drivers) {
-    int devices = (workload.devices() + driver) / drivers;
-    return new Order(
-        access.http() ? nodes : seeds(),
-        credentials,
-        groups,
-        workload.resized(devices, (workload.backlog() + driver) / drivers),
-        new Access(
-            access.http(),
-            (access.connections() + driver) / drivers,
-            Math.ceilDiv(access.threads(), drivers)),
-        rate * devices / workload.devices());
+  /** Returns an order for each part, with its share of the connections and the rate. */
+  List<Order> ordersFor(List<List<ZoneShare>> parts, int threadsEach) {
+    List<Order> orders = new ArrayList<>();
+    long devicesSoFar = 0;
+    long connectionsSoFar = 0;
+    for (List<ZoneShare> shares : parts) {
+      Assignment part = assignment.withShares(shares);
+      devicesSoFar += part.devices();
+      long upToHere = devicesSoFar * access.connections() / assignment.devices();
+      int connections = Math.clamp(upToHere - connectionsSoFar, 1, access.connections());
+      connectionsSoFar = upToHere;
+      orders.add(
+          new Order(
+              access.http() ? nodes : seeds(),
+              credentials,
+              groups,
+              part,
+              new Access(access.http(), connections, threadsEach),
+              rate == null ? null : rate * part.workers() / assignment.workers()));
+    }
+    return orders;
   }
 
   private List<String> seeds() {

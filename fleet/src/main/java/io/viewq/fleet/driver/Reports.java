@@ -2,6 +2,7 @@ package io.viewq.fleet.driver;
 
 import io.viewq.fleet.link.Operation.Verb;
 import io.viewq.fleet.load.Verdict;
+import io.viewq.fleet.measure.Loading;
 import io.viewq.fleet.measure.Sample;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -10,32 +11,39 @@ import java.util.List;
 import java.util.function.Consumer;
 import tools.jackson.databind.json.JsonMapper;
 
-/** What a driver writes to its parent: that it has begun, each answer, and last a verdict. */
+/** What a driver writes to its parent: that it is connected, its loading, answers, a verdict. */
 final class Reports {
   static final JsonMapper JSON = new JsonMapper();
 
   private static final int NO_MORE_ANSWERS = -1;
   private static final List<Verb> VERBS = List.of(Verb.values());
 
-  record Answered(int device, Sample sample) {}
-
   private Reports() {}
 
-  /** Says that the sessions are open and the backlog is enqueued. */
-  static void begin(DataOutputStream out) throws IOException {
+  static void connected(DataOutputStream out) throws IOException {
     out.writeBoolean(true);
     out.flush();
   }
 
-  static void awaitBeginning(DataInputStream in) throws IOException {
+  static void awaitConnected(DataInputStream in) throws IOException {
     var _ = in.readBoolean();
   }
 
-  static void write(DataOutputStream out, Answered answered) throws IOException {
-    Sample sample = answered.sample();
-    out.writeInt(answered.device());
+  static void loaded(DataOutputStream out, Loading loading) throws IOException {
+    out.writeUTF(JSON.writeValueAsString(loading));
+    out.flush();
+  }
+
+  static Loading awaitLoaded(DataInputStream in) throws IOException {
+    return JSON.readValue(in.readUTF(), Loading.class);
+  }
+
+  static void write(DataOutputStream out, Sample sample) throws IOException {
+    out.writeInt(sample.device());
     out.writeInt(sample.group());
     out.writeByte(VERBS.indexOf(sample.verb()));
+    out.writeBoolean(sample.empty());
+    out.writeBoolean(sample.replayed());
     out.writeLong(sample.dueNanos());
     out.writeLong(sample.answeredNanos());
   }
@@ -47,11 +55,17 @@ final class Reports {
   }
 
   /** Reads to the end of the stream. */
-  static Verdict read(DataInputStream in, Consumer<Answered> observer) throws IOException {
+  static Verdict read(DataInputStream in, Consumer<Sample> observer) throws IOException {
     for (int device = in.readInt(); device != NO_MORE_ANSWERS; device = in.readInt()) {
-      Sample sample =
-          new Sample(in.readInt(), VERBS.get(in.readByte()), in.readLong(), in.readLong());
-      observer.accept(new Answered(device, sample));
+      observer.accept(
+          new Sample(
+              device,
+              in.readInt(),
+              VERBS.get(in.readByte()),
+              in.readBoolean(),
+              in.readBoolean(),
+              in.readLong(),
+              in.readLong()));
     }
     return JSON.readValue(in.readAllBytes(), Verdict.class);
   }

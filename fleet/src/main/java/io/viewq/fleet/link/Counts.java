@@ -4,17 +4,21 @@ package io.viewq.fleet.link;
  * How many of a queue's tasks are in each state.
  *
  * @param held claimed or overdue
- * @param other delayed, dead or cancelled, which the fleet's tasks never become
+ * @param other delayed or dead, which the fleet's tasks never become
  */
-public record Counts(long ready, long held, long completed, long other) {
-  public static final Counts ZERO = new Counts(0, 0, 0, 0);
+public record Counts(long ready, long held, long completed, long cancelled, long other) {
+  public static final Counts ZERO = new Counts(0, 0, 0, 0, 0);
 
   public Counts plus(Counts more) {
     return new Counts(
-        ready + more.ready, held + more.held, completed + more.completed, other + more.other);
+        ready + more.ready,
+        held + more.held,
+        completed + more.completed,
+        cancelled + more.cancelled,
+        other + more.other);
   }
 
   public long total() {
-    return ready + held + completed + other;
+    return ready + held + completed + cancelled + other;
   }
 }

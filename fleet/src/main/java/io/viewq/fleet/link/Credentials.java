@@ -36,13 +36,21 @@ public final class Credentials {
    *
    * @param operator the directory with the key that signs tokens, if each worker is to have its own
    */
-  public record Source(@Nullable Path authority, String token, @Nullable Path operator) {
+  public record Source(
+      @Nullable Path authority, String token, @Nullable Path operator, String clusterId) {
     public Credentials load() throws IOException {
-      if (operator != null) {
-        return ofOperator(operator);
-      }
-      return authority == null ? NONE : of(authority, token);
+      Credentials admin = (authority == null ? NONE : of(authority, token)).forCluster(clusterId);
+      return operator == null ? admin : admin.issuingFrom(operator);
     }
+  }
+
+  /** What protects the devices' traffic. */
+  public enum Security {
+    NONE,
+    /** TLS, and one token for all. */
+    SHARED_TOKEN,
+    /** TLS, and a token for each HTTP device or Java client. */
+    OWN_TOKENS
   }
 
   private record Authority(Path file, SSLContext trust) {}
@@ -71,12 +79,16 @@ public final class Credentials {
 
   /** Uses all that {@code viewq init} wrote for a secure cluster, so each worker has its token. */
   public static Credentials ofOperator(Path directory) throws IOException {
-    Credentials admin =
-        of(
+    return of(
             directory.resolve(ClusterDirectory.AUTHORITY_FILE),
-            Files.readString(directory.resolve(ClusterDirectory.ADMIN_TOKEN_FILE)));
+            Files.readString(directory.resolve(ClusterDirectory.ADMIN_TOKEN_FILE)))
+        .issuingFrom(directory);
+  }
+
+  /** Returns credentials that give each worker a token, signed with a cluster directory's key. */
+  public Credentials issuingFrom(Path directory) throws IOException {
     return new Credentials(
-        admin.authority, admin.token, new Issuer(directory, TokenIssuer.of(directory)), "");
+        authority, token, new Issuer(directory, TokenIssuer.of(directory)), clusterId);
   }
 
   /** Returns these credentials for one cluster only, so that any other refuses them. */
@@ -88,7 +100,15 @@ public final class Credentials {
     return new Source(
         authority == null ? null : authority.file(),
         token,
-        issuer == null ? null : issuer.directory());
+        issuer == null ? null : issuer.directory(),
+        clusterId);
+  }
+
+  public Security security() {
+    if (authority == null) {
+      return Security.NONE;
+    }
+    return issuer == null ? Security.SHARED_TOKEN : Security.OWN_TOKENS;
   }
 
   public String scheme() {

@@ -46,8 +46,36 @@ final class HttpConnection {
   private static final Duration PATIENCE = Duration.ofSeconds(2);
   private static final long PAUSE_AFTER_ALL_NODES_MILLIS = 100;
 
-  /** A request; {@code key} is its Idempotency-Key. */
-  record Request(HttpMethod method, String path, @Nullable String key, byte[] body) {}
+  /**
+   * A request.
+   *
+   * @param key its Idempotency-Key
+   * @param longestWait for which a node may hold it
+   * @param takesTaskError whether the body of a 404 or 409 is a result too
+   */
+  record Request(
+      HttpMethod method,
+      String path,
+      @Nullable String key,
+      byte[] body,
+      Duration longestWait,
+      boolean takesTaskError) {
+    static Request get(String path) {
+      return new Request(HttpMethod.GET, path, null, new byte[0], Duration.ZERO, false);
+    }
+
+    static Request post(String path, String key, byte[] body) {
+      return new Request(HttpMethod.POST, path, key, body, Duration.ZERO, false);
+    }
+
+    Request waiting(Duration wait) {
+      return new Request(method, path, key, body, wait, takesTaskError);
+    }
+
+    Request orTaskError() {
+      return new Request(method, path, key, body, longestWait, true);
+    }
+  }
 
   private record Call(Request request, String authorization, CompletableFuture<byte[]> result) {}
 
@@ -58,7 +86,6 @@ final class HttpConnection {
   private final @Nullable SslContext tls;
   // Only the head is in flight. Bounded by the devices that share the connection.
   private final Queue<Call> calls = new ArrayDeque<>();
-  private final Duration claimWait;
   private int node;
   private int failures;
   private @Nullable Channel channel;
@@ -68,18 +95,11 @@ final class HttpConnection {
       EventLoop loop,
       Deadlines deadlines,
       List<InetSocketAddress> nodes,
-      Duration claimWait,
       @Nullable SslContext tls) {
     this.tls = tls;
     this.loop = loop;
     this.deadlines = deadlines;
     this.nodes = nodes;
-    this.claimWait = claimWait;
-  }
-
-  /** Returns how long this connection's claims wait for a task. */
-  Duration claimWait() {
-    return claimWait;
   }
 
   /** Returns the body of a 200, or fails with that of a final refusal. */
@@ -107,7 +127,7 @@ final class HttpConnection {
 
   private void attempt() {
     isInFlight = true;
-    deadlines.set(expiry, PATIENCE.plus(claimWait));
+    deadlines.set(expiry, PATIENCE.plus(calls.element().request().longestWait()));
     if (channel != null) {
       write(channel);
       return;
@@ -200,7 +220,7 @@ final class HttpConnection {
       attempt();
     }
     byte[] body = ByteBufUtil.getBytes(response.content());
-    if (status == 200) {
+    if (status == 200 || (call.request().takesTaskError() && (status == 404 || status == 409))) {
       call.result().complete(body);
     } else {
       call.result()

@@ -11,7 +11,6 @@ import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.viewq.server.config.Address;
 import java.net.InetSocketAddress;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -33,7 +32,6 @@ public final class HttpConnector implements Connector {
     this(
         IntStream.range(0, connections).mapToObj(i -> startingAt(i, addresses)).toList(),
         credentials,
-        Duration.ZERO,
         threads);
   }
 
@@ -41,10 +39,8 @@ public final class HttpConnector implements Connector {
    * Has a connection for each route.
    *
    * @param routes each lists the nodes that a connection tries, in turn
-   * @param claimWait how long a claim waits for a task
    */
-  public HttpConnector(
-      List<List<Address>> routes, Credentials credentials, Duration claimWait, int threads) {
+  public HttpConnector(List<List<Address>> routes, Credentials credentials, int threads) {
     this.credentials = credentials;
     this.tls = credentials.nettyTls();
     loops =
@@ -54,7 +50,7 @@ public final class HttpConnector implements Connector {
     for (List<Address> route : routes) {
       EventLoop loop = loops.next();
       Deadlines deadlines = deadlinesByLoop.computeIfAbsent(loop, Deadlines::new);
-      connections.add(new HttpConnection(loop, deadlines, resolve(route), claimWait, tls));
+      connections.add(new HttpConnection(loop, deadlines, resolve(route), tls));
     }
   }
 

@@ -2,10 +2,11 @@ package io.viewq.fleet.link;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.netty.handler.codec.http.HttpMethod;
 import io.viewq.fleet.link.HttpConnection.Request;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import tools.jackson.databind.JsonNode;
@@ -14,7 +15,7 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.util.RawValue;
 
-/** A session over the HTTP API. The fleet's zone and queue names need no escaping in a path. */
+/** A session over the HTTP API. The fleet's zones, queues and ids need no escaping in a path. */
 final class HttpLink implements Link {
   private static final JsonMapper JSON = new JsonMapper();
 
@@ -38,7 +39,8 @@ final class HttpLink implements Link {
     // With no key, a late copy of this request would supersede the session that its retry opened.
     return connection
         .call(
-            post(zonePath + "sessions", worker, JSON.createObjectNode().put("worker", worker)),
+            Request.post(
+                zonePath + "sessions", worker, JSON.writeValueAsBytes(Map.of("worker", worker))),
             authorization)
         .thenApply(body -> JSON.readTree(body).required("session").stringValue())
         .thenApply(session -> new HttpLink(connection, authorization, zonePath, session));
@@ -46,27 +48,36 @@ final class HttpLink implements Link {
 
   @Override
   public CompletableFuture<Answer> send(Operation operation) {
-    String path = zonePath + operation.verb().name().toLowerCase(Locale.ROOT);
-    ObjectNode request = encode(operation);
-    if (operation instanceof Operation.Claim && connection.claimWait().isPositive()) {
-      request.put("wait_ms", connection.claimWait().toMillis());
-    }
     return connection
-        .call(post(path, session + ":" + lastSeq.incrementAndGet(), request), authorization)
+        .call(request(operation), authorization)
         .thenApply(body -> decode(operation, JSON.readTree(body)));
   }
 
   @Override
   public CompletableFuture<Counts> count(String queue) {
     return connection
-        .call(
-            new Request(HttpMethod.GET, zonePath + "queues/" + queue, null, new byte[0]),
-            authorization)
+        .call(Request.get(zonePath + "queues/" + queue), authorization)
         .thenApply(body -> counts(JSON.readTree(body)));
   }
 
-  private static Request post(String path, String key, ObjectNode body) {
-    return new Request(HttpMethod.POST, path, key, JSON.writeValueAsBytes(body));
+  private Request request(Operation operation) {
+    if (operation instanceof Operation.LookUp(_, String id)) {
+      return Request.get(zonePath + "tasks/" + id).orTaskError();
+    }
+    String verb =
+        operation instanceof Operation.Claim
+            ? "claim"
+            : operation.verb().name().toLowerCase(Locale.ROOT);
+    Request request =
+        Request.post(
+            zonePath + verb,
+            session + ":" + lastSeq.incrementAndGet(),
+            JSON.writeValueAsBytes(encode(operation)));
+    return switch (operation) {
+      case Operation.Claim claim -> request.waiting(claim.longestWait());
+      case Operation.ById _ -> request.orTaskError();
+      default -> request;
+    };
   }
 
   private static ObjectNode encode(Operation operation) {
@@ -77,17 +88,26 @@ final class HttpLink implements Link {
         tasks.forEach(task -> array.add(encode(task)));
         yield body;
       }
-      case Operation.Claim(String queue) ->
-          JSON.createObjectNode().set("queues", JSON.createArrayNode().add(queue));
+      case Operation.Claim(List<String> queues, Duration wait, _) -> {
+        ObjectNode body = JSON.createObjectNode();
+        queues.forEach(body.putArray("queues")::add);
+        yield wait.isZero() ? body : body.put("wait_ms", wait.toMillis());
+      }
       case Operation.Complete(Grant task, var next) ->
           next == null ? encode(task) : encode(task).set("next", encode(next));
       case Operation.Requeue(Grant task) -> encode(task);
+      case Operation.Update(_, String id, long priority) ->
+          JSON.createObjectNode().put("task", id).put("priority", priority);
+      case Operation.ById named -> JSON.createObjectNode().put("task", named.id());
     };
   }
 
   private static ObjectNode encode(Operation.NewTask task) {
     ObjectNode body = JSON.createObjectNode().put("id", task.id());
     body.putRawValue("payload", new RawValue(new String(task.payload(), UTF_8)));
+    if (task.priority() != 0) {
+      body.put("priority", task.priority());
+    }
     return task.lock() == null ? body : body.put("lock", task.lock());
   }
 
@@ -102,26 +122,45 @@ final class HttpLink implements Link {
           case Operation.Enqueue enqueue -> created(tasks) == enqueue.tasks().size();
           case Operation.Claim _ -> true;
           case Operation.Complete _ -> body.required("state").stringValue().equals("completed");
-          case Operation.Requeue _ -> body.required("state").stringValue().equals("ready");
+          case Operation.Requeue _, Operation.ById _ -> !body.has("error");
         };
     return new Answer(
         body.required("position").longValue(),
         body.path("replayed").booleanValue(false),
         tookEffect && body.path("revoked").isEmpty(),
-        operation.claim() == null ? List.of() : tasks.valueStream().map(HttpLink::grant).toList());
+        grants(operation, body),
+        state(body));
+  }
+
+  private static List<Grant> grants(Operation operation, JsonNode body) {
+    if (operation.claim() != null) {
+      return body.path("tasks")
+          .valueStream()
+          .map(task -> grant(task, task.required("token").longValue()))
+          .toList();
+    }
+    return body.has("payload") ? List.of(grant(body, /* token= */ 0)) : List.of();
+  }
+
+  private static Answer.State state(JsonNode body) {
+    JsonNode error = body.path("error");
+    return error.path("code").stringValue("").equals("task_not_found")
+        ? Answer.State.NOT_FOUND
+        : Answer.State.named((error.isObject() ? error : body).path("state").stringValue(""));
   }
 
   private static long created(JsonNode tasks) {
     return tasks.valueStream().filter(task -> task.required("created").booleanValue()).count();
   }
 
-  private static Grant grant(JsonNode task) {
+  private static Grant grant(JsonNode task, long token) {
     return new Grant(
         task.required("id").stringValue(),
         task.required("queue").stringValue(),
         JSON.writeValueAsBytes(task.required("payload")),
+        task.required("priority").longValue(),
         task.required("attempt").intValue(),
-        task.required("token").longValue(),
+        token,
         task.path("lock").stringValue(null));
   }
 
@@ -130,7 +169,8 @@ final class HttpLink implements Link {
         sum(queue, "ready"),
         sum(queue, "claimed", "overdue"),
         sum(queue, "completed"),
-        sum(queue, "delayed", "dead", "cancelled"));
+        sum(queue, "cancelled"),
+        sum(queue, "delayed", "dead"));
   }
 
   private static long sum(JsonNode queue, String... states) {

@@ -3,14 +3,15 @@ package io.viewq.fleet.link;
 import io.viewq.client.IoThreads;
 import io.viewq.client.ViewqClient;
 import io.viewq.server.config.Address;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.Stream;
 
 /**
- * Deals devices over Java clients, each with its own connections. Devices that are opened one after
- * another share a client, and so a thread, which spares them contending for their zone's ledger.
+ * Deals devices over Java clients, each with its own connections and token. Devices that are opened
+ * one after another share a client, and so a thread, which spares them contending for their zone's
+ * ledger.
  */
 public final class NativeConnector implements Connector {
   /** Each client keeps track of all that it is given, which adds up in a large cluster. */
@@ -21,9 +22,9 @@ public final class NativeConnector implements Connector {
   private final IoThreads threads;
   private final int devices;
 
-  /** Empty if each device has its own client, and with it its own token. */
-  private final List<ViewqClient> shared;
-
+  private final int clients;
+  private final List<CompletableFuture<ViewqClient>> made = new ArrayList<>();
+  private String tokenHolder = "";
   private long opened;
 
   public NativeConnector(
@@ -32,21 +33,20 @@ public final class NativeConnector implements Connector {
     this.credentials = credentials;
     this.devices = devices;
     this.threads = new IoThreads(threads);
-    this.shared =
-        Stream.generate(() -> newClient(credentials))
-            .limit(clients < devices ? clients : 0)
-            .toList();
+    this.clients = clients;
   }
 
   @Override
   public CompletableFuture<Link> open(String zone, String worker) {
-    CompletableFuture<ViewqClient> client =
-        shared.isEmpty()
-            ? credentials.ofWorker(worker).thenApply(this::newClient)
-            : CompletableFuture.completedFuture(
-                shared.get((int) (opened++ * shared.size() / devices)));
-    return client
-        .thenCompose(through -> through.zone(zone).openSession(worker).start())
+    boolean isFirstOnItsClient = opened++ * clients / devices >= made.size();
+    if (isFirstOnItsClient) {
+      tokenHolder = worker;
+      made.add(credentials.ofWorker(worker).thenApply(this::newClient));
+    }
+    // A token may act only as its own worker, or as one whose name extends that.
+    String name = isFirstOnItsClient ? worker : tokenHolder + "/" + opened;
+    return made.getLast()
+        .thenCompose(through -> through.zone(zone).openSession(name).start())
         .thenApply(NativeLink::new);
   }
 

@@ -27,6 +27,10 @@ final class Device {
     this.routine = routine;
   }
 
+  Zone zone() {
+    return zone;
+  }
+
   /** Makes an operation due. A busy device sends it later, but its wait counts from now. */
   void due(Shift shift, long dueNanos) {
     if (owed.getAndIncrement() == 0) {
@@ -51,7 +55,8 @@ final class Device {
   private void send(Shift shift, long dueNanos) {
     Operation operation =
         switch (shift.pace) {
-          case SCHEDULED, SATURATING -> routine.next();
+          case SCHEDULED, SATURATING -> routine.next(dueNanos);
+          case FINISHING -> routine.nextToFinish();
           case DRAINING -> routine.nextToDrain();
           case OVER -> null;
         };
@@ -67,7 +72,7 @@ final class Device {
             .thenAccept(
                 answer -> {
                   long now = System.nanoTime();
-                  routine.answered(operation, ledger.answered(sent, answer));
+                  routine.answered(operation, answer, ledger.answered(sent, answer));
                   shift.observer.accept(
                       new Exchange(
                           zone.name(), number, operation, answer, dueNanos, sentNanos, now));

@@ -16,6 +16,10 @@ public record Exchange(
     long dueNanos,
     long sentNanos,
     long answeredNanos) {
+  Exchange dueAt(long nanos) {
+    return new Exchange(zone, device, operation, answer, nanos, sentNanos, answeredNanos);
+  }
+
   public long waitNanos() {
     return answeredNanos - dueNanos;
   }

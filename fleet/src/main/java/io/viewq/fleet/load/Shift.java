@@ -9,6 +9,8 @@ final class Shift {
     SCHEDULED,
     /** Each operation is due when the device's last one is answered. */
     SATURATING,
+    /** The device completes the task that it holds, and then stops. */
+    FINISHING,
     /** As saturating, until the device finds no task to finish. */
     DRAINING,
     /** Nothing more is sent. */

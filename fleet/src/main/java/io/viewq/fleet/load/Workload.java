@@ -1,18 +1,23 @@
 package io.viewq.fleet.load;
 
 import io.viewq.protocol.Limits;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a fleet is made of and what its devices do.
  *
  * @param site the zones are named {@code site-1}, {@code site-2} and so on
- * @param queues in each zone
+ * @param queues in each zone, apart from the one for parked devices
  * @param skew the exponent of the Zipf law that deals devices and backlog to zones; 0 is even
  * @param backlog tasks to enqueue before the devices start
+ * @param backlogName if there is one, the queues are named for it, and later runs use them again
  */
 public record Workload(
+    Profile profile,
     String site,
     int devices,
     int zones,
@@ -20,6 +25,7 @@ public record Workload(
     double skew,
     int payloadBytes,
     long backlog,
+    @Nullable String backlogName,
     Mix mix) {
   public static final String DEFAULT_SITE = "fleet";
 
@@ -48,28 +54,79 @@ public record Workload(
     require(
         payloadBytes >= EMPTY_STRING_BYTES && payloadBytes <= Limits.PAYLOAD_BYTES,
         "a payload must have from 2 to " + Limits.PAYLOAD_BYTES + " bytes");
+    if (backlogName != null) {
+      require(profile == Profile.WAREHOUSE, "only the warehouse load can reuse a backlog");
+      require(backlogName.matches("\\w{1,40}"), "a backlog's name has 1 to 40 letters or digits");
+    }
+  }
+
+  /** Describes the simple load. */
+  public Workload(
+      String site,
+      int devices,
+      int zones,
+      int queues,
+      double skew,
+      int payloadBytes,
+      long backlog,
+      Mix mix) {
+    this(Profile.SIMPLE, site, devices, zones, queues, skew, payloadBytes, backlog, null, mix);
   }
 
   /** Returns the same work for a fleet of another size. */
   public Workload resized(int newDevices, long newBacklog) {
     return new Workload(
-        site, newDevices, Math.min(zones, newDevices), queues, skew, payloadBytes, newBacklog, mix);
+        profile,
+        site,
+        newDevices,
+        Math.min(zones, newDevices),
+        queues,
+        skew,
+        payloadBytes,
+        newBacklog,
+        backlogName,
+        mix);
   }
 
-  /** Gives each zone one device, and deals the rest by the Zipf law, most to the first zone. */
+  /** Says all that decides the backlog's tasks, on which the runs that share it must agree. */
+  public String describeBacklog() {
+    return "--backlog %d --payload %d --zones %d --queues %d --skew %s --locked %s --site %s"
+        .formatted(backlog, payloadBytes, zones, queues, skew, mix.locked(), site);
+  }
+
+  /**
+   * Gives each zone one device, and deals the other devices and the backlog by the Zipf law, most
+   * to the first zone.
+   */
+  public List<ZoneShare> shares() {
+    long[] moreDevices = deal(devices - zones);
+    long[] tasks = deal(backlog);
+    List<ZoneShare> shares = new ArrayList<>();
+    for (int zone = 0; zone < zones; zone++) {
+      shares.add(
+          new ZoneShare(site + "-" + (zone + 1), 0, 1 + (int) moreDevices[zone], tasks[zone]));
+    }
+    return shares;
+  }
+
   public Map<String, Integer> devicesByZone() {
+    Map<String, Integer> counts = new LinkedHashMap<>();
+    shares().forEach(share -> counts.put(share.zone(), share.devices()));
+    return counts;
+  }
+
+  private long[] deal(long amount) {
     double[] cumulative = new double[zones];
     double total = 0;
     for (int zone = 0; zone < zones; zone++) {
-      total += Math.pow(zone + 1, -skew);
+      total += StrictMath.pow(zone + 1, -skew);
       cumulative[zone] = total;
     }
-    Map<String, Integer> counts = new LinkedHashMap<>();
-    int dealt = 0;
+    long[] counts = new long[zones];
+    long dealt = 0;
     for (int zone = 0; zone < zones; zone++) {
-      int upToHere = (int) Math.round(cumulative[zone] / total * (devices - zones));
-      counts.put(site + "-" + (zone + 1), 1 + upToHere - dealt);
-      dealt = upToHere;
+      counts[zone] = Math.round(cumulative[zone] / total * (double) amount) - dealt;
+      dealt += counts[zone];
     }
     return counts;
   }

@@ -3,5 +3,13 @@ package io.viewq.fleet.load;
 import io.viewq.fleet.check.Ledger;
 import java.util.List;
 
-/** A zone's share of a workload. */
-record Zone(String name, Ledger ledger, List<String> queues, int devices) {}
+/** A zone's share of a workload, with the queues that hold its backlog. */
+record Zone(ZoneShare share, Ledger ledger, List<String> queues, Trickle trickle) {
+  String name() {
+    return share.zone();
+  }
+
+  long backlogOf(int queue) {
+    return (share.backlog() + queue) / queues.size();
+  }
+}

@@ -1,13 +1,12 @@
 package io.viewq.fleet.measure;
 
-import io.viewq.fleet.load.Exchange;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
 /** Observes a fleet for a fixed period. What comes before the period is warm-up. */
-public final class Measurement implements Consumer<Exchange> {
+public final class Measurement implements Consumer<Sample> {
   private final long startNanos;
   private final Duration length;
   private final Map<Thread, Tally> tallies = new ConcurrentHashMap<>();
@@ -19,13 +18,13 @@ public final class Measurement implements Consumer<Exchange> {
   }
 
   @Override
-  public void accept(Exchange exchange) {
+  public void accept(Sample sample) {
     Tally tally = tallies.get(Thread.currentThread());
     if (tally == null) {
       tally = new Tally(startNanos, length);
       tallies.put(Thread.currentThread(), tally);
     }
-    tally.record(exchange);
+    tally.record(sample);
   }
 
   public void awaitStart() throws InterruptedException {

@@ -45,7 +45,7 @@ public record Minute(long startMillis, Waits claims, String histogram) {
     return Waits.of(sum(minutes));
   }
 
-  private static Histogram sum(List<Minute> minutes) {
+  static Histogram sum(List<Minute> minutes) {
     Histogram sum = Waits.histogram();
     minutes.forEach(minute -> sum.add(minute.micros()));
     return sum;

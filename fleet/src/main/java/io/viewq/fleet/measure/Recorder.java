@@ -49,7 +49,7 @@ public final class Recorder implements Consumer<Sample> {
       if (sample.answeredNanos() >= startNanos
           && sample.dueNanos() < endNanos
           && filter.test(sample)) {
-        micros.recordValue((sample.answeredNanos() - sample.dueNanos()) / 1_000);
+        micros.recordValue(sample.waitMicros());
       }
     }
   }
@@ -62,7 +62,7 @@ public final class Recorder implements Consumer<Sample> {
   @Override
   public synchronized void accept(Sample sample) {
     answered++;
-    long waitMicros = (sample.answeredNanos() - sample.dueNanos()) / 1_000;
+    long waitMicros = sample.waitMicros();
     long dueMillis = wallMillis(sample.dueNanos());
     timeline.record(dueMillis, wallMillis(sample.answeredNanos()), waitMicros / 1e3);
     if (sample.verb() == Verb.CLAIM) {

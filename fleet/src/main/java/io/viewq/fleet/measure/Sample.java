@@ -1,9 +1,35 @@
 package io.viewq.fleet.measure;
 
 import io.viewq.fleet.link.Operation.Verb;
+import io.viewq.fleet.load.Exchange;
 
 /**
  * An answered operation, as much of it as measuring needs. Times are from {@link System#nanoTime},
  * which on Linux is one clock for all of a machine's processes.
+ *
+ * @param empty whether it is a claim that found no task
  */
-public record Sample(int group, Verb verb, long dueNanos, long answeredNanos) {}
+public record Sample(
+    int device,
+    int group,
+    Verb verb,
+    boolean empty,
+    boolean replayed,
+    long dueNanos,
+    long answeredNanos) {
+  public static Sample of(Exchange exchange, int group) {
+    Verb verb = exchange.operation().verb();
+    return new Sample(
+        exchange.device(),
+        group,
+        verb,
+        verb == Verb.CLAIM && exchange.answer().tasks().isEmpty(),
+        exchange.answer().replayed(),
+        exchange.dueNanos(),
+        exchange.answeredNanos());
+  }
+
+  long waitMicros() {
+    return (answeredNanos - dueNanos) / 1_000;
+  }
+}

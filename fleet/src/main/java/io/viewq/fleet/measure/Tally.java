@@ -1,7 +1,6 @@
 package io.viewq.fleet.measure;
 
 import io.viewq.fleet.link.Operation.Verb;
-import io.viewq.fleet.load.Exchange;
 import io.viewq.fleet.measure.Figures.Interval;
 import io.viewq.fleet.measure.Figures.Waits;
 import java.time.Duration;
@@ -32,20 +31,20 @@ final class Tally {
     longestMicrosByInterval = new long[answeredByInterval.length];
   }
 
-  synchronized void record(Exchange exchange) {
-    int due = intervalOf(exchange.dueNanos());
+  synchronized void record(Sample sample) {
+    int due = intervalOf(sample.dueNanos());
     if (due >= 0) {
-      long micros = exchange.waitNanos() / 1_000;
-      histogram(exchange.operation().verb()).recordValue(micros);
+      long micros = sample.waitMicros();
+      histogram(sample.verb()).recordValue(micros);
       longestMicrosByInterval[due] = Math.max(longestMicrosByInterval[due], micros);
     }
-    int answered = intervalOf(exchange.answeredNanos());
+    int answered = intervalOf(sample.answeredNanos());
     if (answered >= 0) {
       answeredByInterval[answered]++;
-      if (exchange.operation().verb() == Verb.CLAIM && exchange.answer().tasks().isEmpty()) {
+      if (sample.empty()) {
         emptyClaims++;
       }
-      if (exchange.answer().replayed()) {
+      if (sample.replayed()) {
         replays++;
       }
     }

@@ -66,7 +66,7 @@ enum Stampede implements Script {
 
   private void prepare(Herd herd) throws IOException, InterruptedException {
     if (this == WAITING) {
-      herd.claim();
+      herd.claim(Duration.ofMillis(Limits.WAIT_MILLIS));
     } else {
       herd.enqueue();
     }
@@ -80,7 +80,7 @@ enum Stampede implements Script {
     if (this == WAITING) {
       herd.enqueue();
     } else {
-      herd.claim();
+      herd.claim(Duration.ZERO);
     }
     herd.awaitAnswers();
     stage
@@ -97,11 +97,10 @@ enum Stampede implements Script {
         IntStream.range(0, stage.setup().scaled(HERD))
             .mapToObj(device -> List.of(victim.address(), refuges.get(device % refuges.size())))
             .toList();
-    Duration wait = Duration.ofMillis(this == WAITING ? Limits.WAIT_MILLIS : 0);
     // A real herd makes its handshakes on thousands of processors of its own. So this one must
     // neither be the limit, nor take the cores of the nodes and the other devices.
     int threads = 2 * stage.setup().access().threads();
-    HttpConnector connector = new HttpConnector(routes, stage.credentials(), wait, threads);
+    HttpConnector connector = new HttpConnector(routes, stage.credentials(), threads);
     connector.runAtLowPriority();
     return connector;
   }

@@ -9,6 +9,7 @@ import io.viewq.fleet.link.Operation;
 import io.viewq.fleet.load.Window;
 import io.viewq.protocol.Limits;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -67,10 +68,11 @@ public final class Herd implements AutoCloseable {
     }
   }
 
-  /** Has each device send its claim, and returns at once. */
-  public void claim() {
+  /** Has each device send its claim, which may wait that long, and returns at once. */
+  public void claim(Duration wait) {
     for (Pen pen : pens) {
-      Operation claim = new Operation.Claim(pen.tasks().queue());
+      Operation claim =
+          new Operation.Claim(List.of(pen.tasks().queue()), wait, /* parked= */ false);
       pen.devices().forEach(device -> pen.claims().add(device.send(claim)));
     }
   }

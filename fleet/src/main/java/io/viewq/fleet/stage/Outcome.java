@@ -1,7 +1,9 @@
 package io.viewq.fleet.stage;
 
+import io.viewq.fleet.cluster.Meter;
 import io.viewq.fleet.link.Counts;
 import io.viewq.fleet.measure.Figures.Interval;
+import io.viewq.fleet.measure.Loading;
 import io.viewq.fleet.measure.Minute;
 import io.viewq.fleet.measure.Timeline;
 import java.util.List;
@@ -11,6 +13,7 @@ import java.util.List;
  *
  * @param complaints wrong or missing answers, and anything else that broke the run
  * @param tasks what became of the fleet's tasks; a complaint says if the cluster counts otherwise
+ * @param nodes those that the bench ran without a restart, from the warm-up to the end
  * @param connections those that the nodes had open from clients after the warm-up, or 0 if the
  *     nodes were too many to ask
  * @param drivers the processes that ran the fleet
@@ -21,6 +24,8 @@ public record Outcome(
     List<Score> scores,
     long operations,
     Counts tasks,
+    Loading loading,
+    List<Meter.Cost> nodes,
     long connections,
     int drivers,
     List<Long> trialsMillis,
@@ -35,6 +40,8 @@ public record Outcome(
         List.of(new Score("longest wait, ms", timeline.longestWaitsFrom(trialsMillis), List.of())),
         parts.stream().mapToLong(Outcome::operations).sum(),
         parts.stream().map(Outcome::tasks).reduce(Counts.ZERO, Counts::plus),
+        parts.stream().map(Outcome::loading).reduce(Loading.NONE, Loading::plus),
+        parts.stream().flatMap(part -> part.nodes.stream()).toList(),
         // Each has counted the others' too.
         parts.stream().mapToLong(Outcome::connections).max().orElseThrow(),
         parts.stream().mapToInt(Outcome::drivers).sum(),

@@ -5,15 +5,15 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.viewq.fleet.FleetException;
 import io.viewq.fleet.cluster.Inspector;
-import io.viewq.fleet.cluster.Launcher;
 import io.viewq.fleet.cluster.LocalCluster;
+import io.viewq.fleet.cluster.Meter;
 import io.viewq.fleet.driver.Drivers;
-import io.viewq.fleet.driver.Order;
 import io.viewq.fleet.link.Access;
 import io.viewq.fleet.link.Credentials;
 import io.viewq.fleet.load.Verdict;
 import io.viewq.fleet.load.Workload;
 import io.viewq.fleet.measure.Figures.Waits;
+import io.viewq.fleet.measure.Loading;
 import io.viewq.fleet.measure.Recorder;
 import io.viewq.fleet.measure.Sample;
 import io.viewq.fleet.measure.Timeline;
@@ -56,6 +56,8 @@ public final class Stage {
   private final Map<String, Gauge> gauges = new LinkedHashMap<>();
   private final List<String> complaints = new ArrayList<>();
   private final List<Long> trialsMillis = new ArrayList<>();
+  private Loading loading = Loading.NONE;
+  private List<Meter> meters = List.of();
   private long warmMillis;
   private long connections;
 
@@ -76,7 +78,8 @@ public final class Stage {
       } catch (FleetException e) {
         stage.complaints.add("the scenario broke off: " + e.getMessage());
       }
-      return stage.outcome(drivers.stop());
+      List<Meter.Cost> costs = Meter.costs(stage.meters);
+      return stage.outcome(costs, drivers.stop());
     }
   }
 
@@ -110,15 +113,8 @@ public final class Stage {
     if (venue.local() != null) {
       awaitSettled();
     }
-    progress.accept(
-        "Opening %,d sessions and enqueueing %,d tasks"
-            .formatted(workload.devices(), workload.backlog()));
-    List<String> names = nodes.stream().map(Address::toString).toList();
-    drivers.start(
-        Launcher.current(),
-        new Order(names, credentials().source(), venue.groups(), workload, access, setup.rate()),
-        recorder);
-    drivers.awaitPrepared();
+    loading = drivers.prepare(venue.order(nodes, workload, access, setup.rate()), progress);
+    drivers.begin(recorder);
     drivers.awaitAnswers(System.nanoTime(), SETTLE_LIMIT);
     progress.accept("Warming up for " + Durations.format(setup.warmup()));
     Thread.sleep(setup.warmup());
@@ -127,6 +123,7 @@ public final class Stage {
     connections = inspector.isCheapToPoll() ? inspector.countConnections() : 0;
     Thread.sleep(Instant.now().until(setup.measureFrom()));
     warmMillis = System.currentTimeMillis();
+    meters = venue.meters();
   }
 
   /** Plays the steps once for each trial, each time from a whole and settled cluster. */
@@ -211,13 +208,15 @@ public final class Stage {
         groups()::haveTheirPreferredSequencers);
   }
 
-  private Outcome outcome(Verdict verdict) {
+  private Outcome outcome(List<Meter.Cost> costs, Verdict verdict) {
     complaints.addAll(verdict.complaints());
     return new Outcome(
         complaints,
         gauges.values().stream().map(Gauge::score).toList(),
         recorder.answered(),
         verdict.tasks(),
+        loading,
+        costs,
         connections,
         drivers.count(),
         trialsMillis,

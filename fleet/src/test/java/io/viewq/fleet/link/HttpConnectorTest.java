@@ -23,7 +23,7 @@ class HttpConnectorTest {
   private static final String REPLAYED_CLAIM =
       """
       {"position": 7, "replayed": true, "revoked": [], "tasks":
-        [{"id": "t", "queue": "q", "payload": "abc", "attempt": 1, "token": 9}]}""";
+        [{"id": "t", "queue": "q", "payload": "abc", "priority": 0, "attempt": 1, "token": 9}]}""";
 
   private final List<HttpServer> servers = new ArrayList<>();
   private final List<String> claimKeys = new CopyOnWriteArrayList<>();

@@ -35,9 +35,9 @@ class FleetTest {
     Verdict verdict = workAndDrain(Fault.NONE, PATIENCE);
 
     assertThat(verdict.complaints()).isEmpty();
-    assertThat(verdict.tasks()).isEqualTo(new Counts(0, 0, verdict.tasks().total(), 0));
+    assertThat(verdict.tasks()).isEqualTo(new Counts(0, 0, verdict.tasks().total(), 0, 0));
     assertThat(verdict.tasks().completed()).isGreaterThan(WORKLOAD.backlog());
-    assertThat(verbs).containsExactlyInAnyOrder(Verb.values());
+    assertThat(verbs).containsOnly(Verb.ENQUEUE, Verb.CLAIM, Verb.COMPLETE, Verb.REQUEUE);
   }
 
   @ParameterizedTest

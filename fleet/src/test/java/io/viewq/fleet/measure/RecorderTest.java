@@ -16,14 +16,18 @@ class RecorderTest {
     Recorder.Watch watch = recorder.watch(sample -> sample.group() == 1);
     long end = watch.stop();
 
-    recorder.accept(new Sample(1, Verb.CLAIM, before, end));
-    recorder.accept(new Sample(1, Verb.CLAIM, end - 1, end + 1_000 * SECOND));
-    recorder.accept(new Sample(1, Verb.CLAIM, before - SECOND, before));
-    recorder.accept(new Sample(1, Verb.CLAIM, end, end + SECOND));
-    recorder.accept(new Sample(2, Verb.CLAIM, before, end));
+    recorder.accept(claim(1, before, end));
+    recorder.accept(claim(1, end - 1, end + 1_000 * SECOND));
+    recorder.accept(claim(1, before - SECOND, before));
+    recorder.accept(claim(1, end, end + SECOND));
+    recorder.accept(claim(2, before, end));
 
     Figures.Waits waits = watch.close();
     assertThat(waits.count()).isEqualTo(2);
     assertThat(waits.longestMillis()).isCloseTo(1e6, within(1e3));
+  }
+
+  private static Sample claim(int group, long dueNanos, long answeredNanos) {
+    return new Sample(0, group, Verb.CLAIM, false, false, dueNanos, answeredNanos);
   }
 }

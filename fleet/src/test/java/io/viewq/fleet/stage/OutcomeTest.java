@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.fleet.link.Counts;
 import io.viewq.fleet.measure.Figures.Interval;
+import io.viewq.fleet.measure.Loading;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -23,6 +24,16 @@ class OutcomeTest {
 
   private static Outcome outcome(List<String> complaints, Interval... timeline) {
     return new Outcome(
-        complaints, List.of(), 0, Counts.ZERO, 0, 1, List.of(), List.of(), List.of(timeline));
+        complaints,
+        List.of(),
+        0,
+        Counts.ZERO,
+        Loading.NONE,
+        List.of(),
+        0,
+        1,
+        List.of(),
+        List.of(),
+        List.of(timeline));
   }
 }
