@@ -59,4 +59,5 @@ Asking the caller first, with the size of the last such answer, left 36.
 
 A node that catches up applies as fast as it can, and still had 200 to 300 stalls, of up to 270 ms. One of them got it
 suspected once more. The cure is to copy payloads less. `AnswerSizes` forgets at a restart, so the first claims after one are
-bounded only by the work that one entry may do.
+bounded only by the work that one entry may do. With 200 claims of 4 MiB at once after a restart, all were served, but a node
+stalled for over 200 ms and was suspected, which changed 4 views.
