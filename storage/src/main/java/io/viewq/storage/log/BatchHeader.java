@@ -42,11 +42,12 @@ record BatchHeader(long salt, long number, int bodyBytes, int bodyCrc) {
     return bytes.getInt() == Checksums.crc(segment.slice(offset, CRC_OFFSET)) ? header : null;
   }
 
-  /** Returns whether the body is whole, given that this header is at that offset. */
-  boolean hasIntactBody(ByteBuffer segment, int offset) {
-    return bodyBytes >= 0
-        && bodyBytes <= segment.limit()
-        && batchBytes(bodyBytes) <= segment.limit() - offset
-        && bodyCrc == Checksums.crc(segment.slice(offset + BYTES, bodyBytes));
+  /** Returns whether the batch, with its header and padding, takes no more than that. */
+  boolean fitsIn(long roomBytes) {
+    return bodyBytes >= 0 && bodyBytes <= roomBytes && batchBytes(bodyBytes) <= roomBytes;
+  }
+
+  boolean isIntact(ByteBuffer body) {
+    return bodyCrc == Checksums.crc(body.duplicate());
   }
 }

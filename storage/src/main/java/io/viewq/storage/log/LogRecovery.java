@@ -20,6 +20,9 @@ import java.util.TreeMap;
 public final class LogRecovery {
   private static final long NO_BATCH = 0;
 
+  /** So a block is 1 MiB by default, and a simulation's batches cross their edges too. */
+  private static final int BLOCKS_IN_SEGMENT = 32;
+
   private final LogSetup setup;
   private final SegmentFiles files;
   private final LogIndex index = new LogIndex();
@@ -63,10 +66,8 @@ public final class LogRecovery {
   }
 
   private static long firstBatchOf(Segment segment) throws IOException {
-    long startBytes = Math.min(segment.sizeBytes(), Segment.HEADER_BYTES + BatchHeader.BYTES);
-    ByteBuffer start = ByteBuffer.allocate((int) startBytes);
-    segment.file().read(start, 0);
-    BatchHeader header = BatchHeader.find(start, Segment.HEADER_BYTES, segment.salt());
+    BatchHeader header =
+        new SegmentReader(segment, BatchHeader.ALIGNMENT).headerAt(Segment.HEADER_BYTES);
     return header == null ? NO_BATCH : header.number();
   }
 
@@ -75,34 +76,38 @@ public final class LogRecovery {
    * counts for nothing, though it looks whole if all that it could not write was zeros.
    */
   private void scan(Segment segment, long firstOfNext) throws IOException {
-    ByteBuffer bytes = ByteBuffer.wrap(segment.file().readAll());
-    BatchHeader header = BatchHeader.find(bytes, segment.end(), segment.salt());
-    while (header != null
-        && header.number() != firstOfNext
-        && header.hasIntactBody(bytes, segment.end())) {
+    SegmentReader reader =
+        new SegmentReader(segment, setup.limits().segmentBytes() / BLOCKS_IN_SEGMENT);
+    BatchHeader header = reader.headerAt(segment.end());
+    while (header != null && header.number() != firstOfNext) {
+      ByteBuffer body = reader.bodyAt(segment.end(), header);
+      if (body == null) {
+        break;
+      }
       if (lastBatch != 0 && header.number() != lastBatch + 1) {
         throw damagedBefore(header, segment);
       }
-      apply(segment, header, bytes);
-      header = BatchHeader.find(bytes, segment.end(), segment.salt());
+      apply(segment, header, body);
+      header = reader.headerAt(segment.end());
     }
-    checkNothingFollows(segment, bytes);
+    checkNothingFollows(segment, reader);
   }
 
-  private void apply(Segment segment, BatchHeader header, ByteBuffer bytes) throws IOException {
-    int bodyEnd = segment.end() + BatchHeader.BYTES + header.bodyBytes();
-    bytes.position(segment.end() + BatchHeader.BYTES);
-    while (bytes.position() < bodyEnd) {
-      index.apply(segment, PlacedRecord.decode(bytes, bytes.position()));
+  private void apply(Segment segment, BatchHeader header, ByteBuffer body) throws IOException {
+    int bodyOffset = segment.end() + BatchHeader.BYTES;
+    while (body.hasRemaining()) {
+      index.apply(segment, PlacedRecord.decodeForIndex(body, bodyOffset + body.position()));
     }
     lastBatch = header.number();
     lastBatchExtent = new Extent(segment.end(), BatchHeader.batchBytes(header.bodyBytes()));
     segment.addBatch(lastBatchExtent.sizeBytes());
   }
 
-  private void checkNothingFollows(Segment segment, ByteBuffer bytes) throws DamageException {
-    for (int offset = segment.end(); offset < bytes.limit(); offset += BatchHeader.ALIGNMENT) {
-      BatchHeader header = BatchHeader.find(bytes, offset, segment.salt());
+  private void checkNothingFollows(Segment segment, SegmentReader reader) throws IOException {
+    for (int offset = segment.end();
+        offset < segment.sizeBytes();
+        offset += BatchHeader.ALIGNMENT) {
+      BatchHeader header = reader.headerAt(offset);
       if (header != null && header.number() > lastBatch + 1) {
         throw damagedBefore(header, segment);
       }

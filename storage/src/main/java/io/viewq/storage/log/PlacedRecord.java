@@ -34,6 +34,16 @@ record PlacedRecord(LogRecord record, Extent extent, Extent previous) {
 
   /** Reads a record whose checksum is good, and that lies at that offset in its segment. */
   static PlacedRecord decode(ByteBuffer from, int offset) throws IOException {
+    return decode(from, offset, /* skipsEntry= */ false);
+  }
+
+  /** Like {@link #decode}, but leaves an entry empty: the index needs only to know where it is. */
+  static PlacedRecord decodeForIndex(ByteBuffer from, int offset) throws IOException {
+    return decode(from, offset, /* skipsEntry= */ true);
+  }
+
+  private static PlacedRecord decode(ByteBuffer from, int offset, boolean skipsEntry)
+      throws IOException {
     int roomBytes = from.remaining();
     int sizeBytes = roomBytes < HEADER_BYTES ? 0 : from.getInt(from.position() + Integer.BYTES);
     if (sizeBytes < HEADER_BYTES || sizeBytes > roomBytes) {
@@ -48,8 +58,9 @@ record PlacedRecord(LogRecord record, Extent extent, Extent previous) {
     int group = from.getInt();
     long index = from.getLong();
     Extent previous = new Extent(from.getInt(), from.getInt());
-    byte[] payload = new byte[extent.sizeBytes() - HEADER_BYTES];
-    from.get(payload);
+    int payloadBytes = sizeBytes - HEADER_BYTES;
+    byte[] payload = new byte[skipsEntry && kind == LogRecord.Kind.ENTRY ? 0 : payloadBytes];
+    from.get(from.position(), payload).position(from.position() + payloadBytes);
     return new PlacedRecord(new LogRecord(kind, group, index, payload), extent, previous);
   }
 }

@@ -15,6 +15,12 @@ final class Segment {
   private static final int VERSION = 1;
   private static final int CRC_OFFSET = HEADER_BYTES - Integer.BYTES;
 
+  /**
+   * Linux shapes its reading ahead by a file's first read. After a small one, scanning a segment
+   * that was not cached took a virtual machine six times the CPU (journal/restarts.md).
+   */
+  private static final int FIRST_READ_BYTES = 1 << 20;
+
   private final long number;
   private final long salt;
   private final DiskFile file;
@@ -41,7 +47,8 @@ final class Segment {
 
   /** Checks the header of a file that {@link #format} made. */
   static Segment recover(long number, DiskFile file) throws IOException {
-    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+    ByteBuffer header =
+        ByteBuffer.allocate(Math.clamp(file.size(), HEADER_BYTES, FIRST_READ_BYTES));
     if (file.size() >= HEADER_BYTES) {
       file.read(header, 0);
     }

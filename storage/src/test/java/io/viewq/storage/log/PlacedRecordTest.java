@@ -40,8 +40,8 @@ class PlacedRecordTest {
     for (int i = 0; i < ATTEMPTS; i++) {
       int bodyBytes = i % 2 == 0 ? random.nextInt() : Integer.MAX_VALUE - i / 2;
       new BatchHeader(5, 1, bodyBytes, 0).encode(segment);
-      ByteBuffer bytes = ByteBuffer.wrap(segment);
-      assertThat(BatchHeader.find(bytes, 0, 5).hasIntactBody(bytes, 0)).isFalse();
+      BatchHeader header = BatchHeader.find(ByteBuffer.wrap(segment), 0, 5);
+      assertThat(header.fitsIn(segment.length)).isFalse();
     }
   }
 
