@@ -6,7 +6,6 @@ import io.viewq.server.config.NodeConfig;
 import io.viewq.server.config.NodeFile;
 import io.viewq.server.config.Sizing;
 import io.viewq.server.directory.MapSeed;
-import io.viewq.server.security.NodeSecurity;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
@@ -73,7 +72,6 @@ final class NodeCommand implements Callable<Integer> {
       Preload.groupProtocol();
       return Node.start(
           config,
-          NodeSecurity.read(directory, config),
           new MapSeed(directory, config.cluster().name()),
           path,
           Sizing.ofThisMachine(),

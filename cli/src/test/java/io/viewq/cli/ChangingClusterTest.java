@@ -23,7 +23,6 @@ import io.viewq.server.config.NodeConfig;
 import io.viewq.server.config.NodeFile;
 import io.viewq.server.config.Sizing;
 import io.viewq.server.directory.MapSeed;
-import io.viewq.server.security.NodeSecurity;
 import io.viewq.server.topology.Change;
 import io.viewq.server.topology.Proposal;
 import io.viewq.server.topology.Topology;
@@ -255,7 +254,6 @@ class ChangingClusterTest {
           number,
           Node.start(
               config,
-              NodeSecurity.read(home, config),
               new MapSeed(home, config.cluster().name()),
               home.resolve("data"),
               small,

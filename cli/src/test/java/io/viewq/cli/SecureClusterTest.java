@@ -32,7 +32,6 @@ import io.viewq.server.config.NodeFile;
 import io.viewq.server.config.Sizing;
 import io.viewq.server.directory.MapSeed;
 import io.viewq.server.security.Grant;
-import io.viewq.server.security.NodeSecurity;
 import io.viewq.server.security.Role;
 import io.viewq.server.security.TokenIssuer;
 import io.viewq.storage.identity.MappedWitness;
@@ -374,7 +373,6 @@ class SecureClusterTest {
         number,
         Node.start(
             config,
-            NodeSecurity.read(home, config),
             new MapSeed(home, config.cluster().name()),
             home.resolve("data"),
             new Sizing(1, 1, 1, new MemoryPlan(32 << 20)),

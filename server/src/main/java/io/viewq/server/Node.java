@@ -8,7 +8,6 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.viewq.group.Clock;
-import io.viewq.group.Invariant;
 import io.viewq.protocol.AddressBook;
 import io.viewq.server.api.Backend;
 import io.viewq.server.api.ClientPorts;
@@ -28,6 +27,7 @@ import io.viewq.server.peer.PeerPort;
 import io.viewq.server.peer.Purpose;
 import io.viewq.server.peer.SavedAddresses;
 import io.viewq.server.relay.Router;
+import io.viewq.server.security.LoadingSecurity;
 import io.viewq.server.security.NodeSecurity;
 import io.viewq.server.security.Renewal;
 import io.viewq.storage.NodeStorage;
@@ -35,6 +35,7 @@ import io.viewq.storage.StorageConfig;
 import io.viewq.storage.identity.Owner;
 import io.viewq.storage.identity.Standing;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
@@ -43,7 +44,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -65,27 +65,17 @@ public final class Node implements AutoCloseable {
   /**
    * Recovers the data directory and begins to serve. The node is ready once it has found its peers.
    *
-   * @param security what {@link NodeSecurity#read} returned; the node closes it
+   * @param seed is in the node's directory, as are its keys
    * @param failed told, on any thread, of a bug or a broken disk. It must end the process: to the
    *     rest of the cluster that is only a crash, while going on might give a wrong answer
    * @throws IOException with a message for the operator, if the directory or a port cannot be had
    */
   public static Node start(
-      NodeConfig config,
-      @Nullable NodeSecurity security,
-      MapSeed seed,
-      Path data,
-      Sizing sizing,
-      Consumer<Throwable> failed)
+      NodeConfig config, MapSeed seed, Path data, Sizing sizing, Consumer<Throwable> failed)
       throws IOException {
-    Invariant.check(
-        config.cluster().isSecure() == (security != null), "a secure node needs its keys");
     Deque<Runnable> closers = new ArrayDeque<>();
-    if (security != null) {
-      closers.push(security.tls()::close);
-    }
     try {
-      return new Node(config, security, seed, data, sizing, failed, closers);
+      return new Node(config, seed, data, sizing, failed, closers);
     } catch (IOException | ConfigException e) {
       closers.forEach(Runnable::run);
       throw e;
@@ -94,7 +84,6 @@ public final class Node implements AutoCloseable {
 
   private Node(
       NodeConfig config,
-      @Nullable NodeSecurity security,
       MapSeed seed,
       Path data,
       Sizing sizing,
@@ -104,6 +93,13 @@ public final class Node implements AutoCloseable {
     this.config = config;
     this.closers = closers;
     Clock clock = new SystemClock();
+
+    // Loading TLS takes about as long as reading a full log, so a restart does both at once.
+    LoadingSecurity loading = new LoadingSecurity(seed.home(), config);
+    closers.push(loading::close);
+    if (Files.notExists(data)) {
+      var _ = loading.await(); // A first start with unfit keys leaves nothing behind.
+    }
 
     IoLoop ordering = new IoLoop("ordering", failed);
     closers.push(ordering::close);
@@ -120,6 +116,7 @@ public final class Node implements AutoCloseable {
         storage.directory().standing(),
         storage.directory().reason());
     SetAsideWatch setAside = new SetAsideWatch(storage, data);
+    NodeSecurity security = loading.await();
 
     MapCache cache = new MapCache(config, seed, storage.mapFile());
     if (cache.get().find(config.self()).isEmpty()) {

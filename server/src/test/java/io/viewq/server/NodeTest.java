@@ -356,12 +356,7 @@ class NodeTest {
     nodes.put(
         number,
         Node.start(
-            config,
-            null,
-            seed,
-            data,
-            new Sizing(2, 1, 1, new MemoryPlan(32 << 20)),
-            failures::add));
+            config, seed, data, new Sizing(2, 1, 1, new MemoryPlan(32 << 20)), failures::add));
   }
 
   private String metrics() throws IOException {

@@ -100,7 +100,7 @@ class SpreadingTest {
       } else {
         MapSeed seed = new MapSeed(home, cluster.name());
         Sizing sizing = new Sizing(1, 1, 1, new MemoryPlan(32 << 20));
-        roots.addFirst(Node.start(config, null, seed, home.resolve("data"), sizing, failures::add));
+        roots.addFirst(Node.start(config, seed, home.resolve("data"), sizing, failures::add));
       }
     }
   }

@@ -84,7 +84,6 @@ class BadPeerTest {
       nodes.add(
           Node.start(
               config,
-              null,
               new MapSeed(disks, cluster.name()),
               disks.resolve("n" + n),
               new Sizing(1, 1, 1, new MemoryPlan(32 << 20)),
