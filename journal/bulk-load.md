@@ -148,4 +148,4 @@ for 45 s straight after a load of 20 million, with the brake and the same evicti
 
 With 200 million tasks a killed node was ready after 12.0, 11.7 and 8.8 s, against a target of 10. The backlog is probably not the cause. With 20 million,
 thread dumps every half second found the start in `LogRecovery.scan` for about 4 s of 7, reading 1.1 GiB of evicted segments one after
-another, and in RocksDB once. Nothing was changed.
+another, and in RocksDB once. [restarts.md](restarts.md) goes on from there.

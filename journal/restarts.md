@@ -5,7 +5,7 @@
 A killed node with 200 million tasks was ready after 9 to 12 s. The target is 6 s, and the goal 3. The backlog is not the
 cause: with 2 million tasks and a full log it took as long.
 
-All figures are from a 32-core AMD EPYC virtual machine that was **busy** with builds and tests, at a load average of 25 to 125.
+All figures are from a 32-core AMD EPYC virtual machine that was **busy** with builds and tests, at a load average of 14 to 145.
 One node with TLS, 64 groups and `-XX:MaxRAM=4g` ran 7b5c2d2 at 30,000 operations a second until its log was 1,056 MiB. It was killed about
 5 s after a checkpoint, so with nearly the most to replay. Each trial starts from a copy of that directory, evicted with
 `POSIX_FADV_DONTNEED`, and has no clients. The host may have had the files cached.
@@ -16,7 +16,7 @@ One run each, from the threads' stacks every 8 ms.
 
 | seconds | before | after |
 |---|---|---|
-| The launcher, the JVM and the command line | 0.5 | 0.6 |
+| The launcher, the JVM and the command line | 0.5 | 0.5 |
 | Reading `node.toml`, mostly loading Jackson and Logback | 0.5 | 0.6 |
 | Loading TLS | 1.2 | Beside the scan |
 | Loading Netty, which TLS used to do first | | 0.3 |
@@ -40,7 +40,7 @@ JVM options, four builds in turn. Each row adds to the one above.
 | Each file's first read is 1 MiB, not its header's 32 bytes | 2.0; 2.0; 2.2 | 1.9; 1.9; 2.0 | 1,880 |
 | Entries are not copied | 1.9; 2.0; 2.0 | 1.8; 1.9; 1.8 | 1,023 |
 
-The first guess was the heap, and streaming alone gained little. The second was that reads must be aligned, which changed nothing.
+The first guess was the heap, and streaming alone gained little. The second was that reads must be aligned, which did not cure it either.
 What mattered was that start-up first reads every segment's header. A loop that does nothing but read shows it:
 
 | before reading the files in blocks of 1 MiB | CPU, s |
@@ -50,7 +50,7 @@ What mattered was that start-up first reads every segment's header. A loop that 
 | A read of 32 bytes, then opening each again | 1.0; 0.3 |
 | **A read of 1 MiB from each** | 0.41; 0.42 |
 
-`perf` put 86% of the first two rows in the kernel's `_copy_to_iter`. It shows only when the pages were evicted some seconds before.
+`perf` put 86% of the first two rows in the kernel's `_copy_to_iter`. It shows most when the pages were evicted some seconds before.
 This guest gives free memory back to its host, so the likely cause is that a small first read leads to smaller folios, which cost more to fault in again.
 That was not proved, and other machines may gain less.
 
