@@ -48,6 +48,15 @@ backlog that depended on the number of processes. Drivers and load machines now 
 A wrong guess: that a supervisor's token may open a session for any worker. It may act only as its own name, or names under it, so devices that share a Java client
 are named under the first.
 
+## Bytes written
+
+The first version read `write_bytes` in `/proc/PID/io`. At 2,000 operations a second that gave 200 MB/s a node in one run and 1,140 in the next.
+Over five seconds in which the whole disk took 22 MB/s, one node's log writer was charged 130 MB/s for 206 writes a second of 0.15 MB/s in all. That is 630 KB a write,
+which fits a kernel (7.3, ext4) that charges a whole large folio each time a clean one is dirtied. The other threads' charges matched their calls.
+
+So each thread now counts for the lesser of that charge and its bytes passed plus one block a call. The report also gives the disks' own count,
+which is exact but includes every process. Any earlier figure that came from `write_bytes` on such a kernel is too high.
+
 ## What it does not hold steady
 
 Claims take priority 0, while new tasks have all five, so the backlog drifts towards the least urgent. Giving each new task the priority of the one just

@@ -94,6 +94,9 @@ record SharedRows(PrintWriter out) {
     figure("disk reads, MB/s", "%9.1f", nodes, node -> node.readBytes() / node.seconds() / 1e6);
     figure("resident, MiB", "%,9.0f", nodes, node -> node.residentBytes() / MIB);
     figure("  at most", "%,9.0f", nodes, node -> node.peakResidentBytes() / MIB);
+    out.printf(
+        "This machine's disks took %,.1f MB/s, from all its processes.%n",
+        nodes.getFirst().machineWrittenBytes() / nodes.getFirst().seconds() / 1e6);
     out.println();
   }
 

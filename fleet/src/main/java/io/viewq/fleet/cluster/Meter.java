@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toMap;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,15 +18,16 @@ import java.util.Optional;
 public final class Meter {
   // Linux reports CPU time in these units, whatever its own clock does.
   private static final double TICKS_PER_SECOND = 100;
-  // Counted from the field that follows the name in a stat file.
-  private static final int USER_TICKS_FIELD = 11;
+  private static final int SECTORS_WRITTEN_FIELD = 6;
+  private static final int SECTOR_BYTES = 512;
   private static final String ENDED_THREADS = "ended";
 
   /**
    * What a node used while it was measured.
    *
    * @param coresByThread by kind of thread, the busiest first
-   * @param writtenBytes to disk, less what was deleted before it got there
+   * @param writtenBytes to disk, estimated, without the file system's own records
+   * @param machineWrittenBytes what all the machine's disks really took, from any process
    * @param readBytes from disk, and so not from the page cache
    * @param residentBytes at the end
    * @param peakResidentBytes over the process's whole life
@@ -36,14 +38,15 @@ public final class Meter {
       double cores,
       Map<String, Double> coresByThread,
       long writtenBytes,
+      long machineWrittenBytes,
       long readBytes,
       long residentBytes,
       long peakResidentBytes) {}
 
-  private record Ticks(String name, long count) {}
+  private record ThreadReading(String kind, Counters counters) {}
 
   private record Reading(
-      long nanos, long ticks, Map<Path, Ticks> threads, long writtenBytes, long readBytes) {}
+      long nanos, Counters process, Map<Path, ThreadReading> threads, long machineWrittenBytes) {}
 
   private final String node;
   private final long pid;
@@ -74,16 +77,13 @@ public final class Meter {
     Reading last = read();
     double seconds = (last.nanos() - first.nanos()) / 1e9;
     double coresPerTick = 1 / TICKS_PER_SECOND / seconds;
-    long ticks = last.ticks() - first.ticks();
+    Counters all = last.process().minus(first.process());
     Map<String, Long> byKind = new HashMap<>();
-    last.threads()
-        .forEach(
-            (thread, now) -> {
-              Ticks before = first.threads().get(thread);
-              long used = now.count() - (before == null ? 0 : before.count());
-              byKind.merge(kindOf(now.name()), used, Long::sum);
-            });
-    byKind.put(ENDED_THREADS, ticks - byKind.values().stream().mapToLong(Long::longValue).sum());
+    long writtenBytes = 0;
+    for (ThreadReading used : threadsBetween(first, last)) {
+      byKind.merge(used.kind(), used.counters().ticks(), Long::sum);
+      writtenBytes += used.counters().writtenBytes();
+    }
     Map<String, Double> cores =
         byKind.entrySet().stream()
             .filter(kind -> kind.getValue() > 0)
@@ -98,10 +98,11 @@ public final class Meter {
         new Cost(
             node,
             seconds,
-            ticks * coresPerTick,
+            all.ticks() * coresPerTick,
             cores,
-            last.writtenBytes() - first.writtenBytes(),
-            last.readBytes() - first.readBytes(),
+            writtenBytes,
+            last.machineWrittenBytes() - first.machineWrittenBytes(),
+            all.readBytes(),
             Usage.bytesOf(pid, "VmRSS:"),
             Usage.bytesOf(pid, "VmHWM:")));
   }
@@ -114,32 +115,49 @@ public final class Meter {
     return thread.matches("C[12] Compiler.*") ? "compiler" : thread.replaceFirst("[-#\\d]+$", "");
   }
 
+  /** Returns what each thread has used, and last what those that have ended did together. */
+  private static List<ThreadReading> threadsBetween(Reading first, Reading last) {
+    List<ThreadReading> threads = new ArrayList<>();
+    Counters rest = last.process().minus(first.process());
+    for (Map.Entry<Path, ThreadReading> now : last.threads().entrySet()) {
+      ThreadReading before = first.threads().get(now.getKey());
+      Counters used =
+          now.getValue().counters().minus(before == null ? Counters.ZERO : before.counters());
+      threads.add(new ThreadReading(now.getValue().kind(), used));
+      rest = rest.minus(used);
+    }
+    threads.add(new ThreadReading(ENDED_THREADS, rest));
+    return threads;
+  }
+
   private Reading read() throws IOException {
-    Map<Path, Ticks> threads = new HashMap<>();
+    Map<Path, ThreadReading> threads = new HashMap<>();
     try (DirectoryStream<Path> all = Files.newDirectoryStream(directory.resolve("task"))) {
       for (Path thread : all) {
         try {
-          threads.put(thread, ticksOf(thread));
+          String name = Files.readString(thread.resolve("comm")).strip();
+          threads.put(thread, new ThreadReading(kindOf(name), Counters.of(thread)));
         } catch (IOException _) {
-          // The thread has just ended, and the process's total still has its time.
+          // The thread has just ended, and the process's totals still have its share.
         }
       }
     }
-    List<String> io = Files.readAllLines(directory.resolve("io"));
-    return new Reading(
-        System.nanoTime(),
-        ticksOf(directory).count(),
-        threads,
-        Usage.numberAt(io, "write_bytes:") - Usage.numberAt(io, "cancelled_write_bytes:"),
-        Usage.numberAt(io, "read_bytes:"));
+    return new Reading(System.nanoTime(), Counters.of(directory), threads, machineWrittenBytes());
   }
 
-  private static Ticks ticksOf(Path task) throws IOException {
-    String stat = Files.readString(task.resolve("stat"));
-    int nameEnd = stat.lastIndexOf(')');
-    String[] fields = stat.substring(nameEnd + 2).split(" ", -1);
-    return new Ticks(
-        stat.substring(stat.indexOf('(') + 1, nameEnd),
-        Long.parseLong(fields[USER_TICKS_FIELD]) + Long.parseLong(fields[USER_TICKS_FIELD + 1]));
+  /** Counts only disks that are devices, since the others pass their writes on to those. */
+  private static long machineWrittenBytes() throws IOException {
+    long sectors = 0;
+    try (DirectoryStream<Path> disks =
+        Files.newDirectoryStream(
+            Path.of("/sys/block"), disk -> Files.exists(disk.resolve("device")))) {
+      for (Path disk : disks) {
+        String[] fields = Files.readString(disk.resolve("stat")).strip().split(" +", -1);
+        sectors += Long.parseLong(fields[SECTORS_WRITTEN_FIELD]);
+      }
+    } catch (NoSuchFileException _) {
+      // A container may show no disks.
+    }
+    return sectors * SECTOR_BYTES;
   }
 }

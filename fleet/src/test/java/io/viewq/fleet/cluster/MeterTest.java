@@ -29,6 +29,12 @@ class MeterTest {
   }
 
   @Test
+  void chargesSmallAppendsForTheirBlocksAndSocketsForNothing() {
+    assertThat(new Counters(0, 100, 50_000, 100 << 21, 0).writtenBytes()).isEqualTo(459_600);
+    assertThat(new Counters(0, 100, 50_000, 0, 0).writtenBytes()).isZero();
+  }
+
+  @Test
   void takesTheThreadsOfTheJvmTogether() {
     assertThat(Stream.of("ZWorkerYoung#3", "ZDirector", "C2 CompilerThre", "rocksdb:low"))
         .map(Meter::kindOf)
