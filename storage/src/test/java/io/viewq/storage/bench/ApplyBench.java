@@ -41,7 +41,7 @@ final class ApplyBench {
 
   private List<Long> answer() throws IOException, InvalidRequestException {
     Devices devices = new Devices(workload);
-    try (BenchNode node = new BenchNode(directory.resolve("sender"), workload.zones);
+    try (BenchNode node = new BenchNode(directory.resolve("sender"), workload.groups);
         DataOutputStream log =
             new DataOutputStream(
                 new BufferedOutputStream(Files.newOutputStream(logFile()), BUFFER_BYTES))) {
@@ -105,7 +105,7 @@ final class ApplyBench {
 
   private List<Long> follow() throws IOException, InterruptedException {
     Path store = directory.resolve("follower");
-    try (BenchNode node = new BenchNode(store, workload.zones);
+    try (BenchNode node = new BenchNode(store, workload.groups);
         DataInputStream log =
             new DataInputStream(
                 new BufferedInputStream(Files.newInputStream(logFile()), BUFFER_BYTES))) {

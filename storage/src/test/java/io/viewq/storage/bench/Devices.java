@@ -25,7 +25,6 @@ final class Devices {
   private final Workload workload;
   private final SplittableRandom random = new SplittableRandom(2);
   private final List<Device> idle = new ArrayList<>();
-  private long loadedTasks;
 
   Devices(Workload workload) {
     this.workload = workload;
@@ -39,8 +38,10 @@ final class Devices {
   }
 
   void addWorkers() {
-    for (int number = 0; number < workload.devices; number++) {
-      idle.add(new Worker(number));
+    for (int zone = 0; zone < workload.zones; zone++) {
+      for (long left = Math.round(workload.devices * workload.shareOf(zone)); left > 0; left--) {
+        idle.add(new Worker(zone, idle.size()));
+      }
     }
   }
 
@@ -50,7 +51,8 @@ final class Devices {
       Device device = idle.set(random.nextInt(idle.size()), idle.getLast());
       idle.removeLast();
       if (device.hasWork()) {
-        turns.add(new Turn(device.zone, ValidRequest.of(device.nextRequest()), device));
+        turns.add(
+            new Turn(device.zone % workload.groups, ValidRequest.of(device.nextRequest()), device));
       }
     }
     return turns;
@@ -61,6 +63,7 @@ final class Devices {
     final String name;
     long seq;
     Reply reply;
+    boolean mayFail;
     private String session;
 
     Device(int zone, String name) {
@@ -76,7 +79,7 @@ final class Devices {
       Request.Builder request = Request.newBuilder().setZone("warehouse-" + zone);
       if (reply == null) {
         return request.setOpenSession(OpenSession.newBuilder().setWorker(name)).build();
-      } else if (reply.hasFailure()) {
+      } else if (reply.hasFailure() && !mayFail) {
         throw new IllegalStateException(reply.getFailure().getMessage());
       } else if (reply.hasSessionOpened()) {
         session = reply.getSessionOpened().getSession();
@@ -98,10 +101,13 @@ final class Devices {
 
   /** Enqueues a task, claims one, completes it, and starts again. */
   private final class Worker extends Device {
+    private final long backlog;
     private String queue;
+    private Reply lastStep;
 
-    Worker(int number) {
-      super(number % workload.zones, "robot-" + number);
+    Worker(int zone, int number) {
+      super(zone, "robot-" + number);
+      backlog = workload.backlogOf(zone);
     }
 
     @Override
@@ -111,11 +117,16 @@ final class Devices {
 
     @Override
     Write.Builder nextCommand() {
+      lastStep = mayFail ? lastStep : reply;
+      Write.Builder aside = workload.byId(backlog);
+      mayFail = aside != null;
       Write.Builder write = Write.newBuilder();
-      if (reply.hasEnqueued()) {
+      if (aside != null) {
+        return aside;
+      } else if (lastStep.hasEnqueued()) {
         return write.setClaim(Workload.claim(queue, 1));
-      } else if (reply.hasClaims()) {
-        ClaimedTask task = reply.getClaims().getTasks(0);
+      } else if (lastStep.getClaims().getTasksCount() > 0) {
+        ClaimedTask task = lastStep.getClaims().getTasks(0);
         return write.setComplete(
             Complete.newBuilder().setTask(task.getId()).setToken(task.getToken()));
       }
@@ -127,10 +138,12 @@ final class Devices {
 
   private final class Loader extends Device {
     private final Queue<Write.Builder> script = new ArrayDeque<>();
-    private long tasksLeft = workload.backlog / workload.zones;
+    private long tasksLeft;
+    private long loadedTasks;
 
     Loader(int zone) {
       super(zone, "loader");
+      tasksLeft = workload.backlogOf(zone);
     }
 
     @Override

@@ -18,6 +18,8 @@ final class Meter {
   private final Map<String, Long> startNanos = nanosByKind();
   private final long startBytes = THREADS.getCurrentThreadAllocatedBytes();
 
+  private final long startWrittenBytes = writtenBytes();
+
   Meter() throws IOException {}
 
   static long threadNanos() {
@@ -34,8 +36,17 @@ final class Meter {
         nanos.entrySet().stream()
             .map(kind -> "%s %.2f".formatted(kind.getKey(), kind.getValue() / 1e3 / count))
             .collect(Collectors.joining(", "));
-    return "%.2f us (%s), %d bytes allocated"
-        .formatted(sum(nanos) / 1e3 / count, parts, bytes / count);
+    return "%.2f us (%s), %d bytes allocated, %d written"
+        .formatted(
+            sum(nanos) / 1e3 / count,
+            parts,
+            bytes / count,
+            (writtenBytes() - startWrittenBytes) / count);
+  }
+
+  private static long writtenBytes() throws IOException {
+    String line = Files.readAllLines(Path.of("/proc/self/io")).get(1);
+    return Long.parseLong(line.substring("wchar: ".length()));
   }
 
   private static Map<String, Long> onceIdle() throws IOException, InterruptedException {
