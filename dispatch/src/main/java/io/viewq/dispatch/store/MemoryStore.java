@@ -92,6 +92,8 @@ public final class MemoryStore implements Store {
       case INDEXES -> 1;
       case FINISHED -> 2;
       case RESULTS -> 3;
+      case RUNS -> 4;
+      case IDS -> 5;
     };
   }
 

@@ -124,6 +124,27 @@ public final class Rows<V> {
     }
   }
 
+  /** Like {@link #discard}, for a row that the caller knows to exist and has not read. */
+  public void discardExisting(Key key) {
+    if (!isCached(key)) {
+      census.uncached--;
+    }
+    discard(key);
+  }
+
+  /** Returns the cached rows that the next write-back will write. */
+  @SuppressWarnings("unchecked") // A slot of these rows has their type.
+  public List<V> unwritten() {
+    List<V> found = new ArrayList<>();
+    cache.dirty.forEach(
+        slot -> {
+          if (slot.rows == this && slot.row != null) {
+            found.add((V) slot.row);
+          }
+        });
+    return found;
+  }
+
   public boolean isCached(Key key) {
     return find(key) != null;
   }

@@ -9,5 +9,9 @@ public enum Table {
   /** Written once, looked up by key and mostly missed, dropped by range: finished tasks. */
   FINISHED,
   /** Large blocks written once in key order, rarely read, dropped by range: results. */
-  RESULTS
+  RESULTS,
+  /** Large values written once in key order, read once, and deleted in any order: runs of tasks. */
+  RUNS,
+  /** Tiny rows written once, deleted once, and mostly missed: where each task in a run is. */
+  IDS
 }

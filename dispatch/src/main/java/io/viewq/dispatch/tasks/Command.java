@@ -88,7 +88,7 @@ record Command(
     if (!version.isAtLeast(LogVersion.V4)) {
       return new Result.Added.Entry(id, !tables.isTaken(key, nowMillis), null, false);
     }
-    Task live = tables.live().peek(key);
+    Task live = tables.peek(key);
     if (live != null) {
       tables.budget().spendOnBytes(LiveTasks.mostBytesLike(given.payload()));
       boolean isAlike =
@@ -139,7 +139,7 @@ record Command(
   }
 
   private ClaimSearch search() {
-    return new ClaimSearch(tables, cache, zone);
+    return new ClaimSearch(tables, lifecycle, cache, zone);
   }
 
   private Grant take(Task task, Instruction.Take claim, ReplyRoom room) {
@@ -266,7 +266,7 @@ record Command(
   }
 
   private Task heldWith(String id, long token) throws Refusal {
-    Task task = tables.live().find(zone, id);
+    Task task = tables.find(zone, id);
     if (task == null) {
       finished(id); // A task that is not remembered either is refused as unknown.
     }
@@ -278,7 +278,7 @@ record Command(
 
   /** Returns the task, or refuses a finished one. */
   private Task unfinished(String id) throws Refusal {
-    Task task = tables.live().find(zone, id);
+    Task task = tables.find(zone, id);
     if (task == null) {
       TaskInfo info = finished(id);
       throw Refusal.unavailable(

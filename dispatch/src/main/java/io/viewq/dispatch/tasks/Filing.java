@@ -77,18 +77,18 @@ final class Filing {
   }
 
   private void addWaiting(TaskQueue queue, Task task) {
-    if (task.lock == null) {
-      tables.offers().offer(queue, inClaimOrder(task));
+    if (task.lock == null || task.bypassesLane) {
+      tables.offers().offer(queue, task.offer());
     } else {
-      tables.locks().named(task.zone, task.lock).addWaiting(queue, inClaimOrder(task));
+      tables.locks().named(task.zone, task.lock).addWaiting(queue, task.offer());
     }
   }
 
   private void removeWaiting(TaskQueue queue, Task task) {
-    if (task.lock == null) {
-      tables.offers().withdraw(queue, inClaimOrder(task));
+    if (task.lock == null || task.bypassesLane) {
+      tables.offers().withdraw(queue, task.offer());
     } else {
-      tables.locks().named(task.zone, task.lock).removeWaiting(queue, inClaimOrder(task));
+      tables.locks().named(task.zone, task.lock).removeWaiting(queue, task.offer());
     }
   }
 
@@ -123,9 +123,5 @@ final class Filing {
 
   private static Invariant.Violation misfiled(Task task) {
     return new Invariant.Violation("no task is filed in state " + task.state.getNumber());
-  }
-
-  private static IndexEntry inClaimOrder(Task task) {
-    return new IndexEntry(new Rank(0, task.priority, task.dueMillis, task.ticket), task.key);
   }
 }

@@ -7,13 +7,16 @@ import io.viewq.protocol.wire.TaskState;
 final class Keys {
   static final Key LEDGER = Key.tagged(0x01).build();
 
-  /** The counts of five kinds of row. */
+  /** The counts of six kinds of row. */
   static final Key TASK_CENSUS = Key.tagged(0x07).build();
 
   static final Key PAGE_CENSUS = Key.tagged(0x08).build();
   static final Key HOLDER_CENSUS = Key.tagged(0x09).build();
   static final Key NOTICE_CENSUS = Key.tagged(0x0A).build();
   static final Key REOPENING_CENSUS = Key.tagged(0x0B).build();
+  static final Key ID_CENSUS = Key.tagged(0x0C).build();
+
+  static final Key RECENT_LOCKS = Key.tagged(0x0D).build();
 
   private Keys() {}
 
@@ -60,6 +63,19 @@ final class Keys {
     return Key.tagged(0x12).number(generation);
   }
 
+  /** The row that names a task's run. It takes the key that the task's own row would have. */
+  static Key byId(Key task) {
+    return Key.wrap(task.bytes());
+  }
+
+  static Key run(long number) {
+    return Key.tagged(0x13).number(number).build();
+  }
+
+  static Key gapsOf(Key run) {
+    return Key.tagged(0x14).fieldsOf(run).build();
+  }
+
   static Key queue(String zone, String name) {
     return Key.of(0x20, zone, name);
   }
@@ -87,6 +103,11 @@ final class Keys {
   /** The index of the {@linkplain Lane.Front notices} of a queue's lanes, in claim order. */
   static Key notices(long queue) {
     return Key.tagged(0x25).number(queue).build();
+  }
+
+  /** The index of a queue's {@link Runs}, by their ends. */
+  static Key runsOf(long queue) {
+    return Key.tagged(0x26).number(queue).build();
   }
 
   /** The index of a worker's tasks, by token. */

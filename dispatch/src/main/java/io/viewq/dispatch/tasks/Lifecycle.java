@@ -17,7 +17,7 @@ final class Lifecycle {
 
   void create(Task task, ByteString payload, long delayMillis, long nowMillis) {
     place(task, delayMillis, nowMillis);
-    tables.live().create(task, payload, tables.queues().of(task).count(task.state));
+    save(task, payload, tables.queues().of(task).count(task.state));
   }
 
   /**
@@ -26,7 +26,7 @@ final class Lifecycle {
    */
   void createInBulk(Task task, ByteString payload, long delayMillis, long nowMillis) {
     place(task, delayMillis, nowMillis);
-    tables.live().create(task, payload, tables.live().count());
+    save(task, payload, tables.live().count() + tables.runs().taskCount());
   }
 
   void claim(Task task, String worker, long leaseMillis, long nowMillis) {
@@ -34,6 +34,14 @@ final class Lifecycle {
     filing.hold(task, worker);
     task.attempt++;
     enter(task, TaskState.CLAIMED, Deadlines.after(nowMillis, leaseMillis), nowMillis);
+  }
+
+  /** Moves an offered task into its lock's lane, once a claim has had to pass it. */
+  void joinLane(Task task) {
+    tables.budget().spendLane();
+    filing.unfile(task);
+    task.bypassesLane = false;
+    filing.file(task, task.dueMillis);
   }
 
   void extend(Task task, long leaseMillis, long nowMillis) {
@@ -101,6 +109,11 @@ final class Lifecycle {
     filing.place(task, nowMillis);
   }
 
+  /** A task that waits among too many for the cache leaves it at once, unless a run may take it. */
+  private void save(Task task, ByteString payload, long among) {
+    tables.live().create(task, payload, tables.runs().suits(task) ? 0 : among);
+  }
+
   private void bury(Task task, long nowMillis) {
     report(task, TaskState.DEAD, null, nowMillis);
     leave(task);
@@ -144,6 +157,11 @@ final class Lifecycle {
         delayMillis > 0
             ? Deadlines.after(nowMillis, delayMillis)
             : tables.ledger().delaysEndedMillis;
+    task.bypassesLane =
+        task.lock != null
+            && !tables.budget().isUnbounded()
+            && delayMillis == 0
+            && !tables.recentLocks().note(task.zone, task.lock);
   }
 
   private void enter(Task task, TaskState state, long dueMillis, long nowMillis) {

@@ -12,7 +12,7 @@ import io.viewq.dispatch.validation.JsonText;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The rows of unfinished tasks and their payloads. */
+/** The rows of unfinished tasks, but for those in {@link Runs}, and all their large payloads. */
 final class LiveTasks {
   /** Up to this size, rewriting a payload with its task costs less than a second row would. */
   static final int INLINE_PAYLOAD_BYTES = 1 << 10;
@@ -32,8 +32,8 @@ final class LiveTasks {
     payloads = cache.rows(Table.ROWS, new PayloadCodec());
   }
 
-  @Nullable Task find(String zone, String id) {
-    return tasks.get(Keys.task(zone, id));
+  @Nullable Task find(Key task) {
+    return tasks.get(task);
   }
 
   /** Leaves the cache as it is. */
@@ -70,11 +70,28 @@ final class LiveTasks {
       task.separatePayloadBytes = payload.size();
       payloads.create(Keys.payload(task.zone, task.id()), payload);
     }
-    if (tasks.wouldOverflow(among, task.key, task)) {
+    if (wouldOverflow(among, task)) {
       tasks.pack(task.key, task);
     } else {
       tasks.create(task.key, task);
     }
+  }
+
+  boolean wouldOverflow(long count, Task like) {
+    return tasks.wouldOverflow(count, like.key, like);
+  }
+
+  List<Task> unwritten() {
+    return tasks.unwritten();
+  }
+
+  /** Takes a task that comes from a run. Its payload's row, if any, has stayed here. */
+  void addRow(Task task) {
+    tasks.create(task.key, task);
+  }
+
+  void removeRow(Task task) {
+    tasks.discard(task.key);
   }
 
   long count() {
@@ -86,7 +103,7 @@ final class LiveTasks {
   }
 
   void delete(Task task) {
-    tasks.discard(task.key);
+    removeRow(task);
     if (task.inlinePayload == null) {
       payloads.discard(Keys.payload(task.zone, task.id()));
     }

@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * Timer messages reopen the rest, and until then each claim reopens those of its own queues.
  */
 final class Locks {
-  private record Holder(String worker, String task) {}
+  /** Knowing that no lane is parked spares the store a look-up when the lock is freed. */
+  private record Holder(String worker, String task, boolean mayHaveParked) {}
 
   private final Rows<Holder> holders;
 
@@ -130,7 +131,7 @@ final class Locks {
 
     void take(String worker, String task) {
       Invariant.check(holder() == null, "a lock is taken twice");
-      holders.create(holder, new Holder(worker, task));
+      holders.create(holder, new Holder(worker, task, reopening.contains(zone, name)));
       reopening.remove(zone, name);
       int most = budget.earnLanesOfLock();
       IndexEntry front = indexes.first(lanes);
@@ -145,10 +146,10 @@ final class Locks {
 
     /** Takes the token with which it was held. */
     void free(long token) {
-      Invariant.check(holder() != null, "a lock is freed twice");
+      Holder held = Linked.row(holders.get(holder), holder);
       holders.delete(holder);
-      if (indexes.first(lanes) == null) {
-        return; // Spares the store a look-up, since only lanes with tasks are parked.
+      if (!held.mayHaveParked()) {
+        return;
       }
       budget.earnLanesOfLock();
       if (!reopenParked()) {
@@ -283,7 +284,8 @@ final class Locks {
     }
 
     private boolean isParked(TaskQueue queue) {
-      return (holder() != null || reopening.contains(zone, name))
+      Holder held = holders.get(holder);
+      return (held != null ? held.mayHaveParked() : reopening.contains(zone, name))
           && indexes.contains(parkedLanes, Rank.ofTicket(queue.number));
     }
 
@@ -293,6 +295,10 @@ final class Locks {
     }
 
     private void markParked(TaskQueue queue) {
+      Holder held = Linked.row(holders.get(holder), holder);
+      if (!held.mayHaveParked()) {
+        holders.put(holder, new Holder(held.worker(), held.task(), true));
+      }
       indexes.add(parkedLanes, Rank.ofTicket(queue.number), queue.key);
     }
   }
@@ -300,12 +306,13 @@ final class Locks {
   private static final class HolderCodec implements RowCodec<Holder> {
     @Override
     public void write(Holder holder, RowWriter out) {
-      out.text(holder.worker()).text(holder.task());
+      out.text(holder.worker()).text(holder.task()).flag(holder.mayHaveParked());
     }
 
     @Override
     public Holder read(Key key, RowReader in) {
-      return new Holder(in.text(), in.text());
+      // Release 0.1.0 wrote no flag.
+      return new Holder(in.text(), in.text(), !in.hasMore() || in.flag());
     }
 
     @Override

@@ -88,7 +88,7 @@ final class NameSearch {
     if (id == null) {
       return null;
     }
-    Task task = tables.live().find(zone, id);
+    Task task = tables.peek(Keys.task(zone, id));
     return task == null ? tables.finished().find(Keys.task(zone, id), nowMillis) : describe(task);
   }
 

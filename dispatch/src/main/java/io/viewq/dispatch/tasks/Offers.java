@@ -10,13 +10,15 @@ import org.jspecify.annotations.Nullable;
  * Each queue's waiting tasks in claim order, in two indexes: those <em>offered</em> to claims, and
  * those <em>blocked</em> by a lock, which claims never see. {@link Locks} decides which is which.
  *
- * <p>A delayed task has its place from the start, and is passed over until its delay has ended.
+ * <p>Offered tasks may also be in {@link Runs}. A delayed task has its place from the start, and is
+ * passed over until its delay has ended.
  */
 final class Offers {
   /** Among delayed tasks, so many offers are counted one by one. */
   private static final int MOST_COUNTED = 64;
 
   private final Indexes indexes;
+  private final Runs runs;
   private final Queues queues;
   private final Timetable delays;
   private final Ledger ledger;
@@ -24,11 +26,13 @@ final class Offers {
 
   Offers(
       Indexes indexes,
+      Runs runs,
       Queues queues,
       Timetable delays,
       Ledger ledger,
       TaskBoard.Listener listener) {
     this.indexes = indexes;
+    this.runs = runs;
     this.queues = queues;
     this.delays = delays;
     this.ledger = ledger;
@@ -66,15 +70,21 @@ final class Offers {
     indexes.remove(Keys.notices(queue.number), notice.rank());
   }
 
-  /** Returns the first offer at or above the rank that a claim could take. */
+  /**
+   * Returns the first offer at or above the rank that a claim could take. It must have seen all
+   * those below the rank since the last write-back.
+   */
   @Nullable IndexEntry first(TaskQueue queue, Rank from) {
     if (!isOpen(queue)) {
       return null;
     }
     long millis = ledger.delaysEndedMillis;
-    return from.equals(Rank.LOWEST)
-        ? indexes.first(queue.offeredIndex, millis)
-        : indexes.ceiling(queue.offeredIndex, from, millis);
+    IndexEntry offer =
+        from.equals(Rank.LOWEST)
+            ? indexes.first(queue.offeredIndex, millis)
+            : indexes.ceiling(queue.offeredIndex, from, millis);
+    IndexEntry earlier = runs.takeOutFirstBefore(queue, offer);
+    return earlier != null ? earlier : offer;
   }
 
   /** Returns the first offers at or above the rank that are ready, in claim order. */
@@ -101,7 +111,8 @@ final class Offers {
     long surely = queue.offered - delayed;
     return delayed == 0 || surely >= MOST_COUNTED
         ? surely
-        : indexes.list(queue.offeredIndex, Rank.LOWEST, millis, MOST_COUNTED).size();
+        : indexes.list(queue.offeredIndex, Rank.LOWEST, millis, MOST_COUNTED).size()
+            + runs.list(queue, Rank.LOWEST, MOST_COUNTED).size();
   }
 
   /** Tells the listener if the queue may have anything for a claim. */
@@ -113,8 +124,12 @@ final class Offers {
 
   /** Returns up to {@code limit} ready tasks at or above the rank, blocked ones included. */
   List<IndexEntry> list(TaskQueue queue, Rank from, int limit) {
-    return Stream.of(queue.offeredIndex, Keys.blocked(queue.number))
-        .flatMap(index -> indexes.list(index, from, ledger.delaysEndedMillis, limit).stream())
+    long millis = ledger.delaysEndedMillis;
+    return Stream.of(
+            indexes.list(queue.offeredIndex, from, millis, limit),
+            indexes.list(Keys.blocked(queue.number), from, millis, limit),
+            runs.list(queue, from, limit))
+        .flatMap(List::stream)
         .sorted(Comparator.comparing(IndexEntry::rank))
         .limit(limit)
         .toList();

@@ -1,5 +1,6 @@
 package io.viewq.dispatch.tasks;
 
+import io.viewq.dispatch.store.Key;
 import io.viewq.group.Invariant;
 import io.viewq.protocol.Limits;
 import io.viewq.protocol.wire.ClaimedTask;
@@ -62,7 +63,7 @@ final class Reads {
   }
 
   private TaskInfo task(String zone, String id, long nowMillis) throws Refusal {
-    Task task = tables.live().find(zone, id);
+    Task task = tables.peek(Keys.task(zone, id));
     return task == null
         ? tables.finished().require(zone, id, nowMillis, /* needsResult= */ true)
         : describe(task);
@@ -111,7 +112,8 @@ final class Reads {
         return page.setNext(
             new PageCursor(Rank.ofTicket(0), entries.get(i - 1).rank().next()).format(state));
       }
-      TaskInfo task = describe(tables.live().peek(entries.get(i)));
+      Key key = entries.get(i).target();
+      TaskInfo task = describe(Linked.row(tables.peek(key), key));
       page.addTasks(task);
       room.add(task.getPayload());
     }

@@ -2,7 +2,9 @@ package io.viewq.dispatch.tasks;
 
 import io.viewq.dispatch.store.Key;
 import io.viewq.dispatch.store.RowCache;
+import io.viewq.dispatch.store.Store;
 import io.viewq.protocol.wire.TaskState;
+import org.jspecify.annotations.Nullable;
 
 /** All of the board's state, by kind of row. */
 record Tables(
@@ -11,29 +13,37 @@ record Tables(
     Births births,
     Indexes indexes,
     LiveTasks live,
+    Runs runs,
     FinishedTasks finished,
     Queues queues,
     Timetable delays,
     Timetable leases,
     Offers offers,
+    RecentLocks recentLocks,
     Locks locks) {
 
-  static Tables in(RowCache cache, Ledger ledger, EntryBudget budget, TaskBoard.Listener listener) {
+  static Tables in(
+      Store store, RowCache cache, Ledger ledger, EntryLimits limits, TaskBoard.Listener listener) {
+    EntryBudget budget = new EntryBudget(limits);
+    LiveTasks live = new LiveTasks(cache);
     Indexes indexes = new Indexes(cache, ledger);
     Queues queues = new Queues(cache, indexes, ledger);
     Timetable delays = new Timetable(TaskState.DELAYED, indexes);
-    Offers offers = new Offers(indexes, queues, delays, ledger, listener);
+    Runs runs = new Runs(cache, indexes, live, queues, ledger);
+    Offers offers = new Offers(indexes, runs, queues, delays, ledger, listener);
     return new Tables(
         ledger,
         budget,
         new Births(ledger, cache.capacityBytes()),
         indexes,
-        new LiveTasks(cache),
+        live,
+        runs,
         new FinishedTasks(cache, ledger),
         queues,
         delays,
         new Timetable(TaskState.CLAIMED, indexes),
         offers,
+        new RecentLocks(store, limits.recentLocks()),
         new Locks(cache, indexes, queues, offers, ledger, budget));
   }
 
@@ -41,8 +51,21 @@ record Tables(
     return new States(this);
   }
 
+  /** Returns an unfinished task that may be changed. */
+  @Nullable Task find(String zone, String id) {
+    Key key = Keys.task(zone, id);
+    Task task = live.find(key);
+    return task != null ? task : runs.takeOut(key);
+  }
+
+  /** Returns an unfinished task for reading only. */
+  @Nullable Task peek(Key key) {
+    Task task = live.peek(key);
+    return task != null ? task : runs.peek(key);
+  }
+
   /** Whether the key is that of a live task, or of a finished one that is still remembered. */
   boolean isTaken(Key task, long nowMillis) {
-    return live.peek(task) != null || finished.find(task, nowMillis) != null;
+    return peek(task) != null || finished.find(task, nowMillis) != null;
   }
 }

@@ -48,7 +48,7 @@ public final class TaskBoard {
       Listener listener) {
     Ledger ledger = new Ledger(store, Math.min(keepFinishedMillis, Limits.EXACT_INTEGER));
     cache = new RowCache(store, cacheBytes);
-    tables = Tables.in(cache, ledger, new EntryBudget(limits), listener);
+    tables = Tables.in(store, cache, ledger, limits, listener);
     filing = new Filing(tables);
     freshClaims = filing.freshClaims;
     lifecycle = new Lifecycle(tables, filing);
@@ -93,7 +93,10 @@ public final class TaskBoard {
         keys.add(Keys.task(zone, task.getId()));
       }
     }
-    boolean areFree = tables.live().lacksAll(keys) && tables.finished().lacksAll(keys, nowMillis);
+    boolean areFree =
+        tables.live().lacksAll(keys)
+            && tables.runs().lacksAll(keys)
+            && tables.finished().lacksAll(keys, nowMillis);
     return areFree ? tables.ledger().lastTicket() : 0;
   }
 
@@ -123,7 +126,7 @@ public final class TaskBoard {
   /** Returns the worker that holds the task, or null unless it is held with this token. */
   public @Nullable String holderWith(String zone, String task, long token) {
     cache.trim();
-    Task found = tables.live().find(zone, task);
+    Task found = tables.live().find(Keys.task(zone, task));
     return found != null && found.isHeldWith(token) ? found.holder : null;
   }
 
@@ -185,7 +188,9 @@ public final class TaskBoard {
   /** Hands over all unwritten changes. The store has them before the next call. */
   public void writeBack(Changes changes) {
     freshClaims.settle();
+    tables.runs().gather();
     cache.writeBack(changes);
+    tables.recentLocks().writeBack(changes);
     tables.finished().writeDrops(changes);
     tables.ledger().writeBack(changes);
   }

@@ -28,9 +28,10 @@ final class TaskQueue {
   /** Unique in the group; it stands for the queue in indexes. */
   final long number;
 
-  /** The keys of the two indexes that nearly every operation uses, built once. */
+  /** The keys of the indexes that nearly every operation uses, built once. */
   final Key offeredIndex;
 
+  final Key runsIndex;
   private final Key claimedIndex;
 
   QueueSettings settings = DEFAULT_SETTINGS;
@@ -38,7 +39,7 @@ final class TaskQueue {
   /** Whether it is paused only because its cluster was restored. */
   private boolean pausedByRestore;
 
-  /** The size of the index of {@link Keys#offered} tasks. */
+  /** How many tasks are {@link Keys#offered}, or in {@link Runs}. */
   long offered;
 
   final ReadAhead readAhead = new ReadAhead();
@@ -56,6 +57,7 @@ final class TaskQueue {
     this.name = name;
     this.number = number;
     this.offeredIndex = Keys.offered(number);
+    this.runsIndex = Keys.runsOf(number);
     this.claimedIndex = Keys.inState(number, TaskState.CLAIMED);
   }
 
@@ -160,7 +162,7 @@ final class TaskQueue {
 
     @Override
     public int heapBytes(TaskQueue queue) {
-      return 392 + queue.zone.length() + queue.name.length();
+      return 456 + queue.zone.length() + queue.name.length();
     }
   }
 }

@@ -10,6 +10,7 @@ import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Extend;
 import io.viewq.protocol.wire.Found;
 import io.viewq.protocol.wire.ListQueues;
 import io.viewq.protocol.wire.Release;
@@ -57,7 +58,11 @@ class ModelTest {
     EntryLimits limits =
         random.nextInt(4) == 0
             ? EntryLimits.DEFAULT
-            : new EntryLimits(random.nextInt(3), random.nextInt(6), 1 + random.nextInt(10));
+            : new EntryLimits(
+                random.nextInt(3),
+                random.nextInt(6),
+                1 + random.nextInt(10),
+                1 + random.nextInt(3));
     calm = new TestBoard(keepFinishedMillis, limits, Long.MAX_VALUE);
     harried =
         new TestBoard(
@@ -75,7 +80,9 @@ class ModelTest {
     assertThat(calm.store.contents(Table.INDEXES))
         .as("the lists of queues, and their count")
         .hasSize(3);
-    assertThat(calm.store.contents(Table.ROWS)).hasSize(reference.queues().size() + 1);
+    assertThat(calm.store.contents(Table.ROWS))
+        .as("the queues, the ledger and the recent locks")
+        .hasSize(reference.queues().size() + 2);
   }
 
   private void changeAndCheckAnnouncement() {
@@ -237,6 +244,12 @@ class ModelTest {
   private void assertSameRows() {
     calm.writeBack();
     harried.writeBack();
+    // Only the harried replica has runs. A refused command takes its task out of one.
+    reference.all().forEach(item -> harried.apply(Extend.newBuilder().setTask(item.info.getId())));
+    harried.writeBack();
+    beginEntry();
+    assertThat(harried.store.contents(Table.RUNS)).isEmpty();
+    assertThat(harried.store.contents(Table.IDS)).isEmpty();
     assertThat(harried.store.contents(Table.FINISHED))
         .isEqualTo(calm.store.contents(Table.FINISHED));
     List<String> pages = harried.store.contents(Table.INDEXES);

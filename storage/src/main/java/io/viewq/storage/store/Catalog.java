@@ -20,7 +20,11 @@ import org.rocksdb.RocksIterator;
  * that are being received. They are written in the same batches as the rows that they describe.
  */
 final class Catalog {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
+
+  /** That of release 0.1.0, which only lacks tables. */
+  private static final int FORMER_VERSION = 1;
+
   private static final byte FORMAT = 'F';
   private static final byte GROUP = 'G';
   private static final byte RESTORING = 'R';
@@ -46,7 +50,7 @@ final class Catalog {
     } catch (RocksDBException e) {
       throw RocksErrors.translate(e);
     }
-    if (catalog.version != VERSION) {
+    if (catalog.version == 0) {
       throw new DamageException("the store has lost its catalog");
     }
     return catalog;
@@ -58,7 +62,7 @@ final class Catalog {
     switch (kind) {
       case FORMAT -> {
         version = ByteBuffer.wrap(value).getInt();
-        if (version != VERSION) {
+        if (version != VERSION && version != FORMER_VERSION) {
           throw RefusedException.unknownFormat("the store", version, VERSION);
         }
       }
@@ -71,6 +75,10 @@ final class Catalog {
       default ->
           throw RefusedException.newerFormat("the store's catalog has a row of kind " + kind);
     }
+  }
+
+  boolean isCurrent() {
+    return version == VERSION;
   }
 
   Head head(int group) {

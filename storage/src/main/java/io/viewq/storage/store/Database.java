@@ -23,11 +23,13 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
 import org.rocksdb.DBOptions;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.LevelMetaData;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Options;
 import org.rocksdb.Range;
 import org.rocksdb.RocksDB;
@@ -51,8 +53,8 @@ final class Database implements AutoCloseable {
   /** Short of the number at which RocksDB slows writes. */
   private static final int MOST_FILES_IN_LEVEL_0 = 32;
 
-  /** Level 0 may grow to this part of the free space, since compacting it takes as much again. */
-  private static final int LEVEL_0_SHARE = 4;
+  /** What one compaction may write of the free space. It frees nothing until it is done. */
+  private static final int COMPACTION_SHARE = 4;
 
   /** A call into RocksDB. */
   interface Call {
@@ -71,6 +73,7 @@ final class Database implements AutoCloseable {
   private final EnvOptions fileWrites;
   private final IngestExternalFileOptions ingestOptions;
   private final CompactRangeOptions compactOptions;
+  private final CompactRangeOptions rewriteOptions;
   private final LongAdder incomingBytes = new LongAdder();
   private final Consumer<Throwable> failed;
   private volatile LongPredicate hasRoomForSnapshot = _ -> true;
@@ -85,14 +88,14 @@ final class Database implements AutoCloseable {
     tuning = new RocksTuning(memoryBytes, fileSystem.getTotalSpace());
     writeOptions = tuning.writes();
     flushOptions = tuning.own(new FlushOptions()).setWaitForFlush(true);
-    compactOptions =
+    compactOptions = tuning.compactions();
+    rewriteOptions =
         tuning
-            .own(new CompactRangeOptions())
-            .setExclusiveManualCompaction(false)
-            .setAllowWriteStall(true);
-    compactOptions.setCanceled(false); // Makes the flag that closing sets.
+            .compactions()
+            .setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized);
+    // A store of release 0.1.0 lacks the families that came later.
     DBOptions options =
-        tuning.database().setCreateIfMissing(create).setCreateMissingColumnFamilies(create);
+        tuning.database().setCreateIfMissing(create).setCreateMissingColumnFamilies(true);
     options.setLogger(tuning.own(new RocksLogger()));
     fileWrites = tuning.own(new EnvOptions(options));
     ingestOptions = tuning.own(new IngestExternalFileOptions()).setMoveFiles(true);
@@ -130,8 +133,22 @@ final class Database implements AutoCloseable {
 
   /** Returns the size of a table's files, leaving out those that only wait to be deleted. */
   long fileBytes(Table table) {
-    return property(table, "rocksdb.live-sst-files-size")
-        + property(table, "rocksdb.live-blob-file-size");
+    return property(table, "rocksdb.live-sst-files-size") + blobBytes(table);
+  }
+
+  long blobBytes(Table table) {
+    return property(table, "rocksdb.live-blob-file-size");
+  }
+
+  /** Returns how much of that compactions have found to be deleted. */
+  long deadBlobBytes(Table table) {
+    return property(table, "rocksdb.live-blob-file-garbage-size");
+  }
+
+  /** Estimates a key space's part of a table's blobs, by its part of their keys. */
+  long blobBytes(Table table, KeySpace space) {
+    double keyBytes = Math.max(1, property(table, "rocksdb.live-sst-files-size"));
+    return (long) (blobBytes(table) * Math.min(1, keyedBytes(table, space) / keyBytes));
   }
 
   /** Estimates the size of a key space's part of a table's files, but for blobs. */
@@ -181,13 +198,43 @@ final class Database implements AutoCloseable {
    *     next write, like that of any compaction
    */
   boolean compact(Table table) {
-    return compact(table, null, null);
+    return compact(table, null, null, compactOptions);
   }
 
-  private boolean compact(Table table, byte @Nullable [] from, byte @Nullable [] to) {
+  /**
+   * Like {@link #compact}, but it also moves the live blobs out of as many of the oldest files as
+   * the disk has room for. Were that left on, every compaction of the keys would move blobs.
+   */
+  boolean compactBlobs(Table table) {
+    long roomBytes = usableBytes() / COMPACTION_SHARE;
+    double files = Math.max(1, roomBytes / tuning.blobFileBytes()) + 0.5; // RocksDB rounds down.
+    double oldest =
+        blobBytes(table) - deadBlobBytes(table) <= roomBytes
+            ? 1
+            : Math.min(1, files / property(table, "rocksdb.num-blob-files"));
+    boolean isDone = moveBlobsOf(table, oldest) && compact(table, null, null, rewriteOptions);
+    return moveBlobsOf(table, 0) && isDone;
+  }
+
+  private boolean moveBlobsOf(Table table, double oldestFiles) {
+    try {
+      rocks.setOptions(
+          family(table),
+          MutableColumnFamilyOptions.builder()
+              .setEnableBlobGarbageCollection(oldestFiles > 0)
+              .setBlobGarbageCollectionAgeCutoff(oldestFiles)
+              .build());
+      return true;
+    } catch (RocksDBException _) {
+      return false;
+    }
+  }
+
+  private boolean compact(
+      Table table, byte @Nullable [] from, byte @Nullable [] to, CompactRangeOptions options) {
     try (WriteBatch nothing = new WriteBatch()) {
       rocks.write(writeOptions, nothing); // It begins with a flush; see flush for why that matters.
-      rocks.compactRange(family(table), from, to, compactOptions);
+      rocks.compactRange(family(table), from, to, options);
       return true;
     } catch (RocksDBException _) {
       return false;
@@ -284,16 +331,20 @@ final class Database implements AutoCloseable {
           files.stream().skip(from).limit(FILES_PER_INGEST).map(Path::toString).toList();
       outwaitFullDisk(() -> rocks.ingestExternalFile(family(table), names, ingestOptions));
       if (isLevel0Overgrown(table)) {
-        compact(table, space.prefix(), space.end());
+        compact(table, space.prefix(), space.end(), compactOptions);
       }
     }
   }
 
   private boolean isLevel0Overgrown(Table table) {
     LevelMetaData level = levels(table).getFirst();
+    return level.files().size() >= MOST_FILES_IN_LEVEL_0
+        || level.size() > usableBytes() / COMPACTION_SHARE;
+  }
+
+  private long usableBytes() {
     try {
-      return level.files().size() >= MOST_FILES_IN_LEVEL_0
-          || level.size() > fileSystem.getUsableSpace() / LEVEL_0_SHARE;
+      return fileSystem.getUsableSpace();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -358,6 +409,7 @@ final class Database implements AutoCloseable {
   void beginClosing() {
     closing = true;
     compactOptions.setCanceled(true);
+    rewriteOptions.setCanceled(true);
   }
 
   @Override

@@ -45,6 +45,9 @@ public final class Reclaimer {
   /** A deletion is an entry too, so with one in this many a third of the rows are dead. */
   private static final int DELETION_SHARE = 4;
 
+  /** While space is needed, live runs are moved once this part of their files is dead. */
+  private static final int DEAD_RUN_SHARE = 8;
+
   /** When a table was last looked at, and for how long that was work in vain. */
   private record Visit(long endNanos, long wastedNanos) {}
 
@@ -78,19 +81,30 @@ public final class Reclaimer {
         && System.nanoTime() - last.endNanos() < need.restFactor * last.wastedNanos()) {
       return;
     }
-    long wastedNanos = isWorthAPass(table, need) ? pass(table) : SHORTEST_PASS.toNanos();
+    boolean movesBlobs = table == Table.RUNS && hasManyDeadRuns(need);
+    long wastedNanos =
+        movesBlobs || isWorthAPass(table, need) ? pass(table, movesBlobs) : SHORTEST_PASS.toNanos();
     visits.put(table, new Visit(System.nanoTime(), wastedNanos));
   }
 
   /** Makes a pass, and returns for how long it counts as work in vain. */
-  private long pass(Table table) {
+  private long pass(Table table, boolean movesBlobs) {
     long startNanos = System.nanoTime();
     long bytesBefore = database.fileBytes(table);
-    if (!database.compact(table)) {
+    if (!(movesBlobs ? database.compactBlobs(table) : database.compact(table))) {
       return FAILED_PASS.toNanos();
     }
     boolean paid = bytesBefore - database.fileBytes(table) > bytesBefore / GOOD_YIELD_SHARE;
     return paid ? 0 : Math.max(System.nanoTime() - startNanos, SHORTEST_PASS.toNanos());
+  }
+
+  /** One live run keeps its whole file, and a task of low priority may wait for days. */
+  private boolean hasManyDeadRuns(Need need) {
+    long deadBytes = database.deadBlobBytes(Table.RUNS);
+    long bytes = database.blobBytes(Table.RUNS);
+    return need == Need.NONE
+        ? database.isLarge(Table.RUNS) && deadBytes > bytes / 2
+        : deadBytes > bytes / DEAD_RUN_SHARE;
   }
 
   /** Only a file above the last level can make a row dead. */
@@ -109,9 +123,11 @@ public final class Reclaimer {
         deletions += file.numDeletions();
       }
     }
-    // One deletion drops many results, and their pass is cheap, as it moves only keys. RocksDB gets
+    // One deletion drops many results or tasks, and their pass is cheap, as it moves only keys.
+    // RocksDB gets
     // to it soon enough while more are being written.
-    boolean hasExpired = table == Table.RESULTS && deletions > 0 && database.isIdle(table);
+    boolean hasExpired =
+        (table == Table.RESULTS || table == Table.RUNS) && deletions > 0 && database.isIdle(table);
     return upperFiles > 0
         && (need != Need.NONE || hasExpired || deletions > entries / DELETION_SHARE);
   }

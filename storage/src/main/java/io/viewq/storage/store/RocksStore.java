@@ -172,11 +172,12 @@ final class RocksStore implements Store {
     return inTheWay;
   }
 
-  /** Estimates its part of the files, but for blobs. For any thread. */
-  long keyedBytes() {
-    return Arrays.stream(Table.values())
-        .mapToLong(table -> database.keyedBytes(table, head.space()))
-        .sum();
+  /** Estimates its part of the files, but for results. For any thread. */
+  long fileBytes() {
+    return database.blobBytes(Table.RUNS, head.space())
+        + Arrays.stream(Table.values())
+            .mapToLong(table -> database.keyedBytes(table, head.space()))
+            .sum();
   }
 
   long resultBytes() {

@@ -71,7 +71,7 @@ public final class RocksStores implements AutoCloseable {
     Database database =
         new Database(setup.directory(), create, setup.memoryBytes(), setup.failed());
     try {
-      if (create) {
+      if (create || !Catalog.read(database.rocks()).isCurrent()) {
         database.write(Catalog::putFormat);
         database.flush();
       }
@@ -141,7 +141,10 @@ public final class RocksStores implements AutoCloseable {
       stores.values().forEach(RocksStore::forgetHalfOfResults);
     }
     return new StoreUsage(
-        fileBytes, unflushedBytes, resultBytes, database.estimateRows(Table.ROWS));
+        fileBytes,
+        unflushedBytes,
+        resultBytes,
+        database.estimateRows(Table.ROWS) + database.estimateRows(Table.IDS));
   }
 
   /**
@@ -154,7 +157,7 @@ public final class RocksStores implements AutoCloseable {
 
   /** Estimates what erasing a group would free. */
   public long storedBytes(int group) {
-    return rocksStore(group).keyedBytes() + rocksStore(group).resultBytes();
+    return rocksStore(group).fileBytes() + rocksStore(group).resultBytes();
   }
 
   /** Whether a group has a state beside which its last snapshot did not fit. */

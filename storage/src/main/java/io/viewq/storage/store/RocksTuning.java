@@ -10,6 +10,7 @@ import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.IndexType;
@@ -26,6 +27,7 @@ final class RocksTuning implements AutoCloseable {
   private static final double INDEX_SHARE_OF_CACHE = 0.5;
   private static final int MAX_OPEN_FILES = 4096;
   private static final int MIN_BLOB_BYTES = 512;
+  private static final int ID_FLUSHES_PER_COMPACTION = 8;
 
   /** Each read after a range delete sorts all of the memtable's range deletes again. */
   private static final int MAX_MEMTABLE_RANGE_DELETES = 2048;
@@ -93,6 +95,18 @@ final class RocksTuning implements AutoCloseable {
     return fileBytes;
   }
 
+  long blobFileBytes() {
+    return FILES_PER_MEMTABLE * fileBytes;
+  }
+
+  /** Returns options for compactions that run beside RocksDB's own, and that closing can cancel. */
+  CompactRangeOptions compactions() {
+    CompactRangeOptions options =
+        own(new CompactRangeOptions()).setExclusiveManualCompaction(false).setAllowWriteStall(true);
+    options.setCanceled(false); // Makes the flag that closing sets.
+    return options;
+  }
+
   /** Returns the most that one compaction reads, but for those of level 0. */
   long compactionBytes() {
     return compactionBytes;
@@ -140,22 +154,22 @@ final class RocksTuning implements AutoCloseable {
 
   ColumnFamilyOptions table(Table table) {
     return switch (table) {
-      case ROWS ->
-          filtered(blocks(4))
-              .setLevel0SlowdownWritesTrigger(FILES_THAT_SLOW_WRITES)
-              .setLevel0StopWritesTrigger(FILES_THAT_SLOW_WRITES + FILES_THAT_SLOW_WRITES / 2);
+      case ROWS -> filtered(blocks(4));
       // Pages repeat their tasks' ids, and only entropy coding shrinks random ones.
       case INDEXES ->
           filtered(blocks(4)).setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION);
       case FINISHED -> filtered(blocks(16));
       // Blobs are written once. They expire in the order of their writing, so whole files die
       // together, and compaction only ever moves the keys.
-      case RESULTS ->
-          family(blocks(4))
-              .setEnableBlobFiles(true)
-              .setMinBlobSize(MIN_BLOB_BYTES)
-              .setBlobCompressionType(CompressionType.LZ4_COMPRESSION)
-              .setLevel0FileNumCompactionTrigger(2);
+      case RESULTS -> withBlobs().setLevel0FileNumCompactionTrigger(2);
+      // Runs die in any order, so the Reclaimer moves the live ones out of files that are mostly
+      // dead.
+      case RUNS -> withBlobs();
+      // A flush has few of these, and each compaction of level 0 rewrites all of the next level.
+      case IDS ->
+          filtered(blocks(4))
+              .setLevel0FileNumCompactionTrigger(ID_FLUSHES_PER_COMPACTION)
+              .setMaxBytesForLevelBase(2 * fileBytes);
     };
   }
 
@@ -173,12 +187,22 @@ final class RocksTuning implements AutoCloseable {
         .setPinL0FilterAndIndexBlocksInCache(true);
   }
 
+  private ColumnFamilyOptions withBlobs() {
+    return family(blocks(4))
+        .setEnableBlobFiles(true)
+        .setMinBlobSize(MIN_BLOB_BYTES)
+        .setBlobFileSize(blobFileBytes())
+        .setBlobCompressionType(CompressionType.LZ4_COMPRESSION);
+  }
+
   /** For tables in which many look-ups miss. */
   private ColumnFamilyOptions filtered(BlockBasedTableConfig blocks) {
     return family(
             blocks
                 .setFilterPolicy(own(new BloomFilter(BLOOM_BITS_PER_KEY)))
                 .setPartitionFilters(true))
+        .setLevel0SlowdownWritesTrigger(FILES_THAT_SLOW_WRITES)
+        .setLevel0StopWritesTrigger(FILES_THAT_SLOW_WRITES + FILES_THAT_SLOW_WRITES / 2)
         .setMemtableWholeKeyFiltering(true)
         .setMemtablePrefixBloomSizeRatio(MEMTABLE_BLOOM_RATIO);
   }

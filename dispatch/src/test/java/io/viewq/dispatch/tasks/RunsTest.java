@@ -1,0 +1,135 @@
+package io.viewq.dispatch.tasks;
+
+import static io.viewq.dispatch.tasks.TestBoard.completion;
+import static io.viewq.dispatch.tasks.TestBoard.ids;
+import static io.viewq.dispatch.tasks.TestBoard.jsonOfBytes;
+import static io.viewq.dispatch.tasks.TestBoard.task;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.dispatch.store.CountingStore;
+import io.viewq.dispatch.store.Table;
+import io.viewq.protocol.wire.EnqueuedTask;
+import io.viewq.protocol.wire.TaskInfo;
+import io.viewq.protocol.wire.TaskState;
+import io.viewq.protocol.wire.Update;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** {@link ModelTest} shows that runs change no answer. This shows what they are for. */
+class RunsTest {
+  private static final int TASKS = 3_000;
+  private static final int PRIORITIES = 5;
+
+  private final TestBoard board = new TestBoard(86_400_000, 256 << 10);
+  private final CountingStore store = board.store;
+
+  @BeforeEach
+  void loadABacklogThatOutgrowsTheCache() {
+    for (int i = 0; i < TASKS; i++) {
+      board.enqueue(
+          "pick",
+          task(id(i))
+              .setPriority(i % PRIORITIES)
+              .setLock("pallet-" + i)
+              .setPayload(jsonOfBytes(99)));
+      if (i % 1_000 == 999) {
+        board.writeBack();
+      }
+    }
+    board.restart();
+    store.resetCounts();
+  }
+
+  @Test
+  void claimsAndCompletionsReadTheStoreOnceForManyTasks() {
+    for (int i = 0; i < TASKS; i++) {
+      board.apply(completion(board.take("pick")));
+      if (board.board.needsWriteBack()) {
+        board.writeBack();
+      }
+    }
+    board.writeBack();
+
+    assertThat(store.gets - TASKS).as("beyond one miss for each lock").isLessThan(TASKS / 5);
+    assertThat(store.contents(Table.RUNS)).isEmpty();
+    assertThat(store.contents(Table.IDS)).isEmpty();
+  }
+
+  @Test
+  void takingSomeTasksOfARunDoesNotWriteItAgain() {
+    board.apply(completion(board.take("pick")));
+    board.cancel(id(1_500));
+    board.writeBack();
+
+    assertThat(store.bytesPut).isLessThan(1_000);
+  }
+
+  @Test
+  void aTaskInARunIsFoundByItsIdAndReadsLeaveItThere() {
+    EnqueuedTask again = board.enqueue("pick", task(id(7))).getFirst();
+    assertThat(again.getCreated()).isFalse();
+    assertThat(again.getConflict()).isTrue();
+    assertThat(board.state(id(7))).isEqualTo(TaskState.READY);
+    assertThat(board.list("pick", TaskState.READY, 77))
+        .extracting(TaskInfo::getId)
+        .isEqualTo(inClaimOrder());
+    board.writeBack();
+
+    assertThat(store.puts + store.deletes).isZero();
+  }
+
+  @Test
+  void anUpdatedTaskTakesItsPlaceByAgeInTheMiddleOfARun() {
+    board.apply(Update.newBuilder().setTask(id(8)).setPriority(0));
+    board.restart();
+
+    assertThat(ids(board.claim(4, "pick"))).containsExactly(id(0), id(5), id(8), id(10));
+  }
+
+  @Test
+  void cancellingMostOfABacklogGivesMostOfItsSpaceBack() {
+    long before = runBytes();
+    IntStream.range(0, TASKS).filter(i -> i % 11 != 0).forEach(i -> board.cancel(id(i)));
+    board.restart();
+
+    assertThat(runBytes()).isLessThan(before / 3);
+    assertThat(ids(board.claim(1_000, "pick")))
+        .isEqualTo(inClaimOrder().stream().filter(id -> numberOf(id) % 11 == 0).toList());
+  }
+
+  @Test
+  void tasksThatBypassedTheLanesOfHeldLocksArePassedOnlyOnce() {
+    for (int i = 0; i < TASKS; i++) {
+      board.enqueue("lift", task().setLock("pallet-" + i));
+      board.take("lift");
+    }
+    assertThat(board.claim(1, "pick")).isEmpty();
+    board.restart();
+    store.resetCounts();
+
+    assertThat(board.claim(1, "pick")).isEmpty();
+
+    assertThat(store.gets).isLessThan(5);
+  }
+
+  private long runBytes() {
+    return store.contents(Table.RUNS).stream().mapToLong(String::length).sum();
+  }
+
+  private static List<String> inClaimOrder() {
+    return IntStream.range(0, PRIORITIES)
+        .flatMap(first -> IntStream.iterate(first, i -> i < TASKS, i -> i + PRIORITIES))
+        .mapToObj(RunsTest::id)
+        .toList();
+  }
+
+  private static String id(int number) {
+    return "order-" + number;
+  }
+
+  private static int numberOf(String id) {
+    return Integer.parseInt(id.substring("order-".length()));
+  }
+}
