@@ -8,7 +8,7 @@ import java.util.List;
  * that a segment was dropped on the strength of a write that was lost.
  */
 final class Trimmer {
-  /** The most that one group may hold in memory to carry forward. */
+  /** The most that is held in memory to be carried forward, by one group or by all at a time. */
   private static final long MAX_CARRIED_BYTES = 16 << 20;
 
   /** All groups together carry forward at most this part of a budget, so that trimming gains. */
@@ -67,7 +67,10 @@ final class Trimmer {
     long maxBytes = Math.min(MAX_CARRIED_BYTES, budgetBytes / CARRIED_SHARE / journals.size());
     if (pinning.stream()
         .allMatch(journal -> journal.synced().fits(journal.keptIndex(sparingWanted), maxBytes))) {
-      pinning.forEach(journal -> journal.carryForward(journal.keptIndex(sparingWanted)));
+      // The next trim takes the next few groups.
+      pinning.stream()
+          .limit(MAX_CARRIED_BYTES / Math.max(1, maxBytes))
+          .forEach(journal -> journal.carryForward(journal.keptIndex(sparingWanted)));
     }
   }
 }
