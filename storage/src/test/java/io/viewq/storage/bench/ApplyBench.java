@@ -11,7 +11,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * Times the state machine on the real store, on one thread. A node first answers simulated devices,
@@ -104,14 +103,13 @@ final class ApplyBench {
   }
 
   private List<Long> follow() throws IOException, InterruptedException {
-    Path store = directory.resolve("follower");
-    try (BenchNode node = new BenchNode(store, workload.groups);
+    try (BenchNode node = new BenchNode(directory.resolve("follower"), workload.groups);
         DataInputStream log =
             new DataInputStream(
                 new BufferedInputStream(Files.newInputStream(logFile()), BUFFER_BYTES))) {
       String load = replay(node, log, workload.backlog);
       System.out.printf(
-          "following, a task loaded: %s, %d on disk%n", load, bytesIn(store) / workload.backlog);
+          "following, a task loaded: %s, %d on disk%n", load, node.taskBytes() / workload.backlog);
       node.longestWriteBackNanos = 0;
       System.out.printf("following, an operation: %s%n", replay(node, log, workload.operations));
       System.out.printf("longest write-back: %.1f ms of CPU%n", node.longestWriteBackNanos / 1e6);
@@ -149,15 +147,5 @@ final class ApplyBench {
 
   private Path logFile() {
     return directory.resolve("log");
-  }
-
-  /** Leaves out the blob files, whose results expire. */
-  private static long bytesIn(Path store) throws IOException {
-    try (Stream<Path> files = Files.list(store)) {
-      return files
-          .filter(file -> file.toString().endsWith(".sst"))
-          .mapToLong(file -> file.toFile().length())
-          .sum();
-    }
   }
 }

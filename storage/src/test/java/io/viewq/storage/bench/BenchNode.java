@@ -10,6 +10,7 @@ import io.viewq.group.NodeId;
 import io.viewq.group.Status;
 import io.viewq.storage.StorageConfig;
 import io.viewq.storage.store.RocksStores;
+import io.viewq.storage.store.StoreUsage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -93,6 +94,12 @@ final class BenchNode implements AutoCloseable {
   void save() {
     checkpoint();
     flushed.join();
+  }
+
+  /** Returns the size of the store's files but for the results, which expire. */
+  long taskBytes() {
+    StoreUsage usage = stores.usage();
+    return usage.fileBytes() - usage.resultBytes();
   }
 
   List<Long> digests() {
