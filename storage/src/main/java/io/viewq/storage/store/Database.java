@@ -22,20 +22,13 @@ import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
-import org.rocksdb.CompactRangeOptions;
-import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
 import org.rocksdb.DBOptions;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.IngestExternalFileOptions;
-import org.rocksdb.LevelMetaData;
-import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Options;
-import org.rocksdb.Range;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.SizeApproximationFlag;
-import org.rocksdb.Slice;
 import org.rocksdb.SstFileWriter;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
@@ -50,12 +43,6 @@ final class Database implements AutoCloseable {
 
   private static final int FILES_PER_INGEST = 8;
 
-  /** Short of the number at which RocksDB slows writes. */
-  private static final int MOST_FILES_IN_LEVEL_0 = 32;
-
-  /** What one compaction may write of the free space. It frees nothing until it is done. */
-  private static final int COMPACTION_SHARE = 4;
-
   /** A call into RocksDB. */
   interface Call {
     void run() throws RocksDBException;
@@ -68,12 +55,10 @@ final class Database implements AutoCloseable {
   private final WriteOptions writeOptions;
   private final FlushOptions flushOptions;
   private final Path incoming;
-  private final FileStore fileSystem;
   private final Map<Table, Options> fileOptions = new EnumMap<>(Table.class);
   private final EnvOptions fileWrites;
   private final IngestExternalFileOptions ingestOptions;
-  private final CompactRangeOptions compactOptions;
-  private final CompactRangeOptions rewriteOptions;
+  private final TableFiles files;
   private final LongAdder incomingBytes = new LongAdder();
   private final Consumer<Throwable> failed;
   private volatile LongPredicate hasRoomForSnapshot = _ -> true;
@@ -84,15 +69,11 @@ final class Database implements AutoCloseable {
     NativeLibrary.load();
     this.failed = failed;
     incoming = directory.resolve("incoming");
-    fileSystem = Files.getFileStore(directory);
+    FileStore fileSystem = Files.getFileStore(directory);
     tuning = new RocksTuning(memoryBytes, fileSystem.getTotalSpace());
     writeOptions = tuning.writes();
     flushOptions = tuning.own(new FlushOptions()).setWaitForFlush(true);
-    compactOptions = tuning.compactions();
-    rewriteOptions =
-        tuning
-            .compactions()
-            .setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized);
+    files = new TableFiles(this, tuning, fileSystem);
     // A store of release 0.1.0 lacks the families that came later.
     DBOptions options =
         tuning.database().setCreateIfMissing(create).setCreateMissingColumnFamilies(true);
@@ -131,114 +112,8 @@ final class Database implements AutoCloseable {
     }
   }
 
-  /** Returns the size of a table's files, leaving out those that only wait to be deleted. */
-  long fileBytes(Table table) {
-    return property(table, "rocksdb.live-sst-files-size") + blobBytes(table);
-  }
-
-  long blobBytes(Table table) {
-    return property(table, "rocksdb.live-blob-file-size");
-  }
-
-  /** Returns how much of that compactions have found to be deleted. */
-  long deadBlobBytes(Table table) {
-    return property(table, "rocksdb.live-blob-file-garbage-size");
-  }
-
-  /** Estimates a key space's part of a table's blobs, by its part of their keys. */
-  long blobBytes(Table table, KeySpace space) {
-    double keyBytes = Math.max(1, property(table, "rocksdb.live-sst-files-size"));
-    return (long) (blobBytes(table) * Math.min(1, keyedBytes(table, space) / keyBytes));
-  }
-
-  /** Estimates the size of a key space's part of a table's files, but for blobs. */
-  long keyedBytes(Table table, KeySpace space) {
-    try (Slice from = new Slice(space.prefix());
-        Slice to = new Slice(space.end())) {
-      return rocks
-          .getApproximateSizes(
-              family(table), List.of(new Range(from, to)), SizeApproximationFlag.INCLUDE_FILES)[0];
-    }
-  }
-
-  long memtableBytes(Table table) {
-    return property(table, "rocksdb.cur-size-all-mem-tables");
-  }
-
-  /** Whether nothing has been written to the table since it was last flushed. */
-  boolean isIdle(Table table) {
-    return property(table, "rocksdb.num-entries-active-mem-table") == 0;
-  }
-
-  long estimateRows(Table table) {
-    return property(table, "rocksdb.estimate-num-keys");
-  }
-
-  /** Whether the table is more than one compaction's work. */
-  boolean isLarge(Table table) {
-    return fileBytes(table) > tuning.compactionBytes();
-  }
-
-  List<LevelMetaData> levels(Table table) {
-    return rocks.getColumnFamilyMetaData(family(table)).levels();
-  }
-
-  private long property(Table table, String name) {
-    try {
-      return rocks.getLongProperty(family(table), name);
-    } catch (RocksDBException e) {
-      throw fail(e);
-    }
-  }
-
-  /**
-   * Merges a table's files into its last level, blocking.
-   *
-   * @return false if it was cut short, as by a full disk. A failure that matters is thrown by the
-   *     next write, like that of any compaction
-   */
-  boolean compact(Table table) {
-    return compact(table, null, null, compactOptions);
-  }
-
-  /**
-   * Like {@link #compact}, but it also moves the live blobs out of as many of the oldest files as
-   * the disk has room for. Were that left on, every compaction of the keys would move blobs.
-   */
-  boolean compactBlobs(Table table) {
-    long roomBytes = usableBytes() / COMPACTION_SHARE;
-    double files = Math.max(1, roomBytes / tuning.blobFileBytes()) + 0.5; // RocksDB rounds down.
-    double oldest =
-        blobBytes(table) - deadBlobBytes(table) <= roomBytes
-            ? 1
-            : Math.min(1, files / property(table, "rocksdb.num-blob-files"));
-    boolean isDone = moveBlobsOf(table, oldest) && compact(table, null, null, rewriteOptions);
-    return moveBlobsOf(table, 0) && isDone;
-  }
-
-  private boolean moveBlobsOf(Table table, double oldestFiles) {
-    try {
-      rocks.setOptions(
-          family(table),
-          MutableColumnFamilyOptions.builder()
-              .setEnableBlobGarbageCollection(oldestFiles > 0)
-              .setBlobGarbageCollectionAgeCutoff(oldestFiles)
-              .build());
-      return true;
-    } catch (RocksDBException _) {
-      return false;
-    }
-  }
-
-  private boolean compact(
-      Table table, byte @Nullable [] from, byte @Nullable [] to, CompactRangeOptions options) {
-    try (WriteBatch nothing = new WriteBatch()) {
-      rocks.write(writeOptions, nothing); // It begins with a flush; see flush for why that matters.
-      rocks.compactRange(family(table), from, to, options);
-      return true;
-    } catch (RocksDBException _) {
-      return false;
-    }
+  TableFiles files() {
+    return files;
   }
 
   /** Returns the size of a table file. */
@@ -269,6 +144,13 @@ final class Database implements AutoCloseable {
       return rocks.get(family(table), key);
     } catch (RocksDBException e) {
       throw fail(e);
+    }
+  }
+
+  /** Fails unless RocksDB takes writes. A compaction or flush that is asked for must follow it. */
+  void writeNothing() throws RocksDBException {
+    try (WriteBatch nothing = new WriteBatch()) {
+      rocks.write(writeOptions, nothing);
     }
   }
 
@@ -330,42 +212,24 @@ final class Database implements AutoCloseable {
       List<String> names =
           files.stream().skip(from).limit(FILES_PER_INGEST).map(Path::toString).toList();
       outwaitFullDisk(() -> rocks.ingestExternalFile(family(table), names, ingestOptions));
-      if (isLevel0Overgrown(table)) {
-        compact(table, space.prefix(), space.end(), compactOptions);
-      }
-    }
-  }
-
-  private boolean isLevel0Overgrown(Table table) {
-    LevelMetaData level = levels(table).getFirst();
-    return level.files().size() >= MOST_FILES_IN_LEVEL_0
-        || level.size() > usableBytes() / COMPACTION_SHARE;
-  }
-
-  private long usableBytes() {
-    try {
-      return fileSystem.getUsableSpace();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      files().compactIfLevel0IsOvergrown(table, space);
     }
   }
 
   /** Makes all writes so far durable, waiting for as long as the disk is full. */
   void flush() {
     long sequence = rocks.getLatestSequenceNumber();
-    try (WriteBatch nothing = new WriteBatch()) {
-      outwaitFullDisk(
-          () -> {
-            // An empty write fails until RocksDB has resumed. Asking for flushes instead would keep
-            // it from resuming: each is queued, and it first waits a second for every one of them.
-            rocks.write(writeOptions, nothing);
-            rocks.flush(flushOptions, handles);
-            while (!isFlushedTo(sequence)) {
-              LockSupport.parkNanos(FLUSH_POLL.toNanos());
-              rocks.write(writeOptions, nothing); // Throws if the flush has failed.
-            }
-          });
-    }
+    outwaitFullDisk(
+        () -> {
+          // An empty write fails until RocksDB has resumed. Asking for flushes instead would keep
+          // it from resuming: each is queued, and it first waits a second for every one of them.
+          writeNothing();
+          rocks.flush(flushOptions, handles);
+          while (!isFlushedTo(sequence)) {
+            LockSupport.parkNanos(FLUSH_POLL.toNanos());
+            writeNothing(); // Throws if the flush has failed.
+          }
+        });
   }
 
   /**
@@ -408,8 +272,7 @@ final class Database implements AutoCloseable {
   /** Makes the calls that wait for disk space give up. */
   void beginClosing() {
     closing = true;
-    compactOptions.setCanceled(true);
-    rewriteOptions.setCanceled(true);
+    files.cancelCompactions();
   }
 
   @Override

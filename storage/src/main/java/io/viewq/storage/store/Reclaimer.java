@@ -51,13 +51,13 @@ public final class Reclaimer {
   /** When a table was last looked at, and for how long that was work in vain. */
   private record Visit(long endNanos, long wastedNanos) {}
 
-  private final Database database;
+  private final TableFiles files;
   private final Executor thread;
   private final Map<Table, Visit> visits = new EnumMap<>(Table.class);
   private volatile boolean busy;
 
-  Reclaimer(Database database, Executor thread) {
-    this.database = database;
+  Reclaimer(TableFiles files, Executor thread) {
+    this.files = files;
     this.thread = thread;
   }
 
@@ -90,29 +90,29 @@ public final class Reclaimer {
   /** Makes a pass, and returns for how long it counts as work in vain. */
   private long pass(Table table, boolean movesBlobs) {
     long startNanos = System.nanoTime();
-    long bytesBefore = database.fileBytes(table);
-    if (!(movesBlobs ? database.compactBlobs(table) : database.compact(table))) {
+    long bytesBefore = files.fileBytes(table);
+    if (!(movesBlobs ? files.compactBlobs(table) : files.compact(table))) {
       return FAILED_PASS.toNanos();
     }
-    boolean paid = bytesBefore - database.fileBytes(table) > bytesBefore / GOOD_YIELD_SHARE;
+    boolean paid = bytesBefore - files.fileBytes(table) > bytesBefore / GOOD_YIELD_SHARE;
     return paid ? 0 : Math.max(System.nanoTime() - startNanos, SHORTEST_PASS.toNanos());
   }
 
   /** One live run keeps its whole file, and a task of low priority may wait for days. */
   private boolean hasManyDeadRuns(Need need) {
-    long deadBytes = database.deadBlobBytes(Table.RUNS);
-    long bytes = database.blobBytes(Table.RUNS);
+    long deadBytes = files.deadBlobBytes(Table.RUNS);
+    long bytes = files.blobBytes(Table.RUNS);
     return need == Need.NONE
-        ? database.isLarge(Table.RUNS) && deadBytes > bytes / 2
+        ? files.isLarge(Table.RUNS) && deadBytes > bytes / 2
         : deadBytes > bytes / DEAD_RUN_SHARE;
   }
 
   /** Only a file above the last level can make a row dead. */
   private boolean isWorthAPass(Table table, Need need) {
-    if (need == Need.NONE && !database.isLarge(table)) {
+    if (need == Need.NONE && !files.isLarge(table)) {
       return false;
     }
-    List<LevelMetaData> levels = database.levels(table);
+    List<LevelMetaData> levels = files.levels(table);
     long upperFiles = 0;
     long entries = 0;
     long deletions = 0;
@@ -127,7 +127,7 @@ public final class Reclaimer {
     // RocksDB gets
     // to it soon enough while more are being written.
     boolean hasExpired =
-        (table == Table.RESULTS || table == Table.RUNS) && deletions > 0 && database.isIdle(table);
+        (table == Table.RESULTS || table == Table.RUNS) && deletions > 0 && files.isIdle(table);
     return upperFiles > 0
         && (need != Need.NONE || hasExpired || deletions > entries / DELETION_SHARE);
   }

@@ -174,9 +174,9 @@ final class RocksStore implements Store {
 
   /** Estimates its part of the files, but for results. For any thread. */
   long fileBytes() {
-    return database.blobBytes(Table.RUNS, head.space())
+    return database.files().blobBytes(Table.RUNS, head.space())
         + Arrays.stream(Table.values())
-            .mapToLong(table -> database.keyedBytes(table, head.space()))
+            .mapToLong(table -> database.files().keyedBytes(table, head.space()))
             .sum();
   }
 

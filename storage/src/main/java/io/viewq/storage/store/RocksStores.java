@@ -39,7 +39,7 @@ public final class RocksStores implements AutoCloseable {
     this.catalog = catalog;
     this.pools = pools;
     this.threads = threads;
-    this.reclaimer = new Reclaimer(database, pools.start("store-reclaimer", 1));
+    this.reclaimer = new Reclaimer(database.files(), pools.start("store-reclaimer", 1));
   }
 
   /** Makes an empty store, durably, in a directory that does not exist yet. */
@@ -132,10 +132,11 @@ public final class RocksStores implements AutoCloseable {
     long unflushedBytes = threads.writers().pendingBytes();
     long fileBytes = 0;
     for (Table table : Table.values()) {
-      unflushedBytes += database.memtableBytes(table);
-      fileBytes += database.fileBytes(table);
+      unflushedBytes += database.files().memtableBytes(table);
+      fileBytes += database.files().fileBytes(table);
     }
-    long resultBytes = database.memtableBytes(Table.RESULTS) + database.fileBytes(Table.RESULTS);
+    long resultBytes =
+        database.files().memtableBytes(Table.RESULTS) + database.files().fileBytes(Table.RESULTS);
     long countedBytes = stores.values().stream().mapToLong(RocksStore::resultBytes).sum();
     if (countedBytes > 2 * resultBytes + unflushedBytes) {
       stores.values().forEach(RocksStore::forgetHalfOfResults);
@@ -144,7 +145,7 @@ public final class RocksStores implements AutoCloseable {
         fileBytes,
         unflushedBytes,
         resultBytes,
-        database.estimateRows(Table.ROWS) + database.estimateRows(Table.IDS));
+        database.files().estimateRows(Table.ROWS) + database.files().estimateRows(Table.IDS));
   }
 
   /**

@@ -31,12 +31,12 @@ class DeadRunsTest {
             IntStream.range(1, RUNS).forEach(run -> batch.delete(Table.RUNS, key(run)));
           });
       database.flush();
-      database.compact(Table.RUNS);
-      assertThat(database.fileBytes(Table.RUNS)).isGreaterThan((long) RUNS * RUN_BYTES);
+      database.files().compact(Table.RUNS);
+      assertThat(database.files().fileBytes(Table.RUNS)).isGreaterThan((long) RUNS * RUN_BYTES);
 
-      new Reclaimer(database, Runnable::run).reclaim(Reclaimer.Need.SOME);
+      new Reclaimer(database.files(), Runnable::run).reclaim(Reclaimer.Need.SOME);
 
-      assertThat(database.fileBytes(Table.RUNS)).isLessThan(2L * RUN_BYTES);
+      assertThat(database.files().fileBytes(Table.RUNS)).isLessThan(2L * RUN_BYTES);
       assertThat(database.get(Table.RUNS, key(0))).isEqualTo(value(0));
     }
   }
