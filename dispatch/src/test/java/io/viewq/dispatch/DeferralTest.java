@@ -6,8 +6,10 @@ import com.google.protobuf.ByteString;
 import io.viewq.dispatch.tasks.EntryLimits;
 import io.viewq.protocol.Limits;
 import io.viewq.protocol.wire.Claim;
+import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.OnOverdue;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.TaskState;
 import java.util.List;
@@ -21,6 +23,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DeferralTest extends GroupScenario {
   private static final ByteString LARGEST =
       ByteString.copyFromUtf8("1".repeat(Limits.PAYLOAD_BYTES));
+
+  /** The queue that the locks are taken in, and those whose lanes are parked at once. */
+  private static final int EAGER_QUEUES = 1 + EntryLimits.DEFAULT.lanesPerLock();
 
   @ParameterizedTest
   @ValueSource(ints = {0, 30_000})
@@ -74,6 +79,54 @@ class DeferralTest extends GroupScenario {
   }
 
   @Test
+  void aWokenClaimThatIsDeferredLeavesItsTaskToTheNextInLine() {
+    Claim.Builder slow = Claim.newBuilder();
+    IntStream.range(0, 16).forEach(step -> slow.addQueues("step-" + (EAGER_QUEUES + step)));
+    Client first = c.send(robot.claim(30_000, slow.addQueues(Device.QUEUE)));
+    Client second = c.send(group.open("other").claim(30_000));
+    c.hearing = false;
+    a.send(manager.enqueue("x"));
+    holdLocksAheadOfTheLastTask();
+    c.sending = false;
+    c.hearing = true;
+    group.settle();
+    c.store.onWrite = () -> group.stall(200);
+    c.sending = true;
+    group.settle();
+
+    assertThat(second.taskIds()).containsExactly("x");
+    assertThat(first.taskIds()).containsExactly("last");
+  }
+
+  @Test
+  void aFloodOfTimersRestsOnceItHasRunForASecond() {
+    a.send(
+        Device.edit(
+            manager.claim(),
+            write ->
+                write.setConfigure(
+                    Configure.newBuilder()
+                        .setQueue(Device.QUEUE)
+                        .setOnOverdue(OnOverdue.REQUEUE))));
+    for (int batch = 0; batch < 4; batch++) {
+      String prefix = batch + "-";
+      a.send(
+          manager.enqueue(
+              IntStream.range(0, 1_000).mapToObj(i -> prefix + i).toArray(String[]::new)));
+      a.send(
+          robot.claim(0, Claim.newBuilder().addQueues(Device.QUEUE).setMax(1_000).setLeaseMs(9)));
+    }
+    a.dispatcher.setCacheBytes(0);
+    a.store.onWrite = () -> group.stall(600);
+
+    group.leap(50);
+    assertThat(stateOf("1-999")).isEqualTo(TaskState.READY);
+    assertThat(stateOf("3-999")).isEqualTo(TaskState.CLAIMED);
+    group.pass(1_000);
+    assertThat(stateOf("3-999")).isEqualTo(TaskState.READY);
+  }
+
+  @Test
   void oneEntryBuildsFewLargeAnswersAndTheRestFollowAsReads() {
     b.send(manager.enqueue(Device.QUEUE, Device.task("x").setPayload(LARGEST)));
     Request claim = robot.claim();
@@ -108,17 +161,16 @@ class DeferralTest extends GroupScenario {
 
   /** Returns a claim with one and a half times as many lanes to park as an operation may. */
   private Claim.Builder holdLocksAheadOfTheLastTask() {
-    int eager = 1 + EntryLimits.DEFAULT.lanesPerLock();
     int queues = 16;
     int locks = EntryLimits.DEFAULT.lanesPerEntry() * 3 / 4 / queues;
     Claim.Builder claim = Claim.newBuilder();
-    for (int step = 0; step < eager + queues; step++) {
+    for (int step = 0; step < EAGER_QUEUES + queues; step++) {
       Enqueue.Builder enqueue = Enqueue.newBuilder().setQueue("step-" + step);
       for (int lock = 0; lock < locks; lock++) {
         enqueue.addTasks(Device.task(step + "-" + lock).setLock("pallet-" + lock));
       }
       a.send(Device.edit(manager.claim(), write -> write.setEnqueue(enqueue))).result();
-      if (step >= eager) {
+      if (step >= EAGER_QUEUES) {
         claim.addQueues(enqueue.getQueue());
       }
     }
