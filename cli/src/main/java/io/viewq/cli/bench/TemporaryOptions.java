@@ -75,6 +75,9 @@ final class TemporaryOptions {
       requireRoom(directory, shape, workload);
       return LocalCluster.temporary(nodeLauncher, directory, shape);
     }
+    if (Files.exists(kept) && !Files.isDirectory(kept)) {
+      throw usage(kept + " is not a directory; name one with --keep");
+    }
     // This file has the options with which the backlog was loaded.
     Path record = kept.resolve("backlog-" + workload.backlogName() + ".txt");
     if (Files.exists(record)) {
@@ -98,6 +101,10 @@ final class TemporaryOptions {
   }
 
   LocalCluster.Shape shape(Scenario scenario, Setup setup) {
+    if (kept != null && (scenario == Scenario.GROW || scenario == Scenario.DEDUP_GROWTH)) {
+      throw new IllegalArgumentException(
+          scenario + " changes its cluster's nodes or settings, so it cannot take --keep");
+    }
     if (nodes < scenario.fewestNodes()) {
       throw new IllegalArgumentException(
           "%s needs at least %d servers".formatted(scenario, scenario.fewestNodes()));
