@@ -1,6 +1,7 @@
 package io.viewq.dispatch.tasks;
 
 import io.viewq.dispatch.store.Key;
+import java.util.Arrays;
 
 /**
  * Lets one replica look a new id up for all. The store is slow to find that it lacks an id, so only
@@ -11,17 +12,22 @@ import io.viewq.dispatch.store.Key;
  * stored.
  */
 final class Births {
-  /** The filters then reach back as far as a bulk load may have in flight. */
-  private static final int MOST_TASKS = 32_768;
+  /** The filters then reach back 32,768 tasks or more, which a bulk load may have in flight. */
+  private static final int MOST_WORDS = 1 << 13;
 
   /** A node with many groups gives each less. */
-  private static final int CACHE_BYTES_PER_TASK = 64;
+  private static final int CACHE_BYTES_PER_WORD = 256;
+
+  /** Under one key in a hundred then passes for another. */
+  private static final int TASKS_PER_WORD = 4;
 
   private final Ledger ledger;
 
-  // The keys of the latest tasks, and of those before them.
-  private KeyFilter newer;
-  private KeyFilter older;
+  // Bloom filters of the keys of the latest tasks, and of those before them.
+  private long[] newer;
+  private long[] older;
+
+  private int newerTasks;
 
   /** The newer filter has the tasks that were created after this ticket. */
   private long newerSince;
@@ -30,27 +36,28 @@ final class Births {
   private long horizon;
 
   Births(Ledger ledger, long cacheBytes) {
-    int tasks = Math.clamp(cacheBytes / CACHE_BYTES_PER_TASK, 4, MOST_TASKS);
-    this.newer = new KeyFilter(tasks);
-    this.older = new KeyFilter(tasks);
+    int words = Integer.highestOneBit(Math.clamp(cacheBytes / CACHE_BYTES_PER_WORD, 1, MOST_WORDS));
+    this.newer = new long[words];
+    this.older = new long[words];
     this.ledger = ledger;
     forgetAll();
   }
 
   /** Must hear of every new task, before it gets its ticket. */
   void note(Key task) {
-    if (newer.isFull()) {
+    if (newerTasks == newer.length * TASKS_PER_WORD) {
       beginNewFilter();
     }
-    newer.add(task);
+    newer[wordOf(task)] |= bitsOf(task);
+    newerTasks++;
   }
 
   /** Whether it is certain that no task with that key has been created since the ticket. */
   boolean isNoneSince(long ticket, Key task) {
     return horizon < ticket
         && ticket <= ledger.lastTicket()
-        && newer.lacks(task)
-        && (newerSince <= ticket || older.lacks(task));
+        && lacks(newer, task)
+        && (newerSince <= ticket || lacks(older, task));
   }
 
   /** Stops relying on what senders saw up to now. */
@@ -59,11 +66,26 @@ final class Births {
   }
 
   private void beginNewFilter() {
-    KeyFilter oldest = older;
-    oldest.clear();
+    long[] oldest = older;
+    Arrays.fill(oldest, 0);
     older = newer;
     newer = oldest;
+    newerTasks = 0;
     horizon = Math.max(horizon, newerSince);
     newerSince = ledger.lastTicket();
+  }
+
+  private boolean lacks(long[] filter, Key task) {
+    return (bitsOf(task) & ~filter[wordOf(task)]) != 0;
+  }
+
+  private int wordOf(Key task) {
+    return task.hashCode() & (newer.length - 1);
+  }
+
+  /** Three bits, chosen by the hash's upper 18. A shift takes six bits of its distance. */
+  private static long bitsOf(Key task) {
+    int hash = task.hashCode();
+    return 1L << (hash >>> 14) | 1L << (hash >>> 20) | 1L << (hash >>> 26);
   }
 }

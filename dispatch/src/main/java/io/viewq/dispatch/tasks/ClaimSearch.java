@@ -11,8 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the tasks that one claim takes. Ahead of them may stand any number of <em>stale</em> lanes:
- * those whose lock is held, and those whose notice has come due. So may any number of tasks that
- * bypass the lane of a lock that is held, or that the claim takes.
+ * those whose lock is held, and those whose notice has come due.
  *
  * <p>The search tidies the stale lanes in its way, which no client can see and which may take many
  * entries. It changes no task. Only once a search has got to its end does the claim take what was
@@ -25,7 +24,6 @@ final class ClaimSearch {
   private record Head(TaskQueue queue, Task task, Locks.@Nullable Lock lock, boolean isStale) {}
 
   private final Tables tables;
-  private final Lifecycle lifecycle;
   private final RowCache cache;
   private final String zone;
   private final List<IndexEntry> found = new ArrayList<>(1);
@@ -34,9 +32,8 @@ final class ClaimSearch {
   /** The tickets of the other offers of those locks, which can then be passed without a read. */
   private final Set<Long> ticketsBehindLocks = new HashSet<>();
 
-  ClaimSearch(Tables tables, Lifecycle lifecycle, RowCache cache, String zone) {
+  ClaimSearch(Tables tables, RowCache cache, String zone) {
     this.tables = tables;
-    this.lifecycle = lifecycle;
     this.cache = cache;
     this.zone = zone;
   }
@@ -112,9 +109,7 @@ final class ClaimSearch {
   private Head head(TaskQueue queue, IndexEntry offer, @Nullable IndexEntry notice) {
     Task task = tables.live().get(notice == null ? offer : notice);
     Locks.Lock lock = task.lock == null ? null : tables.locks().named(zone, task.lock);
-    boolean isBehindOwnLock = task.bypassesLane && locksFound.contains(task.lock);
-    boolean isStale = lock != null && (notice != null || lock.holder() != null || isBehindOwnLock);
-    return new Head(queue, task, lock, isStale);
+    return new Head(queue, task, lock, lock != null && (notice != null || lock.holder() != null));
   }
 
   private void choose(IndexEntry offer, Head head, List<String> laterQueues) {
@@ -135,11 +130,7 @@ final class ClaimSearch {
   }
 
   private void tidy(Head head) {
-    if (head.task().bypassesLane) {
-      lifecycle.joinLane(head.task());
-    } else {
-      Invariant.present(head.lock()).tidy(head.queue());
-    }
+    Invariant.present(head.lock()).tidy(head.queue());
   }
 
   /**

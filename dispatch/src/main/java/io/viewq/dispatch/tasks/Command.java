@@ -139,7 +139,7 @@ record Command(
   }
 
   private ClaimSearch search() {
-    return new ClaimSearch(tables, lifecycle, cache, zone);
+    return new ClaimSearch(tables, cache, zone);
   }
 
   private Grant take(Task task, Instruction.Take claim, ReplyRoom room) {

@@ -12,8 +12,7 @@ package io.viewq.dispatch.tasks;
  * @param workPerZone once one zone has done this much in an entry, its remaining operations are
  *     deferred, and all are once the entry has done twice as much. Each task and each KiB that is
  *     read counts as one.
- * @param recentLocks how many {@link RecentLocks} are remembered at least
  */
-public record EntryLimits(int lanesPerLock, int lanesPerEntry, int workPerZone, int recentLocks) {
-  public static final EntryLimits DEFAULT = new EntryLimits(8, 1_024, 4_096, 4_096);
+public record EntryLimits(int lanesPerLock, int lanesPerEntry, int workPerZone) {
+  public static final EntryLimits DEFAULT = new EntryLimits(8, 1_024, 4_096);
 }

@@ -77,7 +77,7 @@ final class Filing {
   }
 
   private void addWaiting(TaskQueue queue, Task task) {
-    if (task.lock == null || task.bypassesLane) {
+    if (task.lock == null) {
       tables.offers().offer(queue, task.offer());
     } else {
       tables.locks().named(task.zone, task.lock).addWaiting(queue, task.offer());
@@ -85,7 +85,7 @@ final class Filing {
   }
 
   private void removeWaiting(TaskQueue queue, Task task) {
-    if (task.lock == null || task.bypassesLane) {
+    if (task.lock == null) {
       tables.offers().withdraw(queue, task.offer());
     } else {
       tables.locks().named(task.zone, task.lock).removeWaiting(queue, task.offer());

@@ -16,8 +16,6 @@ final class Keys {
   static final Key REOPENING_CENSUS = Key.tagged(0x0B).build();
   static final Key ID_CENSUS = Key.tagged(0x0C).build();
 
-  static final Key RECENT_LOCKS = Key.tagged(0x0D).build();
-
   private Keys() {}
 
   /** The index of the queues with tasks in a state that has a timer, by when the next ends. */

@@ -36,14 +36,6 @@ final class Lifecycle {
     enter(task, TaskState.CLAIMED, Deadlines.after(nowMillis, leaseMillis), nowMillis);
   }
 
-  /** Moves an offered task into its lock's lane, once a claim has had to pass it. */
-  void joinLane(Task task) {
-    tables.budget().spendLane();
-    filing.unfile(task);
-    task.bypassesLane = false;
-    filing.file(task, task.dueMillis);
-  }
-
   void extend(Task task, long leaseMillis, long nowMillis) {
     filing.unfile(task);
     enter(task, TaskState.CLAIMED, Deadlines.after(nowMillis, leaseMillis), nowMillis);
@@ -157,11 +149,6 @@ final class Lifecycle {
         delayMillis > 0
             ? Deadlines.after(nowMillis, delayMillis)
             : tables.ledger().delaysEndedMillis;
-    task.bypassesLane =
-        task.lock != null
-            && !tables.budget().isUnbounded()
-            && delayMillis == 0
-            && !tables.recentLocks().note(task.zone, task.lock);
   }
 
   private void enter(Task task, TaskState state, long dueMillis, long nowMillis) {

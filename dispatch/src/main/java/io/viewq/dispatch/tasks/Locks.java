@@ -15,9 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Who holds each lock, and which of its waiting tasks are offered to claims.
  *
  * <p>At most the front task of a {@link Lane} is offered, so a lane costs a claim the same however
- * long it is. While the lock is held the lane is <em>parked</em>, and offers nothing. A task whose
- * lock is not among the {@link RecentLocks} bypasses its lane, and is offered like any other until
- * a claim finds the lock held.
+ * long it is. While the lock is held the lane is <em>parked</em>, and offers nothing.
  *
  * <p>Parking every lane would make taking a lock as slow as the lock is spread over queues. Parking
  * only when a claim trips over a lane would leave one claim to park those of every held lock. So a

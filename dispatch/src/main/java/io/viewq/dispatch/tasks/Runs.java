@@ -71,9 +71,12 @@ final class Runs {
     return byId.count();
   }
 
-  /** Whether the task, as it is now, is of the kind that a write-back gathers. */
+  /**
+   * Whether the task, as it is now, is of the kind that a write-back gathers. One with a lock is
+   * not, as its lane offers and withdraws it.
+   */
   boolean suits(Task task) {
-    return task.state == TaskState.READY && !task.isInLane() && task.ticket > gatheredTicket;
+    return task.state == TaskState.READY && task.lock == null && task.ticket > gatheredTicket;
   }
 
   /** Must come just before each write-back. */

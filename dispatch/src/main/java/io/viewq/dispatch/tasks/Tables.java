@@ -2,7 +2,6 @@ package io.viewq.dispatch.tasks;
 
 import io.viewq.dispatch.store.Key;
 import io.viewq.dispatch.store.RowCache;
-import io.viewq.dispatch.store.Store;
 import io.viewq.protocol.wire.TaskState;
 import org.jspecify.annotations.Nullable;
 
@@ -19,11 +18,9 @@ record Tables(
     Timetable delays,
     Timetable leases,
     Offers offers,
-    RecentLocks recentLocks,
     Locks locks) {
 
-  static Tables in(
-      Store store, RowCache cache, Ledger ledger, EntryLimits limits, TaskBoard.Listener listener) {
+  static Tables in(RowCache cache, Ledger ledger, EntryLimits limits, TaskBoard.Listener listener) {
     EntryBudget budget = new EntryBudget(limits);
     LiveTasks live = new LiveTasks(cache);
     Indexes indexes = new Indexes(cache, ledger);
@@ -43,7 +40,6 @@ record Tables(
         delays,
         new Timetable(TaskState.CLAIMED, indexes),
         offers,
-        new RecentLocks(store, limits.recentLocks()),
         new Locks(cache, indexes, queues, offers, ledger, budget));
   }
 

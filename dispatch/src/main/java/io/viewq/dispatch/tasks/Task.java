@@ -32,10 +32,6 @@ final class Task {
   long dueMillis;
 
   @Nullable String lock;
-
-  /** Whether it is offered, while it waits, without joining its lock's {@link Lane}. */
-  boolean bypassesLane;
-
   @Nullable String replyTo;
   @Nullable String holder;
   @Nullable String reason;
@@ -90,10 +86,6 @@ final class Task {
     return state == TaskState.READY || state == TaskState.DELAYED;
   }
 
-  boolean isInLane() {
-    return lock != null && !bypassesLane;
-  }
-
   /** Returns its place in claim order while it is waiting. */
   Rank claimRank() {
     return new Rank(0, priority, dueMillis, ticket);
@@ -141,7 +133,6 @@ final class Task {
     private static final int HAS_OPTIONS = 1 << 5;
     private static final int HAS_HISTORY = 1 << 6;
     private static final int HAS_PAYLOAD_SIZE = 1 << 7;
-    private static final int BYPASSES_LANE = 1 << 8;
 
     @Override
     public void write(Task task, RowWriter out) {
@@ -154,8 +145,7 @@ final class Task {
                   | (task.dueMillis != 0 ? HAS_DUE_TIME : 0)
                   | (hasOptions ? HAS_OPTIONS : 0)
                   | (hasHistory ? HAS_HISTORY : 0)
-                  | (task.separatePayloadBytes != 0 ? HAS_PAYLOAD_SIZE : 0)
-                  | (task.bypassesLane ? BYPASSES_LANE : 0))
+                  | (task.separatePayloadBytes != 0 ? HAS_PAYLOAD_SIZE : 0))
           .text(task.queue)
           .unsigned(task.ticket)
           .optionalBytes(task.inlinePayload);
@@ -182,7 +172,6 @@ final class Task {
       int bits = in.unsignedInt();
       Task task = new Task(key, in.text());
       task.state = RowReader.present(TaskState.forNumber(bits & STATE));
-      task.bypassesLane = (bits & BYPASSES_LANE) != 0;
       task.ticket = in.unsigned();
       task.inlinePayload = in.optionalBytes();
       task.priority = (bits & HAS_PRIORITY) == 0 ? 0 : in.signed();

@@ -48,7 +48,7 @@ public final class TaskBoard {
       Listener listener) {
     Ledger ledger = new Ledger(store, Math.min(keepFinishedMillis, Limits.EXACT_INTEGER));
     cache = new RowCache(store, cacheBytes);
-    tables = Tables.in(store, cache, ledger, limits, listener);
+    tables = Tables.in(cache, ledger, limits, listener);
     filing = new Filing(tables);
     freshClaims = filing.freshClaims;
     lifecycle = new Lifecycle(tables, filing);
@@ -190,7 +190,6 @@ public final class TaskBoard {
     freshClaims.settle();
     tables.runs().gather();
     cache.writeBack(changes);
-    tables.recentLocks().writeBack(changes);
     tables.finished().writeDrops(changes);
     tables.ledger().writeBack(changes);
   }

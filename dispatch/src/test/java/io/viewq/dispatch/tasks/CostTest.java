@@ -58,9 +58,8 @@ class CostTest {
             (board, i) -> board.enqueue(i < 3 ? "pick" : "queue-" + i, task().setLock("free"));
         case DISTINCT_HELD_LOCKS ->
             (board, i) -> {
-              // The first task with a lock bypasses its lane. RunsTest has the other order.
-              board.enqueue("lift", task().setLock("lock-" + i));
               board.enqueue("pick", task().setLock("lock-" + i));
+              board.enqueue("lift", task().setLock("lock-" + i));
               board.take("lift");
             };
         case HELD_BY_THE_WORKER ->

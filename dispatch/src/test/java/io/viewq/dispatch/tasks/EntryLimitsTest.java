@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** No state may make one entry dear. The store counts the cost, so the budget cannot hide any. */
 class EntryLimitsTest {
-  private static final EntryLimits LIMITS = new EntryLimits(1, 8, 64, 4);
+  private static final EntryLimits LIMITS = new EntryLimits(1, 8, 64);
 
   /** States in which one small command has work in proportion to their size. */
   enum Trap {
@@ -43,16 +43,6 @@ class EntryLimitsTest {
         return completion(board.take("other")).setNext(claimOf("pick"));
       }
     },
-    TASKS_THAT_BYPASS_THE_LANES_OF_LOCKS_THAT_THE_CLAIM_TAKES {
-      @Override
-      MessageLite.Builder set(TestBoard board, int size) {
-        for (int i = 0; i < size; i++) {
-          board.enqueue("pick", task().setLock("lock-" + i % 10));
-        }
-        board.enqueue("pick", task("last"));
-        return claimOf("pick").setMax(11);
-      }
-    },
     NOTICES_THAT_COME_DUE_TOGETHER {
       @Override
       MessageLite.Builder set(TestBoard board, int size) {
@@ -60,7 +50,6 @@ class EntryLimitsTest {
           board.enqueue(
               "pick",
               task().setLock("lock-" + i).setPriority(9),
-              task().setLock("lock-" + i).setPriority(9), // The first has bypassed the lane.
               task().setLock("lock-" + i).setPriority(5).setDelayMs(10),
               task().setLock("lock-" + i).setPriority(1).setDelayMs(1_000_000));
         }
@@ -189,7 +178,7 @@ class EntryLimitsTest {
 
   @Test
   void aClaimOfManyLocksThatAllItsQueuesShareNeitherReadsNorParksTheirOtherTasks() {
-    TestBoard board = new TestBoard(86_400_000, new EntryLimits(1, 8, 64, 1_000), 64 << 20);
+    TestBoard board = newBoard();
     int locks = 100;
     List<String> queues = IntStream.range(0, 32).mapToObj(i -> "queue-" + i).toList();
     for (String queue : queues) {

@@ -58,11 +58,7 @@ class ModelTest {
     EntryLimits limits =
         random.nextInt(4) == 0
             ? EntryLimits.DEFAULT
-            : new EntryLimits(
-                random.nextInt(3),
-                random.nextInt(6),
-                1 + random.nextInt(10),
-                1 + random.nextInt(3));
+            : new EntryLimits(random.nextInt(3), random.nextInt(6), 1 + random.nextInt(10));
     calm = new TestBoard(keepFinishedMillis, limits, Long.MAX_VALUE);
     harried =
         new TestBoard(
@@ -80,9 +76,7 @@ class ModelTest {
     assertThat(calm.store.contents(Table.INDEXES))
         .as("the lists of queues, and their count")
         .hasSize(3);
-    assertThat(calm.store.contents(Table.ROWS))
-        .as("the queues, the ledger and the recent locks")
-        .hasSize(reference.queues().size() + 2);
+    assertThat(calm.store.contents(Table.ROWS)).hasSize(reference.queues().size() + 1);
   }
 
   private void changeAndCheckAnnouncement() {

@@ -28,12 +28,7 @@ class RunsTest {
   @BeforeEach
   void loadABacklogThatOutgrowsTheCache() {
     for (int i = 0; i < TASKS; i++) {
-      board.enqueue(
-          "pick",
-          task(id(i))
-              .setPriority(i % PRIORITIES)
-              .setLock("pallet-" + i)
-              .setPayload(jsonOfBytes(99)));
+      board.enqueue("pick", task(id(i)).setPriority(i % PRIORITIES).setPayload(jsonOfBytes(99)));
       if (i % 1_000 == 999) {
         board.writeBack();
       }
@@ -52,7 +47,7 @@ class RunsTest {
     }
     board.writeBack();
 
-    assertThat(store.gets - TASKS).as("beyond one miss for each lock").isLessThan(TASKS / 5);
+    assertThat(store.gets).isLessThan(TASKS / 5);
     assertThat(store.contents(Table.RUNS)).isEmpty();
     assertThat(store.contents(Table.IDS)).isEmpty();
   }
@@ -97,21 +92,6 @@ class RunsTest {
     assertThat(runBytes()).isLessThan(before / 3);
     assertThat(ids(board.claim(1_000, "pick")))
         .isEqualTo(inClaimOrder().stream().filter(id -> numberOf(id) % 11 == 0).toList());
-  }
-
-  @Test
-  void tasksThatBypassedTheLanesOfHeldLocksArePassedOnlyOnce() {
-    for (int i = 0; i < TASKS; i++) {
-      board.enqueue("lift", task().setLock("pallet-" + i));
-      board.take("lift");
-    }
-    assertThat(board.claim(1, "pick")).isEmpty();
-    board.restart();
-    store.resetCounts();
-
-    assertThat(board.claim(1, "pick")).isEmpty();
-
-    assertThat(store.gets).isLessThan(5);
   }
 
   private long runBytes() {

@@ -88,8 +88,7 @@ public record Setup(
             segmentBytes,
             5_000),
         dice.spread(1_000, 60_000),
-        new EntryLimits(
-            dice.between(0, 2), dice.between(0, 4), dice.spread(1, 32), dice.between(1, 3)),
+        new EntryLimits(dice.between(0, 2), dice.between(0, 4), dice.spread(1, 32)),
         dice.spread(512, 256 << 10),
         dice.spread(200, 10_000),
         dice.spread(50, 5_000),
