@@ -54,5 +54,10 @@ The load average was 85 to 140 on 32 cores and the figures fell from run to run,
 | Ingest a snapshot in one call | Its files landed in level 0, 48 at once, and one compaction would have needed the snapshot's size again. They now go eight at a time. |
 | Let a blank replica redo a short log | 2,500 tasks of 250 KB make few entries. The node redid them, filled up and gave the group up again. The choice of a snapshot now goes by bytes too, also after a flush. |
 
+At first a replica withdrew whenever it lacked a stable entry. That keeps every acknowledged entry, but says only who once held it, not who can
+vote now. When withdrawals became a fault of the seeds, 1 of 1,500 left a move with three voters for six seats. Scripts then showed two more ways to
+a group that only `viewq recover` could restart: of three replicas, one had just lost its disk; or the roster was shrinking through two seats.
+A rule in the replica alone cannot see these, since its log lags by definition. So the sequencer now decides.
+
 With the disks filled to the last byte by another program, the nodes restarted and completed 12,524 of 25,600 tasks in four minutes,
 faster with each window, starting from the 6 MiB that each log gave back. Holding the whole reserve as a file would do better, at the cost of writing up to 4 GiB of zeros.

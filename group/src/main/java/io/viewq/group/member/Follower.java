@@ -22,6 +22,7 @@ public final class Follower {
   private long round;
   private long sequencerStable;
   private long wantedIndex;
+  private long sparedIndex;
 
   private long ackedMatch;
   private Standing ackedStanding;
@@ -48,6 +49,11 @@ public final class Follower {
     return wantedIndex;
   }
 
+  /** Whether the sequencer's latest word is that the group can do without this log and vote. */
+  public boolean isSpared() {
+    return sequencer.loss() == null && sparedIndex > log.synced();
+  }
+
   /** Takes an append. While {@code frozen}, the log is about to be replaced and must not change. */
   public void onAppend(Message.Append append, boolean frozen) {
     sequencer.heard();
@@ -56,6 +62,7 @@ public final class Follower {
       owesAck |= append.round() > round;
       round = append.round();
       wantedIndex = append.wantedIndex();
+      sparedIndex = append.sparedIndex();
     }
     sequencerStable = Math.max(sequencerStable, append.stableIndex());
     owesMismatch = frozen || !log.merge(append.previous(), append.entries());

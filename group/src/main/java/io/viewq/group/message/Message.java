@@ -32,6 +32,8 @@ public sealed interface Message {
    *
    * @param round rises whenever the sequencer wants to hear that it is still followed
    * @param wantedIndex some replica still needs the entries after this
+   * @param sparedIndex the group can do without the receiver if that lacks this entry; 0 if the
+   *     group cannot
    */
   record Append(
       Epoch epoch,
@@ -40,6 +42,7 @@ public sealed interface Message {
       List<Entry> entries,
       long stableIndex,
       long wantedIndex,
+      long sparedIndex,
       Times times)
       implements Message {}
 

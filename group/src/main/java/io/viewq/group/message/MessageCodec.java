@@ -70,7 +70,7 @@ final class MessageCodec {
       case Append m -> {
         write(out.choice(Kind.APPEND).epoch(m.epoch()).number(m.round()), m.previous());
         write(out, m.entries()).number(m.stableIndex()).number(m.wantedIndex());
-        write(out, m.times());
+        write(out.number(m.sparedIndex()), m.times());
       }
       case Ack m -> write(out.choice(Kind.ACK), m);
       case Mismatch m ->
@@ -112,6 +112,7 @@ final class MessageCodec {
                   in.number(),
                   mark(in),
                   entries(in),
+                  in.number(),
                   in.number(),
                   in.number(),
                   times(in));

@@ -370,16 +370,15 @@ public final class Replica implements Group {
 
   /**
    * Departs though the group has not moved, so that the host can drop this replica's data and start
-   * a blank one. It does so only if the sequencer has made an entry stable that this replica lacks:
-   * a majority of others then hold all that it has ever acknowledged.
+   * a blank one. It does so only on the sequencer's word that a majority of other voters are
+   * answering, and hold more than this replica has ever acknowledged.
    *
    * @return false, with nothing changed, if that is not known
    */
   public boolean withdraw() {
     boolean isDispensable =
         allegiance.phase() instanceof Following(Follower follower)
-            && follower.leader().loss() == null
-            && follower.sequencerStable() > local.log().synced()
+            && follower.isSpared()
             && !receiver.isCommitting();
     if (isDispensable) {
       depart();

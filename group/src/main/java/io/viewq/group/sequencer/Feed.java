@@ -45,6 +45,7 @@ final class Feed {
 
   private long sentStable;
   private long awaitedIndex;
+  private long sparedIndex;
   private boolean owesNews = true;
 
   Feed(Local local, Epoch epoch, Progress replica, long common) {
@@ -78,6 +79,11 @@ final class Feed {
   /** Notes that the replica waits for this entry, and must hear at once when it is stable. */
   void awaits(long index) {
     awaitedIndex = Math.max(awaitedIndex, index);
+  }
+
+  /** Sets what the next appends say of {@link Quorums#sparedIndex}. */
+  void spare(long index) {
+    sparedIndex = index;
   }
 
   /** Runs the timers. {@code isShort} says that the replicas in step are no majority. */
@@ -168,6 +174,7 @@ final class Feed {
             entries,
             log.stable(),
             wantedIndex,
+            sparedIndex,
             local.groupClock().times()));
     sentStable = log.stable();
     owesNews = false;

@@ -5,6 +5,7 @@ import io.viewq.group.View;
 import io.viewq.group.View.Cause;
 import io.viewq.group.local.Local;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -34,10 +35,15 @@ final class Membership {
         replicas.seatedIn(current).filter(r -> mayJoin(r, current)).map(r -> join(r, current));
     Stream<Change> removals =
         replicas.seatedIn(current).filter(r -> mustGo(r, current)).map(r -> removal(r, current));
-    return Stream.of(opening, joins, removals, moves.steps(current))
-        .flatMap(changes -> changes)
+    Stream<Change> changes = Stream.of(opening, joins, removals).flatMap(some -> some);
+    return firstOf(changes, current, quorums::canServe)
+        .or(() -> firstOf(moves.steps(current), current, quorums::canMoveTo));
+  }
+
+  private Optional<View> firstOf(Stream<Change> changes, View current, Predicate<View> isViable) {
+    return changes
         .map(change -> change.following(current, local.log().last() + 1))
-        .filter(quorums::canServe)
+        .filter(isViable)
         .findFirst();
   }
 

@@ -60,6 +60,33 @@ final class Quorums {
     return reachedFor(latest, replica -> replica.isResponsive() ? 1 : 0) == 1;
   }
 
+  /**
+   * Like {@link #canServe}, for a step of a move, which may leave the group in need of a replica
+   * that it could spare before. One that holds the stable view cannot act on that earlier word.
+   */
+  boolean canMoveTo(View next) {
+    long index = stableView().index();
+    return reachedFor(next, replica -> replica.isResponsive() ? replica.match() : 0) >= index;
+  }
+
+  /**
+   * Returns how far a majority of responsive voters hold the log without that replica, or 0 if the
+   * group may need it. During a move it may need any that has a vote, or is about to.
+   */
+  long sparedIndex(Progress spared) {
+    View view = latestView();
+    boolean isInMove =
+        !view.lineup().isSettled()
+            && (spared.votesIn(view) || spared.node().equals(view.lineup().recruit()));
+    if (isInMove || !view.founded() || view.index() > local.log().stable()) {
+      return 0;
+    }
+    long held =
+        reachedByVoters(
+            view, other -> !other.equals(spared) && other.isResponsive() ? other.match() : 0);
+    return held >= view.index() ? held : 0;
+  }
+
   /** Returns the match of the first voter beyond a majority, on whom the next flush may depend. */
   long reserveMatch() {
     View view = latestView();

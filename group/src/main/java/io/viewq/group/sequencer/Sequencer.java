@@ -111,6 +111,9 @@ public final class Sequencer {
     if (view.index() <= log.stable()) {
       membership.propose(view, service.awaitsOpening()).ifPresent(this::change);
     }
+    for (Feed feed : replicas.feeds()) {
+      feed.spare(quorums.sparedIndex(feed.replica()));
+    }
     succession.step(view, retiring);
     if (quorums.canServe(view)) {
       ableAt = local.awake().now();

@@ -62,7 +62,8 @@ final class MessageCodecTest {
   private static final List<Message> SAMPLES =
       List.of(
           new Message.Submit(EPOCH, 3, 1, BUNDLE),
-          new Message.Append(EPOCH, 4, new Mark(EPOCH, 39), ENTRIES, 38, 37, new Times(36, 35, -1)),
+          new Message.Append(
+              EPOCH, 4, new Mark(EPOCH, 39), ENTRIES, 38, 37, 34, new Times(36, 35, -1)),
           ACK,
           new Message.Mismatch(ACK, LOG, 17),
           new Message.BarrierRequest(-3),

@@ -240,7 +240,14 @@ class BadPeerTest {
         List.of(
             new Message.Submit(past, edge(), edge(), bundle),
             new Message.Append(
-                past, edge(), mark, entries, edge(), edge(), new Times(edge(), edge(), edge())),
+                past,
+                edge(),
+                mark,
+                entries,
+                edge(),
+                edge(),
+                edge(),
+                new Times(edge(), edge(), edge())),
             ack,
             new Message.Mismatch(ack, log, edge()),
             new Message.BarrierRequest(edge()),

@@ -122,8 +122,9 @@ public final class Node {
 
   /** Has a replica give up its data if it may, which for its group is like a wiped disk. */
   public boolean withdraw(int group) {
-    boolean withdrew = host(group).orElseThrow().replica().withdraw();
+    boolean withdrew = !paused && host(group).filter(it -> it.replica().withdraw()).isPresent();
     if (withdrew) {
+      world.trace().fault(id, "withdrawal");
       world.report(new DiskHarmed(id));
     }
     return withdrew;

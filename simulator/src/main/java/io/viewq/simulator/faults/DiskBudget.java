@@ -10,6 +10,7 @@ import io.viewq.simulator.observe.Observer;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,9 @@ final class DiskBudget implements Observer {
   private @Nullable NodeId deceptive;
   private boolean isReserved;
 
+  /** The forgetful nodes that have lost only what their replicas chose to give up. */
+  private final Set<NodeId> withdrawn = new HashSet<>();
+
   /** Nodes that are back on their real disks, of which an unstable view may have displaced one. */
   private final Set<NodeId> returning = new HashSet<>();
 
@@ -38,11 +42,33 @@ final class DiskBudget implements Observer {
   /** Returns whether the node may lose its disk now, and if so counts on that. */
   boolean spendOnLoss(NodeId node) {
     List.copyOf(forgetful).forEach(this::review);
-    int minority = cluster.setup().size() - cluster.setup().majority();
-    if (forgetful.size() < minority && !isOnHold()) {
+    boolean allowed = affords(node);
+    if (allowed) {
       forgetful.add(node);
+      withdrawn.remove(node);
     }
-    return forgetful.contains(node);
+    return allowed;
+  }
+
+  /**
+   * Lets a replica try to withdraw, and counts that as a loss if it does. While no disk has been
+   * harmed there is no limit, since the replicas must keep to one by themselves.
+   */
+  boolean spendOnWithdrawal(NodeId node, BooleanSupplier attempt) {
+    List.copyOf(forgetful).forEach(this::review);
+    boolean allowed = (withdrawn.containsAll(forgetful) && !isOnHold()) || affords(node);
+    boolean withdrew = allowed && attempt.getAsBoolean();
+    if (withdrew && forgetful.add(node)) {
+      withdrawn.add(node);
+    }
+    return withdrew;
+  }
+
+  private boolean affords(NodeId node) {
+    int minority = cluster.setup().size() - cluster.setup().majority();
+    return forgetful.contains(node)
+        ? forgetful.size() <= minority
+        : forgetful.size() < minority && !isOnHold();
   }
 
   /** Like {@link #spendOnLoss}, for a loss that may not show. */
@@ -83,6 +109,7 @@ final class DiskBudget implements Observer {
     Node node = cluster.node(id);
     if (IntStream.range(0, cluster.setup().groups()).allMatch(it -> hasRecovered(node, it))) {
       forgetful.remove(id);
+      withdrawn.remove(id);
       returning.remove(id);
       if (id.equals(deceptive)) {
         deceptive = null;

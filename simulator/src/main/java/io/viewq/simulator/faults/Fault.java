@@ -24,6 +24,7 @@ enum Fault {
   WIPED_DISK,
   OLD_DISK,
   WRONG_PATH,
+  WITHDRAWAL,
   FLIPPED_BIT,
   CLOCK_JUMP
 }

@@ -33,6 +33,7 @@ public final class Nemesis {
   private final Attrition attrition;
   private final Relocations relocations;
   private final WrongPaths wrongPaths;
+  private final Withdrawals withdrawals;
   private final Consumer<NodeId> feed;
   private final List<Fault> mix;
   private final Weather climate;
@@ -57,6 +58,7 @@ public final class Nemesis {
     attrition = new Attrition(world, campaign, cluster, partitions, feed);
     relocations = new Relocations(world, campaign, cluster, this::strike);
     wrongPaths = new WrongPaths(cluster, budget, dice, this::afterAWhile);
+    withdrawals = new Withdrawals(campaign, cluster, budget, dice, this::strike);
     mix = dice.pick(dice.spread(2, Fault.values().length + 1), List.of(Fault.values()));
     climate = dice.chance(0.4) ? Weather.FAIR : Weather.draw(dice, 0.1);
     // Members are removed only after seconds, which takes faults that are long and so must be few.
@@ -141,6 +143,7 @@ public final class Nemesis {
       case WIPED_DISK -> tamper(node, budget.spendOnLoss(node.id()), node::wipe);
       case OLD_DISK -> rollBack(node);
       case WRONG_PATH -> wrongPaths.begin(node);
+      case WITHDRAWAL -> withdrawals.begin(node);
       case FLIPPED_BIT -> tamper(node, budget.spendOnDeceit(node.id()), node::flipBit);
       case CLOCK_JUMP -> jumpClock();
     }
