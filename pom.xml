@@ -37,6 +37,8 @@
     <maven.compiler.testRelease>25</maven.compiler.testRelease>
     <!-- Most tests run for seconds, too short for the optimising compiler to pay. -->
     <test.jit>-XX:TieredStopAtLevel=1</test.jit>
+    <!-- Where nothing else is built meanwhile, a module gives its tests both cores of a small machine. -->
+    <test.forks>1</test.forks>
     <!-- Only the Java client and its protocol are libraries, and so have sources and Javadoc. -->
     <internal>true</internal>
     <protobuf.version>4.36.2</protobuf.version>
@@ -203,7 +205,8 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
-            <argLine>-Xmx2g -XX:+UseParallelGC ${test.jit} --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+            <forkCount>${test.forks}</forkCount>
+            <argLine>-Xmx2g -XX:+UseParallelGC -XX:+UseTransparentHugePages ${test.jit} --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           </configuration>
         </plugin>
@@ -263,6 +266,11 @@
                 <!-- Each compiler lives for seconds, too short for the optimising JIT to pay. -->
                 <arg>-J-XX:TieredStopAtLevel=1</arg>
                 <arg>-J-XX:+UseParallelGC</arg>
+                <arg>-J-XX:+UseTransparentHugePages</arg>
+                <!-- The first compiler saves the classes that it loaded, and the others start from them. -->
+                <arg>-J-XX:+AutoCreateSharedArchive</arg>
+                <arg>-J-XX:SharedArchiveFile=${maven.multiModuleProjectDirectory}/.mvn/javac.jsa</arg>
+                <arg>-J-Xlog:disable</arg>
                 <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.api=ALL-UNNAMED</arg>
                 <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.file=ALL-UNNAMED</arg>
                 <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.main=ALL-UNNAMED</arg>
@@ -326,6 +334,10 @@
             <configuration>
               <skip>${internal}</skip>
               <quiet>true</quiet>
+              <additionalJOptions>
+                <additionalJOption>-J-XX:TieredStopAtLevel=1</additionalJOption>
+                <additionalJOption>-J-XX:+UseParallelGC</additionalJOption>
+              </additionalJOptions>
               <doclint>reference</doclint>
               <detectOfflineLinks>false</detectOfflineLinks>
               <excludePackageNames>io.viewq.client.engine:io.viewq.client.io</excludePackageNames>

@@ -13,6 +13,10 @@
   <artifactId>viewq-dispatch</artifactId>
   <description>The replicated state: sessions, remembered results and queues.</description>
 
+  <properties>
+    <test.forks>2</test.forks>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.viewq</groupId>

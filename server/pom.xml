@@ -13,6 +13,10 @@
   <artifactId>viewq-server</artifactId>
   <description>One node: threads, sockets, HTTP, admission and metrics.</description>
 
+  <properties>
+    <test.forks>2</test.forks>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.viewq</groupId>

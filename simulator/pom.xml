@@ -44,13 +44,14 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- A simulation has one thread and its own clock, so a neighbour cannot disturb it. -->
+          <!-- A simulation has one thread and its own clock, so a neighbour cannot disturb it.
+               They take few of the cores, because the tests of real processes run meanwhile. -->
           <properties>
             <configurationParameters>
               junit.jupiter.execution.parallel.enabled = true
               junit.jupiter.execution.parallel.mode.default = concurrent
-              junit.jupiter.execution.parallel.config.strategy = fixed
-              junit.jupiter.execution.parallel.config.fixed.parallelism = 2
+              junit.jupiter.execution.parallel.config.strategy = dynamic
+              junit.jupiter.execution.parallel.config.dynamic.factor = 0.125
             </configurationParameters>
           </properties>
         </configuration>

@@ -13,6 +13,10 @@
   <artifactId>viewq-storage</artifactId>
   <description>A node's shared log and its key-value store.</description>
 
+  <properties>
+    <test.forks>2</test.forks>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.viewq</groupId>
