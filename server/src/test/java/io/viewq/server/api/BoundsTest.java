@@ -6,6 +6,7 @@ import static io.viewq.server.api.NativeSocket.ping;
 import static io.viewq.server.api.NativeSocket.read;
 import static io.viewq.server.api.NativeSocket.waitingClaim;
 import static io.viewq.server.api.TestPorts.eventually;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -284,6 +285,8 @@ class BoundsTest {
 
     CompletableFuture<Void> closed = CompletableFuture.runAsync(node.ports::close);
     assertThat(waiting.in.read()).isNegative();
+    // The loop dismisses its connections in any order, a fraction of a millisecond apart.
+    node.loops.schedule(() -> {}, 1, MILLISECONDS).sync();
     owed.reply(Reply.newBuilder().setChanged(Changed.getDefaultInstance()));
 
     assertThat(busy.receive().headers()).containsEntry("Connection", "close");
