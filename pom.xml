@@ -39,6 +39,7 @@
     <test.jit>-XX:TieredStopAtLevel=1</test.jit>
     <!-- Where nothing else is built meanwhile, a module gives its tests both cores of a small machine. -->
     <test.forks>1</test.forks>
+    <excludedGroups>slow</excludedGroups>
     <!-- Only the Java client and its protocol are libraries, and so have sources and Javadoc. -->
     <internal>true</internal>
     <protobuf.version>4.36.2</protobuf.version>
@@ -232,6 +233,19 @@
   </build>
 
   <profiles>
+    <!-- Also runs the tests tagged "slow", which would keep two cores busy for minutes. Naming a
+         test with -Dtest turns this on too. -->
+    <profile>
+      <id>slow</id>
+      <activation>
+        <property>
+          <name>test</name>
+        </property>
+      </activation>
+      <properties>
+        <excludedGroups/>
+      </properties>
+    </profile>
     <!-- Error Prone on all code and NullAway on the source. -Dquick leaves them out. -->
     <profile>
       <id>lint</id>

@@ -45,12 +45,14 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Secure nodes in one process, which an operator changes from the command line. */
 @Timeout(120)
+@Tag("slow")
 class ChangingClusterTest {
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
   private final Map<Integer, Node> nodes = new TreeMap<>();

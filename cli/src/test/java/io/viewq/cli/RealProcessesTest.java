@@ -14,6 +14,7 @@ import java.io.StringWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,6 +27,7 @@ class RealProcessesTest {
   @TempDir private Path scratch;
 
   @Test
+  @Tag("slow")
   void theDemoSurvivesTheDeathOfASequencer() {
     assertThat(viewq("demo"))
         .contains("kill -9", "has caught up", "No task was lost or given out twice")
@@ -69,6 +71,7 @@ class RealProcessesTest {
   }
 
   @Test
+  @Tag("slow")
   void aScenarioScoresEachTrialAndDrawsItsWaits() {
     Path plot = scratch.resolve("waits.svg");
     String options =
@@ -87,6 +90,7 @@ class RealProcessesTest {
   }
 
   @Test
+  @Tag("slow")
   void httpDevicesSurviveASilentSequencerThatReturnsWithAnOldDisk() throws Exception {
     Workload workload =
         new Workload("fleet", 12, 2, 2, 1, 50, 100, new Workload.Mix(0.3, 0.2, 0.5));
