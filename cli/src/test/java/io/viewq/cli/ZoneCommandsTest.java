@@ -140,8 +140,12 @@ class ZoneCommandsTest extends CommandTest {
     assertThat(operation.exitCode()).isEqualTo(5);
     assertThat(operation.out()).contains("outcome_unknown");
     assertThat(operation.err()).contains("Not yours. To learn", "viewq resolve 'dock' s:1");
+  }
 
-    node.firstReplies.add(inDoubt);
+  @Test
+  void aRefusalAfterAnOpeningInDoubtSaysThatNoTaskChanged() {
+    node.reply = Replies.failure(ErrorCode.FORBIDDEN, "Not yours.");
+    node.firstReplies.add(Replies.failure(ErrorCode.OUTCOME_UNKNOWN, "Cut off."));
     node.firstReplies.add(node.reply);
     Outcome opening = viewq("cancel dock t --worker robot");
     assertThat(opening.exitCode()).isEqualTo(4);
