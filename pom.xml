@@ -214,7 +214,8 @@
       </plugins>
     </pluginManagement>
     <plugins>
-      <!-- Finds an installed JDK 25, whichever JDK runs Maven. -->
+      <!-- Finds an installed JDK 25, whichever JDK runs Maven. It is safe in a parallel build but
+           does not say so, and .mvn/jvm.config silences the warning about that. -->
       <plugin>
         <artifactId>maven-toolchains-plugin</artifactId>
         <version>3.3.0</version>

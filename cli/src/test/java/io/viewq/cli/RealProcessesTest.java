@@ -49,6 +49,7 @@ class RealProcessesTest {
   }
 
   @Test
+  @Tag("slow")
   void aKeptClusterServesItsBacklogAgainOverTheOtherInterface() {
     String options =
         "bench --json --keep %s --servers 1 --groups 2 --devices 40 --zones 2 --backlog 3000"
