@@ -87,7 +87,8 @@ class DocsTest(unittest.TestCase):
         self.replay(f"{completion}{held[0]['token']}{after}")
 
     def test_the_import_page(self) -> None:
-        transcript = self.examples(DOCS / "import.md", "console")[0].replace("wh0", "import-")
+        """Its zones get other names of the same length, so that the table keeps its widths."""
+        transcript = self.examples(DOCS / "import.md", "console")[0].replace("wh0", "im0")
         (self.scratch / "orders.csv").write_text(transcript.split("$ ")[1].partition("\n")[2])
         self.replay(transcript)
 

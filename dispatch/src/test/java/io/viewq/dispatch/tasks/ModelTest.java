@@ -70,6 +70,7 @@ class ModelTest {
       harry();
     }
     assertSameRows();
+    claimFromEveryQueue();
     finishEverything();
     assertSameRows();
     assertThat(calm.store.contents(Table.FINISHED)).isEmpty();
@@ -114,7 +115,8 @@ class ModelTest {
     apply(command, calm.send(command));
   }
 
-  private void apply(MessageLite.Builder command, byte[] sent) {
+  /** Returns false if the command was deferred and then given up. */
+  private boolean apply(MessageLite.Builder command, byte[] sent) {
     calm.worker = harried.worker = commands.worker();
     if (commands.chance(70)) {
       beginEntry();
@@ -122,10 +124,7 @@ class ModelTest {
     Reply reply = calm.applyInThisEntry(sent);
     assertThat(harried.applyInThisEntry(sent)).isEqualTo(reply);
     if (reply == null) {
-      if (commands.chance(80)) {
-        apply(command, sent);
-      }
-      return;
+      return commands.chance(80) && apply(command, sent);
     }
     Reply expected = reference.apply(calm.worker, command.build());
     Reply.Builder actual = reply.toBuilder();
@@ -136,6 +135,7 @@ class ModelTest {
     if (command instanceof Claim.Builder claim && actual.getClaims().getTasksCount() == 0) {
       assertThat(claimable(claim.getQueues(0))).isZero();
     }
+    return true;
   }
 
   private void beginEntry() {
@@ -216,6 +216,16 @@ class ModelTest {
   private void checkWorker(String worker) {
     assertThat(harried.board.worker(harried.zone, worker, harried.nowMillis).getHeldList())
         .isEqualTo(reference.held(worker));
+  }
+
+  /** Other commands are given up now and then, so this shows that deferring has an end. */
+  private void claimFromEveryQueue() {
+    Claim.Builder claim = Claim.newBuilder().setMax(1_000);
+    reference.queues().forEach(queue -> claim.addQueues(queue.getQueue()));
+    int entries = 0;
+    while (!apply(claim, calm.send(claim))) {
+      assertThat(++entries).isLessThan(10 * STEPS);
+    }
   }
 
   private void finishEverything() {

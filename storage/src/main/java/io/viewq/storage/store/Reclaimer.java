@@ -124,8 +124,7 @@ public final class Reclaimer {
       }
     }
     // One deletion drops many results or tasks, and their pass is cheap, as it moves only keys.
-    // RocksDB gets
-    // to it soon enough while more are being written.
+    // RocksDB gets to it soon enough while more are being written.
     boolean hasExpired =
         (table == Table.RESULTS || table == Table.RUNS) && deletions > 0 && files.isIdle(table);
     return upperFiles > 0
