@@ -31,8 +31,8 @@ stretches CPU time: one compilation took between 12 and 17 CPU-seconds on differ
 | A class archive for the tests' nodes | A start falls from 2.2 to 1.4 CPU-seconds, but an archive needs a class path of jars alone. Not done. |
 
 With all that was kept and every test, a run took 720 s and 1,030 CPU-seconds. So the slowest whole-cluster tests
-have the tag `slow`, and run with `-Pslow`, as in CI. Without `ChangingClusterTest` and three of `RealProcessesTest`, a run
-took 538 s and 832 CPU-seconds. The short fault run and all simulator seeds stay in the plain command.
+have the tag `slow`, and run with `-Pslow`, as in CI. Without `ChangingClusterTest` and four of `RealProcessesTest`, a run
+took 488 s and 819 CPU-seconds. The short fault run and all simulator seeds stay in the plain command.
 
 Maven warns that the toolchains plugin is not marked as safe for a parallel build. Its only shared state is a cache
 behind locks, which the parent project fills before any module starts, so `.mvn/jvm.config` silences that logger.
