@@ -152,8 +152,13 @@ class BoundsTest {
     node.greeted().out.write(large, 0, large.length - 1);
     eventually(() -> node.gauge(BUFFERED) > large.length);
 
-    NativeSocket client = node.greeted().send(enqueue(2, 7));
+    // A frame that arrives whole within one turn of reading is never buffered, so hold back its
+    // end.
+    NativeSocket client = node.greeted();
+    byte[] second = NativeSocket.frame(enqueue(2, 7).build().toByteArray());
+    client.out.write(second, 0, second.length - 1);
     Reply refusal = client.receive();
+    client.out.write(second, second.length - 1, 1);
     client.send(enqueue(3, 1));
 
     assertThat(refusal.getId()).isEqualTo(2);
