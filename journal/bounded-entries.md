@@ -81,5 +81,7 @@ itself, since the request bounds their number. But that bound is 32,000, and eac
 | A woken claim that was deferred kept its task from the next in line | It gives up its turn. |
 | 100,000 lapsed leases left followers seconds behind | Timer messages rest too, after the first second. |
 
+The reviewer's worst claim now takes 2.0 s in one entry, with 2.6 million tasks and a load average of 25, and its group waits that long. No node dies and no view changes.
+
 One finding is left. A completion with `next` is deferred whole, so in a queue that requeues, its lease can lapse meanwhile. Any other delay does the
 same, and extending the lease would be an effect of an operation that may yet be aborted.

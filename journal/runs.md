@@ -11,7 +11,7 @@ every level of the store.
 These are calculations for one task's life at depth, on one replica, with a payload of 200 bytes, an id of 25 and a lock on three tasks in ten.
 At 30,000 operations a second there are about 10,000 lives. They leave out the log, the results and the finished task's row, which a small backlog pays too.
 
-| | the least | a row for each task | runs, as built |
+| | the least | a row for each task | runs, with no lanes |
 |---|---|---|---|
 | Bytes that enter the store | 240 for the task, and 12 to find it by id | 275 for the row, 40 for its deletion, 35 in an index page that is rewritten as it fills, 30 for the lock | 255 in a run, 45 by id and 40 to delete that |
 | How often they are written | Once; about 4 times for the 12, in a tiered index | 10 to 20 times | Once; 5 to 15 times for those by id |
@@ -34,15 +34,12 @@ So the bytes are the harder target, and they are mostly those of the index by id
 | How does a task in a run change? | It does not. It is first taken out, and is an ordinary row again | Every verb, timer and lock rule stays as it was, and rows of 0.1.0 are simply tasks that were never gathered. |
 | Must replicas have the same runs? | No | They write back at different moments. `ModelTest` compares one that gathers with one that never does, and both with the reference. |
 | How are taken tasks recorded? | A bit each, in a small row | Rewriting the run would cost 16 KiB for each cancellation. |
-| What of locks? | A task joins its lock's lane only if the lock was seen lately, or a claim finds it held | A lane is a row under the lock's name, so it is as random as a row under the id. |
-
-The last has a price. If thousands of locks are held, and each has its first task next in one queue, then a claim passes each of them once, over several
-entries. With a lane for every lock that claim was flat. `CostTest` had that shape, and now has the order that is still flat.
+| What of locks? | A task with a lock keeps its row and its lane, for now | See [Locks](#locks). |
 
 ## Layouts
 
 Single runs of `scripts/bench-apply -Dshape=warehouse -Dpayload=200 -Drate=30000 -Doperations=4000000`, on a machine with a load average of 30 to 60.
-The figures are a follower's, for one operation. Each run lasts only 133 s of group time, so the deeper levels are not in a steady state.
+The figures are a follower's, for one operation, and all but 0.1.0 let [locks bypass their lanes](#locks). Each run lasts only 133 s of group time, so the deeper levels are not in a steady state.
 
 | backlog | layout | µs in all | apply | compaction | bytes written |
 |---|---|---|---|---|---|
@@ -61,3 +58,56 @@ index's size again in free space, and with small payloads the index is most of t
 
 RocksDB's own collection of blobs was not turned on either. It moves the oldest quarter of the files in every compaction of their keys, however little of them
 is dead, and a task of low priority may be old for days. `Reclaimer` turns it on for one pass when it is worth it.
+
+## Locks
+
+A lane is a row under the lock's name, so it is as random as a row under the id. Commit 5417a63 let a task bypass its lane, and go into a run,
+unless a pair of Bloom filters had seen its lock among the last few thousand. A claim that found the lock held moved the task into the lane.
+Commit f8a9b13 took that out again. When 12,000 locks each have a task in 40 queues, every lock is forgotten before it returns, and one claim had to move 384,000 tasks.
+That took over 30 s instead of 5. A claim behind many distinct held locks was no longer flat either.
+
+That left most of the gain behind. These are medians of three runs on a quiet machine with 32 AMD EPYC cores, old and new in turn, with all
+shapes side by side: `scripts/bench-apply -Drate=30000 -Dpayload=200`, with 2 million tasks unless stated. The figures are a follower's.
+
+| shape | µs to load a task, 0.1.0 | at 5417a63 | µs an operation, 0.1.0 | at 5417a63 | bytes an operation, 0.1.0 | at 5417a63 |
+|---|---|---|---|---|---|---|
+| Warehouse, 10,000 | 15.6 | 16.1 | 7.9 | 8.1 | 184 | 185 |
+| Warehouse, 10 million | 13.9 | 6.1 | Ran out of time | 19.3 | | 427 |
+| The same without the bypass, as it is now | | 11.6, in one run | | Ran out of time | | |
+| Plain | 6.4 | 4.8 | 21.6 | 10.4 | 605 | 195 |
+| A lock for each task, which is now as in 0.1.0 | 16.4 | 6.6 | 42.5 | 16.2 | 876 | 239 |
+| A priority for each task | 11.2 | 13.2 | 32.1 | 33.0 | 740 | 748 |
+| Cancelled | 8.3 | 9.0 | 5.9 | 6.2 | 140 | 141 |
+| Delayed | 6.9 | 6.2 | 6.2 | 6.7 | 298 | 207 |
+| 100,000 queues | 10.7 | 9.1 | 28.0 | 25.9 | 561 | 257 |
+| 12,800 payloads of 64 KiB | 309 | 279 | 288 | 340 | 130,000 | 128,000 |
+
+The times of the last five rows overlap between the builds. The thread that answers the deep warehouse took 30.6 µs an operation in 0.1.0, 21.9 with the
+bypass and 30.9 without it.
+
+## The whole node
+
+Five nodes and the drivers shared that machine, under the warehouse load with 40-byte payloads, at commit 8fc13c6, which has no bypass. Each cell has three runs of 20 s,
+20 s after the load, all in the page cache. The host was busy during the first pair. No answer was wrong.
+
+| | 0.1.0, 10,000 tasks | new | 0.1.0, 10 million | new |
+|---|---|---|---|---|
+| Cores a node | 2.73; 2.90; 3.03 | 2.61; 3.03; 3.11 | 3.88; 4.38; 4.14 | 3.98; 4.15; 4.25 |
+| MB/s written by a node | 16.9; 19.2; 19.3 | 16.1; 19.6; 19.7 | 32.1; 36.6; 30.8 | 25.9; 23.6; 23.7 |
+| Claim p50, ms | 10.2; 4.4; 4.2 | 17.0; 3.7; 4.8 | 84; 27; 39 | 34; 9; 17 |
+| Claim p99, ms | 93; 16; 16 | 339; 23; 35 | 473; 309; 260 | 254; 68; 283 |
+| Tasks loaded a second | | | 137,000; 127,000; 134,000 | 108,000; 101,000; 92,000 |
+| Bystanders' p99 meanwhile, ms | | | 3,404; 2,230; 2,288 | 3,217; 3,690; 3,113 |
+| Operations a second at saturation | | | 54,000; 69,000; 64,000 | Not measured |
+
+So runs alone cut the writes and nothing else. The bulk load is a quarter slower, and the small backlog's p99 was higher in all three pairs. Neither cause is
+known. For the first, a new id is now looked for in two large tables instead of one. The second build also has the new limits on memory and disk.
+
+## Not built yet
+
+| idea | what it should remove |
+|---|---|
+| Gather a task that is its lock's only one, and take it out when its lane withdraws the offer | The random read and the compaction of three tasks in ten. Prefetching, which only such rows need, still takes 0.4 cores. |
+| Send one lock in 16 to a lane by its hash, and let a queue bypass only while those turn out not to be shared | The lanes, without the case above. Distinct held locks would still be passed once each. |
+| An index by id of our own: 12-byte entries in sorted blobs, merged in tiers, with no deletions since the run says whether a task is still there | Most of the remaining bytes and compaction, and the look-ups that bound a bulk load. Finished tasks could share it. |
+| Runs in files of our own | Little, now that blobs are written once. It would spare the moving of live runs. |
