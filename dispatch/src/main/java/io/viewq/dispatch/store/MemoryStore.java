@@ -93,7 +93,9 @@ public final class MemoryStore implements Store {
       case FINISHED -> 2;
       case RESULTS -> 3;
       case RUNS -> 4;
-      case IDS -> 5;
+      case HASHES -> 5;
+      case ARCHIVE -> 6;
+      case IDS -> 7;
     };
   }
 

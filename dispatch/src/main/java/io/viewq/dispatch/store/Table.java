@@ -12,6 +12,10 @@ public enum Table {
   RESULTS,
   /** Large values written once in key order, read once, and deleted in any order: runs of tasks. */
   RUNS,
+  /** Pages of hash indexes: written once, read at random, and deleted within seconds or hours. */
+  HASHES,
+  /** Large blocks written once in key order, rarely read, dropped by range: finished tasks. */
+  ARCHIVE,
   /** Tiny rows written once, deleted once, and mostly missed: where each task in a run is. */
   IDS
 }

@@ -19,7 +19,15 @@ record Chunk(
 
   /** A table's place here is its number on the wire. */
   static final List<Table> TABLES =
-      List.of(Table.ROWS, Table.INDEXES, Table.FINISHED, Table.RESULTS, Table.RUNS, Table.IDS);
+      List.of(
+          Table.ROWS,
+          Table.INDEXES,
+          Table.FINISHED,
+          Table.RESULTS,
+          Table.RUNS,
+          Table.HASHES,
+          Table.ARCHIVE,
+          Table.IDS);
 
   record Row(Table table, byte[] key, byte[] value) {
     int sizeBytes() {

@@ -164,7 +164,7 @@ final class RocksTuning implements AutoCloseable {
       case RESULTS -> withBlobs().setLevel0FileNumCompactionTrigger(2);
       // Runs die in any order, so the Reclaimer moves the live ones out of files that are mostly
       // dead.
-      case RUNS -> withBlobs();
+      case RUNS, HASHES, ARCHIVE -> withBlobs();
       // A flush has few of these, and each compaction of level 0 rewrites all of the next level.
       case IDS ->
           filtered(blocks(4))
