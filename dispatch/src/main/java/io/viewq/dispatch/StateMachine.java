@@ -199,6 +199,7 @@ final class StateMachine {
           board.writeBack(changes);
           sessions.writeBack(changes, checkpoint.elapsedMillis());
         });
+    store.noteTasks(board.taskCount());
     writtenBack = checkpoint;
   }
 
@@ -216,6 +217,7 @@ final class StateMachine {
             config.entryLimits(),
             cacheBytes - sessionsShare(),
             listener);
+    store.noteTasks(board.taskCount());
     checkpoint = store.checkpoint();
     writtenBack = checkpoint;
   }

@@ -15,7 +15,10 @@ record Reserve(long bytes) {
   private static final long MAX_BYTES = 4L << 30;
 
   /** What a claim and a completion store besides the payload: two results and a finished task. */
-  private static final int DRAIN_BYTES_PER_ROW = 64;
+  private static final int DRAIN_BYTES_PER_TASK = 64;
+
+  /** The part of that which outlasts the retry window, if the task has no result. */
+  private static final int FINISHED_BYTES_PER_TASK = 32;
 
   /** A group is held back by this many times its own results, since others may have as many. */
   private static final int GROUP_WEIGHT = 4;
@@ -36,9 +39,17 @@ record Reserve(long bytes) {
     return new Reserve(Math.min(totalBytes / DISK_SHARE, MAX_BYTES));
   }
 
-  /** Returns the room below which the disk is low. Small tasks leave more behind than they take. */
-  long lowBytes(long rows) {
-    return bytes + DRAIN_BYTES_PER_ROW * rows;
+  /**
+   * Returns the room below which the disk is low, with so many unfinished tasks that take so much.
+   *
+   * <p>A small disk can be drained within one retry window, so it keeps room for the results of all
+   * its tasks. A large one gets the first back long before, and claims wait for that if they must.
+   * But they cannot wait for finished tasks to go, and tiny tasks leave more behind than they took.
+   */
+  long lowBytes(long tasks, long taskBytes) {
+    return Math.max(
+        Math.min(bytes + DRAIN_BYTES_PER_TASK * tasks, MAX_BYTES),
+        bytes + FINISHED_BYTES_PER_TASK * tasks - taskBytes);
   }
 
   /**

@@ -99,7 +99,9 @@ public final class SpaceWatch implements Closeable {
 
   private void judge() {
     // It takes more to end a shortage than to begin one, so that the answer does not flicker.
-    long lowBytes = reserve.lowBytes(last.store().rows()) + (low ? reserve.bytes() / 4 : 0);
+    long lowBytes =
+        reserve.lowBytes(last.store().tasks(), last.store().taskBytes())
+            + (low ? reserve.bytes() / 4 : 0);
     boolean nowLow = last.roomBytes() < lowBytes;
     if (nowLow != low) {
       LOG.warn(
@@ -113,7 +115,8 @@ public final class SpaceWatch implements Closeable {
     roundsRationed = last.roomBytes() < reserve.rationedBytes(0) ? roundsRationed + 1 : 0;
     rationedMillis = roundsRationed * INTERVAL.toMillis();
     stores.reclaim(
-        shortage() > 0 ? Reclaimer.Need.URGENT : low ? Reclaimer.Need.SOME : Reclaimer.Need.NONE);
+        shortage() > 0 ? Reclaimer.Need.URGENT : low ? Reclaimer.Need.SOME : Reclaimer.Need.NONE,
+        last.roomBytes() - lowBytes);
   }
 
   public long roomBytes() {

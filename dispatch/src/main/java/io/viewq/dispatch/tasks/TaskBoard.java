@@ -185,6 +185,11 @@ public final class TaskBoard {
     return cache.needsWriteBack();
   }
 
+  /** Returns how many tasks are unfinished. */
+  public long taskCount() {
+    return tables.live().count() + tables.runs().taskCount();
+  }
+
   /** Hands over all unwritten changes. The store has them before the next call. */
   public void writeBack(Changes changes) {
     freshClaims.settle();

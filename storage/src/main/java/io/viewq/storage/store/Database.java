@@ -19,6 +19,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
@@ -59,6 +60,7 @@ final class Database implements AutoCloseable {
   private final EnvOptions fileWrites;
   private final IngestExternalFileOptions ingestOptions;
   private final TableFiles files;
+  private final List<BlobStart> blobStarts;
   private final LongAdder incomingBytes = new LongAdder();
   private final Consumer<Throwable> failed;
   private volatile LongPredicate hasRoomForSnapshot = _ -> true;
@@ -74,6 +76,11 @@ final class Database implements AutoCloseable {
     writeOptions = tuning.writes();
     flushOptions = tuning.own(new FlushOptions()).setWaitForFlush(true);
     files = new TableFiles(this, tuning, fileSystem);
+    // Finished tasks never come fast enough to fill a file in one flush.
+    blobStarts =
+        Stream.of(Table.RUNS, Table.HASHES)
+            .map(table -> new BlobStart(files, table, tuning.smallBlobFileBytes()))
+            .toList();
     // A store of release 0.1.0 lacks the families that came later.
     DBOptions options =
         tuning.database().setCreateIfMissing(create).setCreateMissingColumnFamilies(true);
@@ -218,6 +225,7 @@ final class Database implements AutoCloseable {
 
   /** Makes all writes so far durable, waiting for as long as the disk is full. */
   void flush() {
+    blobStarts.forEach(BlobStart::choose);
     long sequence = rocks.getLatestSequenceNumber();
     outwaitFullDisk(
         () -> {

@@ -2,19 +2,22 @@ package io.viewq.storage.store;
 
 import io.viewq.dispatch.store.Table;
 import java.time.Duration;
-import java.util.EnumMap;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.rocksdb.LevelMetaData;
 import org.rocksdb.SstFileMetaData;
 
 /**
  * Turns deleted rows into free space. RocksDB compacts as new writes push on the old, so a store
- * that is only being emptied, or can take no more, would keep its dead rows for hours.
+ * that is only being emptied, or can take no more, would keep its dead rows for hours. And it never
+ * frees a {@linkplain BlobFiles blob file} that has one live value.
  *
- * <p>A <i>pass</i> merges all of a table's files into its last level, a few at a time. It can cost
- * as much as rewriting the table, so one that frees little is followed by a rest.
+ * <p>A <i>pass</i> merges all of a table's files into its last level, a few at a time, and may move
+ * values out of its oldest blob files. It can cost as much as rewriting the table, so one that
+ * frees little is followed by a rest.
  */
 public final class Reclaimer {
   /** How much the disk needs the space. */
@@ -45,89 +48,146 @@ public final class Reclaimer {
   /** A deletion is an entry too, so with one in this many a third of the rows are dead. */
   private static final int DELETION_SHARE = 4;
 
-  /** While space is needed, live runs are moved once this part of their files is dead. */
-  private static final int DEAD_RUN_SHARE = 8;
+  /** However short the space, this many live bytes are not moved to free a single dead one. */
+  private static final int MOST_LIVE_PER_DEAD_BYTE = 8;
 
-  /** When a table was last looked at, and for how long that was work in vain. */
-  private record Visit(long endNanos, long wastedNanos) {}
+  /** With two tables that move values, a fifth of what is left over then stays free. */
+  private static final int DEAD_PER_SPARE_BYTE = 2;
+
+  /** With this many times the dead bytes that are allowed, moves follow each other at once. */
+  private static final double OVERDUE = 1.25;
+
+  /** A few deletions may stand for many blobs, so they never wait much longer than this. */
+  private static final Duration DELETION_DELAY = Duration.ofMinutes(5);
+
+  /** But passes for their sake rewrite no more keys than this. */
+  private static final long KEY_BYTES_PER_SECOND = 64 << 10;
 
   private final TableFiles files;
   private final Executor thread;
-  private final Map<Table, Visit> visits = new EnumMap<>(Table.class);
+  private final LongSupplier clockNanos;
+  private final List<Upkeep> tables;
   private volatile boolean busy;
 
-  Reclaimer(TableFiles files, Executor thread) {
+  Reclaimer(TableFiles files, Executor thread, LongSupplier clockNanos) {
     this.files = files;
     this.thread = thread;
+    this.clockNanos = clockNanos;
+    this.tables = Arrays.stream(Table.values()).map(Upkeep::new).toList();
   }
 
-  /** Starts the passes that are due, unless some are under way. One thread calls it, often. */
-  void reclaim(Need need) {
+  /**
+   * Starts the passes that are due, unless some are under way. One thread calls it, often.
+   *
+   * @param spareBytes how much more the disk can take before new tasks are refused
+   */
+  void reclaim(Need need, long spareBytes) {
     if (!busy) {
       busy = true;
       thread.execute(
           () -> {
-            for (Table table : Table.values()) {
-              visit(table, need);
-            }
+            tables.forEach(table -> table.visit(need, spareBytes));
             busy = false;
           });
     }
   }
 
-  private void visit(Table table, Need need) {
-    Visit last = visits.get(table);
-    if (last != null
-        && System.nanoTime() - last.endNanos() < need.restFactor * last.wastedNanos()) {
-      return;
-    }
-    boolean movesBlobs = table == Table.RUNS && hasManyDeadRuns(need);
-    long wastedNanos =
-        movesBlobs || isWorthAPass(table, need) ? pass(table, movesBlobs) : SHORTEST_PASS.toNanos();
-    visits.put(table, new Visit(System.nanoTime(), wastedNanos));
-  }
+  /** One table's passes. */
+  private final class Upkeep {
+    private final Table table;
+    private final BlobFiles blobs;
+    private long passEndNanos = clockNanos.getAsLong();
+    private long visitEndNanos = passEndNanos;
 
-  /** Makes a pass, and returns for how long it counts as work in vain. */
-  private long pass(Table table, boolean movesBlobs) {
-    long startNanos = System.nanoTime();
-    long bytesBefore = files.fileBytes(table);
-    if (!(movesBlobs ? files.compactBlobs(table) : files.compact(table))) {
-      return FAILED_PASS.toNanos();
-    }
-    boolean paid = bytesBefore - files.fileBytes(table) > bytesBefore / GOOD_YIELD_SHARE;
-    return paid ? 0 : Math.max(System.nanoTime() - startNanos, SHORTEST_PASS.toNanos());
-  }
+    /** For how long the last visit counts as work in vain. */
+    private long wastedNanos;
 
-  /** One live run keeps its whole file, and a task of low priority may wait for days. */
-  private boolean hasManyDeadRuns(Need need) {
-    long deadBytes = files.deadBlobBytes(Table.RUNS);
-    long bytes = files.blobBytes(Table.RUNS);
-    return need == Need.NONE
-        ? files.isLarge(Table.RUNS) && deadBytes > bytes / 2
-        : deadBytes > bytes / DEAD_RUN_SHARE;
-  }
+    private boolean hasFailed;
 
-  /** Only a file above the last level can make a row dead. */
-  private boolean isWorthAPass(Table table, Need need) {
-    if (need == Need.NONE && !files.isLarge(table)) {
-      return false;
+    Upkeep(Table table) {
+      this.table = table;
+      this.blobs = files.blobs(table);
     }
-    List<LevelMetaData> levels = files.levels(table);
-    long upperFiles = 0;
-    long entries = 0;
-    long deletions = 0;
-    for (LevelMetaData level : levels) {
-      for (SstFileMetaData file : level.files()) {
-        upperFiles += level.level() < levels.size() - 1 ? 1 : 0;
-        entries += file.numEntries();
-        deletions += file.numDeletions();
+
+    void visit(Need need, long spareBytes) {
+      long deadBytes = blobs.deadBytes();
+      long allowedBytes = allowedDeadBytes(files.fileBytes(table) - deadBytes, spareBytes);
+      boolean isOverdue = !hasFailed && deadBytes > OVERDUE * allowedBytes;
+      if (!isOverdue && clockNanos.getAsLong() - visitEndNanos < need.restFactor * wastedNanos) {
+        return;
+      }
+      if (deadBytes > allowedBytes || blobs.areTooMany()) {
+        pass(blobs::moveOldest);
+      } else if (isWorthAPass(need)) {
+        pass(() -> files.compact(table));
+      } else {
+        wastedNanos = SHORTEST_PASS.toNanos();
+      }
+      visitEndNanos = clockNanos.getAsLong();
+    }
+
+    /**
+     * Freeing a dead byte takes moving as many live ones as there are to each dead one. So the dead
+     * may be as many as the live, as long as the disk can spare that. Results and finished tasks
+     * expire in the order of their writing, and their files then go by themselves.
+     */
+    private long allowedDeadBytes(long liveBytes, long spareBytes) {
+      long mostBytes = Math.max(liveBytes, blobs.fullFileBytes());
+      return table == Table.RESULTS || table == Table.ARCHIVE
+          ? mostBytes
+          : Math.clamp(
+              DEAD_PER_SPARE_BYTE * spareBytes, liveBytes / MOST_LIVE_PER_DEAD_BYTE, mostBytes);
+    }
+
+    private void pass(BooleanSupplier compaction) {
+      long startNanos = clockNanos.getAsLong();
+      long bytesBefore = files.fileBytes(table);
+      hasFailed = !compaction.getAsBoolean();
+      passEndNanos = clockNanos.getAsLong();
+      if (hasFailed) {
+        wastedNanos = FAILED_PASS.toNanos();
+      } else if (bytesBefore - files.fileBytes(table) > bytesBefore / GOOD_YIELD_SHARE) {
+        wastedNanos = 0;
+      } else {
+        wastedNanos = Math.max(passEndNanos - startNanos, SHORTEST_PASS.toNanos());
       }
     }
-    // One deletion drops many results or tasks, and their pass is cheap, as it moves only keys.
-    // RocksDB gets to it soon enough while more are being written.
-    boolean hasExpired =
-        (table == Table.RESULTS || table == Table.RUNS) && deletions > 0 && files.isIdle(table);
-    return upperFiles > 0
-        && (need != Need.NONE || hasExpired || deletions > entries / DELETION_SHARE);
+
+    /** Only a file above the last level can make a row dead. */
+    private boolean isWorthAPass(Need need) {
+      boolean areDeletionsDue = areDeletionsDue();
+      if (need == Need.NONE && !areDeletionsDue && !files.isLarge(table)) {
+        return false;
+      }
+      List<LevelMetaData> levels = files.levels(table);
+      long upperFiles = 0;
+      long entries = 0;
+      long deletions = 0;
+      for (LevelMetaData level : levels) {
+        for (SstFileMetaData file : level.files()) {
+          upperFiles += level.level() < levels.size() - 1 ? 1 : 0;
+          entries += file.numEntries();
+          deletions += file.numDeletions();
+        }
+      }
+      return upperFiles > 0
+          && (need != Need.NONE
+              || (areDeletionsDue && deletions > 0)
+              || deletions > entries / DELETION_SHARE);
+    }
+
+    /**
+     * Such a pass is cheap, as it moves only keys. Results have few, and RocksDB gets to them soon
+     * enough while more are being written.
+     */
+    private boolean areDeletionsDue() {
+      if (table == Table.RESULTS && files.isLarge(table) && files.isIdle(table)) {
+        return true;
+      }
+      long seconds = Duration.ofNanos(clockNanos.getAsLong() - passEndNanos).toSeconds();
+      return seconds >= DELETION_DELAY.toSeconds()
+          && blobs.count() > 0
+          && seconds >= files.keyedBytes(table) / KEY_BYTES_PER_SECOND;
+    }
   }
 }

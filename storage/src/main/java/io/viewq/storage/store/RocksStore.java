@@ -40,6 +40,7 @@ final class RocksStore implements Store {
   /** The results that it has written, less its part of those that have left the disk since. */
   private final AtomicLong resultBytes = new AtomicLong();
 
+  private volatile long tasks;
   private volatile boolean inTheWay;
 
   RocksStore(Database database, StoreThreads threads, Catalog.Head head) {
@@ -174,10 +175,19 @@ final class RocksStore implements Store {
 
   /** Estimates its part of the files, but for results. For any thread. */
   long fileBytes() {
-    return database.files().blobBytes(Table.RUNS, head.space())
-        + Arrays.stream(Table.values())
-            .mapToLong(table -> database.files().keyedBytes(table, head.space()))
-            .sum();
+    return Arrays.stream(Table.values())
+        .filter(table -> table != Table.RESULTS)
+        .mapToLong(table -> database.files().fileBytes(table, head.space()))
+        .sum();
+  }
+
+  @Override
+  public void noteTasks(long count) {
+    tasks = count;
+  }
+
+  long tasks() {
+    return tasks;
   }
 
   long resultBytes() {
@@ -211,6 +221,7 @@ final class RocksStore implements Store {
         });
     head = new Catalog.Head(space, Checkpoint.ORIGIN);
     resultBytes.set(0);
+    tasks = 0;
     inTheWay = false;
   }
 

@@ -8,6 +8,7 @@ import io.viewq.storage.identity.RefusedException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -39,7 +40,8 @@ public final class RocksStores implements AutoCloseable {
     this.catalog = catalog;
     this.pools = pools;
     this.threads = threads;
-    this.reclaimer = new Reclaimer(database.files(), pools.start("store-reclaimer", 1));
+    this.reclaimer =
+        new Reclaimer(database.files(), pools.start("store-reclaimer", 1), System::nanoTime);
   }
 
   /** Makes an empty store, durably, in a directory that does not exist yet. */
@@ -141,11 +143,12 @@ public final class RocksStores implements AutoCloseable {
     if (countedBytes > 2 * resultBytes + unflushedBytes) {
       stores.values().forEach(RocksStore::forgetHalfOfResults);
     }
-    return new StoreUsage(
-        fileBytes,
-        unflushedBytes,
-        resultBytes,
-        database.files().estimateRows(Table.ROWS) + database.files().estimateRows(Table.IDS));
+    long taskBytes = 0;
+    for (Table table : List.of(Table.ROWS, Table.INDEXES, Table.RUNS)) {
+      taskBytes += database.files().fileBytes(table) - database.files().blobs(table).deadBytes();
+    }
+    long tasks = stores.values().stream().mapToLong(RocksStore::tasks).sum();
+    return new StoreUsage(fileBytes, unflushedBytes, resultBytes, tasks, taskBytes);
   }
 
   /**
@@ -171,9 +174,13 @@ public final class RocksStores implements AutoCloseable {
     database.takeSnapshotsWhile(hasRoom);
   }
 
-  /** Frees the space of deleted rows, in the background. One thread calls it, often. */
-  public void reclaim(Reclaimer.Need need) {
-    reclaimer.reclaim(need);
+  /**
+   * Frees the space of deleted rows, in the background. One thread calls it, often.
+   *
+   * @param spareBytes how much more the disk can take before new tasks are refused
+   */
+  public void reclaim(Reclaimer.Need need, long spareBytes) {
+    reclaimer.reclaim(need, spareBytes);
   }
 
   /** Call it once no thread uses a store. */

@@ -5,6 +5,7 @@ import io.viewq.dispatch.store.Table;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -26,7 +27,22 @@ final class RocksTuning implements AutoCloseable {
   private static final double MEMTABLE_BLOOM_RATIO = 0.02;
   private static final double INDEX_SHARE_OF_CACHE = 0.5;
   private static final int MAX_OPEN_FILES = 4096;
-  private static final int MIN_BLOB_BYTES = 512;
+  private static final int MIN_RESULT_BLOB_BYTES = 512;
+
+  /** A blob costs about 60 bytes more, but a value that stays by its key is compacted with it. */
+  private static final int MIN_BLOB_BYTES = 128;
+
+  private static final long SMALL_BLOB_FILE_BYTES = 2 * MIB;
+
+  /** At a flush every five seconds, a table that takes little makes a blob file every 80. */
+  private static final int FLUSHES_PER_BLOB_FILE = 16;
+
+  /**
+   * The level after 0 is rewritten whole each time, and keys without their values are small. So in
+   * a table with blobs it is only this part of a file.
+   */
+  private static final int KEY_LEVEL_SHARE = 4;
+
   private static final int ID_FLUSHES_PER_COMPACTION = 8;
 
   /** Each read after a range delete sorts all of the memtable's range deletes again. */
@@ -90,13 +106,14 @@ final class RocksTuning implements AutoCloseable {
     return Math.min(DEBT_BYTES_PER_MEMORY_BYTE * memoryBytes, FILES_OF_DEBT * fileBytes);
   }
 
-  /** Returns the size of a table file. */
+  /** Returns the size of a table file, and of a full blob file. */
   long fileBytes() {
     return fileBytes;
   }
 
-  long blobFileBytes() {
-    return FILES_PER_MEMTABLE * fileBytes;
+  /** Returns the size that a table's blob files should at least have on average. */
+  long smallBlobFileBytes() {
+    return Math.min(SMALL_BLOB_FILE_BYTES, fileBytes / KEY_LEVEL_SHARE);
   }
 
   /** Returns options for compactions that run beside RocksDB's own, and that closing can cancel. */
@@ -161,10 +178,13 @@ final class RocksTuning implements AutoCloseable {
       case FINISHED -> filtered(blocks(16));
       // Blobs are written once. They expire in the order of their writing, so whole files die
       // together, and compaction only ever moves the keys.
-      case RESULTS -> withBlobs().setLevel0FileNumCompactionTrigger(2);
-      // Runs die in any order, so the Reclaimer moves the live ones out of files that are mostly
-      // dead.
-      case RUNS, HASHES, ARCHIVE -> withBlobs();
+      case RESULTS ->
+          withBlobs(family(blocks(4)), CompressionType.LZ4_COMPRESSION)
+              .setMinBlobSize(MIN_RESULT_BLOB_BYTES)
+              .setLevel0FileNumCompactionTrigger(2);
+      // Ids are hexadecimal or decimal, and only entropy coding shrinks those.
+      case RUNS, ARCHIVE -> withLastingBlobs(CompressionType.ZSTD_COMPRESSION);
+      case HASHES -> withLastingBlobs(CompressionType.NO_COMPRESSION);
       // A flush has few of these, and each compaction of level 0 rewrites all of the next level.
       case IDS ->
           filtered(blocks(4))
@@ -187,24 +207,41 @@ final class RocksTuning implements AutoCloseable {
         .setPinL0FilterAndIndexBlocksInCache(true);
   }
 
-  private ColumnFamilyOptions withBlobs() {
-    return family(blocks(4))
+  private ColumnFamilyOptions withBlobs(ColumnFamilyOptions family, CompressionType compression) {
+    return family
         .setEnableBlobFiles(true)
+        .setBlobFileSize(fileBytes)
+        .setBlobCompressionType(compression);
+  }
+
+  /**
+   * For values that may stay for weeks, so that a file for each flush would be too many. They wait
+   * in level 0 unless {@link BlobStart} says otherwise, and filters spare look-ups its many files.
+   */
+  private ColumnFamilyOptions withLastingBlobs(CompressionType compression) {
+    return withBlobs(withFilters(blocks(4)), compression)
         .setMinBlobSize(MIN_BLOB_BYTES)
-        .setBlobFileSize(blobFileBytes())
-        .setBlobCompressionType(CompressionType.LZ4_COMPRESSION);
+        .setBlobFileStartingLevel(1)
+        // Were they alike, RocksDB could move level 0's files down as they are, values and all.
+        .setCompressionPerLevel(List.of(compression, CompressionType.LZ4_COMPRESSION))
+        .setLevel0FileNumCompactionTrigger(FLUSHES_PER_BLOB_FILE)
+        .setMaxBytesForLevelBase(fileBytes / KEY_LEVEL_SHARE);
   }
 
   /** For tables in which many look-ups miss. */
   private ColumnFamilyOptions filtered(BlockBasedTableConfig blocks) {
+    return withFilters(blocks)
+        .setMemtableWholeKeyFiltering(true)
+        .setMemtablePrefixBloomSizeRatio(MEMTABLE_BLOOM_RATIO);
+  }
+
+  private ColumnFamilyOptions withFilters(BlockBasedTableConfig blocks) {
     return family(
             blocks
                 .setFilterPolicy(own(new BloomFilter(BLOOM_BITS_PER_KEY)))
                 .setPartitionFilters(true))
         .setLevel0SlowdownWritesTrigger(FILES_THAT_SLOW_WRITES)
-        .setLevel0StopWritesTrigger(FILES_THAT_SLOW_WRITES + FILES_THAT_SLOW_WRITES / 2)
-        .setMemtableWholeKeyFiltering(true)
-        .setMemtablePrefixBloomSizeRatio(MEMTABLE_BLOOM_RATIO);
+        .setLevel0StopWritesTrigger(FILES_THAT_SLOW_WRITES + FILES_THAT_SLOW_WRITES / 2);
   }
 
   private ColumnFamilyOptions family(BlockBasedTableConfig blocks) {

@@ -20,6 +20,9 @@ final class TableFiles {
   /** Short of the number at which RocksDB slows writes. */
   private static final int MOST_FILES_IN_LEVEL_0 = 32;
 
+  /** With RocksDB's default number of levels. */
+  private static final int LAST_LEVEL = 6;
+
   /** What one compaction may write of the free space. It frees nothing until it is done. */
   private static final int COMPACTION_SHARE = 4;
 
@@ -42,26 +45,28 @@ final class TableFiles {
 
   /** Returns the size of a table's files, leaving out those that only wait to be deleted. */
   long fileBytes(Table table) {
-    return property(table, "rocksdb.live-sst-files-size") + blobBytes(table);
+    return keyedBytes(table) + blobs(table).bytes();
   }
 
-  long blobBytes(Table table) {
-    return property(table, "rocksdb.live-blob-file-size");
+  /** Likewise, but for blobs. */
+  long keyedBytes(Table table) {
+    return property(table, "rocksdb.live-sst-files-size");
   }
 
-  /** Returns how much of that compactions have found to be deleted. */
-  long deadBlobBytes(Table table) {
-    return property(table, "rocksdb.live-blob-file-garbage-size");
+  BlobFiles blobs(Table table) {
+    return new BlobFiles(tuning, this, table);
   }
 
-  /** Estimates a key space's part of a table's blobs, by its part of their keys. */
-  long blobBytes(Table table, KeySpace space) {
-    double keyBytes = Math.max(1, property(table, "rocksdb.live-sst-files-size"));
-    return (long) (blobBytes(table) * Math.min(1, keyedBytes(table, space) / keyBytes));
+  /**
+   * Estimates a key space's part of a table's files. It has as much of the blobs as of the rest.
+   */
+  long fileBytes(Table table, KeySpace space) {
+    long keyedBytes = keyedBytes(table, space);
+    double share = Math.min(1, keyedBytes / (double) Math.max(1, keyedBytes(table)));
+    return keyedBytes + (long) (share * blobs(table).bytes());
   }
 
-  /** Estimates the size of a key space's part of a table's files, but for blobs. */
-  long keyedBytes(Table table, KeySpace space) {
+  private long keyedBytes(Table table, KeySpace space) {
     try (Slice from = new Slice(space.prefix());
         Slice to = new Slice(space.end())) {
       return database.rocks()
@@ -81,10 +86,6 @@ final class TableFiles {
     return property(table, "rocksdb.num-entries-active-mem-table") == 0;
   }
 
-  long estimateRows(Table table) {
-    return property(table, "rocksdb.estimate-num-keys");
-  }
-
   /** Whether the table is more than one compaction's work. */
   boolean isLarge(Table table) {
     return fileBytes(table) > tuning.compactionBytes();
@@ -94,7 +95,19 @@ final class TableFiles {
     return database.rocks().getColumnFamilyMetaData(database.family(table)).levels();
   }
 
-  private long property(Table table, String name) {
+  long countInLastLevel(Table table) {
+    return Long.parseLong(text(table, "rocksdb.num-files-at-level" + LAST_LEVEL));
+  }
+
+  String text(Table table, String property) {
+    try {
+      return database.rocks().getProperty(database.family(table), property);
+    } catch (RocksDBException e) {
+      throw database.fail(e);
+    }
+  }
+
+  long property(Table table, String name) {
     try {
       return database.rocks().getLongProperty(database.family(table), name);
     } catch (RocksDBException e) {
@@ -112,31 +125,15 @@ final class TableFiles {
     return compact(table, null, null, compactOptions);
   }
 
-  /**
-   * Like {@link #compact}, but it also moves the live blobs out of as many of the oldest files as
-   * the disk has room for. Were that left on, every compaction of the keys would move blobs.
-   */
-  boolean compactBlobs(Table table) {
-    long roomBytes = usableBytes() / COMPACTION_SHARE;
-    double files = Math.max(1, roomBytes / tuning.blobFileBytes()) + 0.5; // RocksDB rounds down.
-    double oldest =
-        blobBytes(table) - deadBlobBytes(table) <= roomBytes
-            ? 1
-            : Math.min(1, files / property(table, "rocksdb.num-blob-files"));
-    boolean isDone = moveBlobsOf(table, oldest) && compact(table, null, null, rewriteOptions);
-    return moveBlobsOf(table, 0) && isDone;
+  /** Like {@link #compact}, but it rewrites the last level even where nothing comes down to it. */
+  boolean rewrite(Table table) {
+    return compact(table, null, null, rewriteOptions);
   }
 
-  private boolean moveBlobsOf(Table table, double oldestFiles) {
+  /** Returns false if they could not be recorded, as on a full disk. */
+  boolean setOptions(Table table, MutableColumnFamilyOptions options) {
     try {
-      database
-          .rocks()
-          .setOptions(
-              database.family(table),
-              MutableColumnFamilyOptions.builder()
-                  .setEnableBlobGarbageCollection(oldestFiles > 0)
-                  .setBlobGarbageCollectionAgeCutoff(oldestFiles)
-                  .build());
+      database.rocks().setOptions(database.family(table), options);
       return true;
     } catch (RocksDBException _) {
       return false;
@@ -157,8 +154,7 @@ final class TableFiles {
   /** One compaction rewrites all of level 0, so ingested files must not pile up there. */
   void compactIfLevel0IsOvergrown(Table table, KeySpace space) {
     LevelMetaData level = levels(table).getFirst();
-    if (level.files().size() >= MOST_FILES_IN_LEVEL_0
-        || level.size() > usableBytes() / COMPACTION_SHARE) {
+    if (level.files().size() >= MOST_FILES_IN_LEVEL_0 || level.size() > compactionRoomBytes()) {
       compact(table, space.prefix(), space.end(), compactOptions);
     }
   }
@@ -168,9 +164,10 @@ final class TableFiles {
     rewriteOptions.setCanceled(true);
   }
 
-  private long usableBytes() {
+  /** Returns how much one compaction may write. */
+  long compactionRoomBytes() {
     try {
-      return fileSystem.getUsableSpace();
+      return fileSystem.getUsableSpace() / COMPACTION_SHARE;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

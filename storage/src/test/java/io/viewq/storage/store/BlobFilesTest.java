@@ -1,0 +1,172 @@
+package io.viewq.storage.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.dispatch.store.Table;
+import io.viewq.storage.store.Reclaimer.Need;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class BlobFilesTest {
+  private static final int VALUE_BYTES = 8 << 10;
+  private static final long PLENTY = 1L << 40;
+
+  @TempDir Path directory;
+  private Database database;
+  private Reclaimer reclaimer;
+  private Duration now = Duration.ZERO;
+
+  @BeforeEach
+  void open() throws IOException {
+    database = new Database(directory, true, 256 << 20, Throwable::printStackTrace);
+    reclaimer = new Reclaimer(database.files(), Runnable::run, () -> now.toNanos());
+  }
+
+  @AfterEach
+  void close() {
+    database.close();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"RUNS", "HASHES", "ARCHIVE"})
+  void smallFlushesShareABlobFile(Table table) {
+    for (int row = 0; row < 10; row++) {
+      put(table, row, row + 1);
+    }
+    database.files().compact(table);
+
+    assertThat(blobs(table).count()).isOne();
+  }
+
+  @Test
+  void largeFlushesWriteTheirBlobsAtOnceUntilTheyAreSmallAgain() {
+    put(Table.RUNS, 0, 5_000);
+    assertThat(blobs(Table.RUNS).bytes()).isGreaterThan(5_000L * VALUE_BYTES);
+
+    for (int row = 5_000; row < 5_060; row++) {
+      put(Table.RUNS, row, row + 1);
+    }
+    database.files().compact(Table.RUNS);
+    long files = blobs(Table.RUNS).count();
+    put(Table.RUNS, 5_060, 5_061);
+
+    assertThat(blobs(Table.RUNS).count()).isEqualTo(files);
+  }
+
+  @Test
+  void hundredsOfSmallFilesAreJoined() {
+    for (int row = 0; row < 270; row++) {
+      put(Table.RESULTS, row, row + 1);
+    }
+    assertThat(blobs(Table.RESULTS).count()).isEqualTo(270);
+
+    reclaim(Need.NONE, PLENTY);
+
+    assertThat(blobs(Table.RESULTS).count()).isLessThan(10);
+    assertThat(database.get(Table.RESULTS, key(0))).isEqualTo(value(0));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"RUNS", "HASHES"})
+  void theFewValuesThatAreLeftDoNotKeepTheirFilesOnceSpaceIsShort(Table table) {
+    put(table, 0, 100);
+    database.files().compact(table);
+    delete(table, 100, row -> row > 0);
+
+    reclaim(Need.NONE, PLENTY);
+    assertThat(database.files().fileBytes(table)).isGreaterThan(100L * VALUE_BYTES);
+
+    reclaim(Need.NONE, 10 * VALUE_BYTES);
+    assertThat(database.files().fileBytes(table)).isLessThan(2L * VALUE_BYTES);
+    assertThat(database.get(table, key(0))).isEqualTo(value(0));
+  }
+
+  @Test
+  void aMoveStopsWhereItWouldGainLeast() {
+    List<BlobFiles.File> files = List.of(file(90), file(0), file(95), file(10), file(0));
+
+    assertThat(BlobFiles.bestCount(files, 1_000, 1, 0)).isEqualTo(1);
+    assertThat(BlobFiles.bestCount(files, 1_000, 200, 0)).isEqualTo(3);
+    assertThat(BlobFiles.bestCount(files, 5, 200, 0)).isEqualTo(1);
+    assertThat(BlobFiles.bestCount(List.of(file(0), file(0), file(0)), 250, 1, 0)).isEqualTo(2);
+  }
+
+  @Test
+  void filesAreListedOldestFirstWithTheirDeadBytes() {
+    put(Table.RESULTS, 0, 10);
+    put(Table.RESULTS, 10, 30);
+    delete(Table.RESULTS, 30, row -> row < 4);
+
+    assertThat(blobs(Table.RESULTS).list())
+        .map(file -> file.deadBytes() / VALUE_BYTES + " of " + file.bytes() / VALUE_BYTES)
+        .containsExactly("4 of 10", "0 of 20");
+  }
+
+  @Test
+  void expiredFinishedTasksLeaveTheDiskWithinMinutes() {
+    put(Table.ARCHIVE, 0, 100);
+    database.files().compact(Table.ARCHIVE);
+    put(Table.ARCHIVE, 100, 110);
+    write(batch -> batch.deleteRange(Table.ARCHIVE, key(0), key(100)));
+
+    now = Duration.ofMinutes(5);
+    reclaim(Need.NONE, PLENTY);
+
+    assertThat(database.files().fileBytes(Table.ARCHIVE)).isLessThan(12L * VALUE_BYTES);
+  }
+
+  private BlobFiles blobs(Table table) {
+    return database.files().blobs(table);
+  }
+
+  /** Comes after any rest. */
+  private void reclaim(Need need, long spareBytes) {
+    now = now.plusSeconds(10);
+    reclaimer.reclaim(need, spareBytes);
+  }
+
+  private void put(Table table, int from, int to) {
+    write(
+        batch -> IntStream.range(from, to).forEach(row -> batch.put(table, key(row), value(row))));
+  }
+
+  /** Deletes some of the first rows, and lets RocksDB find out that their blobs are dead. */
+  private void delete(Table table, int rows, IntPredicate which) {
+    write(
+        batch ->
+            IntStream.range(0, rows).filter(which).forEach(row -> batch.delete(table, key(row))));
+    database.files().compact(table);
+  }
+
+  private void write(Consumer<AtomicWrite> rows) {
+    database.write(rows.andThen(Catalog::putFormat));
+    database.flush();
+  }
+
+  private static BlobFiles.File file(int deadPercent) {
+    return new BlobFiles.File(100, deadPercent);
+  }
+
+  private static byte[] key(int row) {
+    return ByteBuffer.allocate(Integer.BYTES).putInt(row).array();
+  }
+
+  private static byte[] value(int row) {
+    byte[] noise = new byte[VALUE_BYTES];
+    new SplittableRandom(row).nextBytes(noise);
+    return noise;
+  }
+}
