@@ -1,5 +1,7 @@
 package io.viewq.storage.store;
 
+import static java.util.stream.Collectors.joining;
+
 import io.viewq.dispatch.store.Store;
 import io.viewq.dispatch.store.Table;
 import io.viewq.storage.disk.DamageException;
@@ -8,6 +10,7 @@ import io.viewq.storage.identity.RefusedException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -149,6 +152,11 @@ public final class RocksStores implements AutoCloseable {
     }
     long tasks = stores.values().stream().mapToLong(RocksStore::tasks).sum();
     return new StoreUsage(fileBytes, unflushedBytes, resultBytes, tasks, taskBytes);
+  }
+
+  /** Says what each table takes of the disk, for people. */
+  public String describeTables() {
+    return Arrays.stream(Table.values()).map(database.files()::describe).collect(joining(", "));
   }
 
   /**

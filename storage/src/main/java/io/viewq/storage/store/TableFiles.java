@@ -77,6 +77,16 @@ final class TableFiles {
     }
   }
 
+  String describe(Table table) {
+    BlobFiles blobs = blobs(table);
+    String keyed = "%s %d MB".formatted(table, keyedBytes(table) / 1_000_000);
+    return blobs.count() == 0
+        ? keyed
+        : "%s + %d MB in %d blob files (%d dead)"
+            .formatted(
+                keyed, blobs.bytes() / 1_000_000, blobs.count(), blobs.deadBytes() / 1_000_000);
+  }
+
   long memtableBytes(Table table) {
     return property(table, "rocksdb.cur-size-all-mem-tables");
   }

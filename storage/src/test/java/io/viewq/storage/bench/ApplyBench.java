@@ -1,5 +1,6 @@
 package io.viewq.storage.bench;
 
+import io.viewq.dispatch.Dispatcher;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -7,6 +8,7 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -22,8 +24,9 @@ final class ApplyBench {
   private static final int END_OF_PHASE = -1;
   private static final int BUFFER_BYTES = 64 << 10;
 
-  private final Workload workload = new Workload();
+  private final Workload workload = new Workload(1);
   private final Path directory;
+  private long startMillis;
   private long requests;
 
   private ApplyBench(Path directory) {
@@ -33,26 +36,67 @@ final class ApplyBench {
   /** Takes an empty directory. */
   static void main(String[] args) throws Exception {
     ApplyBench bench = new ApplyBench(Path.of(args[0]));
+    if (bench.hasHistory()) {
+      bench.shareHistory();
+    }
     if (!bench.answer().equals(bench.follow())) {
       throw new IllegalStateException("the two nodes computed different results");
     }
   }
 
+  private boolean hasHistory() {
+    return workload.finished > 0;
+  }
+
+  /** Gives both nodes that store. With {@code -Dkeep=DIR}, it is made only for the first run. */
+  private void shareHistory() throws Exception {
+    Path store = Path.of(System.getProperty("keep", directory.resolve("history").toString()));
+    if (Files.notExists(store)) {
+      History.make(workload, store);
+    }
+    for (String node : List.of("sender", "follower")) {
+      Path copy = Files.createDirectory(directory.resolve(node));
+      try (DirectoryStream<Path> files = Files.newDirectoryStream(store, Files::isRegularFile)) {
+        for (Path file : files) {
+          // RocksDB never changes these, so they need not take their space three times.
+          if (file.toString().endsWith(".sst") || file.toString().endsWith(".blob")) {
+            Files.createLink(copy.resolve(file.getFileName()), file);
+          } else {
+            Files.copy(file, copy.resolve(file.getFileName()));
+          }
+        }
+      }
+    }
+  }
+
+  private BenchNode open(String name) throws IOException {
+    long startNanos = System.nanoTime();
+    BenchNode node = new BenchNode(directory.resolve(name), workload);
+    System.out.printf(
+        "opening the %s: %d ms%n", name, (System.nanoTime() - startNanos) / 1_000_000);
+    return node;
+  }
+
   private List<Long> answer() throws IOException, InvalidRequestException {
-    Devices devices = new Devices(workload);
-    try (BenchNode node = new BenchNode(directory.resolve("sender"), workload.groups);
+    Devices devices = new Devices(workload, _ -> true);
+    try (BenchNode node = open("sender");
         DataOutputStream log =
             new DataOutputStream(
                 new BufferedOutputStream(Files.newOutputStream(logFile()), BUFFER_BYTES))) {
-      devices.addLoaders();
-      serve(node, devices, Long.MAX_VALUE, log);
-      log.writeInt(END_OF_PHASE);
+      startMillis = node.nowMillis();
+      if (!hasHistory()) {
+        devices.addLoaders();
+        serve(node, devices, Long.MAX_VALUE, log);
+        log.writeInt(END_OF_PHASE);
+        node.takeLongestStalls();
+      }
       devices.addWorkers();
       long half = workload.operations / 2;
       serve(node, devices, half, log);
       double micros = serve(node, devices, half, log) / 1e3 / half;
       log.writeInt(END_OF_PHASE);
       System.out.printf("answering, an operation: %.2f us on the apply thread%n", micros);
+      System.out.printf("answering, %s%n", node.takeLongestStalls());
       return node.digests();
     }
   }
@@ -69,25 +113,21 @@ final class ApplyBench {
       }
       requests += turns.size();
       nanos -= Meter.threadNanos();
-      node.advanceTo(requests * 1_000 / workload.rate);
+      long millis = startMillis + requests * 1_000 / workload.rate;
+      boolean isTick = millis / Dispatcher.TICK_MILLIS != node.nowMillis() / Dispatcher.TICK_MILLIS;
+      node.advanceTo(millis);
+      if (isTick) {
+        node.replicas.forEach(replica -> replica.dispatcher.tick());
+      }
       for (Devices.Turn turn : turns) {
         node.replicas.get(turn.group()).dispatcher.submit(turn.request(), turn.caller());
       }
-      List<List<ByteBuffer>> deliveries = node.replicas.stream().map(ApplyBench::order).toList();
+      List<List<ByteBuffer>> deliveries =
+          node.replicas.stream().map(BenchNode.Replica::order).toList();
       nanos += Meter.threadNanos();
       write(deliveries, node.nowMillis(), log);
     }
     return nanos;
-  }
-
-  private static List<ByteBuffer> order(BenchNode.Replica replica) {
-    replica.dispatcher.drain();
-    List<ByteBuffer> messages = List.copyOf(replica.sent);
-    replica.sent.clear();
-    if (!messages.isEmpty()) {
-      replica.deliver(messages, true);
-    }
-    return messages;
   }
 
   private static void write(List<List<ByteBuffer>> deliveries, long millis, DataOutputStream log)
@@ -103,16 +143,20 @@ final class ApplyBench {
   }
 
   private List<Long> follow() throws IOException, InterruptedException {
-    try (BenchNode node = new BenchNode(directory.resolve("follower"), workload.groups);
+    try (BenchNode node = open("follower");
         DataInputStream log =
             new DataInputStream(
                 new BufferedInputStream(Files.newInputStream(logFile()), BUFFER_BYTES))) {
-      String load = replay(node, log, workload.backlog);
-      System.out.printf(
-          "following, a task loaded: %s, %d on disk%n", load, node.taskBytes() / workload.backlog);
-      node.longestWriteBackNanos = 0;
+      if (!hasHistory()) {
+        String load = replay(node, log, workload.backlog);
+        System.out.printf(
+            "following, a task loaded: %s, %d on disk%n",
+            load, node.taskBytes() / workload.backlog);
+        node.takeLongestStalls();
+      }
       System.out.printf("following, an operation: %s%n", replay(node, log, workload.operations));
-      System.out.printf("longest write-back: %.1f ms of CPU%n", node.longestWriteBackNanos / 1e6);
+      System.out.printf("following, %s%n", node.takeLongestStalls());
+      System.out.printf("at the end: %s%n", node.describeFiles());
       return node.digests();
     }
   }

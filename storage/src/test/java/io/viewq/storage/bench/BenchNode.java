@@ -9,18 +9,22 @@ import io.viewq.group.Group;
 import io.viewq.group.NodeId;
 import io.viewq.group.Status;
 import io.viewq.storage.StorageConfig;
+import io.viewq.storage.store.Reclaimer;
 import io.viewq.storage.store.RocksStores;
 import io.viewq.storage.store.StoreUsage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.stream.Stream;
 
 /** A node's dispatchers on its real store, with its caches and checkpoints but no group layer. */
 final class BenchNode implements AutoCloseable {
-  private static final long CHECKPOINT_MILLIS = 5_000;
+  static final long CHECKPOINT_MILLIS = 5_000;
   private static final NodeId SENDER = new NodeId(1);
 
   /** One group's dispatcher, and what it has multicast. */
@@ -30,6 +34,7 @@ final class BenchNode implements AutoCloseable {
     private long position;
 
     Replica(int group, long cacheBytes) {
+      position = stores.store(group).checkpoint().position();
       DispatchConfig config =
           new DispatchConfig(Long.MAX_VALUE, group, 600_000, 86_400_000, cacheBytes);
       dispatcher =
@@ -38,11 +43,24 @@ final class BenchNode implements AutoCloseable {
       dispatcher.statusChanged(new Status(Status.Role.SEQUENCER, SENDER, true, true, 0, ""));
     }
 
+    /** Delivers what the dispatcher has to send, and returns it. */
+    List<ByteBuffer> order() {
+      dispatcher.drain();
+      List<ByteBuffer> messages = List.copyOf(sent);
+      sent.clear();
+      if (!messages.isEmpty()) {
+        deliver(messages, true);
+      }
+      return messages;
+    }
+
     void deliver(List<ByteBuffer> messages, boolean local) {
       position += messages.size();
       Checkpoint after = new Checkpoint(position, position, nowMillis, 0, List.of());
+      long startNanos = System.nanoTime();
       dispatcher.deliver(new Delivery(SENDER, local, messages, after));
       dispatcher.drain();
+      longestDeliveryNanos.accumulate(System.nanoTime() - startNanos);
     }
 
     @Override
@@ -64,22 +82,32 @@ final class BenchNode implements AutoCloseable {
   }
 
   final List<Replica> replicas = new ArrayList<>();
-  long longestWriteBackNanos;
 
+  private final Path directory;
+  private final long diskBytes;
   private final RocksStores stores;
+  private final LongAccumulator longestDeliveryNanos = new LongAccumulator(Math::max, 0);
+  private long longestWriteBackNanos;
   private CompletableFuture<Void> flushed = CompletableFuture.completedFuture(null);
   private long nowMillis;
 
-  BenchNode(Path directory, int groups) throws IOException {
-    stores =
-        RocksStores.create(
-            new RocksStores.Setup(
-                directory,
-                StorageConfig.DEFAULT_MEMORY_BYTES,
-                StorageConfig.DEFAULT_TRANSFER_BYTES_PER_SECOND,
-                Throwable::printStackTrace));
-    for (int group = 0; group < groups; group++) {
-      replicas.add(new Replica(group, Runtime.getRuntime().maxMemory() / 8 / groups));
+  /** Goes on with the store in that directory, if there is one. */
+  BenchNode(Path directory, Workload workload) throws IOException {
+    this.directory = directory;
+    this.diskBytes = workload.diskBytes;
+    RocksStores.Setup setup =
+        new RocksStores.Setup(
+            directory,
+            StorageConfig.DEFAULT_MEMORY_BYTES,
+            StorageConfig.DEFAULT_TRANSFER_BYTES_PER_SECOND,
+            Throwable::printStackTrace);
+    stores = Files.exists(directory) ? RocksStores.open(setup) : RocksStores.create(setup);
+    for (int group = 0; group < workload.groups; group++) {
+      nowMillis = Math.max(nowMillis, stores.store(group).checkpoint().elapsedMillis());
+    }
+    nowMillis += workload.idleSeconds * 1_000;
+    for (int group = 0; group < workload.groups; group++) {
+      replicas.add(new Replica(group, Runtime.getRuntime().maxMemory() / 8 / workload.groups));
     }
   }
 
@@ -102,6 +130,21 @@ final class BenchNode implements AutoCloseable {
     return usage.fileBytes() - usage.resultBytes();
   }
 
+  String describeFiles() throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return "%d files, %s".formatted(files.count(), stores.describeTables());
+    }
+  }
+
+  /** Says what held up a group the longest since the last call. */
+  String takeLongestStalls() {
+    String stalls =
+        "longest write-back: %.1f ms of CPU; longest delivery: %.1f ms"
+            .formatted(longestWriteBackNanos / 1e6, longestDeliveryNanos.getThenReset() / 1e6);
+    longestWriteBackNanos = 0;
+    return stalls;
+  }
+
   List<Long> digests() {
     return replicas.stream().map(replica -> replica.dispatcher.resultDigest().hash()).toList();
   }
@@ -119,6 +162,7 @@ final class BenchNode implements AutoCloseable {
       longestWriteBackNanos = Math.max(longestWriteBackNanos, Meter.threadNanos() - startNanos);
     }
     flushed = stores.flush();
+    stores.reclaim(Reclaimer.Need.NONE, diskBytes - stores.usage().fileBytes());
   }
 
   long nowMillis() {

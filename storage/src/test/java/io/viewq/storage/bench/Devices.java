@@ -16,33 +16,59 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.function.BiFunction;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /** Devices with one request in flight each, which take their turns in a random order. */
 final class Devices {
   /** A request with the group that it is for, and who waits for it. */
   record Turn(int group, ValidRequest request, Caller caller) {}
 
+  private static final int FINISHERS_PER_ZONE = 16;
+  private static final int FINISHED_PER_BATCH = 20;
+
   private final Workload workload;
+  private final int[] zones;
   private final SplittableRandom random = new SplittableRandom(2);
   private final List<Device> idle = new ArrayList<>();
 
-  Devices(Workload workload) {
+  Devices(Workload workload, IntPredicate isOwnZone) {
     this.workload = workload;
+    this.zones = IntStream.range(0, workload.zones).filter(isOwnZone).toArray();
+  }
+
+  /** Returns how many requests the finishers take for that many tasks. */
+  static long requestsToFinish(long tasks) {
+    return tasks * (FINISHED_PER_BATCH + 2) / FINISHED_PER_BATCH;
   }
 
   /** Adds one device to each zone, which loads its backlog and then leaves. */
   void addLoaders() {
-    for (int zone = 0; zone < workload.zones; zone++) {
+    for (int zone : zones) {
       idle.add(new Loader(zone));
     }
   }
 
   void addWorkers() {
-    for (int zone = 0; zone < workload.zones; zone++) {
-      for (long left = Math.round(workload.devices * workload.shareOf(zone)); left > 0; left--) {
-        idle.add(new Worker(zone, idle.size()));
+    add(workload.devices, Worker::new);
+  }
+
+  void addFinishers() {
+    add(FINISHERS_PER_ZONE * workload.zones, Finisher::new);
+  }
+
+  private void add(int count, BiFunction<Integer, Integer, Device> make) {
+    for (int zone : zones) {
+      for (long left = Math.round(count * workload.shareOf(zone)); left > 0; left--) {
+        idle.add(make.apply(zone, idle.size()));
       }
     }
+  }
+
+  /** Only true of those that are not waiting for an answer. */
+  boolean haveWork() {
+    return idle.stream().anyMatch(Device::hasWork);
   }
 
   List<Turn> nextTurns(int most) throws InvalidRequestException {
@@ -56,6 +82,10 @@ final class Devices {
       }
     }
     return turns;
+  }
+
+  private static Complete.Builder completionOf(ClaimedTask task) {
+    return Complete.newBuilder().setTask(task.getId()).setToken(task.getToken());
   }
 
   private abstract class Device implements Caller {
@@ -126,13 +156,43 @@ final class Devices {
       } else if (lastStep.hasEnqueued()) {
         return write.setClaim(Workload.claim(queue, 1));
       } else if (lastStep.getClaims().getTasksCount() > 0) {
-        ClaimedTask task = lastStep.getClaims().getTasks(0);
-        return write.setComplete(
-            Complete.newBuilder().setTask(task.getId()).setToken(task.getToken()));
+        return write.setComplete(completionOf(lastStep.getClaims().getTasks(0)));
       }
       queue = workload.anyQueue();
       return write.setEnqueue(
           Enqueue.newBuilder().setQueue(queue).addTasks(workload.task(name + "-" + seq)));
+    }
+  }
+
+  /** Does as a worker does, with a batch of tasks. */
+  private final class Finisher extends Device {
+    private final Queue<ClaimedTask> held = new ArrayDeque<>();
+    private String queue;
+
+    Finisher(int zone, int number) {
+      super(zone, "picker-" + number);
+    }
+
+    @Override
+    boolean hasWork() {
+      return true;
+    }
+
+    @Override
+    Write.Builder nextCommand() {
+      Write.Builder write = Write.newBuilder();
+      held.addAll(reply.getClaims().getTasksList());
+      if (reply.hasEnqueued()) {
+        return write.setClaim(Workload.claim(queue, FINISHED_PER_BATCH));
+      } else if (!held.isEmpty()) {
+        return write.setComplete(completionOf(held.remove()));
+      }
+      queue = workload.anyQueue();
+      Enqueue.Builder batch = Enqueue.newBuilder().setQueue(queue);
+      for (int task = 0; task < FINISHED_PER_BATCH; task++) {
+        batch.addTasks(workload.task(name + "-" + (seq + task)));
+      }
+      return write.setEnqueue(batch);
     }
   }
 

@@ -44,7 +44,7 @@ final class Meter {
             (writtenBytes() - startWrittenBytes) / count);
   }
 
-  private static long writtenBytes() throws IOException {
+  static long writtenBytes() throws IOException {
     String line = Files.readAllLines(Path.of("/proc/self/io")).get(1);
     return Long.parseLong(line.substring("wchar: ".length()));
   }

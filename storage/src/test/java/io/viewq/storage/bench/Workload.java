@@ -59,10 +59,23 @@ final class Workload {
   /** Operations for each second of group time. */
   final int rate = Integer.getInteger("rate", 500_000);
 
+  /** How many tasks the store's {@link History} has finished. With none, the store is new. */
+  final long finished = Long.getLong("finished", 0);
+
+  /** For how long nothing happens after the history. Finished tasks are kept for a day. */
+  final long idleSeconds = Long.getLong("idle", 0);
+
+  /** How large the store may grow before the disk would be low. */
+  final long diskBytes = Long.getLong("disk", 1L << 40);
+
   private final int queues = Integer.getInteger("queues", isWarehouse ? 3 : 1);
   private final int payloadBytes = Integer.getInteger("payload", 128);
   private final Ids ids = choice(Ids.class, "ids", Ids.COUNTED);
-  private final SplittableRandom random = new SplittableRandom(1);
+  private final SplittableRandom random;
+
+  Workload(long seed) {
+    random = new SplittableRandom(seed);
+  }
 
   /** Returns a zone's part of the devices and of the backlog. */
   double shareOf(int zone) {
