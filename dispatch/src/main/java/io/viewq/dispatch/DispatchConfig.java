@@ -3,10 +3,11 @@ package io.viewq.dispatch;
 import io.viewq.dispatch.tasks.EntryLimits;
 
 /**
- * What one group's dispatcher is told. All but {@code cacheBytes} must be the same on its replicas.
+ * What one group's dispatcher is told. All but the last two must be the same on its replicas.
  *
  * @param clusterId random; part of every session's name, so no other cluster's session is known
  * @param cacheBytes roughly bounds the heap that cached and unwritten rows take
+ * @param hashSalt random and secret, so that no client can choose ids whose hashes collide
  */
 public record DispatchConfig(
     long clusterId,
@@ -14,10 +15,23 @@ public record DispatchConfig(
     long retryWindowMillis,
     long keepFinishedMillis,
     EntryLimits entryLimits,
-    long cacheBytes) {
-  /** Has the limits of every real cluster. Only simulations use smaller ones. */
+    long cacheBytes,
+    long hashSalt) {
+  /** Has the limits of every real cluster, and no salt. Only simulations use smaller limits. */
   public DispatchConfig(
       long clusterId, int group, long retryWindowMillis, long keepFinishedMillis, long cacheBytes) {
-    this(clusterId, group, retryWindowMillis, keepFinishedMillis, EntryLimits.DEFAULT, cacheBytes);
+    this(
+        clusterId,
+        group,
+        retryWindowMillis,
+        keepFinishedMillis,
+        EntryLimits.DEFAULT,
+        cacheBytes,
+        0);
+  }
+
+  public DispatchConfig withHashSalt(long salt) {
+    return new DispatchConfig(
+        clusterId, group, retryWindowMillis, keepFinishedMillis, entryLimits, cacheBytes, salt);
   }
 }

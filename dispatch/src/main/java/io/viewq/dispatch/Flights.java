@@ -86,7 +86,7 @@ final class Flights {
     window.take(flight.work());
     diskBytes += flight.diskBytes();
     LogMessage message = new LogMessage(kind, ++sentTag, call.fingerprint(), call.request());
-    group.multicast(message.encode(state.checkIds(call.request()), encoder));
+    group.multicast(message.encode(state.checkNovelty(call.request()), encoder));
   }
 
   /** Multicasts a timer message, unless one is in flight. */

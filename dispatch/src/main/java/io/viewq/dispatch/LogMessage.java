@@ -4,6 +4,7 @@ import io.viewq.dispatch.store.RowReader;
 import io.viewq.dispatch.store.RowWriter;
 import io.viewq.dispatch.tasks.Instructions;
 import io.viewq.dispatch.tasks.LogVersion;
+import io.viewq.dispatch.tasks.Novelty;
 import io.viewq.group.Invariant;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
@@ -40,11 +41,11 @@ record LogMessage(Kind kind, long tag, long fingerprint, Request request) {
 
   /** Encodes it without the sender's word on whether its ids are free. */
   byte[] encode() {
-    return encode(0, new RowWriter());
+    return encode(Novelty.UNKNOWN, new RowWriter());
   }
 
-  /** Takes what {@link StateMachine#checkIds} said, and a writer to use and leave empty. */
-  byte[] encode(long freeAtTicket, RowWriter out) {
+  /** Takes what {@link StateMachine#checkNovelty} said, and a writer to use and leave empty. */
+  byte[] encode(Novelty novelty, RowWriter out) {
     out.unsigned(LogVersion.CURRENT.number);
     if (kind == Kind.TIMER) {
       out.unsigned(TIMER).unsigned(tag);
@@ -53,7 +54,7 @@ record LogMessage(Kind kind, long tag, long fingerprint, Request request) {
       out.unsigned(kind == Kind.PROBE ? PROBING_OPERATION : OPERATION).unsigned(tag);
       out.fixed(fingerprint).text(request.getZone()).text(request.getActingAs());
       out.text(write.getSession()).unsigned(write.getSeq()).unsigned(write.getAfter());
-      Instructions.write(write, freeAtTicket, out);
+      Instructions.write(write, novelty, out);
     } else {
       out.unsigned(ABOUT_SESSION).unsigned(tag).bytes(request.toByteString());
     }

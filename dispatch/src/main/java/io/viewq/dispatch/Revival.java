@@ -19,8 +19,9 @@ public final class Revival {
   /** Takes a store that holds the backup's rows to the checkpoint of a {@link Seed}. */
   public static void revive(Store store, Checkpoint seed, long keepFinishedMillis) {
     store.write(seed, SessionTable::dropAll);
+    // It adds nothing to the hash indexes, so its salt is never stored.
     TaskBoard board =
-        new TaskBoard(store, keepFinishedMillis, EntryLimits.DEFAULT, CACHE_BYTES, (_, _) -> {});
+        new TaskBoard(store, keepFinishedMillis, EntryLimits.DEFAULT, CACHE_BYTES, 0, (_, _) -> {});
     board.skipTokensTo(StateMachine.numbersPassedOverAt(seed));
     board.quarantine(
         () -> {

@@ -6,6 +6,7 @@ import io.viewq.dispatch.sessions.SessionTable;
 import io.viewq.dispatch.sessions.Verdict;
 import io.viewq.dispatch.store.RowWriter;
 import io.viewq.dispatch.store.Store;
+import io.viewq.dispatch.tasks.Novelty;
 import io.viewq.dispatch.tasks.Result;
 import io.viewq.dispatch.tasks.StoredResult;
 import io.viewq.dispatch.tasks.Stranded;
@@ -151,12 +152,12 @@ final class StateMachine {
     return check(zone, write.getSession(), write.getSeq()) instanceof Verdict.Done;
   }
 
-  /** See {@link TaskBoard#checkIds}. Returns 0 for any request but an enqueue. */
-  long checkIds(Request request) {
+  /** See {@link TaskBoard#checkNovelty}. It knows nothing of any request but an enqueue. */
+  Novelty checkNovelty(Request request) {
     Write write = request.getWrite();
     return write.hasEnqueue()
-        ? board.checkIds(request.getZone(), write.getEnqueue(), checkpoint.timeMillis())
-        : 0;
+        ? board.checkNovelty(request.getZone(), write.getEnqueue(), checkpoint.timeMillis())
+        : Novelty.UNKNOWN;
   }
 
   Stranded stranded() {
@@ -216,6 +217,7 @@ final class StateMachine {
             config.keepFinishedMillis(),
             config.entryLimits(),
             cacheBytes - sessionsShare(),
+            config.hashSalt(),
             listener);
     store.noteTasks(board.taskCount());
     checkpoint = store.checkpoint();

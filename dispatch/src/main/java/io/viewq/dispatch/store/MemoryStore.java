@@ -95,7 +95,6 @@ public final class MemoryStore implements Store {
       case RUNS -> 4;
       case HASHES -> 5;
       case ARCHIVE -> 6;
-      case IDS -> 7;
     };
   }
 

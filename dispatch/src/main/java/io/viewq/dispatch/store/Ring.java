@@ -1,6 +1,5 @@
 package io.viewq.dispatch.store;
 
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Slots in the order of their arrival, and their total weight. */
@@ -16,12 +15,6 @@ final class Ring {
 
   @Nullable Slot<?> oldest() {
     return anchor.next instanceof Slot<?> slot ? slot : null;
-  }
-
-  void forEach(Consumer<Slot<?>> action) {
-    for (Link link = anchor.next; link instanceof Slot<?> slot; link = link.next) {
-      action.accept(slot);
-    }
   }
 
   void add(Link link) {

@@ -63,6 +63,10 @@ public final class RowCache {
         || packedBytes > MAX_PACKED_BYTES;
   }
 
+  public Store store() {
+    return store;
+  }
+
   public long capacityBytes() {
     return capacityBytes;
   }

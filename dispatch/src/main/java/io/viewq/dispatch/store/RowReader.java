@@ -126,9 +126,34 @@ public final class RowReader {
     System.arraycopy(bytes, advance(length), target, targetOffset, length);
   }
 
-  /** Returns all that has not been read. */
+  /** Returns all that has not been read. That may be the row's own array, which must not change. */
   public byte[] rest() {
-    return Arrays.copyOfRange(bytes, advance(remaining()), end);
+    int start = advance(remaining());
+    return start == 0 && end == bytes.length ? bytes : Arrays.copyOfRange(bytes, start, end);
+  }
+
+  /** Reads a length, and returns a reader of that many further bytes. */
+  public RowReader part() {
+    int start = advance(unsignedInt());
+    return new RowReader(bytes, start, offset);
+  }
+
+  /** Whether all that has not been read is these bytes. */
+  public boolean isRest(byte[] expected) {
+    return Arrays.equals(bytes, offset, end, expected, 0, expected.length);
+  }
+
+  /** Passes over an optional text, and returns whether it was there. */
+  public boolean skipText() {
+    int length = unsignedInt() - 1;
+    advance(Math.max(length, 0));
+    return length >= 0;
+  }
+
+  /** Reads an optional text, and returns whether it is this one. */
+  public boolean isText(byte[] utf8) {
+    int length = unsignedInt() - 1;
+    return length >= 0 && Arrays.equals(bytes, advance(length), offset, utf8, 0, utf8.length);
   }
 
   public boolean hasMore() {

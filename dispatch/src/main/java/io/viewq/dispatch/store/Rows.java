@@ -89,6 +89,12 @@ public final class Rows<V> {
     slot.isCold = true;
   }
 
+  /** Like {@link #putAway}, for a row that the caller knows not to exist. */
+  public void createAway(Key key, V row) {
+    create(key, row);
+    putAway(key, row);
+  }
+
   /**
    * Like {@link #put}, for a small row that will not be read soon. Only its bytes wait for the
    * write-back, so it burdens neither the cache nor the collector. Do not use the object again.
@@ -124,25 +130,11 @@ public final class Rows<V> {
     }
   }
 
-  /** Like {@link #discard}, for a row that the caller knows to exist and has not read. */
-  public void discardExisting(Key key) {
-    if (!isCached(key)) {
-      census.uncached--;
+  /** Remembers that a row does not exist, which the caller knows. */
+  public void noteAbsent(Key key) {
+    if (!census.isAllCached() && !isCached(key)) {
+      set(slot(key, false), null, cache.clean);
     }
-    discard(key);
-  }
-
-  /** Returns the cached rows that the next write-back will write. */
-  @SuppressWarnings("unchecked") // A slot of these rows has their type.
-  public List<V> unwritten() {
-    List<V> found = new ArrayList<>();
-    cache.dirty.forEach(
-        slot -> {
-          if (slot.rows == this && slot.row != null) {
-            found.add((V) slot.row);
-          }
-        });
-    return found;
   }
 
   public boolean isCached(Key key) {

@@ -6,7 +6,9 @@ public enum Table {
   ROWS,
   /** Often rewritten, soon deleted, read by key and often missed: pages of ordered indexes. */
   INDEXES,
-  /** Written once, looked up by key and mostly missed, dropped by range: finished tasks. */
+  /**
+   * Written once, looked up by key and mostly missed, dropped by range: what is kept for a time.
+   */
   FINISHED,
   /** Large blocks written once in key order, rarely read, dropped by range: results. */
   RESULTS,
@@ -15,7 +17,5 @@ public enum Table {
   /** Pages of hash indexes: written once, read at random, and deleted within seconds or hours. */
   HASHES,
   /** Large blocks written once in key order, rarely read, dropped by range: finished tasks. */
-  ARCHIVE,
-  /** Tiny rows written once, deleted once, and mostly missed: where each task in a run is. */
-  IDS
+  ARCHIVE
 }

@@ -6,10 +6,11 @@ import java.util.Arrays;
 /**
  * Lets one replica look a new id up for all. The store is slow to find that it lacks an id, so only
  * the sender of an enqueue asks it, and says at which ticket the id was free. It is still free
- * unless such a task has been created since, and this class can nearly always rule that out.
+ * unless such a task has been created since, and this class can nearly always rule that out. The
+ * same goes for a lock that no task had.
  *
- * <p>Where it cannot, the id is looked up after all. So no answer depends on it, and it is not
- * stored.
+ * <p>Where it cannot, the id is looked for among the tasks since that ticket. So no answer depends
+ * on it, and it is not stored.
  */
 final class Births {
   /** The filters then reach back 32,768 tasks or more, which a bulk load may have in flight. */
@@ -35,6 +36,9 @@ final class Births {
   /** Nothing is known of the tasks that were created up to this ticket. */
   private long horizon;
 
+  /** What senders saw up to this ticket may belong to a history that was lost. */
+  private long distrusted;
+
   Births(Ledger ledger, long cacheBytes) {
     int words = Integer.highestOneBit(Math.clamp(cacheBytes / CACHE_BYTES_PER_WORD, 1, MOST_WORDS));
     this.newer = new long[words];
@@ -43,7 +47,9 @@ final class Births {
     forgetAll();
   }
 
-  /** Must hear of every new task, before it gets its ticket. */
+  /**
+   * Must hear of every new task, and of its lock, and of the lock of a dead task that is revived.
+   */
   void note(Key task) {
     if (newerTasks == newer.length * TASKS_PER_WORD) {
       beginNewFilter();
@@ -55,7 +61,7 @@ final class Births {
   /** Whether it is certain that no task with that key has been created since the ticket. */
   boolean isNoneSince(long ticket, Key task) {
     return horizon < ticket
-        && ticket <= ledger.lastTicket()
+        && trusted(ticket) == ticket
         && lacks(newer, task)
         && (newerSince <= ticket || lacks(older, task));
   }
@@ -63,6 +69,12 @@ final class Births {
   /** Stops relying on what senders saw up to now. */
   void forgetAll() {
     horizon = ledger.lastTicket();
+    distrusted = horizon;
+  }
+
+  /** Returns the ticket if what a sender saw then can be relied on, and otherwise 0. */
+  long trusted(long ticket) {
+    return distrusted < ticket && ticket <= ledger.lastTicket() ? ticket : 0;
   }
 
   private void beginNewFilter() {

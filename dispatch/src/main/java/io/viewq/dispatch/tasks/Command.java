@@ -66,6 +66,7 @@ record Command(
     List<Result.Added.Entry> added = new ArrayList<>(enqueue.tasks().size());
     TaskQueue queue = null;
     for (Instruction.Add.Entry given : enqueue.tasks()) {
+      cache.trim(); // The queue is unwritten from its first new task on, and so stays.
       String id = given.id() != null ? given.id() : TaskIds.madeUp(tables, zone, nowMillis);
       Key key = Keys.task(zone, id);
       tables.budget().spendOnTask();
@@ -75,7 +76,12 @@ record Command(
           isSurelyFree ? Result.Added.Entry.created(id) : lookUp(id, key, given, enqueue);
       if (entry.isCreated()) {
         queue = queue != null ? queue : tables.queues().findOrCreate(zone, enqueue.queue());
-        create(new Task(key, queue), given, enqueue.tasks().size() >= BULK_TASKS);
+        Task task = new Task(key, queue);
+        task.isReopened =
+            !isSurelyFree
+                && enqueue.reopensCancelled()
+                && tables.finished().stateOf(key, 0, nowMillis) != null;
+        create(task, given, enqueue);
       }
       added.add(entry);
     }
@@ -88,7 +94,8 @@ record Command(
     if (!version.isAtLeast(LogVersion.V4)) {
       return new Result.Added.Entry(id, !tables.isTaken(key, nowMillis), null, false);
     }
-    Task live = tables.peek(key);
+    long sinceTicket = tables.births().trusted(enqueue.freeAtTicket());
+    Task live = tables.peek(key, sinceTicket);
     if (live != null) {
       tables.budget().spendOnBytes(LiveTasks.mostBytesLike(given.payload()));
       boolean isAlike =
@@ -96,24 +103,26 @@ record Command(
               && tables.live().hasPayloadLike(live, given.payload());
       return new Result.Added.Entry(id, false, tables.states().of(live), !isAlike);
     }
-    TaskState end = tables.finished().stateOf(key, nowMillis);
+    TaskState end = tables.finished().stateOf(key, sinceTicket, nowMillis);
     return end == null || (end == TaskState.CANCELLED && enqueue.reopensCancelled())
         ? Result.Added.Entry.created(id)
         : new Result.Added.Entry(id, false, end, false);
   }
 
-  private void create(Task task, Instruction.Add.Entry given, boolean isBulk) {
+  private void create(Task task, Instruction.Add.Entry given, Instruction.Add enqueue) {
     if (given.id() != null) {
       TaskIds.noteSupplied(tables.ledger(), given.id());
     }
     task.priority = given.priority();
     task.lock = given.lock();
     task.replyTo = given.replyTo();
-    if (isBulk) {
-      lifecycle.createInBulk(task, given.payload(), given.delayMillis(), nowMillis);
-    } else {
-      lifecycle.create(task, given.payload(), given.delayMillis(), nowMillis);
-    }
+    Lifecycle.Arrival arrival =
+        new Lifecycle.Arrival(
+            given.payload(),
+            given.delayMillis(),
+            given.isLockUnused() ? enqueue.freeAtTicket() : 0,
+            enqueue.tasks().size() >= BULK_TASKS);
+    lifecycle.create(task, arrival, nowMillis);
   }
 
   private Result.@Nullable Claimed claim(Instruction.Take claim) {

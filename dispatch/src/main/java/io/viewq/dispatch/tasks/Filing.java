@@ -39,6 +39,45 @@ final class Filing {
     }
   }
 
+  /**
+   * Files a new or revived task in a run, if that suits it, and returns whether it did. It must
+   * then have no row. Otherwise the other tasks of its lock now have rows, so it can join their
+   * lanes.
+   *
+   * @param lockUnusedAtTicket one at which no task held or waited for its lock, or 0
+   */
+  boolean arriveInRun(Task task, long lockUnusedAtTicket) {
+    if (task.lock == null) {
+      return offerInRun(task);
+    }
+    Key lanes = Keys.lanes(task.zone, task.lock);
+    boolean isSurelyUnused = tables.births().isNoneSince(lockUnusedAtTicket, lanes);
+    tables.births().note(lanes);
+    TaskQueue queue = tables.queues().of(task);
+    if (!isSurelyUnused && tables.runs().addBehindLock(queue, task, task.lock)) {
+      tables.queues().addToCount(queue, task.state, 1);
+      return true;
+    }
+    long sinceTicket = tables.births().trusted(lockUnusedAtTicket);
+    if (!isSurelyUnused
+        && (tables.locks().named(task.zone, task.lock).hasRows()
+            || tables.runs().takeOutLock(task.zone, task.lock, sinceTicket))) {
+      task.runsLeft = 0;
+      return false;
+    }
+    if (offerInRun(task)) {
+      return true;
+    }
+    tables.indexes().noteEmpty(lanes);
+    return false;
+  }
+
+  /** Like {@link #arriveInRun}, for a task that has just been let go. */
+  boolean returnToRun(Task task) {
+    return (task.lock == null || !tables.locks().named(task.zone, task.lock).hasRows())
+        && offerInRun(task);
+  }
+
   /** Undoes {@link #file}, and returns the task's queue. */
   TaskQueue unfile(Task task) {
     TaskQueue queue = tables.queues().of(task);
@@ -74,6 +113,16 @@ final class Filing {
     if (task.lock != null) {
       tables.locks().named(task.zone, task.lock).free(task.ticket);
     }
+  }
+
+  private boolean offerInRun(Task task) {
+    TaskQueue queue = tables.queues().of(task);
+    boolean suits = tables.runs().suits(queue, task);
+    if (suits) {
+      tables.queues().addToCount(queue, task.state, 1);
+      tables.offers().offerInRun(queue, task);
+    }
+    return suits;
   }
 
   private void addWaiting(TaskQueue queue, Task task) {

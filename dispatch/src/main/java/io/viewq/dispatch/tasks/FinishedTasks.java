@@ -5,7 +5,6 @@ import io.viewq.dispatch.store.Changes;
 import io.viewq.dispatch.store.EncodedRows;
 import io.viewq.dispatch.store.Key;
 import io.viewq.dispatch.store.RowCache;
-import io.viewq.dispatch.store.RowCodec;
 import io.viewq.dispatch.store.RowReader;
 import io.viewq.dispatch.store.RowWriter;
 import io.viewq.dispatch.store.Rows;
@@ -17,31 +16,27 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Remembers completed and cancelled tasks for the keep-finished time.
+ * Remembers completed and cancelled tasks for the keep-finished time. Each has its own deadline, so
+ * answers never depend on when its space is given back.
  *
- * <p>Rows are keyed first by generation, a span of group time, so that one range deletion drops
- * millions. Each row also has its own deadline, so answers never depend on when that happens.
+ * <p>Nearly all are in the {@link Archive}. Three things have rows instead: the tasks that release
+ * 0.1.0 finished; large results, which a refusal or a repeated id should not have to read; and
+ * reopened tasks, since one id can finish any number of times that way. Those rows are keyed first
+ * by generation, a span of group time, so that one range deletion drops them.
  */
 final class FinishedTasks {
-  /** With n, a miss costs up to n + 1 look-ups, and the disk holds up to 1/n more than it must. */
+  /** With n, a miss among the rows costs up to n + 1 look-ups. */
   private static final int GENERATIONS_PER_WINDOW = 2;
 
-  /** A task that has reached its last state, and when it is forgotten. */
-  private record Finished(
-      long deadlineMillis, Task task, @Nullable ByteString result, boolean isResultApart) {}
-
-  private final Rows<Finished> rows;
-
-  /** Large results, which a refusal or a repeated id should not have to read. */
-  private final Rows<byte[]> results;
-
+  private final Archive archive;
+  private final Rows<byte[]> rows;
   private final Ledger ledger;
   private final long generationMillis;
   private boolean dropUnwritten;
 
-  FinishedTasks(RowCache cache, Ledger ledger) {
-    this.rows = cache.rows(Table.FINISHED, new Codec());
-    this.results = cache.rows(Table.FINISHED, new EncodedRows());
+  FinishedTasks(RowCache cache, Ledger ledger, long hashSalt) {
+    this.archive = new Archive(cache, ledger, hashSalt);
+    this.rows = cache.rows(Table.FINISHED, new EncodedRows());
     this.ledger = ledger;
     this.generationMillis = ledger.keepFinishedMillis / GENERATIONS_PER_WINDOW + 1;
   }
@@ -54,30 +49,37 @@ final class FinishedTasks {
     }
     ledger.newestGeneration = generation;
     long deadlineMillis = Deadlines.after(nowMillis, ledger.keepFinishedMillis);
-    Key key = Keys.finished(generation, task.key);
+    FinishedTask finished = new FinishedTask(deadlineMillis, task, result, false);
     if (result != null && result.size() > LiveTasks.INLINE_PAYLOAD_BYTES) {
-      results.pack(Keys.resultOf(key), result.toByteArray());
-      rows.pack(key, new Finished(deadlineMillis, task, null, true));
-    } else {
-      rows.pack(key, new Finished(deadlineMillis, task, result, false));
+      finished = new FinishedTask(deadlineMillis, task, null, true);
+      rows.pack(keyOfResult(finished), result.toByteArray());
     }
+    if (task.isReopened) {
+      rows.pack(Keys.finished(generation, task.key), finished.write(new RowWriter()).finish());
+      ledger.newestGenerationWithRows = generation;
+    } else {
+      archive.add(finished);
+    }
+    archive.advanceTo(nowMillis);
   }
 
   /** Leaves out a large result. */
   @Nullable TaskInfo find(Key task, long nowMillis) {
-    return find(task, nowMillis, false);
+    FinishedTask finished = lookUp(task, 0, nowMillis);
+    return finished == null ? null : describe(finished, false);
   }
 
-  @Nullable TaskState stateOf(Key task, long nowMillis) {
-    TaskInfo info = find(task, nowMillis);
-    return info == null ? null : info.getState();
+  /** May miss a task that had finished by the time of that ticket. */
+  @Nullable TaskState stateOf(Key task, long sinceTicket, long nowMillis) {
+    FinishedTask finished = lookUp(task, sinceTicket, nowMillis);
+    return finished == null ? null : finished.task().state;
   }
 
   /**
    * Whether it is sure that none is remembered. One that has only just been forgotten may count.
    */
   boolean lacksAll(List<Key> tasks, long nowMillis) {
-    for (long generation = ledger.newestGeneration;
+    for (long generation = ledger.newestGenerationWithRows;
         generation >= oldestKept(nowMillis);
         generation--) {
       List<Key> keys = new ArrayList<>(tasks.size());
@@ -88,15 +90,15 @@ final class FinishedTasks {
         return false;
       }
     }
-    return true;
+    return tasks.stream().allMatch(task -> archive.find(task, 0) == null);
   }
 
   TaskInfo require(String zone, String id, long nowMillis, boolean needsResult) throws Refusal {
-    TaskInfo info = find(Keys.task(zone, id), nowMillis, needsResult);
-    if (info == null) {
+    FinishedTask finished = lookUp(Keys.task(zone, id), 0, nowMillis);
+    if (finished == null) {
       throw Refusal.notFound();
     }
-    return info;
+    return describe(finished, needsResult);
   }
 
   long nextDropMillis() {
@@ -106,14 +108,21 @@ final class FinishedTasks {
   }
 
   void dropExpired(long nowMillis) {
+    archive.advanceTo(nowMillis);
     if (nextDropMillis() <= nowMillis) {
       ledger.oldestGeneration = oldestNeeded(nowMillis);
       dropUnwritten = true;
     }
   }
 
-  /** Must follow the cache's write-back, which may hold rows of the dropped generations. */
-  void writeDrops(Changes changes) {
+  /** Must come before each write-back of the cache. */
+  void flush() {
+    archive.flush();
+  }
+
+  /** Must follow each write-back of the cache, which may hold rows of the dropped generations. */
+  void writeBack(Changes changes) {
+    archive.writeBack(changes);
     if (dropUnwritten) {
       changes.deleteRange(
           Table.FINISHED,
@@ -135,62 +144,37 @@ final class FinishedTasks {
     return Math.floorDiv(nowMillis - ledger.keepFinishedMillis, generationMillis);
   }
 
-  private @Nullable TaskInfo find(Key task, long nowMillis, boolean needsResult) {
+  /** While an id's row is remembered, the archive can only have an earlier end of that id. */
+  private @Nullable FinishedTask lookUp(Key task, long sinceTicket, long nowMillis) {
+    FinishedTask found = newestRow(task, nowMillis);
+    if (found == null || found.deadlineMillis() <= nowMillis) {
+      found = archive.find(task, sinceTicket);
+    }
+    return found != null && nowMillis < found.deadlineMillis() ? found : null;
+  }
+
+  private @Nullable FinishedTask newestRow(Key task, long nowMillis) {
     long oldest = oldestKept(nowMillis);
-    for (long generation = ledger.newestGeneration; generation >= oldest; generation--) {
-      Key key = Keys.finished(generation, task);
-      Finished row = rows.peek(key);
+    for (long generation = ledger.newestGenerationWithRows; generation >= oldest; generation--) {
+      byte[] row = rows.peek(Keys.finished(generation, task));
       if (row != null) {
-        return nowMillis < row.deadlineMillis() ? describe(key, row, needsResult) : null;
+        return FinishedTask.read(task, new RowReader(row));
       }
     }
     return null;
   }
 
-  private TaskInfo describe(Key key, Finished row, boolean needsResult) {
-    TaskInfo.Builder info = row.task().describe();
-    if (row.isResultApart() && needsResult) {
-      info.setResult(ByteString.copyFrom(Linked.row(results.peek(Keys.resultOf(key)), key)));
+  private TaskInfo describe(FinishedTask finished, boolean needsResult) {
+    TaskInfo.Builder info = finished.task().describe();
+    if (finished.isResultApart() && needsResult) {
+      Key key = keyOfResult(finished);
+      info.setResult(ByteString.copyFrom(Linked.row(rows.peek(key), key)));
     }
-    return (row.result() == null ? info : info.setResult(row.result())).build();
+    return (finished.result() == null ? info : info.setResult(finished.result())).build();
   }
 
-  private static final class Codec implements RowCodec<Finished> {
-    @Override
-    public void write(Finished row, RowWriter out) {
-      Task task = row.task();
-      out.unsigned(row.deadlineMillis())
-          .text(task.queue)
-          .unsigned(task.state.getNumber())
-          .signed(task.priority)
-          .unsigned(task.attempt)
-          .flag(task.cancelRequested)
-          .optionalText(task.lock)
-          .optionalText(task.reason)
-          .optionalBytes(row.result());
-      if (row.isResultApart()) {
-        out.flag(true);
-      }
-    }
-
-    @Override
-    public Finished read(Key key, RowReader in) {
-      long deadlineMillis = in.unsigned();
-      Key.Reader names = key.fields();
-      names.number();
-      Task task = new Task(Keys.task(names.text(), names.text()), in.text());
-      task.state = RowReader.present(TaskState.forNumber(in.unsignedInt()));
-      task.priority = in.signed();
-      task.attempt = in.unsignedInt();
-      task.cancelRequested = in.flag();
-      task.lock = in.optionalText();
-      task.reason = in.optionalText();
-      return new Finished(deadlineMillis, task, in.optionalBytes(), in.hasMore() && in.flag());
-    }
-
-    @Override
-    public int heapBytes(Finished row) {
-      return Task.CODEC.heapBytes(row.task()) + (row.result() == null ? 0 : row.result().size());
-    }
+  private Key keyOfResult(FinishedTask finished) {
+    long finishedMillis = finished.deadlineMillis() - Deadlines.after(0, ledger.keepFinishedMillis);
+    return Keys.resultOf(Keys.finished(finishedMillis / generationMillis, finished.task().key));
   }
 }

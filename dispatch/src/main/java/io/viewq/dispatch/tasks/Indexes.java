@@ -97,6 +97,33 @@ final class Indexes {
     return found.isEmpty() ? null : found.getFirst();
   }
 
+  /** Returns the last entry at or below the rank. */
+  @Nullable IndexEntry floor(Key index, Rank rank) {
+    IndexPage root = pages.get(index);
+    return root == null ? null : floor(root, rank);
+  }
+
+  /** The child for the rank may have lost all its entries up to there. */
+  private @Nullable IndexEntry floor(IndexPage page, Rank rank) {
+    int slot = page.slotFor(rank);
+    if (page.isLeaf()) {
+      int last = page.has(slot, rank) ? slot : slot - 1;
+      return last < 0 ? null : page.get(last);
+    }
+    IndexEntry found = floor(page(page.target(slot)), rank);
+    return found != null || slot == 0 ? found : floor(page(page.target(slot - 1)), rank);
+  }
+
+  /** Leaves the cache as it is. */
+  boolean isEmpty(Key index) {
+    return pages.peek(index) == null;
+  }
+
+  /** Spares the store the look-up of an index that the caller knows to be empty. */
+  void noteEmpty(Key index) {
+    pages.noteAbsent(index);
+  }
+
   boolean contains(Key index, Rank rank) {
     IndexEntry entry = ceiling(index, rank);
     return entry != null && entry.rank().equals(rank);

@@ -16,7 +16,7 @@ public sealed interface Instruction {
   /**
    * An {@code enqueue}.
    *
-   * @param freeAtTicket as {@link TaskBoard#checkIds} returned it to the sender
+   * @param freeAtTicket that of the sender's {@link Novelty}
    */
   record Add(String queue, List<Entry> tasks, boolean reopensCancelled, long freeAtTicket)
       implements Instruction {
@@ -26,6 +26,7 @@ public sealed interface Instruction {
         long priority,
         long delayMillis,
         @Nullable String lock,
+        boolean isLockUnused,
         @Nullable String replyTo) {}
   }
 

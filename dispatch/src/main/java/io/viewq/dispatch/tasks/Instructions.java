@@ -18,9 +18,9 @@ public final class Instructions {
   private Instructions() {}
 
   /** Writes the command of a valid write. */
-  public static void write(Write write, long freeAtTicket, RowWriter out) {
+  public static void write(Write write, Novelty novelty, RowWriter out) {
     switch (write.getCommandCase()) {
-      case ENQUEUE -> write(write.getEnqueue(), out.unsigned(ADD).unsigned(freeAtTicket));
+      case ENQUEUE -> write(write.getEnqueue(), novelty, out.unsigned(ADD));
       case CLAIM -> write(write.getClaim(), out.unsigned(TAKE));
       case COMPLETE -> write(write.getComplete(), out.unsigned(FINISH));
       default -> {
@@ -43,8 +43,8 @@ public final class Instructions {
     };
   }
 
-  private static void write(Enqueue enqueue, RowWriter out) {
-    out.text(enqueue.getQueue()).unsigned(enqueue.getTasksCount());
+  private static void write(Enqueue enqueue, Novelty novelty, RowWriter out) {
+    out.unsigned(novelty.ticket()).text(enqueue.getQueue()).unsigned(enqueue.getTasksCount());
     for (int i = 0; i < enqueue.getTasksCount(); i++) {
       NewTask task = enqueue.getTasks(i);
       out.optionalText(task.hasId() ? task.getId() : null)
@@ -52,6 +52,7 @@ public final class Instructions {
           .signed(task.getPriority())
           .unsigned(task.getDelayMs())
           .optionalText(task.hasLock() ? task.getLock() : null)
+          .flag(novelty.unusedLocks().get(i))
           .optionalText(task.hasReplyTo() ? task.getReplyTo() : null);
     }
     out.flag(enqueue.getReopenCancelled());
@@ -80,18 +81,19 @@ public final class Instructions {
     long freeAtTicket = in.unsigned();
     return new Instruction.Add(
         in.text(),
-        in.list(Instructions::readEntry),
+        in.list(_ -> readEntry(version, in)),
         version.isAtLeast(LogVersion.V4) && in.flag(),
         freeAtTicket);
   }
 
-  private static Instruction.Add.Entry readEntry(RowReader in) {
+  private static Instruction.Add.Entry readEntry(LogVersion version, RowReader in) {
     return new Instruction.Add.Entry(
         in.optionalText(),
         in.bytes(),
         in.signed(),
         in.unsigned(),
         in.optionalText(),
+        version.isAtLeast(LogVersion.V4) && in.flag(),
         in.optionalText());
   }
 

@@ -7,14 +7,20 @@ import io.viewq.protocol.wire.TaskState;
 final class Keys {
   static final Key LEDGER = Key.tagged(0x01).build();
 
-  /** The counts of six kinds of row. */
+  /** The counts of five kinds of row. */
   static final Key TASK_CENSUS = Key.tagged(0x07).build();
 
   static final Key PAGE_CENSUS = Key.tagged(0x08).build();
   static final Key HOLDER_CENSUS = Key.tagged(0x09).build();
   static final Key NOTICE_CENSUS = Key.tagged(0x0A).build();
   static final Key REOPENING_CENSUS = Key.tagged(0x0B).build();
-  static final Key ID_CENSUS = Key.tagged(0x0C).build();
+
+  static final Key ARCHIVE_HEAD = Key.tagged(0x0C).build();
+
+  /** The tags of the rows of two hash indexes. */
+  static final int RUN_HASHES = 0x0D;
+
+  static final int FINISHED_HASHES = 0x0E;
 
   private Keys() {}
 
@@ -61,17 +67,22 @@ final class Keys {
     return Key.tagged(0x12).number(generation);
   }
 
-  /** The row that names a task's run. It takes the key that the task's own row would have. */
-  static Key byId(Key task) {
-    return Key.wrap(task.bytes());
-  }
-
   static Key run(long number) {
     return Key.tagged(0x13).number(number).build();
   }
 
   static Key gapsOf(Key run) {
     return Key.tagged(0x14).fieldsOf(run).build();
+  }
+
+  /** A page of {@link RunNumbers}. */
+  static Key liveRuns(long page) {
+    return Key.tagged(0x15).number(page).build();
+  }
+
+  /** A block of the {@link Archive}. */
+  static Key archived(long number) {
+    return Key.tagged(0x16).number(number).build();
   }
 
   static Key queue(String zone, String name) {
@@ -103,7 +114,7 @@ final class Keys {
     return Key.tagged(0x25).number(queue).build();
   }
 
-  /** The index of a queue's {@link Runs}, by their ends. */
+  /** The index of a queue's {@link Runs}, by their starts. */
   static Key runsOf(long queue) {
     return Key.tagged(0x26).number(queue).build();
   }

@@ -9,7 +9,7 @@ import java.util.Arrays;
 
 /** The board's one row of counters and marks, which also names the format of all its rows. */
 final class Ledger {
-  private static final int FORMAT = 8;
+  private static final int FORMAT = 9;
 
   /** That of release 0.1.0, whose rows are all still valid. */
   private static final int FORMER_FORMAT = 7;
@@ -29,6 +29,12 @@ final class Ledger {
   long oldestGeneration;
 
   long newestGeneration = -1;
+
+  /** No later generation has a finished task in a row of its own. */
+  long newestGenerationWithRows = -1;
+
+  long lastRunNumber;
+  long tasksInRuns;
 
   Stranded stranded = Stranded.NONE;
 
@@ -89,6 +95,9 @@ final class Ledger {
         .unsigned(lastPageNumber)
         .unsigned(stranded.overdue())
         .unsigned(stranded.dead())
+        .signed(newestGenerationWithRows)
+        .unsigned(lastRunNumber)
+        .unsigned(tasksInRuns)
         .finish();
   }
 
@@ -108,6 +117,13 @@ final class Ledger {
     lastQueueNumber = in.unsigned();
     lastPageNumber = in.unsigned();
     stranded = new Stranded(in.unsigned(), in.unsigned());
+    if (format == FORMER_FORMAT) {
+      newestGenerationWithRows = newestGeneration;
+    } else {
+      newestGenerationWithRows = in.signed();
+      lastRunNumber = in.unsigned();
+      tasksInRuns = in.unsigned();
+    }
   }
 
   private static void expect(String what, long ours, long stored) {

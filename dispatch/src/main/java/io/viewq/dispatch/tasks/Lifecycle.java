@@ -15,18 +15,28 @@ final class Lifecycle {
     this.filing = filing;
   }
 
-  void create(Task task, ByteString payload, long delayMillis, long nowMillis) {
-    place(task, delayMillis, nowMillis);
-    save(task, payload, tables.queues().of(task).count(task.state));
-  }
-
   /**
-   * Like {@link #create}, for one of a large batch. A load that is spread over many queues
-   * overflows the cache long before any one of them does.
+   * How a new task arrives.
+   *
+   * @param lockUnusedAtTicket one at which no task had its lock, or 0
+   * @param isInBulk whether it is one of a large batch. A load that is spread over many queues
+   *     overflows the cache long before any one of them does.
    */
-  void createInBulk(Task task, ByteString payload, long delayMillis, long nowMillis) {
-    place(task, delayMillis, nowMillis);
-    save(task, payload, tables.live().count() + tables.runs().taskCount());
+  record Arrival(ByteString payload, long delayMillis, long lockUnusedAtTicket, boolean isInBulk) {}
+
+  void create(Task task, Arrival arrival, long nowMillis) {
+    tables.births().note(task.key);
+    beginWaiting(task, arrival.delayMillis(), nowMillis);
+    tables.live().attach(task, arrival.payload());
+    task.runsLeft = task.isReopened ? 0 : Runs.MOST_RUNS_PER_TASK;
+    if (!filing.arriveInRun(task, arrival.lockUnusedAtTicket())) {
+      filing.place(task, nowMillis);
+      long among =
+          arrival.isInBulk()
+              ? tables.live().count() + tables.runs().taskCount()
+              : tables.queues().of(task).count(task.state);
+      tables.live().create(task, among);
+    }
   }
 
   void claim(Task task, String worker, long leaseMillis, long nowMillis) {
@@ -76,8 +86,7 @@ final class Lifecycle {
     } else if (task.attempt >= tables.queues().of(task).settings.getMaxAttempts()) {
       bury(task, nowMillis);
     } else {
-      leave(task);
-      enterQueue(task, comeback.delayMillis(), nowMillis);
+      waitAgain(task, comeback.delayMillis(), nowMillis);
     }
   }
 
@@ -91,19 +100,7 @@ final class Lifecycle {
     if (task.state == TaskState.DEAD) {
       task.attempt = 0;
     }
-    leave(task);
-    enterQueue(task, 0, nowMillis);
-  }
-
-  private void place(Task task, long delayMillis, long nowMillis) {
-    tables.births().note(task.key);
-    beginWaiting(task, delayMillis, nowMillis);
-    filing.place(task, nowMillis);
-  }
-
-  /** A task that waits among too many for the cache leaves it at once, unless a run may take it. */
-  private void save(Task task, ByteString payload, long among) {
-    tables.live().create(task, payload, tables.runs().suits(task) ? 0 : among);
+    waitAgain(task, 0, nowMillis);
   }
 
   private void bury(Task task, long nowMillis) {
@@ -117,7 +114,7 @@ final class Lifecycle {
     report(task, state, result, nowMillis);
     tables.queues().addToCount(leave(task), state, 1);
     tables.live().delete(task);
-    task.state = state;
+    task.end(state);
     tables.finished().add(task, result, nowMillis);
   }
 
@@ -126,7 +123,7 @@ final class Lifecycle {
     if (task.replyTo != null) {
       Key key = Keys.task(task.zone, TaskIds.forReply(tables.ledger()));
       Task reply = new Task(key, tables.queues().findOrCreate(task.zone, task.replyTo));
-      create(reply, Outcomes.payload(task, outcome, result), 0, nowMillis);
+      create(reply, new Arrival(Outcomes.payload(task, outcome, result), 0, 0, false), nowMillis);
     }
   }
 
@@ -136,9 +133,16 @@ final class Lifecycle {
     return queue;
   }
 
-  private void enterQueue(Task task, long delayMillis, long nowMillis) {
+  /** Takes a held or dead task. Only a held one is sure that its lock has no tasks in a run. */
+  private void waitAgain(Task task, long delayMillis, long nowMillis) {
+    boolean wasHeld = task.isHeld();
+    leave(task);
     beginWaiting(task, delayMillis, nowMillis);
-    filing.file(task, nowMillis);
+    if (wasHeld ? filing.returnToRun(task) : filing.arriveInRun(task, 0)) {
+      tables.live().removeRow(task);
+    } else {
+      filing.file(task, nowMillis);
+    }
   }
 
   /** A ready task goes behind those whose delays have ended, and ahead of the other delayed. */

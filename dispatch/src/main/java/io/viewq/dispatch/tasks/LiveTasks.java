@@ -62,14 +62,18 @@ final class LiveTasks {
     tasks.prefetch(entries.stream().map(IndexEntry::target).toList());
   }
 
-  /** A task that waits among so many that it would not stay in the cache does not enter it. */
-  void create(Task task, ByteString payload, long among) {
+  /** Gives a new task its payload. */
+  void attach(Task task, ByteString payload) {
     if (payload.size() <= INLINE_PAYLOAD_BYTES) {
       task.inlinePayload = payload;
     } else {
       task.separatePayloadBytes = payload.size();
       payloads.create(Keys.payload(task.zone, task.id()), payload);
     }
+  }
+
+  /** A new task that waits among so many that it would not stay in the cache does not enter it. */
+  void create(Task task, long among) {
     if (wouldOverflow(among, task)) {
       tasks.pack(task.key, task);
     } else {
@@ -79,10 +83,6 @@ final class LiveTasks {
 
   boolean wouldOverflow(long count, Task like) {
     return tasks.wouldOverflow(count, like.key, like);
-  }
-
-  List<Task> unwritten() {
-    return tasks.unwritten();
   }
 
   /** Takes a task that comes from a run. Its payload's row, if any, has stayed here. */

@@ -129,10 +129,14 @@ final class Locks {
       return held == null ? null : held.task();
     }
 
+    /** Whether a task holds it or is in one of its lanes. If none, some may be in {@link Runs}. */
+    boolean hasRows() {
+      return !indexes.isEmpty(lanes) || holders.peek(holder) != null;
+    }
+
     void take(String worker, String task) {
       Invariant.check(holder() == null, "a lock is taken twice");
-      holders.create(holder, new Holder(worker, task, reopening.contains(zone, name)));
-      reopening.remove(zone, name);
+      holders.create(holder, new Holder(worker, task, reopening.remove(zone, name)));
       int most = budget.earnLanesOfLock();
       IndexEntry front = indexes.first(lanes);
       for (int seen = 0; front != null && seen < most; seen++) {

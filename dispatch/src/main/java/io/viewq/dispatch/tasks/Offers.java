@@ -41,9 +41,19 @@ final class Offers {
 
   void offer(TaskQueue queue, IndexEntry task) {
     indexes.add(queue.offeredIndex, task.rank(), task.target());
+    count(queue, task.rank().readyMillis());
+  }
+
+  /** Offers a task that {@linkplain Runs#suits suits} a run. No other task may have its lock. */
+  void offerInRun(TaskQueue queue, Task task) {
+    runs.add(queue, task);
+    count(queue, task.dueMillis);
+  }
+
+  private void count(TaskQueue queue, long readyMillis) {
     queue.offered++;
     queues.changed(queue);
-    if (task.rank().readyMillis() <= ledger.delaysEndedMillis) {
+    if (readyMillis <= ledger.delaysEndedMillis) {
       announce(queue);
     }
   }
@@ -72,7 +82,7 @@ final class Offers {
 
   /**
    * Returns the first offer at or above the rank that a claim could take. It must have seen all
-   * those below the rank since the last write-back.
+   * those below the rank.
    */
   @Nullable IndexEntry first(TaskQueue queue, Rank from) {
     if (!isOpen(queue)) {
@@ -101,7 +111,10 @@ final class Offers {
     return notice != null && notice.rank().isBefore(offer.rank()) ? notice : null;
   }
 
-  /** Counts the offers that are ready. Beyond {@link #MOST_COUNTED}, it may count too few. */
+  /**
+   * Counts the offers that are ready. Beyond {@link #MOST_COUNTED}, it may count too few, and a
+   * lock in a run may count for each of its tasks.
+   */
   long claimable(TaskQueue queue) {
     if (!isOpen(queue)) {
       return 0;

@@ -44,15 +44,17 @@ final class ReopeningLocks {
     indexes.add(Keys.reopeningIn(zone), Rank.ofTicket(token), key);
   }
 
-  /** Does nothing if the lock is not among them. */
-  void remove(String zone, String lock) {
-    if (contains(zone, lock)) {
-      Key key = Keys.reopening(zone, lock);
-      Rank rank = Rank.ofTicket(Linked.row(tokens.get(key), key));
-      tokens.discard(key);
-      indexes.remove(Keys.allReopening(), rank);
-      indexes.remove(Keys.reopeningIn(zone), rank);
+  /** Returns whether the lock was among them. */
+  boolean remove(String zone, String lock) {
+    if (!contains(zone, lock)) {
+      return false;
     }
+    Key key = Keys.reopening(zone, lock);
+    Rank rank = Rank.ofTicket(Linked.row(tokens.get(key), key));
+    tokens.discard(key);
+    indexes.remove(Keys.allReopening(), rank);
+    indexes.remove(Keys.reopeningIn(zone), rank);
+    return true;
   }
 
   @Nullable Name first() {

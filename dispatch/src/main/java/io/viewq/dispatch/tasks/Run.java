@@ -1,96 +1,116 @@
 package io.viewq.dispatch.tasks;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.viewq.dispatch.store.Key;
 import io.viewq.dispatch.store.RowCodec;
 import io.viewq.dispatch.store.RowReader;
 import io.viewq.dispatch.store.RowWriter;
 import java.util.Arrays;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Ready tasks of one queue and priority, in claim order, as one row that never changes. It stays in
- * its stored form, since most of the time only one of its tasks is wanted.
+ * Ready tasks of one queue and priority, in claim order, as one row. It grows until it is first
+ * written. It stays in its stored form, since most of the time only one of its tasks is wanted.
+ *
+ * <p>A set of its tasks is a long, with a bit for each slot.
  */
 final class Run {
   static final RowCodec<Run> CODEC = new Codec();
 
-  /** One for each bit of the number that says which have left. */
-  static final int MOST_TASKS = Long.SIZE;
+  private static final int MOST_TASKS = Long.SIZE;
 
-  /** A look-up by id reads the whole run, so the task that reaches this size is the last. */
-  static final int FULL_BYTES = 16 << 10;
+  /** The last slots are kept for the further tasks of a lock that is already here. */
+  private static final int KEPT_SLOTS = 4;
 
+  /** A look-up by id reads the whole run, so the task that reaches this size fills it. */
+  private static final int FULL_BYTES = 16 << 10;
+
+  // Where a slot's numbers are.
+  private static final int READY = 0;
+  private static final int TICKET = 1;
+  private static final int ID_AT = 2;
+  private static final int FIELDS = 3;
+
+  final Key key;
+  final Key gapsKey;
+  final long number;
   final String zone;
+  final String queue;
 
-  /** Where it stands among its queue's runs. None of its tasks ranks higher. */
-  final Rank end;
+  /** Where it stands among its queue's runs. None of its tasks ranks lower. */
+  final Rank start;
 
-  private final byte[] bytes;
-  private final long[] readyMillis;
-  private final long[] tickets;
+  /** Not stored: whether the store has been told to fetch the run after it. */
+  boolean hasAskedForNext;
 
-  /** Where each task's id and then its row are in the bytes, and where the last ends. */
-  private final int[] offsets;
+  /**
+   * The header, and each task: its rank as a step from the last, its id, its lock and its details.
+   */
+  private byte[] bytes;
 
-  private Run(byte[] bytes) {
+  private int length;
+  private long[] slots = new long[2 * FIELDS];
+  private int size;
+
+  /** The tasks that have a lock. */
+  private long locked;
+
+  private Run(Key key, byte[] bytes) {
+    this.key = key;
+    this.gapsKey = Keys.gapsOf(key);
+    this.number = key.fields().number();
     this.bytes = bytes;
     RowReader in = new RowReader(bytes);
     zone = in.text();
-    end = new Rank(0, in.signed(), in.unsigned(), in.unsigned());
-    int size = in.upTo(MOST_TASKS);
-    readyMillis = new long[size];
-    tickets = new long[size];
-    offsets = new int[size + 1];
-    for (int i = 0; i < size; i++) {
-      readyMillis[i] = end.readyMillis() - in.unsigned();
-      tickets[i] = end.ticket() - in.signed();
-      offsets[i + 1] = offsets[i] + in.upTo(bytes.length);
-    }
-    if (offsets[size] != in.remaining()) {
-      throw RowReader.malformed("a run's tasks do not fill it");
-    }
-    int start = bytes.length - in.remaining();
-    Arrays.setAll(offsets, i -> start + offsets[i]);
+    queue = in.text();
+    start = new Rank(0, in.signed(), in.unsigned(), in.unsigned());
+    readSlots(in, bytes.length);
   }
 
-  /** Makes a run of as many of the first tasks as fit. */
-  static Run ofFirst(List<Task> tasks) {
-    return ofFirst(tasks, null);
+  /** Makes an empty run for the queue of that task. */
+  static Run empty(Key key, Task like, Rank start) {
+    RowWriter out = new RowWriter().text(like.zone).text(like.queue).signed(start.value());
+    return new Run(key, out.unsigned(start.readyMillis()).unsigned(start.ticket()).finish());
   }
 
-  /** Returns a run with the same end that has only these of its tasks. */
-  Run with(List<Task> tasks) {
-    return ofFirst(tasks, end);
+  /** Takes a task that ranks after the others, and two writers to use and leave empty. */
+  void append(Task task, RowWriter out, RowWriter details) {
+    TaskCodec.writeDetails(task, details);
+    out.unsigned(task.dueMillis - before(size, READY, start.readyMillis()));
+    out.unsigned(task.ticket - before(size, TICKET, start.ticket()));
+    out.text(task.id()).optionalText(task.lock).unsigned(details.size()).take(details);
+    int end = length + out.size();
+    if (end > bytes.length) {
+      bytes = Arrays.copyOf(bytes, 2 * end);
+    }
+    System.arraycopy(out.array(), 0, bytes, length, out.size());
+    out.clear();
+    readSlots(new RowReader(bytes, length, end), end);
   }
 
-  private static Run ofFirst(List<Task> tasks, @Nullable Rank givenEnd) {
-    RowWriter rows = new RowWriter();
-    int[] lengths = new int[Math.min(tasks.size(), MOST_TASKS)];
-    int size = 0;
-    while (size < lengths.length && (givenEnd != null || rows.size() < FULL_BYTES)) {
-      int start = rows.size();
-      Task task = tasks.get(size);
-      Task.CODEC.write(task, rows.text(task.id()));
-      lengths[size++] = rows.size() - start;
-    }
-    Rank end = givenEnd != null ? givenEnd : tasks.get(size - 1).claimRank();
-    RowWriter out = new RowWriter().text(tasks.getFirst().zone);
-    out.signed(end.value()).unsigned(end.readyMillis()).unsigned(end.ticket()).unsigned(size);
-    for (int i = 0; i < size; i++) {
-      Task task = tasks.get(i);
-      out.unsigned(end.readyMillis() - task.dueMillis).signed(end.ticket() - task.ticket);
-      out.unsigned(lengths[i]);
-    }
-    return new Run(out.take(rows).finish());
+  /** Gives back the room for further tasks. */
+  void seal() {
+    bytes = length == bytes.length ? bytes : Arrays.copyOf(bytes, length);
+  }
+
+  boolean hasRoom() {
+    return size < MOST_TASKS - KEPT_SLOTS && length < FULL_BYTES;
+  }
+
+  boolean hasRoomForSameLock() {
+    return size < MOST_TASKS && length < 2 * FULL_BYTES;
   }
 
   int size() {
-    return tickets.length;
+    return size;
+  }
+
+  long all() {
+    return size == MOST_TASKS ? -1 : (1L << size) - 1;
   }
 
   Rank rank(int slot) {
-    return new Rank(0, end.value(), readyMillis[slot], tickets[slot]);
+    return new Rank(0, start.value(), slots[slot * FIELDS + READY], slots[slot * FIELDS + TICKET]);
   }
 
   String id(int slot) {
@@ -100,32 +120,84 @@ final class Run {
   /** Returns a new object at each call. */
   Task task(int slot) {
     RowReader in = reader(slot);
-    return Task.CODEC.read(Keys.task(zone, in.text()), in);
+    Task task = new Task(Keys.task(zone, in.text()), zone, queue);
+    task.lock = in.optionalText();
+    TaskCodec.readDetails(task, in.part());
+    task.priority = start.value();
+    task.dueMillis = slots[slot * FIELDS + READY];
+    task.ticket = slots[slot * FIELDS + TICKET];
+    return task;
+  }
+
+  /** Returns those of the tasks that have the id. */
+  long withId(long tasks, String id) {
+    return matching(tasks, id, false);
+  }
+
+  /** Returns those of the tasks that have the lock. */
+  long withLock(long tasks, String lock) {
+    return matching(tasks & locked, lock, true);
+  }
+
+  private long matching(long tasks, String name, boolean isLock) {
+    byte[] utf8 = name.getBytes(UTF_8);
+    long found = 0;
+    for (long left = tasks; left != 0; left &= left - 1) {
+      RowReader in = reader(Long.numberOfTrailingZeros(left));
+      if (isLock) {
+        in.skipText();
+      }
+      found |= in.isText(utf8) ? Long.lowestOneBit(left) : 0;
+    }
+    return found;
   }
 
   private RowReader reader(int slot) {
-    return new RowReader(bytes, offsets[slot], offsets[slot + 1]);
+    return new RowReader(bytes, (int) slots[slot * FIELDS + ID_AT], length);
+  }
+
+  private long before(int slot, int field, long atStart) {
+    return slot == 0 ? atStart : slots[(slot - 1) * FIELDS + field];
+  }
+
+  /** Notes where the tasks are, from the reader's place to its end. */
+  private void readSlots(RowReader in, int end) {
+    for (; in.hasMore(); size++) {
+      if (size == MOST_TASKS) {
+        throw RowReader.malformed("a run has too many tasks");
+      } else if (size * FIELDS == slots.length) {
+        slots = Arrays.copyOf(slots, Math.min(4 * size, MOST_TASKS) * FIELDS);
+      }
+      slots[size * FIELDS + READY] = before(size, READY, start.readyMillis()) + in.unsigned();
+      slots[size * FIELDS + TICKET] = before(size, TICKET, start.ticket()) + in.unsigned();
+      slots[size * FIELDS + ID_AT] = (long) end - in.remaining();
+      in.skipText();
+      locked |= in.skipText() ? 1L << size : 0;
+      in.part();
+    }
+    length = end;
   }
 
   private static final class Codec implements RowCodec<Run> {
     @Override
     public void write(Run run, RowWriter out) {
-      out.raw(run.bytes, 0, run.bytes.length);
+      out.raw(run.bytes, 0, run.length);
     }
 
     @Override
     public byte[] encode(Run run, RowWriter out) {
+      run.seal();
       return run.bytes;
     }
 
     @Override
     public Run read(Key key, RowReader in) {
-      return new Run(in.rest());
+      return new Run(key, in.rest());
     }
 
     @Override
     public int heapBytes(Run run) {
-      return 200 + run.zone.length() + run.bytes.length + 20 * run.size();
+      return 320 + run.zone.length() + run.queue.length() + run.bytes.length + 8 * run.slots.length;
     }
   }
 }

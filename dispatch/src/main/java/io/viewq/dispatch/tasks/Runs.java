@@ -1,247 +1,256 @@
 package io.viewq.dispatch.tasks;
 
+import io.viewq.dispatch.store.Changes;
 import io.viewq.dispatch.store.Key;
-import io.viewq.dispatch.store.RowCache;
-import io.viewq.dispatch.store.Rows;
-import io.viewq.dispatch.store.Table;
-import io.viewq.group.Invariant;
 import io.viewq.protocol.wire.TaskState;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The ready tasks of a deep backlog, stored in {@linkplain Run runs}. A row for each task would
- * make every claim a random read on every replica, and every payload cargo for compaction.
+ * Moves the ready tasks of a deep backlog into {@linkplain Run runs} and out again. A row for each
+ * task would make every claim a random read on every replica, and every payload cargo for
+ * compaction.
  *
- * <p>A write-back <em>gathers</em> the tasks that have become ready since the last. They leave the
- * rows and the index of offers, and only a small row by id still names their run. A task is
- * <em>taken out</em> again just before a claim reaches it, or a command names it. So nothing else
- * ever changes a task in a run, and each replica may gather as it likes: no answer depends on it.
+ * <p>A task in a run has no row, and is in no index of offers and no lane. It is <em>taken
+ * out</em>, and gets those, just before a claim reaches it or a command names it. So no rule of the
+ * board knows of runs, and each replica may make them as it likes: no answer depends on it.
  *
  * <p>Within a priority, a task that became ready later ranks later. So a queue's runs never
  * overlap, and its first run has the first of all their tasks.
+ *
+ * <p>A lock has tasks in a run only while nobody holds it and all its tasks are in that one run.
+ * They are taken out together, also when the lock gets a task that cannot join them.
  */
 final class Runs {
-  /** A task alone is cheaper in a row of its own. */
-  private static final int FEWEST_TASKS = 2;
+  /**
+   * Each run that a task has been in may have to be read when it is looked for. So it enters only
+   * so many, and none if its id or its lock has a past.
+   */
+  static final int MOST_RUNS_PER_TASK = 3;
 
   /** The tasks of a shorter queue are claimed too soon to be worth it. */
-  private static final int SHALLOWEST_QUEUE = 8;
+  private static final int SHALLOWEST_QUEUE = 2;
 
   /** A backlog that takes no more than this part of the cache is left there. */
   private static final int CACHE_SHARE = 4;
 
-  /** A run that has lost all but this part of its tasks by id is written again without them. */
-  private static final int SPARSE_SHARE = 4;
+  private static final int REMEMBERED_STREAMS = 1 << 11;
 
-  private record Stream(Key queue, long priority) {}
+  /** Some of a run's present tasks. */
+  private record Place(Run run, long tasks) {
+    Task first() {
+      return run.task(Long.numberOfTrailingZeros(tasks));
+    }
+  }
 
-  private final Rows<Run> runs;
-
-  /** For each run that has lost tasks, a bit for each of those. */
-  private final Rows<Long> gaps;
-
-  /** The number of each task's run. Claims and completions never read it. */
-  private final Rows<Long> byId;
-
+  private final RunRows rows;
   private final Indexes indexes;
   private final LiveTasks live;
   private final Queues queues;
-  private final Ledger ledger;
 
-  /** Tasks that became ready up to this ticket have had their one chance to be gathered. */
-  private long gatheredTicket;
+  /**
+   * Hashes of recent queues and priorities. A task with a priority of its own is better in a row.
+   */
+  private final int[] seenStreams = new int[REMEMBERED_STREAMS];
 
-  Runs(RowCache cache, Indexes indexes, LiveTasks live, Queues queues, Ledger ledger) {
-    this.runs = cache.rows(Table.RUNS, Run.CODEC);
-    this.gaps = cache.rows(Table.INDEXES, new NumberCodec());
-    this.byId = cache.countedRows(Table.IDS, new NumberCodec(), Keys.ID_CENSUS);
+  /** Listings and bulk cancellations name one task of a run after another. */
+  private @Nullable Run lastNamed;
+
+  Runs(RunRows rows, Indexes indexes, LiveTasks live, Queues queues) {
+    this.rows = rows;
     this.indexes = indexes;
     this.live = live;
     this.queues = queues;
-    this.ledger = ledger;
-    this.gatheredTicket = ledger.lastTicket();
   }
 
   long taskCount() {
-    return byId.count();
+    return rows.taskCount();
+  }
+
+  /** Whether a task that is beginning to wait should do so in a run, if its lock allows. */
+  boolean suits(TaskQueue queue, Task task) {
+    return task.state == TaskState.READY
+        && task.runsLeft > 0
+        && queue.count(TaskState.READY) >= SHALLOWEST_QUEUE
+        && live.wouldOverflow(CACHE_SHARE * (live.count() + taskCount()), task)
+        && isStreamKnown(queue, task.priority);
+  }
+
+  /** Takes a task that {@linkplain #suits suits}. No other task may have its lock. */
+  void add(TaskQueue queue, Task task) {
+    Run run = rows.open(queue, task.priority);
+    run = run != null && run.hasRoom() ? run : rows.begin(queue, task);
+    append(run, task);
+    if (task.lock != null) {
+      rows.note(Keys.lanes(task.zone, task.lock), run);
+    }
+  }
+
+  /** Adds a new task behind the others of its lock, if those are in the run that it would join. */
+  boolean addBehindLock(TaskQueue queue, Task task, String lock) {
+    Run run = rows.open(queue, task.priority);
+    if (run == null
+        || !run.hasRoomForSameLock()
+        || run.withLock(rows.present(run), lock) == 0
+        || !suits(queue, task)) {
+      return false;
+    }
+    append(run, task);
+    return true;
+  }
+
+  /** Whether it is sure that no run has, or had, a task or a lock with that key. */
+  boolean lacks(Key key) {
+    return taskCount() == 0 || rows.find(key, 0).length == 0;
   }
 
   /**
-   * Whether the task, as it is now, is of the kind that a write-back gathers. One with a lock is
-   * not, as its lane offers and withdraws it.
+   * Returns a copy of the task for reading only, if it is in a run. It may miss one that was
+   * created by the time of that ticket.
    */
-  boolean suits(Task task) {
-    return task.state == TaskState.READY && task.lock == null && task.ticket > gatheredTicket;
+  @Nullable Task peek(Key task, long sinceTicket) {
+    Place place = placeOf(task, sinceTicket);
+    return place == null ? null : place.first();
   }
 
-  /** Must come just before each write-back. */
-  void gather() {
-    Map<Stream, List<Task>> streams = new LinkedHashMap<>();
-    long backlog = CACHE_SHARE * (live.count() + taskCount());
-    for (Task task : live.unwritten()) {
-      if (suits(task) && live.wouldOverflow(backlog, task)) {
-        Stream stream = new Stream(task.queueKey(), task.priority);
-        streams.computeIfAbsent(stream, _ -> new ArrayList<>()).add(task);
+  /** Gives the task a row again, if it is in a run. */
+  @Nullable Task takeOut(Key task) {
+    Place place = placeOf(task, 0);
+    return place == null ? null : takeOutOfTurn(place);
+  }
+
+  /**
+   * Takes out the lock's tasks, if they are in a run, and returns whether any run has had it. It
+   * may miss those that were created by the time of that ticket.
+   */
+  boolean takeOutLock(String zone, String lock, long sinceTicket) {
+    long[] numbers = rows.find(Keys.lanes(zone, lock), sinceTicket);
+    for (long number : numbers) {
+      Run run = rows.peek(Keys.run(number));
+      long tasks = run.zone.equals(zone) ? run.withLock(rows.present(run), lock) : 0;
+      if (tasks != 0) {
+        takeOutOfTurn(new Place(run, tasks));
+        break;
       }
     }
-    streams.forEach((stream, tasks) -> gather(queues.get(stream.queue()), tasks));
-    gatheredTicket = ledger.lastTicket();
-  }
-
-  boolean lacksAll(List<Key> tasks) {
-    return byId.lacksAll(tasks);
-  }
-
-  /** Returns a copy of the task for reading only, if it is in a run. */
-  @Nullable Task peek(Key task) {
-    Place place = placeOf(task);
-    return place == null ? null : place.run.task(place.slotOf(task));
-  }
-
-  /** Gives the task a row and an offer again, if it is in a run. */
-  @Nullable Task takeOut(Key task) {
-    Place place = placeOf(task);
-    if (place == null) {
-      return null;
-    }
-    Task found = place.takeOut(place.slotOf(task));
-    place.shrinkIfSparse();
-    return found;
+    return numbers.length > 0;
   }
 
   /**
    * Takes out the first task in the queue's runs, if it ranks before that offer or there is none.
    */
   @Nullable IndexEntry takeOutFirstBefore(TaskQueue queue, @Nullable IndexEntry offer) {
-    IndexEntry first = taskCount() == 0 ? null : indexes.first(queue.runsIndex);
-    if (first == null || (offer != null && offer.rank().value() < first.rank().value())) {
+    IndexEntry first = rows.first(queue);
+    if (first == null || (offer != null && offer.rank().isBefore(first.rank()))) {
       return null;
     }
-    Place place = new Place(first.target());
-    int slot = place.next(0);
-    if (offer != null && offer.rank().isBefore(place.run.rank(slot))) {
+    Run run = rows.get(first.target());
+    long present = rows.present(run);
+    if (offer != null && offer.rank().isBefore(run.rank(Long.numberOfTrailingZeros(present)))) {
       return null;
     }
-    if (slot == 0) {
-      IndexEntry following = indexes.ceiling(queue.runsIndex, first.rank().next());
-      runs.prefetch(following == null ? List.of() : List.of(following.target()));
-    }
-    return place.takeOut(slot).offer();
+    rows.readAhead(queue, run);
+    return takeOut(queue, new Place(run, Long.lowestOneBit(present))).offer();
   }
 
   /** Returns up to {@code limit} of the queue's tasks at or above the rank, in claim order. */
   List<IndexEntry> list(TaskQueue queue, Rank from, int limit) {
     List<IndexEntry> found = new ArrayList<>();
-    IndexEntry entry = taskCount() == 0 ? null : indexes.ceiling(queue.runsIndex, from);
-    while (entry != null && found.size() < limit) {
-      Place place = new Place(entry.target());
-      Run run = place.run;
-      for (int slot = place.next(0); slot < run.size(); slot = place.next(slot + 1)) {
-        if (found.size() < limit && !run.rank(slot).isBefore(from)) {
+    for (IndexEntry entry = rows.firstReaching(queue, from);
+        entry != null && found.size() < limit; ) {
+      Run run = rows.get(entry.target());
+      for (long left = rows.present(run); left != 0 && found.size() < limit; left &= left - 1) {
+        int slot = Long.numberOfTrailingZeros(left);
+        if (!run.rank(slot).isBefore(from)) {
           found.add(new IndexEntry(run.rank(slot), Keys.task(run.zone, run.id(slot))));
         }
       }
-      entry = indexes.ceiling(queue.runsIndex, entry.rank().next());
+      entry = rows.after(queue, run);
     }
     return found;
   }
 
-  private void gather(TaskQueue queue, List<Task> tasks) {
-    if (queue.count(TaskState.READY) < SHALLOWEST_QUEUE) {
-      return;
-    }
-    tasks.sort(Comparator.comparingLong(task -> task.ticket));
-    for (List<Task> rest = tasks; rest.size() >= FEWEST_TASKS; ) {
-      Run run = Run.ofFirst(rest);
-      long number = ledger.nextPageNumber();
-      for (Task task : rest.subList(0, run.size())) {
-        indexes.remove(queue.offeredIndex, task.claimRank());
-        live.removeRow(task);
-        byId.pack(Keys.byId(task.key), number);
-      }
-      Key key = Keys.run(number);
-      runs.putAway(key, run);
-      indexes.add(queue.runsIndex, run.end, key);
-      rest = rest.subList(run.size(), rest.size());
-    }
+  /** Must come before each write-back of the cache. */
+  void flush() {
+    rows.flush();
   }
 
-  private @Nullable Place placeOf(Key task) {
-    Long number = taskCount() == 0 ? null : byId.peek(Keys.byId(task));
-    return number == null ? null : new Place(Keys.run(number));
+  /** Must follow each write-back of the cache. */
+  void writeBack(Changes changes) {
+    rows.writeBack(changes);
   }
 
-  /** A run and its gaps, for one step. */
-  private final class Place {
-    private final Key key;
-    private final Key gapsKey;
-    private final Run run;
-    private long gone;
+  private boolean isStreamKnown(TaskQueue queue, long priority) {
+    int hash = Key.hashOf(queue.number, priority);
+    int cell = hash & (REMEMBERED_STREAMS - 1);
+    boolean isKnown = seenStreams[cell] == hash;
+    seenStreams[cell] = hash;
+    return isKnown || rows.open(queue, priority) != null;
+  }
 
-    Place(Key key) {
-      this.key = key;
-      this.gapsKey = Keys.gapsOf(key);
-      this.run = Linked.row(runs.get(key), key);
-      Long stored = gaps.get(gapsKey);
-      this.gone = stored == null ? 0 : stored;
+  private void append(Run run, Task task) {
+    task.runsLeft--;
+    rows.append(run, task);
+  }
+
+  private @Nullable Place placeOf(Key task, long sinceTicket) {
+    if (taskCount() == 0) {
+      return null;
     }
-
-    /** Returns the first slot from that one on whose task is still here, or else the size. */
-    int next(int from) {
-      int slot = from;
-      while (slot < run.size() && (gone >>> slot & 1) != 0) {
-        slot++;
-      }
-      return slot;
+    Place place = lastNamed == null || !rows.isLive(lastNamed) ? null : placeIn(lastNamed, task);
+    long[] numbers = place == null ? rows.find(task, sinceTicket) : new long[0];
+    for (int i = 0; i < numbers.length && place == null; i++) {
+      lastNamed = rows.peek(Keys.run(numbers[i]));
+      place = placeIn(lastNamed, task);
     }
+    return place;
+  }
 
-    int slotOf(Key task) {
-      String id = task.fields().skipText().text();
-      int slot = next(0);
-      while (slot < run.size() && !run.id(slot).equals(id)) {
-        slot = next(slot + 1);
-      }
-      Invariant.check(slot < run.size(), "a run lacks a task that is said to be in it");
-      return slot;
+  private @Nullable Place placeIn(Run run, Key task) {
+    Key.Reader names = task.fields();
+    long tasks = names.text().equals(run.zone) ? run.withId(rows.present(run), names.text()) : 0;
+    return tasks == 0 ? null : new Place(run, tasks);
+  }
+
+  private Task takeOutOfTurn(Place place) {
+    Run run = place.run();
+    TaskQueue queue = queues.get(Keys.queue(run.zone, run.queue));
+    Task task = takeOut(queue, place);
+    if (rows.isLive(run) && rows.shrinkIfSparse(queue, run)) {
+      lastNamed = null; // Its slots may now be others.
     }
+    return task;
+  }
 
-    Task takeOut(int slot) {
-      Task task = run.task(slot);
-      TaskQueue queue = queues.of(task);
+  /** Returns the place's first task. The others of its lock leave with it. */
+  private Task takeOut(TaskQueue queue, Place place) {
+    Run run = place.run();
+    Task wanted = place.first();
+    long tasks = wanted.lock == null ? place.tasks() : run.withLock(rows.present(run), wanted.lock);
+    Lane lane = wanted.lock == null ? null : emptyLane(queue, wanted.lock, Long.bitCount(tasks));
+    for (long left = tasks; left != 0; left &= left - 1) {
+      int slot = Long.numberOfTrailingZeros(left);
+      Task task = slot == Long.numberOfTrailingZeros(place.tasks()) ? wanted : run.task(slot);
       task.join(queue);
-      byId.discardExisting(Keys.byId(task.key));
       live.addRow(task);
-      indexes.add(queue.offeredIndex, task.claimRank(), task.key);
-      gone |= 1L << slot;
-      if (left() > 0) {
-        gaps.put(gapsKey, gone);
-      } else {
-        indexes.remove(queue.runsIndex, run.end);
-        runs.discard(key);
-        gaps.discard(gapsKey);
-      }
-      return task;
-    }
-
-    /** Otherwise cancelling most of a backlog would give back none of its space. */
-    void shrinkIfSparse() {
-      if (left() > 0 && left() * SPARSE_SHARE <= run.size()) {
-        List<Task> rest = new ArrayList<>();
-        for (int slot = next(0); slot < run.size(); slot = next(slot + 1)) {
-          rest.add(run.task(slot));
-        }
-        runs.putAway(key, run.with(rest));
-        gaps.discard(gapsKey);
+      Key index = left == tasks ? queue.offeredIndex : Keys.blocked(queue.number);
+      indexes.add(index, task.claimRank(), task.key);
+      if (lane != null) {
+        lane.add(task.offer());
       }
     }
+    rows.remove(queue, run, tasks);
+    return wanted;
+  }
 
-    private int left() {
-      return run.size() - Long.bitCount(gone);
+  /** The lock has no rows, and saying so spares the store the look-ups. */
+  private Lane emptyLane(TaskQueue queue, String lock, int tasks) {
+    Key lanes = Keys.lanes(queue.zone, lock);
+    indexes.noteEmpty(lanes);
+    if (tasks > 1) {
+      indexes.noteEmpty(Keys.parkedLanes(queue.zone, lock));
     }
+    return new Lane(indexes, lanes, queue);
   }
 }

@@ -20,13 +20,18 @@ record Tables(
     Offers offers,
     Locks locks) {
 
-  static Tables in(RowCache cache, Ledger ledger, EntryLimits limits, TaskBoard.Listener listener) {
+  static Tables in(
+      RowCache cache,
+      Ledger ledger,
+      EntryLimits limits,
+      long hashSalt,
+      TaskBoard.Listener listener) {
     EntryBudget budget = new EntryBudget(limits);
     LiveTasks live = new LiveTasks(cache);
     Indexes indexes = new Indexes(cache, ledger);
     Queues queues = new Queues(cache, indexes, ledger);
     Timetable delays = new Timetable(TaskState.DELAYED, indexes);
-    Runs runs = new Runs(cache, indexes, live, queues, ledger);
+    Runs runs = new Runs(new RunRows(cache, indexes, ledger, hashSalt), indexes, live, queues);
     Offers offers = new Offers(indexes, runs, queues, delays, ledger, listener);
     return new Tables(
         ledger,
@@ -35,7 +40,7 @@ record Tables(
         indexes,
         live,
         runs,
-        new FinishedTasks(cache, ledger),
+        new FinishedTasks(cache, ledger, hashSalt),
         queues,
         delays,
         new Timetable(TaskState.CLAIMED, indexes),
@@ -56,8 +61,13 @@ record Tables(
 
   /** Returns an unfinished task for reading only. */
   @Nullable Task peek(Key key) {
+    return peek(key, 0);
+  }
+
+  /** The same, but it may miss one that was created by the time of that ticket. */
+  @Nullable Task peek(Key key, long sinceTicket) {
     Task task = live.peek(key);
-    return task != null ? task : runs.peek(key);
+    return task != null ? task : runs.peek(key, sinceTicket);
   }
 
   /** Whether the key is that of a live task, or of a finished one that is still remembered. */

@@ -3,15 +3,13 @@ package io.viewq.dispatch.tasks;
 import com.google.protobuf.ByteString;
 import io.viewq.dispatch.store.Key;
 import io.viewq.dispatch.store.RowCodec;
-import io.viewq.dispatch.store.RowReader;
-import io.viewq.dispatch.store.RowWriter;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskState;
 import org.jspecify.annotations.Nullable;
 
 /** An unfinished task's row. Once the task is on the board, only {@link Lifecycle} changes it. */
 final class Task {
-  static final RowCodec<Task> CODEC = new Codec();
+  static final RowCodec<Task> CODEC = new TaskCodec();
 
   final Key key;
 
@@ -42,6 +40,12 @@ final class Task {
   /** The size of a payload that has a row of its own; 0 in rows that release 0.1.0 wrote. */
   int separatePayloadBytes;
 
+  /** Whether it took the id of a cancelled task. */
+  boolean isReopened;
+
+  /** How many more {@link Runs} it may enter. Replicas may differ in this. */
+  int runsLeft;
+
   /** Not stored, and null once the claim is in the indexes. */
   FreshClaims.@Nullable Entry freshClaim;
 
@@ -58,8 +62,12 @@ final class Task {
 
   /** Begins a task that is read from the store. */
   Task(Key key, String queue) {
+    this(key, key.fields().text(), queue);
+  }
+
+  Task(Key key, String zone, String queue) {
     this.key = key;
-    this.zone = key.fields().text();
+    this.zone = zone;
     this.queue = queue;
   }
 
@@ -95,6 +103,15 @@ final class Task {
     return new IndexEntry(claimRank(), key);
   }
 
+  /** Leaves only what is remembered of a finished task. */
+  void end(TaskState last) {
+    state = last;
+    inlinePayload = null;
+    separatePayloadBytes = 0;
+    replyTo = null;
+    runsLeft = 0;
+  }
+
   boolean isHeld() {
     return holder != null;
   }
@@ -123,83 +140,5 @@ final class Task {
       info.setReason(reason);
     }
     return info;
-  }
-
-  /** A row begins with the state, and a bit for each group of fields that most tasks do without. */
-  private static final class Codec implements RowCodec<Task> {
-    private static final int STATE = 0b111;
-    private static final int HAS_PRIORITY = 1 << 3;
-    private static final int HAS_DUE_TIME = 1 << 4;
-    private static final int HAS_OPTIONS = 1 << 5;
-    private static final int HAS_HISTORY = 1 << 6;
-    private static final int HAS_PAYLOAD_SIZE = 1 << 7;
-
-    @Override
-    public void write(Task task, RowWriter out) {
-      boolean hasOptions = task.lock != null || task.replyTo != null;
-      boolean hasHistory =
-          task.attempt > 0 || task.cancelRequested || task.holder != null || task.reason != null;
-      out.unsigned(
-              task.state.getNumber()
-                  | (task.priority != 0 ? HAS_PRIORITY : 0)
-                  | (task.dueMillis != 0 ? HAS_DUE_TIME : 0)
-                  | (hasOptions ? HAS_OPTIONS : 0)
-                  | (hasHistory ? HAS_HISTORY : 0)
-                  | (task.separatePayloadBytes != 0 ? HAS_PAYLOAD_SIZE : 0))
-          .text(task.queue)
-          .unsigned(task.ticket)
-          .optionalBytes(task.inlinePayload);
-      if (task.priority != 0) {
-        out.signed(task.priority);
-      }
-      if (task.dueMillis != 0) {
-        out.unsigned(task.dueMillis);
-      }
-      if (hasOptions) {
-        out.optionalText(task.lock).optionalText(task.replyTo);
-      }
-      if (hasHistory) {
-        out.unsigned(task.attempt).flag(task.cancelRequested);
-        out.optionalText(task.holder).optionalText(task.reason);
-      }
-      if (task.separatePayloadBytes != 0) {
-        out.unsigned(task.separatePayloadBytes);
-      }
-    }
-
-    @Override
-    public Task read(Key key, RowReader in) {
-      int bits = in.unsignedInt();
-      Task task = new Task(key, in.text());
-      task.state = RowReader.present(TaskState.forNumber(bits & STATE));
-      task.ticket = in.unsigned();
-      task.inlinePayload = in.optionalBytes();
-      task.priority = (bits & HAS_PRIORITY) == 0 ? 0 : in.signed();
-      task.dueMillis = (bits & HAS_DUE_TIME) == 0 ? 0 : in.unsigned();
-      if ((bits & HAS_OPTIONS) != 0) {
-        task.lock = in.optionalText();
-        task.replyTo = in.optionalText();
-      }
-      if ((bits & HAS_HISTORY) != 0) {
-        task.attempt = in.unsignedInt();
-        task.cancelRequested = in.flag();
-        task.holder = in.optionalText();
-        task.reason = in.optionalText();
-      }
-      task.separatePayloadBytes = (bits & HAS_PAYLOAD_SIZE) == 0 ? 0 : in.unsignedInt();
-      return task;
-    }
-
-    @Override
-    public int heapBytes(Task task) {
-      int options = heapBytes(task.lock) + heapBytes(task.replyTo) + heapBytes(task.reason);
-      int payload = task.inlinePayload == null ? 0 : task.inlinePayload.size();
-      // The other names are mostly shared.
-      return 200 + options + payload;
-    }
-
-    private static int heapBytes(@Nullable String text) {
-      return text == null ? 0 : 44 + text.length();
-    }
   }
 }

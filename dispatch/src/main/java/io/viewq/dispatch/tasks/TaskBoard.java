@@ -1,17 +1,13 @@
 package io.viewq.dispatch.tasks;
 
 import io.viewq.dispatch.store.Changes;
-import io.viewq.dispatch.store.Key;
 import io.viewq.dispatch.store.RowCache;
 import io.viewq.dispatch.store.Store;
 import io.viewq.protocol.Limits;
 import io.viewq.protocol.wire.Enqueue;
-import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.WorkerInfo;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,16 +35,21 @@ public final class TaskBoard {
   private final Reads reads;
   private final Timers timers;
 
-  /** Resumes from the store, with the heap for its cache roughly bounded by {@code cacheBytes}. */
+  /**
+   * Resumes from the store, with the heap for its cache roughly bounded by {@code cacheBytes}.
+   *
+   * @param hashSalt any number that clients cannot know. Replicas need not share it.
+   */
   public TaskBoard(
       Store store,
       long keepFinishedMillis,
       EntryLimits limits,
       long cacheBytes,
+      long hashSalt,
       Listener listener) {
     Ledger ledger = new Ledger(store, Math.min(keepFinishedMillis, Limits.EXACT_INTEGER));
     cache = new RowCache(store, cacheBytes);
-    tables = Tables.in(cache, ledger, limits, listener);
+    tables = Tables.in(cache, ledger, limits, hashSalt, listener);
     filing = new Filing(tables);
     freshClaims = filing.freshClaims;
     lifecycle = new Lifecycle(tables, filing);
@@ -83,21 +84,12 @@ public final class TaskBoard {
   }
 
   /**
-   * Looks up the ids of an enqueue that this replica is about to send, to spare the others that.
-   * Returns the last ticket if all are surely free now, and otherwise 0.
+   * Looks up the ids and locks of an enqueue that this replica is about to send, to spare the
+   * others that.
    */
-  public long checkIds(String zone, Enqueue enqueue, long nowMillis) {
-    List<Key> keys = new ArrayList<>(enqueue.getTasksCount());
-    for (NewTask task : enqueue.getTasksList()) {
-      if (task.hasId()) {
-        keys.add(Keys.task(zone, task.getId()));
-      }
-    }
-    boolean areFree =
-        tables.live().lacksAll(keys)
-            && tables.runs().lacksAll(keys)
-            && tables.finished().lacksAll(keys, nowMillis);
-    return areFree ? tables.ledger().lastTicket() : 0;
+  public Novelty checkNovelty(String zone, Enqueue enqueue, long nowMillis) {
+    cache.trim();
+    return Novelty.of(tables, zone, enqueue.getTasksList(), nowMillis);
   }
 
   /** Answers a valid read, without {@code position}. */
@@ -193,9 +185,11 @@ public final class TaskBoard {
   /** Hands over all unwritten changes. The store has them before the next call. */
   public void writeBack(Changes changes) {
     freshClaims.settle();
-    tables.runs().gather();
+    tables.runs().flush();
+    tables.finished().flush();
     cache.writeBack(changes);
-    tables.finished().writeDrops(changes);
+    tables.runs().writeBack(changes);
+    tables.finished().writeBack(changes);
     tables.ledger().writeBack(changes);
   }
 

@@ -9,6 +9,7 @@ import io.viewq.protocol.wire.OnOverdue;
 import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.QueueSettings;
 import io.viewq.protocol.wire.TaskState;
+import org.jspecify.annotations.Nullable;
 
 /** A queue's row: its settings and counts. */
 final class TaskQueue {
@@ -41,6 +42,9 @@ final class TaskQueue {
 
   /** How many tasks are {@link Keys#offered}, or in {@link Runs}. */
   long offered;
+
+  /** Not stored: the first of its runs, if {@link RunRows} knows it. */
+  @Nullable IndexEntry firstRun;
 
   final ReadAhead readAhead = new ReadAhead();
 

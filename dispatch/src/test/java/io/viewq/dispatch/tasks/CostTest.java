@@ -166,7 +166,7 @@ class CostTest {
   }
 
   @Test
-  void aYoungTaskCostsTheStoreOnlyItsFinishedRow() {
+  void aYoungTaskCostsTheStoreOnlyItsPlaceInTheArchive() {
     Runnable life =
         () -> {
           board.enqueue("pick", task().setPayload(jsonOfBytes(64 << 10)));
@@ -179,8 +179,7 @@ class CostTest {
       life.run();
     }
     board.writeBack();
-    assertThat(store.gets + store.deletes).isZero();
-    assertThat(store.puts).as("finished rows, the queue and the ledger").isEqualTo(102);
+    assertThat(store.gets + store.deletes + store.puts).isLessThan(20);
     assertThat(store.bytesPut).isLessThan(100 * 64);
   }
 

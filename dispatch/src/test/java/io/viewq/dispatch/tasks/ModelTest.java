@@ -3,7 +3,9 @@ package io.viewq.dispatch.tasks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.MessageLite;
+import io.viewq.dispatch.store.Key;
 import io.viewq.dispatch.store.RowReader;
+import io.viewq.dispatch.store.RowWriter;
 import io.viewq.dispatch.store.Table;
 import io.viewq.dispatch.tasks.ReferenceZone.Item;
 import io.viewq.protocol.wire.Cancel;
@@ -19,6 +21,8 @@ import io.viewq.protocol.wire.Sought;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskState;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
@@ -73,11 +77,14 @@ class ModelTest {
     claimFromEveryQueue();
     finishEverything();
     assertSameRows();
-    assertThat(calm.store.contents(Table.FINISHED)).isEmpty();
+    for (Table table : List.of(Table.FINISHED, Table.ARCHIVE, Table.HASHES)) {
+      assertThat(calm.store.contents(table)).isEmpty();
+      assertThat(harried.store.contents(table)).isEmpty();
+    }
     assertThat(calm.store.contents(Table.INDEXES))
         .as("the lists of queues, and their count")
         .hasSize(3);
-    assertThat(calm.store.contents(Table.ROWS)).hasSize(reference.queues().size() + 1);
+    assertThat(sharedRows(calm)).hasSize(reference.queues().size());
   }
 
   private void changeAndCheckAnnouncement() {
@@ -92,7 +99,7 @@ class ModelTest {
     } else {
       MessageLite.Builder command = commands.next();
       if (command instanceof Enqueue.Builder enqueue && commands.chance(20)) {
-        inFlight.add(new InFlight(enqueue, calm.send(enqueue)));
+        inFlight.add(new InFlight(enqueue, send(enqueue)));
       } else {
         apply(command);
       }
@@ -112,7 +119,11 @@ class ModelTest {
   }
 
   private void apply(MessageLite.Builder command) {
-    apply(command, calm.send(command));
+    apply(command, send(command));
+  }
+
+  private byte[] send(MessageLite.Builder command) {
+    return (random.nextBoolean() ? calm : harried).send(command);
   }
 
   /** Returns false if the command was deferred and then given up. */
@@ -253,19 +264,34 @@ class ModelTest {
     harried.writeBack();
     beginEntry();
     assertThat(harried.store.contents(Table.RUNS)).isEmpty();
-    assertThat(harried.store.contents(Table.IDS)).isEmpty();
     assertThat(harried.store.contents(Table.FINISHED))
         .isEqualTo(calm.store.contents(Table.FINISHED));
     List<String> pages = harried.store.contents(Table.INDEXES);
     byte[] census = harried.store.get(Table.INDEXES, Keys.PAGE_CENSUS.bytes());
     assertThat(new RowReader(census).unsigned()).isEqualTo(pages.size() - 1);
-    assertThat(rowsButTheLedger(harried)).isEqualTo(rowsButTheLedger(calm));
+    assertThat(sharedRows(harried)).isEqualTo(sharedRows(calm));
   }
 
-  private static List<String> rowsButTheLedger(TestBoard board) {
-    return board.store.contents(Table.ROWS).stream()
-        .filter(row -> !row.startsWith(Keys.LEDGER + "="))
-        .toList();
+  /** Leaves out what is up to each replica. */
+  private static List<String> sharedRows(TestBoard board) {
+    List<Key> own =
+        List.of(
+            Keys.LEDGER,
+            Keys.ARCHIVE_HEAD,
+            Key.tagged(Keys.RUN_HASHES).build(),
+            Key.tagged(Keys.FINISHED_HASHES).build());
+    List<String> rows = new ArrayList<>();
+    for (String row : board.store.contents(Table.ROWS)) {
+      Key key = Key.wrap(HexFormat.of().parseHex(row, 0, row.indexOf('=')));
+      if (key.bytes()[0] == Keys.task("", "").bytes()[0]) {
+        Task task = Task.CODEC.read(key, new RowReader(board.store.get(Table.ROWS, key.bytes())));
+        task.runsLeft = 0;
+        rows.add(key + "=" + HexFormat.of().formatHex(Task.CODEC.encode(task, new RowWriter())));
+      } else if (!own.contains(key)) {
+        rows.add(row);
+      }
+    }
+    return rows;
   }
 
   private long claimable(String queue) {

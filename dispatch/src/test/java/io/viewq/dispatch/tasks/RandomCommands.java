@@ -31,13 +31,14 @@ final class RandomCommands {
   private final int priorities;
   private final int batchTasks;
   private final boolean imitatesIds;
+  private int lastLock;
 
   RandomCommands(Random random, ReferenceZone zone) {
     this.random = random;
     this.zone = zone;
     int manyQueues = 3 * EntryLimits.DEFAULT.lanesPerLock();
     queues = oneOf(1, 3, 6, manyQueues, manyQueues);
-    locks = oneOf(1, 3, 10, 100);
+    locks = oneOf(1, 3, 10, 100, 1_000);
     percentLocked = oneOf(10, 60, 100);
     percentDelayed = oneOf(15, 15, 80);
     priorities = oneOf(1, 3, 1_000_000);
@@ -126,7 +127,8 @@ final class RandomCommands {
         task.setId(earlier);
       }
       if (chance(percentLocked)) {
-        task.setLock("lock-" + random.nextInt(locks));
+        lastLock = chance(20) ? lastLock : random.nextInt(locks);
+        task.setLock("lock-" + lastLock);
       }
       if (chance(15)) {
         task.setReplyTo(queue());

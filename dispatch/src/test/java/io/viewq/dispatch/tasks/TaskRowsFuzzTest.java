@@ -13,6 +13,7 @@ import io.viewq.group.Checkpoint;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.TaskState;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -36,13 +37,26 @@ class TaskRowsFuzzTest {
 
   @Test
   void finishedTasks() {
-    byte[] key = Keys.finished(0, Keys.task(board.zone, "d")).bytes();
+    byte[] key = Keys.archived(1).bytes();
     fuzz(
-        board.store.get(Table.FINISHED, key),
+        board.store.get(Table.ARCHIVE, key),
         row -> {
-          board.store.write(Checkpoint.ORIGIN, changes -> changes.put(Table.FINISHED, key, row));
+          board.store.write(Checkpoint.ORIGIN, changes -> changes.put(Table.ARCHIVE, key, row));
           board.restart();
           board.lookUp("d");
+        });
+  }
+
+  @Test
+  void runs() {
+    TestBoard deep = new TestBoard(60_000, 0);
+    deep.enqueue("q", task(), task(), task(), task("a").setLock("pallet"), task("b"));
+    deep.writeBack();
+    fuzz(
+        deep.store.get(Table.RUNS, Keys.run(1).bytes()),
+        row -> {
+          Run run = Run.CODEC.read(Keys.run(1), new RowReader(row));
+          IntStream.range(0, run.size()).forEach(run::task);
         });
   }
 

@@ -77,6 +77,7 @@ final class TestBoard {
             keepFinishedMillis,
             limits,
             cacheBytes,
+            /* hashSalt= */ position,
             (inZone, queue) -> announced.add(inZone + "/" + queue));
   }
 
@@ -129,7 +130,7 @@ final class TestBoard {
   byte[] send(MessageLite.Builder command) {
     Write write = writeOf(command);
     RowWriter out = new RowWriter();
-    Instructions.write(write, board.checkIds(zone, write.getEnqueue(), nowMillis), out);
+    Instructions.write(write, board.checkNovelty(zone, write.getEnqueue(), nowMillis), out);
     return out.finish();
   }
 

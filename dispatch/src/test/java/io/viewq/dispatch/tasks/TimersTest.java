@@ -141,11 +141,12 @@ class TimersTest {
       board.cancel(board.enqueue("pick", task()).getFirst().getId());
     }
     board.writeBack();
-    assertThat(board.store.contents(Table.FINISHED)).hasSize(100);
+    assertThat(board.store.contents(Table.ARCHIVE)).hasSize(1);
     board.pass(2 * KEEP_FINISHED_MILLIS);
     board.writeBack();
-    assertThat(board.store.contents(Table.FINISHED)).isEmpty();
+    assertThat(board.store.contents(Table.ARCHIVE)).isEmpty();
+    assertThat(board.store.contents(Table.HASHES)).isEmpty();
     assertThat(board.store.deletes).isZero();
-    assertThat(board.store.rangeDeletes).isEqualTo(1);
+    assertThat(board.store.rangeDeletes).as("blocks, their index, and rows").isEqualTo(3);
   }
 }

@@ -8,6 +8,7 @@ import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Assignment;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.topology.Topology;
+import java.security.SecureRandom;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
@@ -26,6 +27,7 @@ import org.slf4j.LoggerFactory;
 final class Tenants {
   private static final Logger LOG = LoggerFactory.getLogger(Tenants.class);
 
+  private final SecureRandom salts = new SecureRandom();
   private final Surroundings node;
   private final OrderingThread ordering;
   private final Applying applying;
@@ -112,11 +114,12 @@ final class Tenants {
     }
     DispatchConfig config =
         new DispatchConfig(
-            cluster.id(),
-            number,
-            cluster.retryWindow().toMillis(),
-            cluster.keepFinished().toMillis(),
-            firstCacheBytes);
+                cluster.id(),
+                number,
+                cluster.retryWindow().toMillis(),
+                cluster.keepFinished().toMillis(),
+                firstCacheBytes)
+            .withHashSalt(salts.nextLong());
     HostedGroup group = new HostedGroup(config, assignment, node, ordering, applying);
     groups.add((int) groups.stream().filter(other -> other.number() < number).count(), group);
     byNumber.set(number, group);

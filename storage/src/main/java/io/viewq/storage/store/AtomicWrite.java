@@ -1,11 +1,17 @@
 package io.viewq.storage.store;
 
 import io.viewq.dispatch.store.Table;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
 
 /** Collects changes that the database will apply in one step. Later calls override earlier ones. */
 final class AtomicWrite {
+  /** What to tell the {@link HashCache} once the write is done. */
+  final List<Consumer<HashCache>> hashChanges = new ArrayList<>();
+
   private final Database database;
   private final WriteBatch batch;
 
@@ -15,14 +21,17 @@ final class AtomicWrite {
   }
 
   void put(Table table, byte[] key, byte[] value) {
+    note(table, hashes -> hashes.forget(key));
     add(() -> batch.put(database.family(table), key, value));
   }
 
   void delete(Table table, byte[] key) {
+    note(table, hashes -> hashes.forget(key));
     add(() -> batch.delete(database.family(table), key));
   }
 
   void deleteRange(Table table, byte[] from, byte[] to) {
+    note(table, hashes -> hashes.forget(from, to));
     add(() -> batch.deleteRange(database.family(table), from, to));
   }
 
@@ -39,6 +48,12 @@ final class AtomicWrite {
 
   void deleteFromCatalog(byte[] key) {
     add(() -> batch.delete(key));
+  }
+
+  private void note(Table table, Consumer<HashCache> change) {
+    if (table == Table.HASHES) {
+      hashChanges.add(change);
+    }
   }
 
   private void add(Database.Call change) {

@@ -20,7 +20,7 @@ import org.rocksdb.RocksIterator;
  * that are being received. They are written in the same batches as the rows that they describe.
  */
 final class Catalog {
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
 
   /** That of release 0.1.0, which only lacks tables. */
   private static final int FORMER_VERSION = 1;

@@ -26,8 +26,7 @@ record Chunk(
           Table.RESULTS,
           Table.RUNS,
           Table.HASHES,
-          Table.ARCHIVE,
-          Table.IDS);
+          Table.ARCHIVE);
 
   record Row(Table table, byte[] key, byte[] value) {
     int sizeBytes() {

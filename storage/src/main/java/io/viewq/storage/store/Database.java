@@ -61,6 +61,7 @@ final class Database implements AutoCloseable {
   private final IngestExternalFileOptions ingestOptions;
   private final TableFiles files;
   private final List<BlobStart> blobStarts;
+  private final HashCache hashes = new HashCache(Runtime.getRuntime().maxMemory() / 8);
   private final LongAdder incomingBytes = new LongAdder();
   private final Consumer<Throwable> failed;
   private volatile LongPredicate hasRoomForSnapshot = _ -> true;
@@ -147,6 +148,10 @@ final class Database implements AutoCloseable {
   }
 
   byte @Nullable [] get(Table table, byte[] key) {
+    return table == Table.HASHES ? hashes.get(key, () -> read(table, key)) : read(table, key);
+  }
+
+  private byte @Nullable [] read(Table table, byte[] key) {
     try {
       return rocks.get(family(table), key);
     } catch (RocksDBException e) {
@@ -164,8 +169,10 @@ final class Database implements AutoCloseable {
   /** Applies what the writer adds, waiting for as long as the disk is full. */
   void write(Consumer<AtomicWrite> writer) {
     try (WriteBatch batch = new WriteBatch()) {
-      writer.accept(new AtomicWrite(this, batch));
+      AtomicWrite write = new AtomicWrite(this, batch);
+      writer.accept(write);
       outwaitFullDisk(() -> rocks.write(writeOptions, batch));
+      write.hashChanges.forEach(change -> change.accept(hashes));
     }
   }
 

@@ -43,8 +43,6 @@ final class RocksTuning implements AutoCloseable {
    */
   private static final int KEY_LEVEL_SHARE = 4;
 
-  private static final int ID_FLUSHES_PER_COMPACTION = 8;
-
   /** Each read after a range delete sorts all of the memtable's range deletes again. */
   private static final int MAX_MEMTABLE_RANGE_DELETES = 2048;
 
@@ -185,11 +183,6 @@ final class RocksTuning implements AutoCloseable {
       // Ids are hexadecimal or decimal, and only entropy coding shrinks those.
       case RUNS, ARCHIVE -> withLastingBlobs(CompressionType.ZSTD_COMPRESSION);
       case HASHES -> withLastingBlobs(CompressionType.NO_COMPRESSION);
-      // A flush has few of these, and each compaction of level 0 rewrites all of the next level.
-      case IDS ->
-          filtered(blocks(4))
-              .setLevel0FileNumCompactionTrigger(ID_FLUSHES_PER_COMPACTION)
-              .setMaxBytesForLevelBase(2 * fileBytes);
     };
   }
 

@@ -1,0 +1,77 @@
+package io.viewq.dispatch.hashes;
+
+import java.util.Arrays;
+
+/** A list of hashes, each with the number of a block. An object for each would cost too much. */
+final class Entries {
+  /** Among a billion keys, one look-up in a thousand then reads a block in vain. */
+  static final int HASH_BITS = 40;
+
+  private static final int PLACE_BITS = Long.SIZE - 1 - HASH_BITS;
+
+  private long[] hashes;
+  private long[] blocks;
+  private int size;
+
+  Entries(int capacity) {
+    hashes = new long[capacity];
+    blocks = new long[capacity];
+  }
+
+  int size() {
+    return size;
+  }
+
+  long hash(int place) {
+    return hashes[place];
+  }
+
+  long block(int place) {
+    return blocks[place];
+  }
+
+  void add(long hash, long block) {
+    if (size == hashes.length) {
+      hashes = Arrays.copyOf(hashes, 2 * size + 1);
+      blocks = Arrays.copyOf(blocks, 2 * size + 1);
+    }
+    hashes[size] = hash;
+    blocks[size++] = block;
+  }
+
+  /** Returns them in the order of their hashes. */
+  Entries sorted() {
+    long[] order = new long[size];
+    Arrays.setAll(order, place -> hashes[place] << PLACE_BITS | place);
+    Arrays.sort(order);
+    Entries sorted = new Entries(size);
+    for (long entry : order) {
+      sorted.add(entry >>> PLACE_BITS, blocks[(int) (entry & ((1 << PLACE_BITS) - 1))]);
+    }
+    return sorted;
+  }
+
+  /** Merges two sorted lists. */
+  Entries mergedWith(Entries other) {
+    Entries merged = new Entries(size + other.size);
+    for (int ours = 0, theirs = 0; ours < size || theirs < other.size; ) {
+      if (theirs == other.size || (ours < size && hashes[ours] <= other.hashes[theirs])) {
+        merged.add(hashes[ours], blocks[ours++]);
+      } else {
+        merged.add(other.hashes[theirs], other.blocks[theirs++]);
+      }
+    }
+    return merged;
+  }
+
+  /** Returns the distinct blocks that are live, highest first. */
+  long[] liveBlocksDescending(HashIndex.Blocks all) {
+    return Arrays.stream(blocks, 0, size)
+        .filter(all::isLive)
+        .map(block -> -block)
+        .sorted()
+        .distinct()
+        .map(block -> -block)
+        .toArray();
+  }
+}

@@ -1,0 +1,183 @@
+package io.viewq.dispatch.hashes;
+
+import io.viewq.dispatch.store.Changes;
+import io.viewq.dispatch.store.Key;
+import io.viewq.dispatch.store.RowCache;
+import io.viewq.dispatch.store.RowReader;
+import io.viewq.dispatch.store.RowWriter;
+import io.viewq.dispatch.store.Store;
+import io.viewq.dispatch.store.Table;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/**
+ * Tells in which numbered blocks a key may be. It keeps only a hash of each key, so the caller must
+ * look in the block. That also spares deletions: an entry stays until its whole block is dead.
+ *
+ * <p>A row for each key would cost the store an insertion, a deletion and their share of a dozen
+ * compactions, and each of those far more than this index spends in all. It is a log-structured
+ * merge of its own. Recent entries become a sorted {@link Segment}, and neighbouring segments of
+ * like size are merged, so there are logarithmically many. Additions pay for that in small steps.
+ *
+ * <p>All of it is rows in the group's store, so it is written back, recovered and transferred with
+ * the blocks.
+ */
+public final class HashIndex {
+  /** Says which blocks still exist. One that has died never comes back. */
+  public interface Blocks {
+    boolean isLive(long block);
+
+    /** Whether it is certain that this block and all lower ones are dead. */
+    boolean areDeadUpTo(long block);
+  }
+
+  /** Two segments are merged once the older is at most this many times as large. */
+  private static final int SIZE_RATIO = 3;
+
+  /** So a merge is done before an eighth as many entries have come on top. */
+  private static final int ADDITIONS_PER_STEP = Segment.PART_ENTRIES / 8;
+
+  /** Sorting this many takes about a millisecond. */
+  private static final int MOST_RECENT_ENTRIES = 1 << 14;
+
+  /** Recent entries then take under a tenth as much as the cache. */
+  private static final int CACHE_BYTES_PER_RECENT_ENTRY = 512;
+
+  private static final long[] NO_BLOCKS = {};
+
+  private final RowCache cache;
+  private final SegmentRows rows;
+  private final Blocks blocks;
+  private final LongSupplier clock;
+  private final Key headKey;
+  private final long salt;
+
+  /** Newest first. */
+  private final List<Segment> segments = new ArrayList<>();
+
+  private long lastSegmentNumber;
+  private RecentEntries recent = new RecentEntries();
+  private long highestBlock;
+  private int additionsSinceStep;
+  private byte[] writtenHead;
+
+  /**
+   * Resumes from the store.
+   *
+   * @param tag begins all of its keys
+   * @param newSalt is used, and stored, if the index is new. A client that knew it could choose
+   *     keys that collide.
+   * @param clock never goes back
+   */
+  public HashIndex(RowCache cache, int tag, long newSalt, Blocks blocks, LongSupplier clock) {
+    this.cache = cache;
+    this.rows = new SegmentRows(cache, tag, blocks);
+    this.blocks = blocks;
+    this.clock = clock;
+    this.headKey = Key.tagged(tag).build();
+    Store store = cache.store();
+    byte[] head = store.get(Table.ROWS, headKey.bytes());
+    if (head == null) {
+      salt = newSalt;
+    } else {
+      RowReader in = new RowReader(head);
+      salt = in.fixed();
+      lastSegmentNumber = in.unsigned();
+      segments.addAll(in.list(Segment::read));
+    }
+    writtenHead = encodeHead();
+  }
+
+  public void add(Key key, long block) {
+    recent.entries.add(hashOf(key), block);
+    highestBlock = Math.max(highestBlock, block);
+    long most = cache.capacityBytes() / CACHE_BYTES_PER_RECENT_ENTRY;
+    if (recent.entries.size() >= Math.clamp(most, Segment.PAGE_ENTRIES, MOST_RECENT_ENTRIES)) {
+      flush();
+    } else if (++additionsSinceStep >= ADDITIONS_PER_STEP) {
+      step();
+    }
+  }
+
+  /**
+   * Returns the live blocks that the key was added with, highest first, and rarely others. It may
+   * leave out what was added while the clock showed {@code since} or less.
+   */
+  public long[] find(Key key, long since) {
+    long hash = hashOf(key);
+    Entries found = new Entries(0);
+    recent.find(hash, found);
+    for (int i = 0; i < segments.size() && segments.get(i).stamp > since; i++) {
+      rows.find(segments.get(i), hash, found);
+    }
+    return found.size() == 0 ? NO_BLOCKS : found.liveBlocksDescending(blocks);
+  }
+
+  /** Makes rows of the recent entries. Must come before each write-back of the cache. */
+  public void flush() {
+    for (int i = segments.size() - 1; i >= 0; i--) {
+      if (blocks.areDeadUpTo(segments.get(i).highestBlock)) {
+        rows.drop(segments.remove(i));
+      }
+    }
+    Entries entries = recent.entries;
+    if (entries.size() > 0 && !blocks.areDeadUpTo(highestBlock)) {
+      Segment segment =
+          Segment.forEntries(++lastSegmentNumber, entries.size(), highestBlock, clock.getAsLong());
+      rows.writeAll(segment, entries.sorted());
+      segments.addFirst(segment);
+      step();
+    }
+    recent = new RecentEntries();
+    highestBlock = 0;
+  }
+
+  /** Must follow each write-back of the cache. */
+  public void writeBack(Changes changes) {
+    rows.writeDrops(changes);
+    byte[] head = encodeHead();
+    if (!Arrays.equals(head, writtenHead)) {
+      changes.put(Table.ROWS, headKey.bytes(), head);
+      writtenHead = head;
+    }
+  }
+
+  /**
+   * Takes each merge one part further, and begins those that are due. Going from the newest, the
+   * small ones follow each other at once, and so never reach the store.
+   */
+  private void step() {
+    additionsSinceStep = 0;
+    for (int i = 0; i < segments.size(); ) {
+      if (segments.get(i).isWhole() && isDueForMerge(i)) {
+        Segment older = segments.remove(i + 1);
+        segments.set(i, Segment.mergedFrom(++lastSegmentNumber, segments.get(i), older));
+      }
+      Segment segment = segments.get(i);
+      boolean isMerging = !segment.isWhole();
+      if (isMerging) {
+        rows.mergePart(segment);
+      }
+      i += isMerging && segment.isWhole() ? 0 : 1;
+    }
+  }
+
+  private boolean isDueForMerge(int newer) {
+    return newer + 1 < segments.size()
+        && segments.get(newer + 1).isWhole()
+        && segments.get(newer).weight() * SIZE_RATIO >= segments.get(newer + 1).weight();
+  }
+
+  private long hashOf(Key key) {
+    return key.saltedHash(salt) >>> (Long.SIZE - Entries.HASH_BITS);
+  }
+
+  private byte[] encodeHead() {
+    RowWriter out =
+        new RowWriter().fixed(salt).unsigned(lastSegmentNumber).unsigned(segments.size());
+    segments.forEach(segment -> segment.write(out));
+    return out.finish();
+  }
+}

@@ -1,0 +1,139 @@
+package io.viewq.dispatch.hashes;
+
+import io.viewq.dispatch.store.Changes;
+import io.viewq.dispatch.store.EncodedRows;
+import io.viewq.dispatch.store.Key;
+import io.viewq.dispatch.store.RowCache;
+import io.viewq.dispatch.store.Rows;
+import io.viewq.dispatch.store.Table;
+import io.viewq.group.Invariant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Reads, writes and merges the pages and filters of one index's {@linkplain Segment segments}. They
+ * stay in the group's cache only until they are written. The store has a cache for them that all
+ * groups share, since a group needs its filters on just the replica that sends its enqueues.
+ */
+final class SegmentRows {
+  private static final int FILTER = 0;
+  private static final int PAGE = 1;
+
+  private final Rows<byte[]> rows;
+  private final int tag;
+  private final HashIndex.Blocks blocks;
+
+  /** The numbers of the segments that the next write-back deletes whole. */
+  private final List<Long> dropped = new ArrayList<>();
+
+  SegmentRows(RowCache cache, int tag, HashIndex.Blocks blocks) {
+    this.rows = cache.rows(Table.HASHES, new EncodedRows());
+    this.tag = tag;
+    this.blocks = blocks;
+  }
+
+  /** Adds the segment's entries with that hash to the list, if their blocks are live. */
+  void find(Segment segment, long hash, Entries found) {
+    int part = segment.partOf(hash);
+    if (part >= segment.writtenParts) {
+      segment.inputs.forEach(input -> find(input, hash, found));
+    } else if (BloomFilter.mayHave(read(key(segment, FILTER, part)), hash)) {
+      new Page(read(key(segment, PAGE, segment.pageOf(hash))))
+          .collect(hash, hash + 1, blocks, found);
+    }
+  }
+
+  /** Writes all of a new segment, from a sorted list. */
+  void writeAll(Segment segment, Entries sorted) {
+    for (int place = 0; !segment.isWhole(); ) {
+      long end = startOfPart(segment, segment.writtenParts + 1);
+      Entries part = new Entries(Math.min(sorted.size(), Segment.PART_ENTRIES));
+      for (; place < sorted.size() && sorted.hash(place) < end; place++) {
+        if (blocks.isLive(sorted.block(place))) {
+          part.add(sorted.hash(place), sorted.block(place));
+        }
+      }
+      writePart(segment, part);
+    }
+  }
+
+  /** Merges the segment's next part, and deletes the rows of its inputs that are used up. */
+  void mergePart(Segment segment) {
+    long from = startOfPart(segment, segment.writtenParts);
+    long to = startOfPart(segment, segment.writtenParts + 1);
+    Entries newer = takeRange(segment.inputs.getFirst(), from, to);
+    writePart(segment, newer.mergedWith(takeRange(segment.inputs.getLast(), from, to)));
+    if (segment.isWhole()) {
+      segment.inputs = List.of();
+    }
+    long nextTo = startOfPart(segment, segment.writtenParts + 1);
+    for (Segment input : segment.inputs) {
+      rows.prefetch(
+          IntStream.rangeClosed(input.pageOf(to - 1) + 1, input.pageOf(nextTo - 1))
+              .mapToObj(page -> key(input, PAGE, page))
+              .toList());
+    }
+  }
+
+  void drop(Segment segment) {
+    dropped.add(segment.number);
+    segment.inputs.forEach(this::drop);
+  }
+
+  /** Must follow the cache's write-back, which may hold rows of the dropped segments. */
+  void writeDrops(Changes changes) {
+    for (long number : dropped) {
+      changes.deleteRange(Table.HASHES, startOfKeys(number), startOfKeys(number + 1));
+    }
+    dropped.clear();
+  }
+
+  private Entries takeRange(Segment input, long from, long to) {
+    Entries taken =
+        new Entries((input.pageOf(to - 1) - input.pageOf(from) + 1) * Segment.PAGE_ENTRIES);
+    for (int page = input.pageOf(from); page <= input.pageOf(to - 1); page++) {
+      Key key = key(input, PAGE, page);
+      new Page(read(key)).collect(from, to, blocks, taken);
+      if (input.startOf(page + 1) <= to) {
+        rows.discard(key);
+        int part = page / Segment.PAGES_PER_PART;
+        if (page + 1 == input.firstPageOf(part + 1)) {
+          rows.discard(key(input, FILTER, part));
+        }
+      }
+    }
+    return taken;
+  }
+
+  private void writePart(Segment segment, Entries sorted) {
+    int part = segment.writtenParts++;
+    int end = 0;
+    for (int page = segment.firstPageOf(part); page < segment.firstPageOf(part + 1); page++) {
+      int start = end;
+      while (end < sorted.size() && segment.pageOf(sorted.hash(end)) == page) {
+        end++;
+      }
+      rows.createAway(key(segment, PAGE, page), Page.encode(sorted, start, end));
+    }
+    Invariant.check(end == sorted.size(), "a hash is outside its part");
+    rows.createAway(key(segment, FILTER, part), BloomFilter.of(sorted));
+    segment.entries += sorted.size();
+  }
+
+  private static long startOfPart(Segment segment, int part) {
+    return segment.startOf(segment.firstPageOf(part));
+  }
+
+  private byte[] read(Key key) {
+    return Invariant.present(rows.peek(key));
+  }
+
+  private Key key(Segment segment, int kind, int number) {
+    return Key.tagged(tag).number(segment.number).number(kind).number(number).build();
+  }
+
+  private byte[] startOfKeys(long segment) {
+    return Key.tagged(tag).number(segment).build().bytes();
+  }
+}

@@ -1,0 +1,179 @@
+package io.viewq.dispatch.tasks;
+
+import io.viewq.dispatch.hashes.HashIndex;
+import io.viewq.dispatch.store.Changes;
+import io.viewq.dispatch.store.Key;
+import io.viewq.dispatch.store.RowCache;
+import io.viewq.dispatch.store.RowWriter;
+import io.viewq.dispatch.store.Rows;
+import io.viewq.dispatch.store.Table;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores {@linkplain Run runs}, and finds them by their order in a queue or by the key of a task or
+ * a lock. A run that has been written does not change. The tasks that have left it are its
+ * <em>gaps</em>, a bit each in a small row, so that a cancellation need not write 16 KiB.
+ */
+final class RunRows {
+  /** A run that has lost all but this part of its tasks by id is written again without them. */
+  private static final int SPARSE_SHARE = 4;
+
+  private record Stream(long queue, long priority) {}
+
+  private final Rows<Run> runs;
+  private final Rows<Long> gaps;
+  private final RunNumbers numbers;
+  private final HashIndex byKey;
+  private final Indexes indexes;
+  private final Ledger ledger;
+
+  /** The last run of each stream, if it is unwritten. It therefore stays in the cache. */
+  private Map<Stream, Run> open = new HashMap<>();
+
+  private final RowWriter out = new RowWriter();
+  private final RowWriter details = new RowWriter();
+
+  RunRows(RowCache cache, Indexes indexes, Ledger ledger, long hashSalt) {
+    this.runs = cache.rows(Table.RUNS, Run.CODEC);
+    this.gaps = cache.rows(Table.INDEXES, new NumberCodec());
+    this.numbers = new RunNumbers(cache, ledger);
+    this.byKey = new HashIndex(cache, Keys.RUN_HASHES, hashSalt, numbers, ledger::lastTicket);
+    this.indexes = indexes;
+    this.ledger = ledger;
+  }
+
+  long taskCount() {
+    return ledger.tasksInRuns;
+  }
+
+  /** Returns the run that a task of that queue and priority could join. */
+  @Nullable Run open(TaskQueue queue, long priority) {
+    return open.get(new Stream(queue.number, priority));
+  }
+
+  /** Begins an open run for the task, in place of the last. */
+  Run begin(TaskQueue queue, Task task) {
+    Run run = Run.empty(Keys.run(numbers.add()), task, task.claimRank());
+    runs.createAway(run.key, run);
+    gaps.noteAbsent(run.gapsKey);
+    indexes.add(queue.runsIndex, run.start, run.key);
+    queue.firstRun = null;
+    Run full = open.put(new Stream(queue.number, task.priority), run);
+    if (full != null) {
+      full.seal();
+      runs.putAway(full.key, full);
+    }
+    return run;
+  }
+
+  void append(Run run, Task task) {
+    run.append(task, out, details);
+    runs.putAway(run.key, run);
+    ledger.tasksInRuns++;
+    note(task.key, run);
+  }
+
+  /** Lets {@link #find} find the run under a further key. */
+  void note(Key key, Run run) {
+    byKey.add(key, run.number);
+  }
+
+  /** Returns the numbers of the runs that have or had the key, and rarely others. */
+  long[] find(Key key, long sinceTicket) {
+    return byKey.find(key, sinceTicket);
+  }
+
+  /** Leaves the cache as it is, since a run that is named by an id is seldom wanted again. */
+  Run peek(Key key) {
+    return Linked.row(runs.peek(key), key);
+  }
+
+  Run get(Key key) {
+    return Linked.row(runs.get(key), key);
+  }
+
+  /** Returns the tasks that are still in the run. */
+  long present(Run run) {
+    Long gone = gaps.get(run.gapsKey);
+    return gone == null ? run.all() : run.all() & ~gone;
+  }
+
+  @Nullable IndexEntry first(TaskQueue queue) {
+    if (queue.firstRun == null && taskCount() > 0) {
+      queue.firstRun = indexes.first(queue.runsIndex);
+    }
+    return queue.firstRun;
+  }
+
+  @Nullable IndexEntry after(TaskQueue queue, Run run) {
+    return indexes.ceiling(queue.runsIndex, run.start.next());
+  }
+
+  /** Returns the first run that may have tasks at or above the rank. */
+  @Nullable IndexEntry firstReaching(TaskQueue queue, Rank rank) {
+    IndexEntry entry = taskCount() == 0 ? null : indexes.floor(queue.runsIndex, rank);
+    return entry != null ? entry : first(queue);
+  }
+
+  /** Has the store fetch the following run, once. */
+  void readAhead(TaskQueue queue, Run run) {
+    IndexEntry next = run.hasAskedForNext ? null : after(queue, run);
+    run.hasAskedForNext = true;
+    if (next != null) {
+      runs.prefetch(List.of(next.target()));
+    }
+  }
+
+  /** Takes some of the run's present tasks off it. */
+  void remove(TaskQueue queue, Run run, long tasks) {
+    ledger.tasksInRuns -= Long.bitCount(tasks);
+    long left = present(run) & ~tasks;
+    if (left != 0) {
+      gaps.put(run.gapsKey, run.all() & ~left);
+      return;
+    }
+    open.remove(new Stream(queue.number, run.start.value()), run);
+    indexes.remove(queue.runsIndex, run.start);
+    queue.firstRun = null;
+    numbers.remove(run.number);
+    runs.discard(run.key);
+    gaps.discard(run.gapsKey);
+  }
+
+  /**
+   * Otherwise cancelling most of a backlog would give back none of its space. Returns whether
+   * another object has taken the run's place.
+   */
+  boolean shrinkIfSparse(TaskQueue queue, Run run) {
+    long left = present(run);
+    if (Long.bitCount(left) * SPARSE_SHARE > run.size()) {
+      return false;
+    }
+    Run shrunk = Run.empty(run.key, run.task(0), run.start);
+    for (; left != 0; left &= left - 1) {
+      shrunk.append(run.task(Long.numberOfTrailingZeros(left)), out, details);
+    }
+    open.remove(new Stream(queue.number, run.start.value()), run);
+    runs.putAway(run.key, shrunk);
+    gaps.delete(run.gapsKey);
+    return true;
+  }
+
+  boolean isLive(Run run) {
+    return numbers.isLive(run.number);
+  }
+
+  /** Must come before each write-back of the cache. */
+  void flush() {
+    open = new HashMap<>();
+    byKey.flush();
+  }
+
+  /** Must follow each write-back of the cache. */
+  void writeBack(Changes changes) {
+    byKey.writeBack(changes);
+  }
+}

@@ -1,0 +1,120 @@
+package io.viewq.dispatch.tasks;
+
+import io.viewq.dispatch.store.Key;
+import io.viewq.dispatch.store.RowCodec;
+import io.viewq.dispatch.store.RowReader;
+import io.viewq.dispatch.store.RowWriter;
+import io.viewq.protocol.wire.TaskState;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A task's stored form. Its <em>place</em> says where it stands, and a {@link Run} holds that more
+ * compactly. Its <em>details</em> are alike in a row, in a run and once it has finished. They begin
+ * with a bit for each field that is there, so further fields need no new format.
+ */
+final class TaskCodec implements RowCodec<Task> {
+  // The first seven bits take one byte.
+  private static final int RUNS_LEFT = 0b11;
+  private static final int HAS_INLINE_PAYLOAD = 1 << 2;
+  private static final int HAS_SEPARATE_PAYLOAD = 1 << 3;
+  private static final int HAS_ATTEMPT = 1 << 4;
+  private static final int HAS_HOLDER = 1 << 5;
+  private static final int HAS_REPLY_TO = 1 << 6;
+  private static final int HAS_REASON = 1 << 7;
+  private static final int IS_CANCEL_REQUESTED = 1 << 8;
+  private static final int IS_REOPENED = 1 << 9;
+  private static final int ALL_BITS = (1 << 10) - 1;
+
+  @Override
+  public void write(Task task, RowWriter out) {
+    out.unsigned(FormerRows.NOT_FORMER).unsigned(task.ticket).unsigned(task.dueMillis);
+    writeUnranked(task, out);
+  }
+
+  @Override
+  public Task read(Key key, RowReader in) {
+    long first = in.unsigned();
+    if (first != FormerRows.NOT_FORMER) {
+      return FormerRows.readTask(key, first, in);
+    }
+    long ticket = in.unsigned();
+    long dueMillis = in.unsigned();
+    Task task = readUnranked(key, in);
+    task.ticket = ticket;
+    task.dueMillis = dueMillis;
+    return task;
+  }
+
+  /** Leaves out its ticket and its time, which a finished task does not need. */
+  static void writeUnranked(Task task, RowWriter out) {
+    out.text(task.queue).unsigned(task.state.getNumber()).signed(task.priority);
+    writeDetails(task, out.optionalText(task.lock));
+  }
+
+  static Task readUnranked(Key key, RowReader in) {
+    Task task = new Task(key, in.text());
+    task.state = RowReader.present(TaskState.forNumber(in.unsignedInt()));
+    task.priority = in.signed();
+    task.lock = in.optionalText();
+    readDetails(task, in);
+    return task;
+  }
+
+  static void writeDetails(Task task, RowWriter out) {
+    out.unsigned(
+        task.runsLeft
+            | (task.inlinePayload != null ? HAS_INLINE_PAYLOAD : 0)
+            | (task.separatePayloadBytes != 0 ? HAS_SEPARATE_PAYLOAD : 0)
+            | (task.attempt != 0 ? HAS_ATTEMPT : 0)
+            | (task.holder != null ? HAS_HOLDER : 0)
+            | (task.replyTo != null ? HAS_REPLY_TO : 0)
+            | (task.reason != null ? HAS_REASON : 0)
+            | (task.cancelRequested ? IS_CANCEL_REQUESTED : 0)
+            | (task.isReopened ? IS_REOPENED : 0));
+    if (task.inlinePayload != null) {
+      out.bytes(task.inlinePayload);
+    }
+    writeUnlessZero(task.separatePayloadBytes, out);
+    writeUnlessZero(task.attempt, out);
+    writeIfPresent(task.holder, out);
+    writeIfPresent(task.replyTo, out);
+    writeIfPresent(task.reason, out);
+  }
+
+  static void readDetails(Task task, RowReader in) {
+    int bits = in.upTo(ALL_BITS);
+    task.runsLeft = bits & RUNS_LEFT;
+    task.inlinePayload = (bits & HAS_INLINE_PAYLOAD) == 0 ? null : in.bytes();
+    task.separatePayloadBytes = (bits & HAS_SEPARATE_PAYLOAD) == 0 ? 0 : in.unsignedInt();
+    task.attempt = (bits & HAS_ATTEMPT) == 0 ? 0 : in.unsignedInt();
+    task.holder = (bits & HAS_HOLDER) == 0 ? null : in.text();
+    task.replyTo = (bits & HAS_REPLY_TO) == 0 ? null : in.text();
+    task.reason = (bits & HAS_REASON) == 0 ? null : in.text();
+    task.cancelRequested = (bits & IS_CANCEL_REQUESTED) != 0;
+    task.isReopened = (bits & IS_REOPENED) != 0;
+  }
+
+  @Override
+  public int heapBytes(Task task) {
+    int options = heapBytes(task.lock) + heapBytes(task.replyTo) + heapBytes(task.reason);
+    int payload = task.inlinePayload == null ? 0 : task.inlinePayload.size();
+    // The other names are mostly shared.
+    return 200 + options + payload;
+  }
+
+  private static int heapBytes(@Nullable String text) {
+    return text == null ? 0 : 44 + text.length();
+  }
+
+  private static void writeUnlessZero(int number, RowWriter out) {
+    if (number != 0) {
+      out.unsigned(number);
+    }
+  }
+
+  private static void writeIfPresent(@Nullable String text, RowWriter out) {
+    if (text != null) {
+      out.text(text);
+    }
+  }
+}
