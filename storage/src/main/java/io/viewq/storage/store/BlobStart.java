@@ -12,22 +12,35 @@ final class BlobStart {
   /** Each flush counts as this part of the mean. */
   private static final int FLUSH_SHARE = 8;
 
-  private final TableFiles files;
+  /** It is in no key space. */
+  private static final byte[] LOWEST_KEY = {};
+
+  private final Database database;
   private final Table table;
-  private final long smallFileBytes;
+  private final long smallFlushBytes;
   private long meanFlushBytes;
   private boolean isAtFlush;
 
-  BlobStart(TableFiles files, Table table, long smallFileBytes) {
-    this.files = files;
+  BlobStart(Database database, Table table, long smallFlushBytes) {
+    this.database = database;
     this.table = table;
-    this.smallFileBytes = smallFileBytes;
+    this.smallFlushBytes = smallFlushBytes;
   }
 
-  /** Call it before each flush. A change costs a sync, so it takes twice as much to turn it on. */
-  void choose() {
+  void prepareFlush() {
+    choose();
+    if (!isAtFlush && !database.files().isIdle(table)) {
+      // RocksDB compacts the files of level 0 together only if they overlap. Those of one group
+      // that only appends would not, without a key in common.
+      database.write(batch -> batch.put(table, LOWEST_KEY, new byte[0]));
+    }
+  }
+
+  /** A change costs a sync, so it takes twice as much to turn it on as off. */
+  private void choose() {
+    TableFiles files = database.files();
     meanFlushBytes += (files.memtableBytes(table) - meanFlushBytes) / FLUSH_SHARE;
-    if (isAtFlush ? meanFlushBytes < smallFileBytes : meanFlushBytes > 2 * smallFileBytes) {
+    if (isAtFlush ? meanFlushBytes < smallFlushBytes : meanFlushBytes > 2 * smallFlushBytes) {
       isAtFlush = !isAtFlush;
       // On a full disk it takes effect all the same, and is only not recorded.
       files.setOptions(

@@ -19,7 +19,6 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
@@ -77,11 +76,13 @@ final class Database implements AutoCloseable {
     writeOptions = tuning.writes();
     flushOptions = tuning.own(new FlushOptions()).setWaitForFlush(true);
     files = new TableFiles(this, tuning, fileSystem);
-    // Finished tasks never come fast enough to fill a file in one flush.
+    long smallBytes = tuning.smallBlobFileBytes();
     blobStarts =
-        Stream.of(Table.RUNS, Table.HASHES)
-            .map(table -> new BlobStart(files, table, tuning.smallBlobFileBytes()))
-            .toList();
+        List.of(
+            new BlobStart(this, Table.RUNS, smallBytes),
+            new BlobStart(this, Table.HASHES, smallBytes),
+            // Finished tasks compress best, and stay longest.
+            new BlobStart(this, Table.ARCHIVE, 4 * smallBytes));
     // A store of release 0.1.0 lacks the families that came later.
     DBOptions options =
         tuning.database().setCreateIfMissing(create).setCreateMissingColumnFamilies(true);
@@ -232,8 +233,8 @@ final class Database implements AutoCloseable {
 
   /** Makes all writes so far durable, waiting for as long as the disk is full. */
   void flush() {
-    blobStarts.forEach(BlobStart::choose);
     long sequence = rocks.getLatestSequenceNumber();
+    blobStarts.forEach(BlobStart::prepareFlush);
     outwaitFullDisk(
         () -> {
           // An empty write fails until RocksDB has resumed. Asking for flushes instead would keep

@@ -154,9 +154,11 @@ public final class RocksStores implements AutoCloseable {
     return new StoreUsage(fileBytes, unflushedBytes, resultBytes, tasks, taskBytes);
   }
 
-  /** Says what each table takes of the disk, for people. */
+  /** Says what each table takes of the disk, in an indented line each. */
   public String describeTables() {
-    return Arrays.stream(Table.values()).map(database.files()::describe).collect(joining(", "));
+    return Arrays.stream(Table.values())
+        .map(database.files()::describe)
+        .collect(joining("\n  ", "\n  ", ""));
   }
 
   /**

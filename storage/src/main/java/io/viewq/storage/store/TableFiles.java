@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileStore;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
@@ -25,6 +27,8 @@ final class TableFiles {
 
   /** What one compaction may write of the free space. It frees nothing until it is done. */
   private static final int COMPACTION_SHARE = 4;
+
+  private static final long MB = 1_000_000;
 
   private final Database database;
   private final RocksTuning tuning;
@@ -79,12 +83,26 @@ final class TableFiles {
 
   String describe(Table table) {
     BlobFiles blobs = blobs(table);
-    String keyed = "%s %d MB".formatted(table, keyedBytes(table) / 1_000_000);
+    String keyed =
+        "%s has written %d MB and has %d"
+            .formatted(table, writtenBytes(table) / MB, keyedBytes(table) / MB);
     return blobs.count() == 0
         ? keyed
-        : "%s + %d MB in %d blob files (%d dead)"
-            .formatted(
-                keyed, blobs.bytes() / 1_000_000, blobs.count(), blobs.deadBytes() / 1_000_000);
+        : "%s + %d in %d blob files (%d dead)"
+            .formatted(keyed, blobs.bytes() / MB, blobs.count(), blobs.deadBytes() / MB);
+  }
+
+  /** Counts what flushes and compactions have written since the store was opened. */
+  private long writtenBytes(Table table) {
+    try {
+      Map<String, String> stats =
+          database.rocks().getMapProperty(database.family(table), "rocksdb.cfstats");
+      return Stream.of("compaction.Sum.WriteGB", "compaction.Sum.WblobGB")
+          .mapToLong(name -> (long) (Double.parseDouble(stats.getOrDefault(name, "0")) * (1 << 30)))
+          .sum();
+    } catch (RocksDBException e) {
+      throw database.fail(e);
+    }
   }
 
   long memtableBytes(Table table) {

@@ -132,7 +132,7 @@ final class BenchNode implements AutoCloseable {
 
   String describeFiles() throws IOException {
     try (Stream<Path> files = Files.list(directory)) {
-      return "%d files, %s".formatted(files.count(), stores.describeTables());
+      return "%d files%s".formatted(files.count(), stores.describeTables());
     }
   }
 

@@ -10,12 +10,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -42,13 +44,18 @@ class BlobFilesTest {
 
   @ParameterizedTest
   @EnumSource(names = {"RUNS", "HASHES", "ARCHIVE"})
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void smallFlushesShareABlobFile(Table table) {
-    for (int row = 0; row < 10; row++) {
+    for (int row = 0; row < 16; row++) {
       put(table, row, row + 1);
     }
-    database.files().compact(table);
+    while (database.files().levels(table).getFirst().files().size() == 16) {
+      LockSupport.parkNanos(1_000_000);
+    }
 
-    assertThat(blobs(table).count()).isOne();
+    assertThat(blobs(table).list())
+        .singleElement()
+        .matches(file -> file.bytes() > 16 * VALUE_BYTES);
   }
 
   @Test

@@ -73,7 +73,7 @@ class RocksStoreTest {
       for (Table table : Table.values()) {
         try (RocksIterator rows = database.rocks().newIterator(database.family(table))) {
           for (rows.seekToFirst(); rows.isValid(); rows.next()) {
-            count++;
+            count += rows.key().length > 0 ? 1 : 0; // The empty key is in no key space.
           }
         }
       }
