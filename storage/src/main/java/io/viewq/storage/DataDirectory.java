@@ -10,6 +10,7 @@ import io.viewq.storage.log.LogHost;
 import io.viewq.storage.log.LogLimits;
 import io.viewq.storage.log.SharedLog;
 import java.io.IOException;
+import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 
 /**
@@ -33,12 +34,18 @@ public record DataDirectory(
       LogLimits limits,
       LogHost host) {}
 
+  /** Like {@link #open(Setup, Executor)}, on the caller's thread alone. */
+  public static DataDirectory open(Setup setup) throws IOException {
+    return open(setup, Runnable::run);
+  }
+
   /**
    * Recovers the log and opens the state, blocking.
    *
+   * @param readers reads the log's segments, several at once if it can
    * @throws RefusedException if the directory is another node's, or in an unknown format
    */
-  public static DataDirectory open(Setup setup) throws IOException {
-    return new Startup(setup).run();
+  public static DataDirectory open(Setup setup, Executor readers) throws IOException {
+    return new Startup(setup, readers).run();
   }
 }

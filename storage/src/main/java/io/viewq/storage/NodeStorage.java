@@ -8,6 +8,7 @@ import io.viewq.storage.identity.MappedWitness;
 import io.viewq.storage.identity.ProcessLock;
 import io.viewq.storage.identity.Witness;
 import io.viewq.storage.log.LogHost;
+import io.viewq.storage.store.NativeLibrary;
 import io.viewq.storage.store.RocksStores;
 import java.io.Closeable;
 import java.io.IOException;
@@ -23,6 +24,9 @@ import java.util.function.Consumer;
 /** A real node's log, store and witness, with the threads that do their I/O. */
 public final class NodeStorage implements AutoCloseable {
   private static final int LOG_READERS = 2;
+
+  /** This many read a full log in the time that the node needs to load its libraries anyway. */
+  private static final int MOST_SCANNERS = 4;
 
   /** Memtables are bytes that the disk must still take, so a small disk needs small ones. */
   private static final int DISK_BYTES_PER_MEMORY_BYTE = 8;
@@ -73,16 +77,20 @@ public final class NodeStorage implements AutoCloseable {
             threads.start("log-janitor", 1),
             clock,
             failed);
-    directory =
-        DataDirectory.open(
-            new DataDirectory.Setup(
-                config.owner(),
-                disk,
-                witness,
-                state,
-                new SecureRandom(),
-                config.logLimits(disk.totalBytes()),
-                host));
+    DataDirectory.Setup setup =
+        new DataDirectory.Setup(
+            config.owner(),
+            disk,
+            witness,
+            state,
+            new SecureRandom(),
+            config.logLimits(disk.totalBytes()),
+            host);
+    try (IoThreads recovery = new IoThreads(failed)) {
+      recovery.start("load-store", 1).execute(NativeLibrary::loadAhead);
+      int readers = Math.min(Runtime.getRuntime().availableProcessors(), MOST_SCANNERS);
+      directory = DataDirectory.open(setup, recovery.start("log-scanner", readers));
+    }
     space = own(new SpaceWatch(disk, directory.log(), state.stores()));
     threads.start("space-watch", 1).execute(space::run);
   }

@@ -16,6 +16,7 @@ import io.viewq.storage.log.SharedLog;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 
 /**
  * Judges a data directory and brings it into use. The process may die at any step: the next start
@@ -27,8 +28,10 @@ final class Startup {
   private final DeferredWitness witness;
   private final SavedState state;
   private final LogSetup logSetup;
+  private final Executor readers;
 
-  Startup(DataDirectory.Setup setup) {
+  Startup(DataDirectory.Setup setup, Executor readers) {
+    this.readers = readers;
     owner = setup.owner();
     disk = setup.disk();
     witness = new DeferredWitness(setup.witness());
@@ -75,7 +78,7 @@ final class Startup {
     if (disk.exists(Layout.DAMAGE_MARK)) {
       throw new DamageException("the last run found damage");
     }
-    recovery.scan();
+    recovery.scan(readers);
     Optional<Testimony> seen = witness.testimony();
     if (seen.isPresent()) {
       compare(seen.get(), incarnation, recovery);

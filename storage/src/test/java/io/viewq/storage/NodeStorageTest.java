@@ -105,6 +105,54 @@ class NodeStorageTest {
     }
   }
 
+  /** Each entry is written twice, so that a later segment discards entries of an earlier one. */
+  private List<Path> fillSegments() throws Exception {
+    try (RealNode node = start()) {
+      for (int index = 1; segments().size() < 5; index++) {
+        node.journal(5).append(index, randomBytes(300_000));
+        node.sync();
+        node.journal(5).append(index, randomBytes(index));
+        node.journal(6).append(index, KEY);
+        node.sync();
+      }
+    }
+    return segments();
+  }
+
+  private List<Path> segments() throws IOException {
+    try (Stream<Path> files = Files.list(data().resolve("log"))) {
+      return files.filter(path -> path.toString().endsWith(".segment")).sorted().toList();
+    }
+  }
+
+  @Test
+  void segmentsThatAreReadAtOnceAreIndexedInOrder() throws Exception {
+    fillSegments();
+
+    try (RealNode node = start()) {
+      assertThat(node.standing()).isEqualTo(Standing.PROVEN);
+      List<byte[]> read = new ArrayList<>();
+      node.journal(5).replay(1).forEachRemaining(read::add);
+      assertThat(read).hasSize((int) node.journal(6).lastIndex()).hasSizeGreaterThan(20);
+      for (int index = 1; index <= read.size(); index++) {
+        assertThat(read.get(index - 1)).isEqualTo(randomBytes(index));
+      }
+    }
+  }
+
+  @Test
+  void damageThatAnotherThreadFindsInAnOldSegmentMakesTheNodeBlank() throws Exception {
+    Path second = fillSegments().get(1);
+    byte[] file = Files.readAllBytes(second);
+    file[100_000] ^= 1;
+    Files.write(second, file);
+
+    try (RealNode node = start()) {
+      assertThat(node.standing()).isEqualTo(Standing.BLANK);
+      assertThat(node.storage.directory().reason()).contains("damaged before batch");
+    }
+  }
+
   @Test
   void aMissingStoreMakesTheNodeBlank() throws IOException {
     start().close();

@@ -62,7 +62,20 @@ final class GroupIndex {
   }
 
   private void append(Segment segment, PlacedRecord entry) {
-    long index = entry.record().index();
+    discardFrom(entry.record().index());
+    boolean continues = !spans.isEmpty() && spans.getLast().canAdd(segment, entry);
+    spans.add(continues ? spans.removeLast().add(entry.extent()) : Span.of(segment, entry));
+    lastIndex = entry.record().index();
+  }
+
+  /** Has the effect of applying each of the span's entries. */
+  void append(Span span) {
+    discardFrom(span.firstIndex());
+    spans.add(span);
+    lastIndex = span.lastIndex();
+  }
+
+  private void discardFrom(long index) {
     Invariant.check(index <= lastIndex + 1, "the log has a gap");
     while (!spans.isEmpty() && spans.getLast().firstIndex() >= index) {
       spans.removeLast();
@@ -70,9 +83,6 @@ final class GroupIndex {
     if (!spans.isEmpty() && spans.getLast().lastIndex() >= index) {
       spans.add(spans.removeLast().endingAt(index - 1));
     }
-    boolean continues = !spans.isEmpty() && spans.getLast().canAdd(segment, entry);
-    spans.add(continues ? spans.removeLast().add(entry.extent()) : Span.of(segment, entry));
-    lastIndex = index;
   }
 
   /** Adds what a new segment must repeat to stand without the ones before it. */

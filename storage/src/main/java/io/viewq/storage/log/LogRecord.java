@@ -2,7 +2,7 @@ package io.viewq.storage.log;
 
 /** One write to one group's journal. */
 record LogRecord(Kind kind, int group, long index, byte[] payload) {
-  private static final byte[] NOTHING = new byte[0];
+  static final byte[] NOTHING = new byte[0];
 
   /** The order is part of the disk format. */
   enum Kind {

@@ -1,5 +1,7 @@
 package io.viewq.storage.log;
 
+import static io.viewq.storage.log.SegmentScan.NO_BATCH;
+
 import io.viewq.storage.disk.DamageException;
 import io.viewq.storage.disk.DiskFile;
 import java.io.IOException;
@@ -8,6 +10,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 
 /**
  * Reads the log that an earlier run left. It changes nothing until {@link #resume}, so the caller
@@ -18,8 +23,6 @@ import java.util.TreeMap;
  * batch is taken for torn; the caller's witness knows whether it had been synced.
  */
 public final class LogRecovery {
-  private static final long NO_BATCH = 0;
-
   /** So a block is 1 MiB by default, and a simulation's batches cross their edges too. */
   private static final int BLOCKS_IN_SEGMENT = 32;
 
@@ -48,17 +51,36 @@ public final class LogRecovery {
   /**
    * Checks and indexes every batch.
    *
+   * @param readers reads the segments, in any order. It may run each task on the caller's thread
    * @throws DamageException if the log is missing, or anything but its last batch is bad
    */
-  public void scan() throws IOException {
+  public void scan(Executor readers) throws IOException {
     for (long number : files.list()) {
       if (!segments.isEmpty() && number != segments.getLast().number() + 1) {
         throw new DamageException("the log segment before " + number + " is missing");
       }
       segments.add(files.open(number));
     }
+    List<SegmentScan> scans = new ArrayList<>();
     for (int i = 0; i < segments.size(); i++) {
-      scan(segments.get(i), i + 1 < segments.size() ? firstBatchOf(segments.get(i + 1)) : NO_BATCH);
+      long firstOfNext = i + 1 < segments.size() ? firstBatchOf(segments.get(i + 1)) : NO_BATCH;
+      scans.add(new SegmentScan(segments.get(i), firstOfNext));
+    }
+    List<CompletableFuture<SegmentScan>> reads =
+        scans.stream()
+            .map(scan -> CompletableFuture.supplyAsync(() -> read(scan), readers))
+            .toList();
+    // After a failure too, since the caller may then close the files or move them away.
+    CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
+        .exceptionally(_ -> null)
+        .join();
+    for (CompletableFuture<SegmentScan> read : reads) {
+      SegmentScan scan = resultOf(read);
+      long last = scan.addTo(index, lastBatch);
+      if (last != lastBatch) {
+        lastBatch = last;
+        lastBatchExtent = scan.lastBatchExtent();
+      }
     }
     if (segments.isEmpty() || segments.getFirst().isEmpty()) {
       throw new DamageException("the log's first batch is missing");
@@ -71,53 +93,25 @@ public final class LogRecovery {
     return header == null ? NO_BATCH : header.number();
   }
 
-  /**
-   * A batch that found the disk full may be tried again in the next segment. The first attempt then
-   * counts for nothing, though it looks whole if all that it could not write was zeros.
-   */
-  private void scan(Segment segment, long firstOfNext) throws IOException {
-    SegmentReader reader =
-        new SegmentReader(segment, setup.limits().segmentBytes() / BLOCKS_IN_SEGMENT);
-    BatchHeader header = reader.headerAt(segment.end());
-    while (header != null && header.number() != firstOfNext) {
-      ByteBuffer body = reader.bodyAt(segment.end(), header);
-      if (body == null) {
-        break;
-      }
-      if (lastBatch != 0 && header.number() != lastBatch + 1) {
-        throw damagedBefore(header, segment);
-      }
-      apply(segment, header, body);
-      header = reader.headerAt(segment.end());
-    }
-    checkNothingFollows(segment, reader);
-  }
-
-  private void apply(Segment segment, BatchHeader header, ByteBuffer body) throws IOException {
-    int bodyOffset = segment.end() + BatchHeader.BYTES;
-    while (body.hasRemaining()) {
-      index.apply(segment, PlacedRecord.decodeForIndex(body, bodyOffset + body.position()));
-    }
-    lastBatch = header.number();
-    lastBatchExtent = new Extent(segment.end(), BatchHeader.batchBytes(header.bodyBytes()));
-    segment.addBatch(lastBatchExtent.sizeBytes());
-  }
-
-  private void checkNothingFollows(Segment segment, SegmentReader reader) throws IOException {
-    for (int offset = segment.end();
-        offset < segment.sizeBytes();
-        offset += BatchHeader.ALIGNMENT) {
-      BatchHeader header = reader.headerAt(offset);
-      if (header != null && header.number() > lastBatch + 1) {
-        throw damagedBefore(header, segment);
-      }
+  private SegmentScan read(SegmentScan scan) {
+    try {
+      scan.read(setup.limits().segmentBytes() / BLOCKS_IN_SEGMENT);
+      return scan;
+    } catch (IOException e) {
+      throw new CompletionException(e);
     }
   }
 
-  private static DamageException damagedBefore(BatchHeader later, Segment segment) {
-    return new DamageException(
-        "the log is damaged before batch %d in segment %d"
-            .formatted(later.number(), segment.number()));
+  private static SegmentScan resultOf(CompletableFuture<SegmentScan> read) throws IOException {
+    if (!read.isCompletedExceptionally()) {
+      return read.resultNow();
+    }
+    switch (read.exceptionNow()) {
+      case IOException e -> throw e;
+      case RuntimeException e -> throw e;
+      case Error e -> throw e;
+      case Throwable e -> throw new IllegalStateException(e);
+    }
   }
 
   /** Returns the number of the last intact batch. */

@@ -59,8 +59,12 @@ record PlacedRecord(LogRecord record, Extent extent, Extent previous) {
     long index = from.getLong();
     Extent previous = new Extent(from.getInt(), from.getInt());
     int payloadBytes = sizeBytes - HEADER_BYTES;
-    byte[] payload = new byte[skipsEntry && kind == LogRecord.Kind.ENTRY ? 0 : payloadBytes];
-    from.get(from.position(), payload).position(from.position() + payloadBytes);
+    byte[] payload = LogRecord.NOTHING;
+    if (!skipsEntry || kind != LogRecord.Kind.ENTRY) {
+      payload = new byte[payloadBytes];
+      from.get(from.position(), payload);
+    }
+    from.position(from.position() + payloadBytes);
     return new PlacedRecord(new LogRecord(kind, group, index, payload), extent, previous);
   }
 }

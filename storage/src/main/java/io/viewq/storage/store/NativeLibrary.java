@@ -11,10 +11,19 @@ import org.rocksdb.RocksDB;
  * Loads RocksDB. Left to itself it unpacks 17 MB into a temporary file that only a clean exit
  * deletes. A loaded library needs no name, so this deletes the file at once.
  */
-final class NativeLibrary {
+public final class NativeLibrary {
   private static boolean loaded;
 
   private NativeLibrary() {}
+
+  /** Loads the library now, so that opening the store need not wait for it. */
+  public static void loadAhead() {
+    try {
+      load();
+    } catch (IOException | RuntimeException | LinkageError _) {
+      // Opening the store tries again, and reports the failure.
+    }
+  }
 
   static synchronized void load() throws IOException {
     if (loaded) {
