@@ -19,6 +19,10 @@ import java.security.spec.PKCS8EncodedKeySpec;
 import java.security.spec.X509EncodedKeySpec;
 import java.util.ArrayList;
 import java.util.List;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.openssl.PEMKeyPair;
+import org.bouncycastle.openssl.PEMParser;
+import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.util.encoders.DecoderException;
 import org.bouncycastle.util.io.pem.PemObject;
@@ -86,6 +90,23 @@ final class Pem {
           file + " is encrypted; 'openssl pkey' writes it without a password");
     }
     return write(key);
+  }
+
+  /**
+   * Returns the file's private key, in whichever format it is. Given the text, Netty would set up
+   * all of Bouncy Castle's algorithms to read it, which takes half a second.
+   */
+  static PrivateKey readAnyPrivateKey(Path file) throws IOException {
+    String text = keyIn(file);
+    try (PEMParser parser = new PEMParser(new StringReader(text))) {
+      Object key = parser.readObject();
+      return new JcaPEMKeyConverter()
+          .getPrivateKey(
+              key instanceof PEMKeyPair pair ? pair.getPrivateKeyInfo() : (PrivateKeyInfo) key);
+    } catch (IOException e) {
+      throw new ConfigException(
+          "%s holds no private key that can be used: %s".formatted(file, e.getMessage()));
+    }
   }
 
   static List<X509Certificate> readCertificates(Path file) throws IOException {

@@ -1,7 +1,5 @@
 package io.viewq.server.security;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -20,11 +18,10 @@ import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.ConfigException;
 import io.viewq.server.config.NodeConfig;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.AccessMode;
 import java.nio.file.Path;
+import java.security.PrivateKey;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateExpiredException;
 import java.security.cert.CertificateNotYetValidException;
@@ -72,15 +69,19 @@ public final class Tls implements AutoCloseable {
   private final ReadWriteLock lock = new ReentrantReadWriteLock();
   private Contexts contexts;
 
-  private Tls(ClusterConfig cluster, String authority, String chain, String key)
+  private Tls(
+      ClusterConfig cluster,
+      List<X509Certificate> authority,
+      List<X509Certificate> chain,
+      PrivateKey key)
       throws SSLException {
     this.cluster = cluster;
     SslContext fromClients =
-        build(SslContextBuilder.forServer(stream(chain), stream(key)).protocols(TLS_1_3, TLS_1_2));
+        build(SslContextBuilder.forServer(key, chain).protocols(TLS_1_3, TLS_1_2));
     SslContext fromPeers =
         build(
-            SslContextBuilder.forServer(stream(chain), stream(key))
-                .trustManager(stream(authority))
+            SslContextBuilder.forServer(key, chain)
+                .trustManager(authority)
                 .clientAuth(ClientAuth.REQUIRE)
                 .protocols(TLS_1_3));
     // Both ends check the other's name by one rule, in objectionTo, once they know who it claims to
@@ -88,8 +89,8 @@ public final class Tls implements AutoCloseable {
     SslContext toPeers =
         build(
             SslContextBuilder.forClient()
-                .keyManager(stream(chain), stream(key))
-                .trustManager(stream(authority))
+                .keyManager(key, chain)
+                .trustManager(authority)
                 .endpointIdentificationAlgorithm(null)
                 .protocols(TLS_1_3));
     contexts = new Contexts(fromClients, fromPeers, toPeers);
@@ -109,9 +110,9 @@ public final class Tls implements AutoCloseable {
             "%s needs %s, which is missing or unreadable".formatted(node.self(), file), e);
       }
     }
-    String authorities = Pem.certificatesIn(authority);
-    String certificates = Pem.certificatesIn(chain);
-    String privateKey = Pem.keyIn(key);
+    List<X509Certificate> authorities = Pem.readCertificates(authority);
+    List<X509Certificate> certificates = Pem.readCertificates(chain);
+    PrivateKey privateKey = Pem.readAnyPrivateKey(key);
     String problem;
     try {
       Tls tls = new Tls(node.cluster(), authorities, certificates, privateKey);
@@ -127,7 +128,7 @@ public final class Tls implements AutoCloseable {
         "%s cannot use %s with the key %s and the authority %s: %s"
             .formatted(node.self(), chain, key, authority, problem);
     // The handshake's failure does not tell reliably whether a date is at fault.
-    for (X509Certificate certificate : Pem.readCertificates(chain)) {
+    for (X509Certificate certificate : certificates) {
       try {
         certificate.checkValidity();
       } catch (CertificateExpiredException | CertificateNotYetValidException e) {
@@ -228,10 +229,6 @@ public final class Tls implements AutoCloseable {
     while (!from.outboundMessages().isEmpty()) {
       to.writeInbound(from.outboundMessages().remove());
     }
-  }
-
-  private static InputStream stream(String pem) {
-    return new ByteArrayInputStream(pem.getBytes(US_ASCII));
   }
 
   private static SslContext build(SslContextBuilder builder) throws SSLException {
