@@ -10,6 +10,12 @@ final class ReplayPace {
   private static final int SPREAD_TICKS = 300;
   private static final int LEAST_ENTRIES_PER_TICK = 4;
 
+  /** After a short absence, a busy group need not be slower than this multiple of its own rate. */
+  private static final int RATE_MULTIPLE = 4;
+
+  /** That multiple adds no more than this, since a very busy group has little time to spare. */
+  private static final int MOST_ENTRIES_BY_RATE = 150;
+
   private long lastIndex;
   private long entriesPerTick;
   private long credit;
@@ -29,7 +35,9 @@ final class ReplayPace {
   void tick(long newLastIndex, long lag, boolean urgent) {
     long share = Math.max(LEAST_ENTRIES_PER_TICK, lag / SPREAD_TICKS);
     entriesPerTick = lag == 0 ? share : Math.max(entriesPerTick, share);
-    credit = Math.min(0, credit) + entriesPerTick + (newLastIndex - lastIndex);
+    long growth = newLastIndex - lastIndex;
+    long byRate = Math.min(RATE_MULTIPLE * growth, MOST_ENTRIES_BY_RATE);
+    credit = Math.min(0, credit) + Math.max(entriesPerTick, byRate) + growth;
     lastIndex = newLastIndex;
     isUrgent = urgent;
   }

@@ -21,8 +21,19 @@ class ReplayPaceTest {
     assertThat(ticksToCatchUp(45, /* urgent= */ true)).isOne();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {10, 30})
+  void anAbsenceOfThreeSecondsIsMadeUpWithinOne(int entriesPerTick) {
+    assertThat(ticksToCatchUp(300 * entriesPerTick, entriesPerTick, /* urgent= */ false))
+        .isBetween(50, 100);
+  }
+
   private static int ticksToCatchUp(int entriesPerTick, boolean urgent) {
-    long last = MISSED;
+    return ticksToCatchUp(MISSED, entriesPerTick, urgent);
+  }
+
+  private static int ticksToCatchUp(int missed, int entriesPerTick, boolean urgent) {
+    long last = missed;
     long sent = 0;
     ReplayPace pace = new ReplayPace(last);
     int ticks = 0;
