@@ -11,6 +11,19 @@ public final class Heap {
   private Heap() {}
 
   /**
+   * Returns the initial heap that the JVM would have had, unless the user has given {@code -Xms}.
+   * The launcher asks for a tiny one instead, because ZGC fills all of it before any code runs.
+   */
+  static long deferredBytes() {
+    var jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+    if (jvm.getVMOption("MinHeapSize").getOrigin() == VMOption.Origin.VM_CREATION) {
+      return 0;
+    }
+    double percentage = Double.parseDouble(jvm.getVMOption("InitialRAMPercentage").getValue());
+    return (long) (percentage / 100 * Double.parseDouble(jvm.getVMOption("MaxRAM").getValue()));
+  }
+
+  /**
    * Has ZGC aim to stay within a share of the heap, unless the user has given a size. Left alone,
    * it collects just in time for the usual rate of allocation, and a failover's burst then stalls
    * every thread until it has finished.

@@ -25,14 +25,15 @@ final class HeapFile {
   private HeapFile() {}
 
   /**
-   * Has the kernel supply the file's memory now, by reading it, which needs no such lock. {@code
-   * -Xms} would have the same effect, but the node could not start until it was done.
+   * Has the kernel supply up to that much of the file's memory now, by reading it, which needs no
+   * such lock. {@code -Xms} would have the same effect, but the node could not start until it was
+   * done.
    */
-  static void claimMemory() {
+  static void claimMemory(long bytes) {
     try (DirectoryStream<Path> open = Files.newDirectoryStream(Path.of("/proc/self/fd"))) {
       for (Path file : open) {
         if (isHeap(file)) {
-          read(file);
+          read(file, bytes);
           return;
         }
       }
@@ -65,9 +66,9 @@ final class HeapFile {
   }
 
   // A plain read would give zeros and leave the holes as they are.
-  private static void read(Path file) throws IOException {
+  private static void read(Path file, long bytes) throws IOException {
     try (FileChannel heap = FileChannel.open(file)) {
-      long size = heap.size();
+      long size = Math.min(heap.size(), bytes);
       for (long offset = 0;
           offset < size && isHalfAvailable(Files.readAllLines(MEMORY_REPORT));
           offset += STEP_BYTES) {

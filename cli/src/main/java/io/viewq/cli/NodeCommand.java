@@ -38,7 +38,7 @@ final class NodeCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     Thread.setDefaultUncaughtExceptionHandler((_, thrown) -> crash(thrown));
     Heap.aimFor(HEAP_SHARE);
-    turnOffNameCache();
+    Preload.awaitLibraries();
     Node node = start();
     Thread stopper =
         new Thread(
@@ -55,8 +55,9 @@ final class NodeCommand implements Callable<Integer> {
   /**
    * The JVM would keep an answer for 30 s and a failure for 10 s, whatever the record's lifetime,
    * and a peer with a new address would be out of reach meanwhile. The node has a cache of its own.
+   * The JVM reads these settings at its first look-up, which loading Netty may make.
    */
-  private static void turnOffNameCache() {
+  static void turnOffNameCache() {
     Security.setProperty("networkaddress.cache.ttl", "0");
     Security.setProperty("networkaddress.cache.negative.ttl", "0");
   }
@@ -66,9 +67,9 @@ final class NodeCommand implements Callable<Integer> {
     try {
       NodeConfig config = NodeFile.read(directory);
       // On loopback, the machine's memory is probably shared with the cluster's other nodes.
-      if (!config.address().isLoopback()) {
-        Thread.ofPlatform().daemon().name("heap-claim").start(HeapFile::claimMemory);
-      }
+      long heapBytes = config.address().isLoopback() ? Heap.deferredBytes() : Long.MAX_VALUE;
+      Thread.ofPlatform().daemon().name("heap-claim").start(() -> HeapFile.claimMemory(heapBytes));
+      Preload.beginRest(config);
       Preload.groupProtocol();
       return Node.start(
           config,

@@ -1,41 +1,113 @@
 package io.viewq.cli;
 
+import io.viewq.dispatch.Dispatcher;
 import io.viewq.group.replica.Replica;
+import io.viewq.server.Libraries;
+import io.viewq.server.Node;
+import io.viewq.server.config.NodeConfig;
+import io.viewq.storage.NodeStorage;
 import java.io.File;
 import java.io.IOException;
 import java.net.URISyntaxException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.jar.JarFile;
+import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 
 /**
- * Loads the group protocol's classes before any is needed. Compiled code that meets a class for the
- * first time is thrown away, so a node's first failover would otherwise run in the interpreter.
+ * Loads a node's code before it is needed, on cores that would be idle. One thread alone would take
+ * about two seconds of each start for that (journal/restarts.md).
  */
 final class Preload {
   private static final String SUFFIX = ".class";
 
+  /** With fewer, the threads would only take turns. */
+  private static final int LEAST_CORES = 3;
+
+  private static volatile CompletableFuture<?> libraries = CompletableFuture.completedFuture(null);
+
   private Preload() {}
 
-  /** Does nothing unless the classes are in a jar, as they are outside the build's own tests. */
+  /** Begins with the libraries that a node needs first, while the command line is being read. */
+  static void beginLibraries() {
+    libraries =
+        CompletableFuture.allOf(
+            inBackground(Libraries::loadToml), inBackground(Libraries::loadNetty));
+    var _ = inBackground(Libraries::loadCryptography);
+  }
+
+  /**
+   * Call it before using those libraries. Two threads that initialise one library's classes in
+   * different orders can deadlock, and SLF4J complains of any use while it starts.
+   */
+  static void awaitLibraries() {
+    libraries.join();
+  }
+
+  /** Begins with what a node needs once it has read its log. */
+  static void beginRest(NodeConfig config) {
+    var _ = inBackground(() -> Libraries.loadMapCodec(config.cluster()));
+    var _ =
+        inBackground(
+            () ->
+                Stream.of(NodeStorage.class, Dispatcher.class, Node.class).forEach(Preload::link));
+  }
+
+  /**
+   * Initialises the group protocol's classes. Compiled code that meets a class for the first time
+   * is thrown away, so a node's first failover would otherwise run in the interpreter.
+   */
   static void groupProtocol() throws IOException {
     try {
-      File source =
-          new File(Replica.class.getProtectionDomain().getCodeSource().getLocation().toURI());
-      if (source.isFile()) {
-        loadAll(source);
+      for (String name : classesBeside(Replica.class)) {
+        Class.forName(name);
       }
-    } catch (URISyntaxException | ClassNotFoundException e) {
-      throw new IOException("the installation is damaged: " + e, e);
+    } catch (ClassNotFoundException e) {
+      throw damaged(e);
     }
   }
 
-  private static void loadAll(File source) throws IOException, ClassNotFoundException {
-    try (JarFile jar = new JarFile(source)) {
-      for (String name : jar.stream().map(ZipEntry::getName).toList()) {
-        if (name.startsWith("io/") && name.endsWith(SUFFIX)) {
-          Class.forName(name.substring(0, name.length() - SUFFIX.length()).replace('/', '.'));
-        }
+  /** A failure is left for the thread that needs the code, which meets it too and reports it. */
+  private static CompletableFuture<?> inBackground(Runnable load) {
+    return Runtime.getRuntime().availableProcessors() < LEAST_CORES
+        ? CompletableFuture.completedFuture(null)
+        : CompletableFuture.runAsync(load, Thread.ofPlatform().daemon().name("preload")::start)
+            .exceptionally(_ -> null);
+  }
+
+  /** Loads and verifies a module's classes, but runs none of their code. */
+  private static void link(Class<?> member) {
+    try {
+      for (String name : classesBeside(member)) {
+        var _ = Class.forName(name, false, member.getClassLoader()).getConstructors();
       }
+    } catch (IOException | ClassNotFoundException e) {
+      throw new IllegalStateException(e);
     }
+  }
+
+  /** Returns none unless the class is in a jar, as it is outside the build's own tests. */
+  private static List<String> classesBeside(Class<?> member) throws IOException {
+    File source;
+    try {
+      source = new File(member.getProtectionDomain().getCodeSource().getLocation().toURI());
+    } catch (URISyntaxException e) {
+      throw damaged(e);
+    }
+    if (!source.isFile()) {
+      return List.of();
+    }
+    try (JarFile jar = new JarFile(source)) {
+      return jar.stream()
+          .map(ZipEntry::getName)
+          .filter(name -> name.startsWith("io/") && name.endsWith(SUFFIX))
+          .map(name -> name.substring(0, name.length() - SUFFIX.length()).replace('/', '.'))
+          .toList();
+    }
+  }
+
+  private static IOException damaged(Exception cause) {
+    return new IOException("the installation is damaged: " + cause, cause);
   }
 }

@@ -51,11 +51,13 @@ public final class Viewq {
   private Viewq() {}
 
   public static void main(String[] args) {
-    System.exit(
+    int exitCode =
         run(
             new PrintWriter(System.out, true, UTF_8),
             new PrintWriter(System.err, true, UTF_8),
-            args));
+            args);
+    Preload.awaitLibraries(); // Netty deletes the library that it unpacks only once it is loaded.
+    System.exit(exitCode);
   }
 
   /** Runs a command, and returns its exit code. */
@@ -63,6 +65,10 @@ public final class Viewq {
     if (Stream.of(args).anyMatch(arg -> arg.indexOf(UNDECODABLE) >= 0)) {
       return fail(
           err, ExitCode.USAGE, "an argument is not text in this locale; try LC_ALL=C.UTF-8");
+    }
+    if (args.length > 0 && args[0].equals("node")) {
+      NodeCommand.turnOffNameCache();
+      Preload.beginLibraries();
     }
     int exitCode =
         commandLineFor(args)
