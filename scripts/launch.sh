@@ -24,7 +24,7 @@ launch() {
     # store's memory is outside it, and five nodes may share a machine. The JVM's statistics file
     # would make each pause wait for a busy disk, and memory that is given back is slow to get again.
     # ZGC takes most of a second for each GiB of initial heap, so the node claims that as it runs.
-    node) tuning=("${lasting[@]}" "${steady[@]}" -XX:+UseZGC -XX:MaxRAMPercentage=15 -XX:ErgoHeapSizeLimit=3g
+    node) tuning=("${lasting[@]}" "${steady[@]}" -XX:+UseZGC -XX:MaxRAMPercentage=18 -XX:ErgoHeapSizeLimit=3g
       -XX:InitialHeapSize=32m -XX:-ZUncommit -XX:+PerfDisableSharedMem -XX:+ExitOnOutOfMemoryError) ;;
     bench | demo | faults) tuning=("${lasting[@]}" -XX:MaxGCPauseMillis=15) ;;
     # A driver's pauses would count as its devices' waits.
@@ -43,6 +43,9 @@ launch() {
   if [[ ${1:-} == bench && $* == *--scenario* ]]; then
     tuning=("${lasting[@]}" "${steady[@]}" -XX:+UseZGC -XX:+PerfDisableSharedMem)
   fi
+  # The store's cache is filled and emptied by many threads. With an arena for each, which is
+  # glibc's default, what one has freed is of no use to the others, and it takes twice its size.
+  if [[ ${1:-} == node ]]; then export MALLOC_ARENA_MAX=${MALLOC_ARENA_MAX:-4}; fi
   # The optimising compiler would take half of a lone core for a minute, and requests would wait.
   if [[ ${1:-} == node ]] && has_one_core; then tuning+=(-XX:TieredStopAtLevel=1); fi
   if [[ -t 2 ]]; then tuning+=(-Dviewq.terminal=true); fi

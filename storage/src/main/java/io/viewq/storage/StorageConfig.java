@@ -2,6 +2,7 @@ package io.viewq.storage;
 
 import io.viewq.storage.identity.Owner;
 import io.viewq.storage.log.LogLimits;
+import io.viewq.storage.store.StoreMemory;
 import java.nio.file.Path;
 import java.util.OptionalLong;
 
@@ -18,7 +19,6 @@ public record StorageConfig(
     long memoryBytes,
     long transferBytesPerSecond,
     OptionalLong logBytes) {
-  public static final long DEFAULT_MEMORY_BYTES = 512L << 20;
   public static final long DEFAULT_TRANSFER_BYTES_PER_SECOND = 128L << 20;
 
   public StorageConfig(Path directory, Owner owner) {
@@ -26,7 +26,7 @@ public record StorageConfig(
   }
 
   public StorageConfig(Path directory, Owner owner, OptionalLong logBytes) {
-    this(directory, owner, DEFAULT_MEMORY_BYTES, DEFAULT_TRANSFER_BYTES_PER_SECOND, logBytes);
+    this(directory, owner, StoreMemory.nativeBytes(), DEFAULT_TRANSFER_BYTES_PER_SECOND, logBytes);
   }
 
   LogLimits logLimits(long diskBytes) {

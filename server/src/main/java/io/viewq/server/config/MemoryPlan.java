@@ -1,13 +1,22 @@
 package io.viewq.server.config;
 
+import io.viewq.storage.store.StoreMemory;
+
 /**
  * How a node divides its heap. Whatever grows with the number of groups, connections or requests is
  * charged to one of these shares, which all of those draw on together. They leave about a quarter
- * of the heap for idle connections, the request that each thread is working on, and the collector.
+ * for idle connections, the request that each thread is working on, and the collector.
+ *
+ * @param storeBytes what the store has of the heap. The shares are parts of the rest
  */
-public record MemoryPlan(long heapBytes) {
+public record MemoryPlan(long heapBytes, long storeBytes) {
+  /** For a node that has only a part of its process's heap. */
+  public MemoryPlan(long heapBytes) {
+    this(heapBytes, 0);
+  }
+
   public static MemoryPlan ofThisProcess() {
-    return new MemoryPlan(Runtime.getRuntime().maxMemory());
+    return new MemoryPlan(Runtime.getRuntime().maxMemory(), StoreMemory.hashCacheBytes());
   }
 
   /** Rows that are cached or unwritten. */
@@ -70,7 +79,7 @@ public record MemoryPlan(long heapBytes) {
 
   /** Unfinished requests and unread replies. These lie outside the heap, in direct buffers. */
   public long socketBytes() {
-    return Math.min(256L << 20, sixtyFourths(16));
+    return Math.min(256L << 20, heapBytes / 4);
   }
 
   /** Returns how many clients may be connected. An idle connection takes about 2 KiB. */
@@ -79,6 +88,6 @@ public record MemoryPlan(long heapBytes) {
   }
 
   private long sixtyFourths(int count) {
-    return heapBytes / 64 * count;
+    return (heapBytes - storeBytes) / 64 * count;
   }
 }

@@ -60,7 +60,7 @@ final class Database implements AutoCloseable {
   private final IngestExternalFileOptions ingestOptions;
   private final TableFiles files;
   private final List<BlobStart> blobStarts;
-  private final HashCache hashes = new HashCache(Runtime.getRuntime().maxMemory() / 8);
+  private final HashCache hashes = new HashCache(StoreMemory.hashCacheBytes());
   private final LongAdder incomingBytes = new LongAdder();
   private final Consumer<Throwable> failed;
   private volatile LongPredicate hasRoomForSnapshot = _ -> true;

@@ -11,6 +11,7 @@ import io.viewq.group.Status;
 import io.viewq.storage.StorageConfig;
 import io.viewq.storage.store.Reclaimer;
 import io.viewq.storage.store.RocksStores;
+import io.viewq.storage.store.StoreMemory;
 import io.viewq.storage.store.StoreUsage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -98,7 +99,7 @@ final class BenchNode implements AutoCloseable {
     RocksStores.Setup setup =
         new RocksStores.Setup(
             directory,
-            StorageConfig.DEFAULT_MEMORY_BYTES,
+            StoreMemory.nativeBytes(),
             StorageConfig.DEFAULT_TRANSFER_BYTES_PER_SECOND,
             Throwable::printStackTrace);
     stores = Files.exists(directory) ? RocksStores.open(setup) : RocksStores.create(setup);
@@ -106,8 +107,11 @@ final class BenchNode implements AutoCloseable {
       nowMillis = Math.max(nowMillis, stores.store(group).checkpoint().elapsedMillis());
     }
     nowMillis += workload.idleSeconds * 1_000;
+    long rowBytes = (Runtime.getRuntime().maxMemory() - StoreMemory.hashCacheBytes()) / 8;
     for (int group = 0; group < workload.groups; group++) {
-      replicas.add(new Replica(group, Runtime.getRuntime().maxMemory() / 8 / workload.groups));
+      // As in a node, half goes by the load.
+      double share = (1.0 / workload.groups + workload.shareOfGroup(group)) / 2;
+      replicas.add(new Replica(group, (long) (rowBytes * share)));
     }
   }
 

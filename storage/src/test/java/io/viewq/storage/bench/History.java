@@ -10,6 +10,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 
 /**
  * Makes the store of a node that has been at work for hours, in minutes. It loads the backlog, and
@@ -35,13 +36,10 @@ final class History {
     this.workload = workload;
     this.node = node;
     this.threads = threads;
-    this.shares = new double[workload.groups];
+    this.shares = IntStream.range(0, workload.groups).mapToDouble(workload::shareOfGroup).toArray();
     for (int group = 0; group < workload.groups; group++) {
       int only = group;
       devices.add(new Devices(new Workload(-group), zone -> zone % workload.groups == only));
-    }
-    for (int zone = 0; zone < workload.zones; zone++) {
-      shares[zone % workload.groups] += workload.shareOf(zone);
     }
   }
 

@@ -83,6 +83,12 @@ final class Workload {
     return weightOf(zone) / all;
   }
 
+  double shareOfGroup(int group) {
+    return IntStream.iterate(group, zone -> zone < zones, zone -> zone + groups)
+        .mapToDouble(this::shareOf)
+        .sum();
+  }
+
   long backlogOf(int zone) {
     return Math.round(backlog * shareOf(zone));
   }
