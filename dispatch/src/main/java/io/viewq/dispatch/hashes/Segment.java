@@ -3,6 +3,7 @@ package io.viewq.dispatch.hashes;
 import io.viewq.dispatch.store.RowReader;
 import io.viewq.dispatch.store.RowWriter;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Says where the entries of one stretch of time are. Their range of hashes is divided evenly among
@@ -31,6 +32,9 @@ final class Segment {
 
   /** The two segments that it is being merged from. Empty once it is whole. */
   List<Segment> inputs = List.of();
+
+  /** Not stored: the filters that have been read, if the segment is small enough to keep them. */
+  byte @Nullable [] @Nullable [] filters;
 
   int writtenParts;
   long entries;
@@ -63,7 +67,11 @@ final class Segment {
   }
 
   boolean isWhole() {
-    return firstPageOf(writtenParts) == pages;
+    return writtenParts == parts();
+  }
+
+  int parts() {
+    return Math.ceilDiv(pages, PAGES_PER_PART);
   }
 
   int pageOf(long hash) {

@@ -20,6 +20,10 @@ final class SegmentRows {
   private static final int FILTER = 0;
   private static final int PAGE = 1;
 
+  /** Sizes fall by half or more, so all such segments' filters take under a tenth of the cache. */
+  private static final int CACHE_BYTES_PER_KEPT_FILTER = 128 << 10;
+
+  private final RowCache cache;
   private final Rows<byte[]> rows;
   private final int tag;
   private final HashIndex.Blocks blocks;
@@ -28,6 +32,7 @@ final class SegmentRows {
   private final List<Long> dropped = new ArrayList<>();
 
   SegmentRows(RowCache cache, int tag, HashIndex.Blocks blocks) {
+    this.cache = cache;
     this.rows = cache.rows(Table.HASHES, new EncodedRows());
     this.tag = tag;
     this.blocks = blocks;
@@ -38,7 +43,7 @@ final class SegmentRows {
     int part = segment.partOf(hash);
     if (part >= segment.writtenParts) {
       segment.inputs.forEach(input -> find(input, hash, found));
-    } else if (BloomFilter.mayHave(read(key(segment, FILTER, part)), hash)) {
+    } else if (BloomFilter.mayHave(filter(segment, part), hash)) {
       new Page(read(key(segment, PAGE, segment.pageOf(hash))))
           .collect(hash, hash + 1, blocks, found);
     }
@@ -87,6 +92,23 @@ final class SegmentRows {
       changes.deleteRange(Table.HASHES, startOfKeys(number), startOfKeys(number + 1));
     }
     dropped.clear();
+  }
+
+  /** Most of the segments that a look-up passes are small, and it need not search for theirs. */
+  private byte[] filter(Segment segment, int part) {
+    if (segment.parts() > cache.capacityBytes() / CACHE_BYTES_PER_KEPT_FILTER) {
+      segment.filters = null;
+      return read(key(segment, FILTER, part));
+    }
+    if (segment.filters == null) {
+      segment.filters = new byte[segment.parts()][];
+    }
+    byte[] filter = segment.filters[part];
+    if (filter == null) {
+      filter = read(key(segment, FILTER, part));
+      segment.filters[part] = filter;
+    }
+    return filter;
   }
 
   private Entries takeRange(Segment input, long from, long to) {

@@ -208,6 +208,12 @@ public final class Key implements Comparable<Key> {
       return new String(bytes, start, skipText().offset - 1 - start, UTF_8);
     }
 
+    /** Appends the text to a row without decoding it, and returns the row's writer. */
+    public RowWriter copyText(RowWriter out) {
+      int start = offset;
+      return out.text(bytes, start, skipText().offset - 1 - start);
+    }
+
     public Reader skipText() {
       while (bytes[offset] != END) {
         offset++;

@@ -46,6 +46,9 @@ public final class PackedRows {
   }
 
   public byte @Nullable [] get(Key key) {
+    if (count == 0) {
+      return null;
+    }
     hashNewRows();
     int hash = Key.hash(seed, key.bytes(), 0, key.length());
     int row = (int) table[cellFor(hash, key.bytes(), 0, key.length())] - 1;

@@ -63,7 +63,11 @@ public final class RowWriter {
     }
     size = start;
     byte[] utf8 = value.getBytes(UTF_8);
-    return unsigned(utf8.length + 1L).raw(utf8, 0, utf8.length);
+    return text(utf8, 0, utf8.length);
+  }
+
+  RowWriter text(byte[] utf8, int offset, int length) {
+    return unsigned(length + 1L).raw(utf8, offset, length);
   }
 
   public RowWriter bytes(ByteString value) {

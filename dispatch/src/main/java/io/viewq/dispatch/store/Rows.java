@@ -137,6 +137,14 @@ public final class Rows<V> {
     }
   }
 
+  /** Stops remembering that a row does not exist, as that is unlikely to be asked again. */
+  public void forgetAbsence(Key key) {
+    Slot<V> slot = find(key);
+    if (slot != null && slot.row == null && !slot.stored) {
+      drop(slot);
+    }
+  }
+
   public boolean isCached(Key key) {
     return find(key) != null;
   }

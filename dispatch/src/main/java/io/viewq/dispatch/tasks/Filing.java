@@ -46,9 +46,9 @@ final class Filing {
    *
    * @param lockUnusedAtTicket one at which no task held or waited for its lock, or 0
    */
-  boolean arriveInRun(Task task, long lockUnusedAtTicket) {
+  boolean arriveInRun(Task task, long lockUnusedAtTicket, boolean isInBulk) {
     if (task.lock == null) {
-      return offerInRun(task);
+      return offerInRun(task, isInBulk);
     }
     Key lanes = Keys.lanes(task.zone, task.lock);
     boolean isSurelyUnused = tables.births().isNoneSince(lockUnusedAtTicket, lanes);
@@ -65,7 +65,7 @@ final class Filing {
       task.runsLeft = 0;
       return false;
     }
-    if (offerInRun(task)) {
+    if (offerInRun(task, isInBulk)) {
       return true;
     }
     tables.indexes().noteEmpty(lanes);
@@ -75,7 +75,7 @@ final class Filing {
   /** Like {@link #arriveInRun}, for a task that has just been let go. */
   boolean returnToRun(Task task) {
     return (task.lock == null || !tables.locks().named(task.zone, task.lock).hasRows())
-        && offerInRun(task);
+        && offerInRun(task, /* isInBulk= */ false);
   }
 
   /** Undoes {@link #file}, and returns the task's queue. */
@@ -115,9 +115,9 @@ final class Filing {
     }
   }
 
-  private boolean offerInRun(Task task) {
+  private boolean offerInRun(Task task, boolean isInBulk) {
     TaskQueue queue = tables.queues().of(task);
-    boolean suits = tables.runs().suits(queue, task);
+    boolean suits = tables.runs().suits(queue, task, isInBulk);
     if (suits) {
       tables.queues().addToCount(queue, task.state, 1);
       tables.offers().offerInRun(queue, task);

@@ -124,6 +124,16 @@ final class Indexes {
     pages.noteAbsent(index);
   }
 
+  /** Makes room in the cache, if the index is empty. */
+  void forgetIfEmpty(Key index) {
+    pages.forgetAbsence(index);
+  }
+
+  /** Leaves the cache as it is. */
+  boolean areEmpty(List<Key> all) {
+    return pages.lacksAll(all);
+  }
+
   boolean contains(Key index, Rank rank) {
     IndexEntry entry = ceiling(index, rank);
     return entry != null && entry.rank().equals(rank);

@@ -29,7 +29,7 @@ final class Lifecycle {
     beginWaiting(task, arrival.delayMillis(), nowMillis);
     tables.live().attach(task, arrival.payload());
     task.runsLeft = task.isReopened ? 0 : Runs.MOST_RUNS_PER_TASK;
-    if (!filing.arriveInRun(task, arrival.lockUnusedAtTicket())) {
+    if (!filing.arriveInRun(task, arrival.lockUnusedAtTicket(), arrival.isInBulk())) {
       filing.place(task, nowMillis);
       long among =
           arrival.isInBulk()
@@ -138,7 +138,7 @@ final class Lifecycle {
     boolean wasHeld = task.isHeld();
     leave(task);
     beginWaiting(task, delayMillis, nowMillis);
-    if (wasHeld ? filing.returnToRun(task) : filing.arriveInRun(task, 0)) {
+    if (wasHeld ? filing.returnToRun(task) : filing.arriveInRun(task, 0, /* isInBulk= */ false)) {
       tables.live().removeRow(task);
     } else {
       filing.file(task, nowMillis);

@@ -63,6 +63,12 @@ final class Locks {
     return new Lock(zone, name);
   }
 
+  /** Whether none of the locks {@linkplain Lock#hasRows has rows}. Many are cheaper at once. */
+  boolean haveNoRows(List<Lock> all) {
+    return indexes.areEmpty(all.stream().map(lock -> lock.lanes).toList())
+        && holders.lacksAll(all.stream().map(lock -> lock.holder).toList());
+  }
+
   boolean hasLanesToReopen() {
     return !reopening.isEmpty();
   }
@@ -104,10 +110,12 @@ final class Locks {
 
   /** One lock. The entries that its methods take are ranked as in {@link Offers}. */
   final class Lock {
+    /** Also stands for the lock in the index of runs. */
+    final Key lanes;
+
     private final String zone;
     private final String name;
     private final Key holder;
-    private final Key lanes;
     private final Key parkedLanes;
 
     private Lock(String zone, String name) {
@@ -153,6 +161,9 @@ final class Locks {
       Holder held = Linked.row(holders.get(holder), holder);
       holders.delete(holder);
       if (!held.mayHaveParked()) {
+        // Most locks serve one task, and would fill the cache with the absence of their rows.
+        holders.forgetAbsence(holder);
+        indexes.forgetIfEmpty(lanes);
         return;
       }
       budget.earnLanesOfLock();

@@ -23,19 +23,28 @@ public record Novelty(long ticket, BitSet unusedLocks) {
       }
     }
     if (!tables.live().lacksAll(keys)
-        || keys.stream().anyMatch(key -> tables.runs().peek(key, 0) != null)
+        || keys.stream().anyMatch(tables.runs()::has)
         || !tables.finished().lacksAll(keys, nowMillis)) {
       return UNKNOWN;
     }
-    BitSet unusedLocks = new BitSet();
+    return new Novelty(tables.ledger().lastTicket(), unusedLocks(tables, zone, tasks));
+  }
+
+  private static BitSet unusedLocks(Tables tables, String zone, List<NewTask> tasks) {
+    BitSet unused = new BitSet();
+    List<Locks.Lock> locks = new ArrayList<>();
     for (int i = 0; i < tasks.size(); i++) {
-      String lock = tasks.get(i).getLock();
-      if (tasks.get(i).hasLock()
-          && !tables.locks().named(zone, lock).hasRows()
-          && tables.runs().lacks(Keys.lanes(zone, lock))) {
-        unusedLocks.set(i);
+      if (tasks.get(i).hasLock()) {
+        unused.set(i);
+        locks.add(tables.locks().named(zone, tasks.get(i).getLock()));
       }
     }
-    return new Novelty(tables.ledger().lastTicket(), unusedLocks);
+    boolean haveNoRows = locks.size() > 1 && tables.locks().haveNoRows(locks);
+    int place = -1;
+    for (Locks.Lock lock : locks) {
+      place = unused.nextSetBit(place + 1);
+      unused.set(place, (haveNoRows || !lock.hasRows()) && tables.runs().lacks(lock.lanes));
+    }
+    return unused;
   }
 }

@@ -78,7 +78,13 @@ final class Run {
     TaskCodec.writeDetails(task, details);
     out.unsigned(task.dueMillis - before(size, READY, start.readyMillis()));
     out.unsigned(task.ticket - before(size, TICKET, start.ticket()));
-    out.text(task.id()).optionalText(task.lock).unsigned(details.size()).take(details);
+    task.key
+        .fields()
+        .skipText()
+        .copyText(out)
+        .optionalText(task.lock)
+        .unsigned(details.size())
+        .take(details);
     int end = length + out.size();
     if (end > bytes.length) {
       bytes = Arrays.copyOf(bytes, 2 * end);

@@ -5,6 +5,7 @@ import io.viewq.dispatch.store.Key;
 import io.viewq.protocol.wire.TaskState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,8 +30,11 @@ final class Runs {
    */
   static final int MOST_RUNS_PER_TASK = 3;
 
-  /** The tasks of a shorter queue are claimed too soon to be worth it. */
-  private static final int SHALLOWEST_QUEUE = 2;
+  /** The tasks of a shorter queue are claimed too soon for a run to pay. */
+  private static final int DEEP_QUEUE = 64;
+
+  /** Unless the cache is so small that they take more than this part of it. */
+  private static final int QUEUE_SHARE = 128;
 
   /** A backlog that takes no more than this part of the cache is left there. */
   private static final int CACHE_SHARE = 4;
@@ -68,12 +72,14 @@ final class Runs {
     return rows.taskCount();
   }
 
-  /** Whether a task that is beginning to wait should do so in a run, if its lock allows. */
-  boolean suits(TaskQueue queue, Task task) {
+  /**
+   * Whether a task that is beginning to wait should do so in a run, if its lock allows. A large
+   * batch shows that a backlog will be deep before it is.
+   */
+  boolean suits(TaskQueue queue, Task task, boolean isInBulk) {
     return task.state == TaskState.READY
         && task.runsLeft > 0
-        && queue.count(TaskState.READY) >= SHALLOWEST_QUEUE
-        && live.wouldOverflow(CACHE_SHARE * (live.count() + taskCount()), task)
+        && (isInBulk || isDeep(queue, task))
         && isStreamKnown(queue, task.priority);
   }
 
@@ -92,12 +98,18 @@ final class Runs {
     Run run = rows.open(queue, task.priority);
     if (run == null
         || !run.hasRoomForSameLock()
-        || run.withLock(rows.present(run), lock) == 0
-        || !suits(queue, task)) {
+        || task.state != TaskState.READY
+        || task.runsLeft == 0
+        || run.withLock(rows.present(run), lock) == 0) {
       return false;
     }
     append(run, task);
     return true;
+  }
+
+  /** Whether a run has the task. Nearly all that it is asked about are new. */
+  boolean has(Key task) {
+    return !lacks(task) && placeOf(task, 0) != null;
   }
 
   /** Whether it is sure that no run has, or had, a task or a lock with that key. */
@@ -125,16 +137,14 @@ final class Runs {
    * may miss those that were created by the time of that ticket.
    */
   boolean takeOutLock(String zone, String lock, long sinceTicket) {
-    long[] numbers = rows.find(Keys.lanes(zone, lock), sinceTicket);
-    for (long number : numbers) {
-      Run run = rows.peek(Keys.run(number));
-      long tasks = run.zone.equals(zone) ? run.withLock(rows.present(run), lock) : 0;
-      if (tasks != 0) {
-        takeOutOfTurn(new Place(run, tasks));
-        break;
-      }
+    ToLongFunction<Run> tasksIn = run -> run.withLock(rows.present(run), lock);
+    Place place = inLastNamed(zone, tasksIn);
+    long[] numbers = place == null ? rows.find(Keys.lanes(zone, lock), sinceTicket) : new long[0];
+    place = place == null ? inAny(numbers, zone, tasksIn) : place;
+    if (place != null) {
+      takeOutOfTurn(place);
     }
-    return numbers.length > 0;
+    return place != null || numbers.length > 0;
   }
 
   /**
@@ -181,6 +191,12 @@ final class Runs {
     rows.writeBack(changes);
   }
 
+  private boolean isDeep(TaskQueue queue, Task like) {
+    long ready = queue.count(TaskState.READY);
+    return (ready >= DEEP_QUEUE || live.wouldOverflow(QUEUE_SHARE * ready, like))
+        && live.wouldOverflow(CACHE_SHARE * (live.count() + taskCount()), like);
+  }
+
   private boolean isStreamKnown(TaskQueue queue, long priority) {
     int hash = Key.hashOf(queue.number, priority);
     int cell = hash & (REMEMBERED_STREAMS - 1);
@@ -198,18 +214,29 @@ final class Runs {
     if (taskCount() == 0) {
       return null;
     }
-    Place place = lastNamed == null || !rows.isLive(lastNamed) ? null : placeIn(lastNamed, task);
-    long[] numbers = place == null ? rows.find(task, sinceTicket) : new long[0];
+    Key.Reader names = task.fields();
+    String zone = names.text();
+    String id = names.text();
+    ToLongFunction<Run> tasksIn = run -> run.withId(rows.present(run), id);
+    Place place = inLastNamed(zone, tasksIn);
+    return place != null ? place : inAny(rows.find(task, sinceTicket), zone, tasksIn);
+  }
+
+  private @Nullable Place inAny(long[] numbers, String zone, ToLongFunction<Run> tasksIn) {
+    Place place = null;
     for (int i = 0; i < numbers.length && place == null; i++) {
       lastNamed = rows.peek(Keys.run(numbers[i]));
-      place = placeIn(lastNamed, task);
+      place = inLastNamed(zone, tasksIn);
     }
     return place;
   }
 
-  private @Nullable Place placeIn(Run run, Key task) {
-    Key.Reader names = task.fields();
-    long tasks = names.text().equals(run.zone) ? run.withId(rows.present(run), names.text()) : 0;
+  private @Nullable Place inLastNamed(String zone, ToLongFunction<Run> tasksIn) {
+    Run run = lastNamed;
+    if (run == null || !run.zone.equals(zone) || !rows.isLive(run)) {
+      return null;
+    }
+    long tasks = tasksIn.applyAsLong(run);
     return tasks == 0 ? null : new Place(run, tasks);
   }
 
