@@ -140,8 +140,9 @@ final class RocksTuning implements AutoCloseable {
         .setWriteBufferManager(own(new WriteBufferManager(memoryBytes / 2, cache)))
         .setMaxBackgroundJobs(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 6))
         .setMaxOpenFiles(maxOpenFiles())
-        // Each flush adds to the manifest, which by default is rewritten only at 1 GiB.
-        .setMaxManifestFileSize(fileBytes)
+        // Each flush adds to the manifest, and a start replays it twice, at 80 ms a MiB. RocksDB
+        // raises this limit by itself to several times what the list of the live files takes.
+        .setMaxManifestFileSize(Math.min(fileBytes, MIB))
         .setManifestPreallocationSize(MIB / 4)
         // A flush that wrote all its pages at once would hold up the log's syncs.
         .setBytesPerSync(MIB)
