@@ -6,12 +6,18 @@ import io.viewq.dispatch.Growth;
  * The part of a disk that new tasks may not take, because finishing tasks needs room before it
  * frees any. As it is used up, operations stop in the order of how much they add and for how long,
  * so that the last of it is left to the log, flushes and compactions.
+ *
+ * @param mostBytes what it may come to with the room for the tasks' results
  */
-record Reserve(long bytes) {
+record Reserve(long bytes, long mostBytes) {
   /** The greatest {@linkplain #shortageAt shortage}, which fits in four bits of a heartbeat. */
   private static final int MAX_SHORTAGE = 15;
 
   private static final int DISK_SHARE = 4;
+
+  // Past 2 GiB only compactions need more, and they stop growing at a disk of 64 GiB.
+  private static final int LARGE_DISK_SHARE = 16;
+  private static final long LARGE_BYTES = 2L << 30;
   private static final long MAX_BYTES = 4L << 30;
 
   /** What a claim and a completion store besides the payload: two results and a finished task. */
@@ -36,7 +42,8 @@ record Reserve(long bytes) {
   record Pressure(long resultBytes, long groupResultBytes, long rationedMillis) {}
 
   static Reserve ofDisk(long totalBytes) {
-    return new Reserve(Math.min(totalBytes / DISK_SHARE, MAX_BYTES));
+    long mostBytes = Math.clamp(totalBytes / LARGE_DISK_SHARE, LARGE_BYTES, MAX_BYTES);
+    return new Reserve(Math.min(totalBytes / DISK_SHARE, mostBytes), mostBytes);
   }
 
   /**
@@ -48,7 +55,7 @@ record Reserve(long bytes) {
    */
   long lowBytes(long tasks, long taskBytes) {
     return Math.max(
-        Math.min(bytes + DRAIN_BYTES_PER_TASK * tasks, MAX_BYTES),
+        Math.min(bytes + DRAIN_BYTES_PER_TASK * tasks, mostBytes),
         bytes + FINISHED_BYTES_PER_TASK * tasks - taskBytes);
   }
 

@@ -32,7 +32,7 @@ class ReserveTest {
     Reserve large = Reserve.ofDisk(32_768 * MIB);
     long tasks = 200_000_000;
 
-    assertThat(large.lowBytes(tasks, 55 * tasks)).isEqualTo(large.bytes());
+    assertThat(large.lowBytes(tasks, 55 * tasks)).isEqualTo(2_048 * MIB);
     assertThat(large.lowBytes(tasks, 12 * tasks)).isEqualTo(large.bytes() + 20 * tasks);
   }
 

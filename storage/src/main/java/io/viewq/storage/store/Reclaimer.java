@@ -48,7 +48,7 @@ public final class Reclaimer {
   /** A deletion is an entry too, so with one in this many a third of the rows are dead. */
   private static final int DELETION_SHARE = 4;
 
-  /** However short the space, this many live bytes are not moved to free a single dead one. */
+  /** Unless it is urgent, no more live bytes than this are moved to free a dead one. */
   private static final int MOST_LIVE_PER_DEAD_BYTE = 8;
 
   /** With two tables that move values, a fifth of what is left over then stays free. */
@@ -92,6 +92,18 @@ public final class Reclaimer {
     }
   }
 
+  /**
+   * Freeing a dead byte takes moving as many live ones as there are to each dead one. So the dead
+   * may be as many as the live, as long as the disk can spare that.
+   */
+  static long allowedDeadBytes(long liveBytes, long fileBytes, Need need, long spareBytes) {
+    long leastBytes = liveBytes / MOST_LIVE_PER_DEAD_BYTE;
+    // A drain could otherwise use up the reserve before it had freed anything of a large table.
+    return need == Need.URGENT
+        ? Math.min(leastBytes, fileBytes)
+        : Math.clamp(DEAD_PER_SPARE_BYTE * spareBytes, leastBytes, Math.max(liveBytes, fileBytes));
+  }
+
   /** One table's passes. */
   private final class Upkeep {
     private final Table table;
@@ -111,7 +123,12 @@ public final class Reclaimer {
 
     void visit(Need need, long spareBytes) {
       long deadBytes = blobs.deadBytes();
-      long allowedBytes = allowedDeadBytes(files.fileBytes(table) - deadBytes, spareBytes);
+      long liveBytes = files.fileBytes(table) - deadBytes;
+      // Results and finished tasks expire in the order of their writing, so their files go whole.
+      long allowedBytes =
+          table == Table.RESULTS || table == Table.ARCHIVE
+              ? Math.max(liveBytes, blobs.fullFileBytes())
+              : allowedDeadBytes(liveBytes, blobs.fullFileBytes(), need, spareBytes);
       boolean isOverdue = !hasFailed && deadBytes > OVERDUE * allowedBytes;
       if (!isOverdue && clockNanos.getAsLong() - visitEndNanos < need.restFactor * wastedNanos) {
         return;
@@ -124,19 +141,6 @@ public final class Reclaimer {
         wastedNanos = SHORTEST_PASS.toNanos();
       }
       visitEndNanos = clockNanos.getAsLong();
-    }
-
-    /**
-     * Freeing a dead byte takes moving as many live ones as there are to each dead one. So the dead
-     * may be as many as the live, as long as the disk can spare that. Results and finished tasks
-     * expire in the order of their writing, and their files then go by themselves.
-     */
-    private long allowedDeadBytes(long liveBytes, long spareBytes) {
-      long mostBytes = Math.max(liveBytes, blobs.fullFileBytes());
-      return table == Table.RESULTS || table == Table.ARCHIVE
-          ? mostBytes
-          : Math.clamp(
-              DEAD_PER_SPARE_BYTE * spareBytes, liveBytes / MOST_LIVE_PER_DEAD_BYTE, mostBytes);
     }
 
     private void pass(BooleanSupplier compaction) {

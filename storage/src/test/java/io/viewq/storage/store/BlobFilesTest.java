@@ -102,6 +102,14 @@ class BlobFilesTest {
   }
 
   @Test
+  void theLessTheDiskCanSpareTheLessOfALargeTableMayBeDead() {
+    assertThat(Reclaimer.allowedDeadBytes(80_000, 64, Need.NONE, PLENTY)).isEqualTo(80_000);
+    assertThat(Reclaimer.allowedDeadBytes(80_000, 64, Need.NONE, 9_000)).isEqualTo(18_000);
+    assertThat(Reclaimer.allowedDeadBytes(80_000, 64, Need.SOME, -100)).isEqualTo(10_000);
+    assertThat(Reclaimer.allowedDeadBytes(80_000, 64, Need.URGENT, -900)).isEqualTo(64);
+  }
+
+  @Test
   void aMoveStopsWhereItWouldGainLeast() {
     List<BlobFiles.File> files = List.of(file(90), file(0), file(95), file(10), file(0));
 
