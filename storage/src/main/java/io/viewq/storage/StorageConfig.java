@@ -19,7 +19,7 @@ public record StorageConfig(
     long memoryBytes,
     long transferBytesPerSecond,
     OptionalLong logBytes) {
-  public static final long DEFAULT_TRANSFER_BYTES_PER_SECOND = 128L << 20;
+  public static final long DEFAULT_TRANSFER_BYTES_PER_SECOND = 256L << 20;
 
   public StorageConfig(Path directory, Owner owner) {
     this(directory, owner, OptionalLong.empty());

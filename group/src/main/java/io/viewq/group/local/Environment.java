@@ -4,9 +4,9 @@ import io.viewq.group.Clock;
 import io.viewq.group.EntryMemory;
 import io.viewq.group.Incarnation;
 import io.viewq.group.Journal;
+import io.viewq.group.TransferSlots;
 import io.viewq.group.message.Transport;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
 import java.util.random.RandomGenerator;
 
 /**
@@ -14,7 +14,7 @@ import java.util.random.RandomGenerator;
  *
  * @param random differs for each replica that is started, even of one group in one process
  * @param thread runs a task on the replica's thread, later, and then {@link Replica#drain}
- * @param transferSlots shared by a node's replicas; one is held for each snapshot being received
+ * @param transferSlots shared by a node's replicas
  * @param memory shared by a node's replicas
  */
 public record Environment(
@@ -25,5 +25,5 @@ public record Environment(
     HostRecords records,
     Transport transport,
     Executor thread,
-    Semaphore transferSlots,
+    TransferSlots transferSlots,
     EntryMemory memory) {}

@@ -116,7 +116,9 @@ final class Allegiance {
       if (phase instanceof Flushing) {
         giveUp(local.self() + " was too far behind to take over");
       }
-      receiver.start(needs.donors());
+      receiver.start(
+          needs.donors(),
+          phase instanceof Following(Follower follower) ? follower.sequencerStable() : 0);
     }
   }
 
@@ -160,7 +162,7 @@ final class Allegiance {
     FlushRules.Cut cut = candidacy.cut();
     if (local.log().last() < cut.log().floor()) {
       // Others take their turns meanwhile, but this may be the only replica that reaches them all.
-      receiver.start(List.of(cut.holder()));
+      receiver.start(List.of(cut.holder()), cut.log().floor());
     } else {
       flush(new Flush.Intent(cut.cause(), loss, candidacy.expected()));
     }

@@ -41,6 +41,7 @@ public final class SnapshotReceiver {
 
   private final class Transfer {
     final NodeId donor;
+    final long logLength;
     final long id = local.environment().random().nextLong();
     final long startedAt = local.awake().now();
     Step step = Step.AWAITING_CHUNK;
@@ -54,8 +55,9 @@ public final class SnapshotReceiver {
     /** The next chunk travels while this one is written, and may have to wait here. */
     @Nullable Chunk early;
 
-    Transfer(NodeId donor) {
+    Transfer(NodeId donor, long logLength) {
       this.donor = donor;
+      this.logLength = logLength;
     }
   }
 
@@ -90,8 +92,12 @@ public final class SnapshotReceiver {
     return transfer == null ? 0 : transfer.checkpoint.index();
   }
 
-  /** Starts a transfer, unless one is under way or the node has no slot free for it. */
-  public void start(List<NodeId> donors) {
+  /**
+   * Starts a transfer, unless one is under way or the node has no slot free for it.
+   *
+   * @param logLength how far the group's log is known to go, which hints at the size of its state
+   */
+  public void start(List<NodeId> donors, long logLength) {
     List<NodeId> trusted =
         donors.stream()
             .filter(donor -> !donor.equals(local.self()))
@@ -100,10 +106,10 @@ public final class SnapshotReceiver {
     if (transfer == null
         && local.awake().now() >= restingUntil
         && !trusted.isEmpty()
-        && local.environment().transferSlots().tryAcquire()) {
+        && local.environment().transferSlots().tryTake(logLength)) {
       // A donor that has just failed to help is asked again only if there is no other.
       lastDonor = trusted.get(trusted.size() > 1 && trusted.getFirst().equals(lastDonor) ? 1 : 0);
-      transfer = new Transfer(lastDonor);
+      transfer = new Transfer(lastDonor, logLength);
       ask(transfer, 0);
     }
   }
@@ -218,8 +224,10 @@ public final class SnapshotReceiver {
     return mark.isAfter(log.markAt(log.stable())) && !log.holds(mark);
   }
 
+  /** A commit mostly waits for a flush, which many can share, so the next copy begins meanwhile. */
   private void commit(Transfer current) {
     current.step = Step.COMMITTING;
+    local.environment().transferSlots().giveBack(current.logLength);
     local.await(
         Invariant.present(current.restore).commit(),
         _ -> {
@@ -238,6 +246,7 @@ public final class SnapshotReceiver {
       if (transfer.restore != null) {
         transfer.restore.abandon();
       }
+      local.environment().transferSlots().giveBack(transfer.logLength);
       finish();
     }
   }
@@ -245,6 +254,5 @@ public final class SnapshotReceiver {
   private void finish() {
     transfer = null;
     deliverer.resume();
-    local.environment().transferSlots().release();
   }
 }

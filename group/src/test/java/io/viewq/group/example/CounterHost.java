@@ -7,6 +7,7 @@ import io.viewq.group.EntryMemory;
 import io.viewq.group.GroupConfig;
 import io.viewq.group.Incarnation;
 import io.viewq.group.NodeId;
+import io.viewq.group.TransferSlots;
 import io.viewq.group.Tuning;
 import io.viewq.group.local.Environment;
 import io.viewq.group.local.HostRecords;
@@ -20,7 +21,6 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.concurrent.Semaphore;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 
@@ -67,7 +67,7 @@ final class CounterHost {
             HostRecords.NONE,
             transportFrom(self),
             events::add,
-            new Semaphore(1),
+            new TransferSlots(1),
             memoryOf.apply(number));
     GroupConfig config = new GroupConfig(self, NODES, Tuning.DEFAULT);
     replicas.put(self, new Replica(config, environment, application, Checkpoint.ORIGIN));

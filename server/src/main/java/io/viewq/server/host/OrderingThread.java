@@ -3,6 +3,7 @@ package io.viewq.server.host;
 import io.viewq.group.Encoder;
 import io.viewq.group.EntryMemory;
 import io.viewq.group.NodeId;
+import io.viewq.group.TransferSlots;
 import io.viewq.group.message.Message;
 import io.viewq.group.message.Transport;
 import io.viewq.group.replica.Replica;
@@ -18,7 +19,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +36,7 @@ final class OrderingThread {
   private final Mesh mesh;
   private final EntryMemory memory;
   private final Suspicions suspicions;
-  private final Semaphore transferSlots = new Semaphore(TRANSFER_SLOTS);
+  private final TransferSlots transferSlots = new TransferSlots(TRANSFER_SLOTS);
   private final List<ReplicaHost> replicas = new ArrayList<>();
   private final @Nullable ReplicaHost[] byGroup;
 
@@ -88,8 +88,8 @@ final class OrderingThread {
   }
 
   /** The directory is tiny, and does not queue behind a rebuilt node's other groups. */
-  Semaphore transferSlots(int group) {
-    return group == byGroup.length - 1 ? new Semaphore(1) : transferSlots;
+  TransferSlots transferSlots(int group) {
+    return group == byGroup.length - 1 ? new TransferSlots(1) : transferSlots;
   }
 
   EntryMemory memory() {

@@ -3,6 +3,7 @@ package io.viewq.simulator.cluster;
 import io.viewq.dispatch.Dispatcher;
 import io.viewq.group.EntryMemory;
 import io.viewq.group.NodeId;
+import io.viewq.group.TransferSlots;
 import io.viewq.group.detector.FailureDetector;
 import io.viewq.group.detector.Health;
 import io.viewq.group.detector.Heartbeat;
@@ -18,7 +19,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 
 /** One run of the server on a node: its threads, log, failure detector and groups. */
@@ -29,7 +29,7 @@ final class NodeProcess {
   final Lane ordering;
   final Lane applying;
   final Lane storing;
-  final Semaphore transferSlots = new Semaphore(1);
+  final TransferSlots transferSlots = new TransferSlots(1);
   final EntryMemory memory;
   final DataDirectory directory;
   final Tenancy tenancy;
