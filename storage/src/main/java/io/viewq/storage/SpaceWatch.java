@@ -61,7 +61,7 @@ public final class SpaceWatch implements Closeable {
     this.headroom = new Headroom(disk);
     this.reserve = Reserve.ofDisk(disk.totalBytes());
     this.last = measure();
-    stores.takeSnapshotsWhile(this::hasRoomForSnapshot);
+    stores.takeSnapshotsWhile(this::hasRoomForSnapshot, () -> roomBytes() > 2 * reserve.bytes());
     judge();
   }
 

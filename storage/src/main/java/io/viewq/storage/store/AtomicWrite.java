@@ -2,18 +2,31 @@ package io.viewq.storage.store;
 
 import io.viewq.dispatch.store.Table;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
 
 /** Collects changes that the database will apply in one step. Later calls override earlier ones. */
 final class AtomicWrite {
+  /**
+   * Sorts after every key space, and goes with each write to a table that has blobs. RocksDB 11.0
+   * to 11.8 fail a compaction that writes blobs if its last file comes out empty, as one does that
+   * begins with a range deletion of nothing. This row is always in the last file.
+   *
+   * <p>It also makes all files of level 0 overlap, so that RocksDB compacts them together. Those of
+   * one group that only appends would otherwise each get a blob file of their own.
+   */
+  static final byte[] LAST_KEY = {-1};
+
   /** What to tell the {@link HashCache} once the write is done. */
   final List<Consumer<HashCache>> hashChanges = new ArrayList<>();
 
   private final Database database;
   private final WriteBatch batch;
+  private final Set<Table> tables = EnumSet.noneOf(Table.class);
 
   AtomicWrite(Database database, WriteBatch batch) {
     this.database = database;
@@ -51,6 +64,9 @@ final class AtomicWrite {
   }
 
   private void note(Table table, Consumer<HashCache> change) {
+    if (tables.add(table) && database.hasBlobs(table)) {
+      add(() -> batch.put(database.family(table), LAST_KEY, new byte[0]));
+    }
     if (table == Table.HASHES) {
       hashChanges.add(change);
     }

@@ -13,15 +13,19 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.DBOptions;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.FlushOptions;
@@ -56,6 +60,7 @@ final class Database implements AutoCloseable {
   private final FlushOptions flushOptions;
   private final Path incoming;
   private final Map<Table, Options> fileOptions = new EnumMap<>(Table.class);
+  private final Set<Table> blobTables = EnumSet.noneOf(Table.class);
   private final EnvOptions fileWrites;
   private final IngestExternalFileOptions ingestOptions;
   private final TableFiles files;
@@ -64,6 +69,7 @@ final class Database implements AutoCloseable {
   private final LongAdder incomingBytes = new LongAdder();
   private final Consumer<Throwable> failed;
   private volatile LongPredicate hasRoomForSnapshot = _ -> true;
+  private volatile BooleanSupplier hasAmpleRoom = () -> true;
   private volatile boolean closing;
 
   Database(Path directory, boolean create, long memoryBytes, Consumer<Throwable> failed)
@@ -79,10 +85,10 @@ final class Database implements AutoCloseable {
     long smallBytes = tuning.smallBlobFileBytes();
     blobStarts =
         List.of(
-            new BlobStart(this, Table.RUNS, smallBytes),
-            new BlobStart(this, Table.HASHES, smallBytes),
+            new BlobStart(files, Table.RUNS, smallBytes),
+            new BlobStart(files, Table.HASHES, smallBytes),
             // Finished tasks compress best, and stay longest.
-            new BlobStart(this, Table.ARCHIVE, 4 * smallBytes));
+            new BlobStart(files, Table.ARCHIVE, 4 * smallBytes));
     // A store of release 0.1.0 lacks the families that came later.
     DBOptions options =
         tuning.database().setCreateIfMissing(create).setCreateMissingColumnFamilies(true);
@@ -99,8 +105,11 @@ final class Database implements AutoCloseable {
     int place = 1;
     for (Table table : Table.values()) {
       families.put(table, handles.get(place));
-      fileOptions.put(
-          table, tuning.own(new Options(options, descriptors.get(place++).getOptions())));
+      ColumnFamilyOptions family = descriptors.get(place++).getOptions();
+      fileOptions.put(table, tuning.own(new Options(options, family)));
+      if (family.enableBlobFiles()) {
+        blobTables.add(table);
+      }
     }
   }
 
@@ -177,6 +186,27 @@ final class Database implements AutoCloseable {
     }
   }
 
+  /**
+   * Applies a write to a key space that nobody has read yet. It waits until flushes have caught up,
+   * so that RocksDB never holds up the other writes, but it does not wait out a full disk.
+   */
+  void writeAtFlushPace(Consumer<AtomicWrite> writer) throws RocksDBException {
+    blobStarts.forEach(BlobStart::prepareSnapshot);
+    try (WriteBatch batch = new WriteBatch()) {
+      writer.accept(new AtomicWrite(this, batch));
+      while (rocks.getLongProperty("rocksdb.num-immutable-mem-table") >= RocksTuning.FLUSHES) {
+        LockSupport.parkNanos(FLUSH_POLL.toNanos());
+        writeNothing(); // Throws if a flush has failed.
+      }
+      rocks.write(writeOptions, batch);
+    }
+  }
+
+  /** Whether the table keeps its large values in blob files. */
+  boolean hasBlobs(Table table) {
+    return blobTables.contains(table);
+  }
+
   /** Returns the directory for files that are still to be ingested. */
   Path incoming() {
     return incoming;
@@ -192,13 +222,19 @@ final class Database implements AutoCloseable {
     }
   }
 
-  void takeSnapshotsWhile(LongPredicate hasRoom) {
-    hasRoomForSnapshot = hasRoom;
+  void takeSnapshotsWhile(LongPredicate hasRoom, BooleanSupplier hasAmpleRoom) {
+    this.hasRoomForSnapshot = hasRoom;
+    this.hasAmpleRoom = hasAmpleRoom;
+  }
+
+  /** Whether the disk could spare what a snapshot has taken so far until compactions free it. */
+  boolean hasAmpleRoom() {
+    return hasAmpleRoom.getAsBoolean();
   }
 
   /**
-   * Counts bytes that are about to be written to that directory, and returns false instead if the
-   * disk should take no more of their snapshot.
+   * Counts a snapshot's bytes that are about to be stored, and returns false instead if the disk
+   * should take no more of it.
    */
   boolean takeIncoming(long bytes, long bytesSoFar) {
     if (!hasRoomForSnapshot.test(bytesSoFar)) {

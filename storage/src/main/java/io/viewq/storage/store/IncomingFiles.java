@@ -68,6 +68,10 @@ final class IncomingFiles {
     }
   }
 
+  boolean isEmpty() {
+    return files.isEmpty();
+  }
+
   /** Moves the finished files into the database, where they are durable at once. */
   void ingest() {
     files.forEach((into, paths) -> database.ingest(into, space, paths));

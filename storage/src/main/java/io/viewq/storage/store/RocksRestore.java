@@ -1,9 +1,13 @@
 package io.viewq.storage.store;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.viewq.group.Restore;
 import io.viewq.storage.disk.DiskFullException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.rocksdb.RocksDBException;
@@ -11,11 +15,17 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Receives a snapshot into files of its own. Committing adds them to the database as a new
- * generation, which one batch then makes the group's.
+ * Receives a snapshot as a new generation, which one batch then makes the group's.
+ *
+ * <p>Large values go through the memtables like any others, since only flushes and compactions make
+ * blob files. Small rows cost much less in {@link IncomingFiles}, once there are many. So does
+ * giving up, so everything goes there when the disk is nearly full.
  */
 final class RocksRestore implements Restore {
   private static final Logger LOG = LoggerFactory.getLogger(RocksRestore.class);
+
+  /** Adopting a file stops all writes for a sync, which fewer small rows are not worth. */
+  private static final long FEW_ROWS_BYTES = 4 << 20;
 
   private final Database database;
   private final RocksStore store;
@@ -26,6 +36,9 @@ final class RocksRestore implements Restore {
 
   private long chunks;
   private long receivedBytes;
+  private long smallRowBytes;
+  private boolean hadAmpleRoom = true;
+  private boolean isInDatabase;
   private boolean complete;
   private boolean over;
 
@@ -56,9 +69,7 @@ final class RocksRestore implements Restore {
       throw giveUp(new DiskFullException("the store"));
     }
     try {
-      for (Chunk.Row row : chunk.rows()) {
-        files.add(row);
-      }
+      store(chunk.rows());
       if (chunk.last()) {
         files.finish();
       }
@@ -70,7 +81,31 @@ final class RocksRestore implements Restore {
     complete = chunk.last();
   }
 
-  /** The database is untouched, so even a full disk costs only this transfer. */
+  private void store(List<Chunk.Row> rows) throws RocksDBException {
+    hadAmpleRoom &= database.hasAmpleRoom();
+    List<Chunk.Row> forMemtables = new ArrayList<>();
+    for (Chunk.Row row : rows) {
+      boolean isSmall = !database.hasBlobs(row.table());
+      smallRowBytes += isSmall ? row.sizeBytes() : 0;
+      if (!hadAmpleRoom || (isSmall && smallRowBytes > FEW_ROWS_BYTES)) {
+        files.add(row);
+      } else {
+        forMemtables.add(row);
+      }
+    }
+    if (!forMemtables.isEmpty()) {
+      isInDatabase = true;
+      KeySpace space = head.space();
+      database.writeAtFlushPace(
+          batch -> {
+            forMemtables.forEach(
+                row -> batch.put(row.table(), space.qualify(row.key()), row.value()));
+            Catalog.putRestoring(batch, space);
+          });
+    }
+  }
+
+  /** The group's own rows are untouched, so even a full disk costs only this transfer. */
   private UncheckedIOException giveUp(IOException cause) {
     LOG.warn("group {} could not store a snapshot: {}", head.space().group(), cause.getMessage());
     if (cause instanceof DiskFullException) {
@@ -86,7 +121,7 @@ final class RocksRestore implements Restore {
   @Override
   public CompletableFuture<Void> commit() {
     return CompletableFuture.runAsync(this::mark, receiver)
-        .thenCompose(_ -> flusher.flush())
+        .thenCompose(_ -> files.isEmpty() ? completedFuture(null) : flusher.flush())
         .thenRunAsync(this::install, receiver)
         .thenCompose(_ -> flusher.flush());
   }
@@ -114,6 +149,9 @@ final class RocksRestore implements Restore {
   private synchronized void drop() {
     if (!over) {
       files.delete();
+      if (isInDatabase) {
+        discard(database, head.space());
+      }
     }
     over = true;
   }

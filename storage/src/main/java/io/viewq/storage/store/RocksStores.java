@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
@@ -179,9 +180,14 @@ public final class RocksStores implements AutoCloseable {
     return rocksStore(group).isInTheWay();
   }
 
-  /** Makes a snapshot that is on its way in fail unless the test passes for its size so far. */
-  public void takeSnapshotsWhile(LongPredicate hasRoom) {
-    database.takeSnapshotsWhile(hasRoom);
+  /**
+   * Tells the snapshots that are on their way in how full the disk is.
+   *
+   * @param hasRoom a snapshot fails unless this passes for its size so far
+   * @param hasAmpleRoom while this is false, all that it adds can be freed at once if it fails
+   */
+  public void takeSnapshotsWhile(LongPredicate hasRoom, BooleanSupplier hasAmpleRoom) {
+    database.takeSnapshotsWhile(hasRoom, hasAmpleRoom);
   }
 
   /**

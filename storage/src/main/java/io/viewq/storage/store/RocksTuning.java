@@ -22,6 +22,9 @@ import org.rocksdb.WriteOptions;
 
 /** RocksDB's options, and the native objects behind them, which must outlive the database. */
 final class RocksTuning implements AutoCloseable {
+  /** Memtables that are flushed at once. Compression holds each flush to about 100 MB/s. */
+  static final int FLUSHES = 4;
+
   private static final long MIB = 1 << 20;
   private static final int BLOOM_BITS_PER_KEY = 10;
   private static final double MEMTABLE_BLOOM_RATIO = 0.02;
@@ -59,7 +62,8 @@ final class RocksTuning implements AutoCloseable {
   private static final int FILES_PER_DISK = 512;
 
   private static final long MAX_FILE_BYTES = 64 * MIB;
-  private static final int FILES_PER_MEMTABLE = 4;
+  private static final int FILES_PER_MEMTABLE = 2;
+  private static final int FILES_IN_FIRST_LEVEL = 4;
   private static final int COMPACTIONS_PER_DISK = 64;
   private static final long MAX_COMPACTION_BYTES = 1024 * MIB;
 
@@ -133,12 +137,15 @@ final class RocksTuning implements AutoCloseable {
     return (int) Math.min(MAX_OPEN_FILES, system.getMaxFileDescriptorCount() / 16);
   }
 
+  @SuppressWarnings("deprecation") // One number for all jobs gives flushes only a quarter of them.
   DBOptions database() {
+    int cores = Runtime.getRuntime().availableProcessors();
     return own(new DBOptions())
         // There is no write-ahead log, so only this keeps the tables and the checkpoints in step.
         .setAtomicFlush(true)
         .setWriteBufferManager(own(new WriteBufferManager(memoryBytes / 2, cache)))
-        .setMaxBackgroundJobs(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 6))
+        .setMaxBackgroundFlushes(Math.min(cores, FLUSHES))
+        .setMaxBackgroundCompactions(Math.clamp(cores / 2 - 1, 1, 5))
         .setMaxOpenFiles(maxOpenFiles())
         // Each flush adds to the manifest, and a start replays it twice, at 80 ms a MiB. RocksDB
         // raises this limit by itself to several times what the list of the live files takes.
@@ -242,13 +249,12 @@ final class RocksTuning implements AutoCloseable {
     return own(new ColumnFamilyOptions())
         .setTableFormatConfig(blocks)
         .setCompressionType(CompressionType.LZ4_COMPRESSION)
-        .setWriteBufferSize(Math.min(memoryBytes / 4, FILES_PER_MEMTABLE * fileBytes))
+        .setWriteBufferSize(Math.min(memoryBytes / 2 / FLUSHES, FILES_PER_MEMTABLE * fileBytes))
         .setTargetFileSizeBase(fileBytes)
-        .setMaxBytesForLevelBase(FILES_PER_MEMTABLE * fileBytes)
+        .setMaxBytesForLevelBase(FILES_IN_FIRST_LEVEL * fileBytes)
         .setMaxCompactionBytes(compactionBytes)
-        // With more, RocksDB slows writes to 16 MB/s before the last fills, far below a flush's
-        // pace.
-        .setMaxWriteBufferNumber(3)
+        // RocksDB slows writes once all but one wait for their flushes.
+        .setMaxWriteBufferNumber(FLUSHES + 2)
         .setMemtableMaxRangeDeletions(MAX_MEMTABLE_RANGE_DELETES)
         .setTtl(MAX_FILE_AGE_SECONDS);
   }

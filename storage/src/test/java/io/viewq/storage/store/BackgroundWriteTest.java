@@ -25,6 +25,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.MutableColumnFamilyOptions;
 
@@ -187,9 +189,12 @@ class BackgroundWriteTest {
     }
   }
 
-  @Test
-  void aCrashBeforeTheSwitchLeavesNoRowForTheNextSnapshot(@TempDir Path image) throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCrashBeforeTheSwitchLeavesNoRowForTheNextSnapshot(boolean hasAmpleRoom, @TempDir Path image)
+      throws Exception {
     try (RocksStores stores = open(true)) {
+      stores.takeSnapshotsWhile(_ -> true, () -> hasAmpleRoom);
       stores.store(0).write(at(1), _ -> {});
       Restore restore = receive(stores.store(0), 7, key(1));
       Thread committing = Thread.ofPlatform().start(() -> restore.commit().join());

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -31,6 +32,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.RocksIterator;
 
 class RocksStoreTest {
@@ -68,17 +72,22 @@ class RocksStoreTest {
   /** Returns how many rows the database has, in all groups and generations. */
   private int reopenAndCountRows() throws IOException {
     stores.close();
+    int count = countRows();
+    stores = RocksStores.open(setup("stores"));
+    return count;
+  }
+
+  private int countRows() throws IOException {
     int count = 0;
     try (Database database = new Database(root.resolve("stores"), false, 64 << 20, failures::add)) {
       for (Table table : Table.values()) {
         try (RocksIterator rows = database.rocks().newIterator(database.family(table))) {
           for (rows.seekToFirst(); rows.isValid(); rows.next()) {
-            count += rows.key().length > 0 ? 1 : 0; // The empty key is in no key space.
+            count += Arrays.equals(rows.key(), AtomicWrite.LAST_KEY) ? 0 : 1;
           }
         }
       }
     }
-    stores = RocksStores.open(setup("stores"));
     return count;
   }
 
@@ -165,6 +174,19 @@ class RocksStoreTest {
     return chunks(donor.store(1).snapshot());
   }
 
+  private void haveAmpleRoomFor(int chunks) {
+    AtomicInteger left = new AtomicInteger(chunks);
+    stores.takeSnapshotsWhile(_ -> true, () -> left.getAndDecrement() > 0);
+  }
+
+  /** Receives the first chunks of a snapshot, and makes durable what can be. */
+  private Restore receivePart() {
+    Restore restore = stores.store(1).restore(at(7));
+    donorChunks().stream().limit(4).forEach(chunk -> restore.write(chunk).join());
+    stores.flush().join();
+    return restore;
+  }
+
   @Test
   void closingWaitsForPrefetches() throws IOException {
     List<Key> keys =
@@ -218,8 +240,10 @@ class RocksStoreTest {
     }
   }
 
-  @Test
-  void aSnapshotIsFrozenAndReplacesOneGroupInOneStep() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, Integer.MAX_VALUE})
+  void aSnapshotIsFrozenAndReplacesOneGroupInOneStep(int chunksWithAmpleRoom) throws IOException {
+    haveAmpleRoomFor(chunksWithAmpleRoom);
     fill(donor.store(1), 7);
     fill(donor.store(2), 8);
     List<String> frozen = rows(donor.store(1));
@@ -272,22 +296,47 @@ class RocksStoreTest {
 
   @Test
   void anAbandonedRestoreLeavesNothing() throws IOException {
-    Restore restore = stores.store(1).restore(at(7));
-    restore.write(donorChunks().getFirst()).join();
-    restore.abandon();
+    haveAmpleRoomFor(2);
+    receivePart().abandon();
     stores.close();
 
     assertThat(root.resolve("stores/incoming")).isEmptyDirectory();
+    assertThat(countRows()).isZero();
     stores = RocksStores.open(setup("stores"));
   }
 
   @Test
   void anInterruptedRestoreIsCleanedUpAtTheNextStart() throws IOException {
-    stores.store(1).restore(at(7)).write(donorChunks().getFirst()).join();
+    haveAmpleRoomFor(2);
+    receivePart();
     assertThat(root.resolve("stores/incoming")).isNotEmptyDirectory();
+    assertThat(reopenAndCountRows()).isPositive();
 
     assertThat(reopenAndCountRows()).isZero();
     assertThat(root.resolve("stores/incoming")).isEmptyDirectory();
+  }
+
+  @Test
+  void onANearlyFullDiskAnAbandonedRestoreNeedsNoCompactionToFreeItsSpace() {
+    haveAmpleRoomFor(0);
+    receivePart();
+
+    assertThat(stores.usage().fileBytes()).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"RESULTS", "RUNS", "HASHES", "ARCHIVE"})
+  void aSnapshotsLargeValuesAreWrittenOnceAndIntoBlobFiles(Table table) {
+    int mebibytes = 32;
+    Restore restore = stores.store(1).restore(at(7));
+    for (int i = 0; i < mebibytes; i++) {
+      Chunk.Row row = new Chunk.Row(table, new byte[] {(byte) i}, bytes(1 << 20));
+      restore.write(new Chunk(7, 0, i, i == mebibytes - 1, List.of(row)).encode()).join();
+    }
+    restore.commit().join();
+
+    assertThat(sizeBytes(".blob")).isGreaterThan((long) mebibytes << 20);
+    assertThat(stores.bytesWritten()).isLessThan((mebibytes + 1L) << 20);
   }
 
   @Test
@@ -305,13 +354,16 @@ class RocksStoreTest {
       stores.flush().join();
     }
 
-    for (int waits = 0; waits < 300 && sizeBytes() > 5 << 20; waits++) {
+    for (int waits = 0; waits < 300 && sizeBytes("") > 5 << 20; waits++) {
       Thread.sleep(100);
     }
-    assertThat(sizeBytes()).isLessThanOrEqualTo(5 << 20);
+    assertThat(sizeBytes("")).isLessThanOrEqualTo(5 << 20);
   }
 
-  private long sizeBytes() {
-    return Stream.of(root.resolve("stores").toFile().listFiles()).mapToLong(File::length).sum();
+  private long sizeBytes(String suffix) {
+    return Stream.of(root.resolve("stores").toFile().listFiles())
+        .filter(file -> file.getName().endsWith(suffix))
+        .mapToLong(File::length)
+        .sum();
   }
 }
