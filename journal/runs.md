@@ -25,7 +25,7 @@ One operation in fifty names a task anywhere in the backlog. That is 0.06 for ea
 The least comes to about 2 µs of CPU a life, and 3 MB/s. A quarter more than a small backlog's CPU would allow 57 µs, and 1.4 times its writes 600 bytes.
 So the bytes are the harder target, and they are mostly those of the index by id.
 
-## The design
+## The first design
 
 | question | choice | why not otherwise |
 |---|---|---|
@@ -103,11 +103,36 @@ Five nodes and the drivers shared that machine, under the warehouse load with 40
 So runs alone cut the writes and nothing else. The bulk load is a quarter slower, and the small backlog's p99 was higher in all three pairs. Neither cause is
 known. For the first, a new id is now looked for in two large tables instead of one. The second build also has the new limits on memory and disk.
 
-## Not built yet
+## The second design
+
+Three things were left to remove: the row by id, the rows and lanes of tasks with locks, and the work of filing each task as a row only to gather it seconds later.
+
+| change | how |
+|---|---|
+| No row by id | [An index of our own](hash-index.md), which finished tasks use too |
+| No gathering | A task is appended to its run as it becomes ready, in its stored form. It is never an object that survives a collection. |
+| Locks in runs | A lock whose tasks are all in one run, and which nobody holds, has no rows. The index finds it by its name. Its tasks leave the run together, and get their lane then. |
+
+Unlike the bypass, the last is exact: at any moment that a rule looks at a lock, its lanes are what they would have been. So the limits on an entry, and old logs, are untouched.
+The price is a look-up for each new lock, on the sender only. A lock that gets a second task in another run costs every replica one read of the first run, and from then on what it cost in 0.1.0.
+So a pool of locks with many scattered tasks each gains nothing for those tasks.
+
+## Room for times, history and tags
+
+A task's *details* have one form in a row, in a run and in the archive, and begin with a bit for each field that is present. Times, a tag and a bounded history are further bits, and a task without them
+is one from before the upgrade. To find a tag's tasks, each tag can keep a list of ids in the order of their creation. That is the same on every replica, which runs are not, and neighbours in it
+mostly share a run, which `Runs` keeps at hand. None of that changes what is stored today.
+
+## No migration
+
+Rewriting 200 million old rows as runs would read each once by id, in claim order. That is exactly what claiming them costs, so a migration would only move that cost into an outage, and need
+the backlog's size again in free space. Old rows therefore stay, new tasks go into runs behind them, and old finished tasks are looked up where they are until they expire. `FormerRows` reads both.
+The cost is that an inherited backlog is as dear as it was for as long as it lasts.
+
+## Not built
 
 | idea | what it should remove |
 |---|---|
-| Gather a task that is its lock's only one, and take it out when its lane withdraws the offer | The random read and the compaction of three tasks in ten. Prefetching, which only such rows need, still takes 0.4 cores. |
-| Send one lock in 16 to a lane by its hash, and let a queue bypass only while those turn out not to be shared | The lanes, without the case above. Distinct held locks would still be passed once each. |
-| An index by id of our own: 12-byte entries in sorted blobs, merged in tiers, with no deletions since the run says whether a task is still there | Most of the remaining bytes and compaction, and the look-ups that bound a bulk load. Finished tasks could share it. |
-| Runs in files of our own | Little, now that blobs are written once. It would spare the moving of live runs. |
+| Letting a stream's last run grow across write-backs while it is small | A quiet zone's runs have only a few tasks each, and each costs a read and an entry in a tree. |
+| Runs for delayed tasks, and for payloads over 1 KiB | Those shapes cost what they did in 0.1.0. |
+| Runs in files of our own | Little: see [blob-files.md](blob-files.md). |
