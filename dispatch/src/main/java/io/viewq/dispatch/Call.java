@@ -8,7 +8,6 @@ import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
 import java.util.Queue;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -22,6 +21,9 @@ final class Call {
 
   /** Ordering and storing this many bytes takes about as long as a small operation. */
   private static final int BYTES_PER_WORK = 2 << 10;
+
+  /** An enqueue of less work than this is a device's, or is little for the replicas. */
+  private static final int LEAST_BATCH_WORK = 32;
 
   private final ValidRequest valid;
   private final Caller caller;
@@ -52,17 +54,12 @@ final class Call {
 
   /** Gives up the hopeless calls in a queue, and keeps the rest in their order. */
   static <T> void giveUpIn(Queue<T> queue, Function<T, Call> callOf, Predicate<Call> hopeless) {
-    removeFrom(queue, callOf, hopeless, Call::giveUp);
-  }
 
-  /** Hands the matching calls of a queue over, and keeps the rest in their order. */
-  static <T> void removeFrom(
-      Queue<T> queue, Function<T, Call> callOf, Predicate<Call> matches, Consumer<Call> removed) {
     for (int left = queue.size(); left > 0; left--) {
       T item = queue.remove();
       Call call = callOf.apply(item);
-      if (matches.test(call)) {
-        removed.accept(call);
+      if (hopeless.test(call)) {
+        call.giveUp();
       } else {
         queue.add(item);
       }
@@ -88,6 +85,11 @@ final class Call {
   /** Estimates what the call costs its group, in small operations. */
   int work() {
     return work;
+  }
+
+  /** Whether it is part of a bulk load. */
+  boolean isBatch() {
+    return work >= LEAST_BATCH_WORK && write().getEnqueue().getTasksCount() > 1;
   }
 
   long waitEndMillis() {

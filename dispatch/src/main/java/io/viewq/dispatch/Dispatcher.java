@@ -31,6 +31,9 @@ public final class Dispatcher implements Application {
   /** How often the host calls {@link #tick}. */
   public static final int TICK_MILLIS = 50;
 
+  /** Such an entry is worth a thread's waking, so the host must not put it off. */
+  private static final int LARGE_ENTRY_BYTES = 4 << 10;
+
   private final Store store;
   private final Group group;
   private final Executor thread;
@@ -39,6 +42,8 @@ public final class Dispatcher implements Application {
   private final StateMachine state;
   private final Service service;
   private final Attester attester;
+  private final BulkPace bulkPace;
+  private final Clock clock;
 
   private long reportedPosition;
 
@@ -72,18 +77,12 @@ public final class Dispatcher implements Application {
     this.store = store;
     this.group = group;
     this.thread = thread;
+    this.clock = clock;
+    this.bulkPace = memory.bulkPace();
     this.standing = new Standing(clock);
     this.state = new StateMachine(config, store, waiters);
-    this.service =
-        new Service(
-            state,
-            waiters,
-            standing,
-            memory,
-            new BulkBrake(store, clock),
-            group,
-            clock,
-            this::drainAgain);
+    this.service = new Service(state, waiters, standing, memory, group, clock, this::drainAgain);
+
     this.attester = new Attester(state, group, clock);
     this.reportedPosition = state.checkpoint().position();
   }
@@ -118,6 +117,11 @@ public final class Dispatcher implements Application {
   /** Whether a delivery from another sender may end a wait here, and so should not be put off. */
   public boolean hasWaitingClaims() {
     return waiters.hasAny();
+  }
+
+  /** Whether a delivery should not be put off, because the replica's lag is judged by it. */
+  public static boolean isLarge(Delivery delivery) {
+    return delivery.sizeBytes() >= LARGE_ENTRY_BYTES;
   }
 
   /** Gives away the claims that are waiting, unanswered, for a replica that is about to leave. */
@@ -207,6 +211,10 @@ public final class Dispatcher implements Application {
       state.writeBack();
     }
     service.endEntry(hasDeferred, hasTimer);
+    if (isLarge(delivery) && standing.isServing()) {
+      long lagMillis = standing.groupMillis() - delivery.after().timeMillis();
+      bulkPace.noteApplied(lagMillis, store.isBehind(), clock.monotonicMillis());
+    }
   }
 
   @Override

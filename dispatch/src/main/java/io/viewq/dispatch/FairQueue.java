@@ -9,9 +9,10 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The calls that wait for room in the {@link Window}. Zones take turns, and so do the sessions in
- * each zone; a call needs as many turns as it is work. So a device waits for one round, however
- * much others have queued, and a claim passes a batch of enqueues. {@link Admission} bounds it.
+ * Calls that wait for room, in the {@link Window} or in a pool. Zones take turns, and so do the
+ * sessions in each zone; a call needs as many turns as it is work. So a device waits for one round,
+ * however much others have queued, and a claim passes a batch of enqueues. {@link Admission} bounds
+ * it.
  */
 final class FairQueue {
   private record Zone(String name, Map<String, Lane> lanes, ArrayDeque<Lane> round) {}
@@ -45,16 +46,27 @@ final class FairQueue {
     lane.add(call, nowMillis);
   }
 
-  /** Takes out the call whose turn it is. For the times, see {@link Lane#takeTurn}. */
-  Call remove(long nowMillis, long resumedMillis) {
-    Call call = null;
-    while (call == null) {
-      Zone zone = round.remove();
-      Lane lane = zone.round().remove();
-      call = lane.takeTurn(nowMillis, resumedMillis);
-      putBack(zone, lane);
-      putBack(zone);
+  /** Returns the call whose turn it is. That stays so until it is removed. */
+  Call next() {
+    while (true) {
+      Zone zone = round.element();
+      Call call = zone.round().element().takeTurn();
+      if (call != null) {
+        return call;
+      }
+      zone.round().add(zone.round().remove());
+      round.add(round.remove());
     }
+  }
+
+  /** Takes out the {@link #next} call. For the times, see {@link Lane#remove}. */
+  Call remove(long nowMillis, long resumedMillis) {
+    Call call = next();
+    Zone zone = round.remove();
+    Lane lane = zone.round().remove();
+    lane.remove(nowMillis, resumedMillis);
+    putBack(zone, lane);
+    putBack(zone);
     return call;
   }
 
@@ -94,7 +106,7 @@ final class FairQueue {
   }
 
   /** An opening has no session yet, so its worker stands in. */
-  static String sessionOf(Request request) {
+  private static String sessionOf(Request request) {
     return switch (request.getKindCase()) {
       case RESOLVE -> request.getResolve().getSession();
       case OPEN_SESSION -> request.getOpenSession().getWorker();

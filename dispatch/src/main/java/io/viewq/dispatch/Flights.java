@@ -69,7 +69,7 @@ final class Flights {
         new Flight(
             sentTag + 1,
             clock.monotonicMillis(),
-            call.work(),
+            call.isBatch() ? 0 : call.work(), // The node's BulkPace bounds batches.
             DiskGate.mostBytesOf(call.request()),
             copy,
             new ArrayList<>(1));
@@ -107,8 +107,8 @@ final class Flights {
     if (!hasFlightUpTo(tag)) {
       return List.of();
     }
-    if (tag > resumedTag) {
-      Flight flight = inOrder.getFirst();
+    Flight flight = inOrder.getFirst();
+    if (tag > resumedTag && flight.work() > 0) {
       long nowMillis = clock.monotonicMillis();
       window.observe(flight.work(), nowMillis - flight.sentMillis(), nowMillis);
     }

@@ -47,13 +47,19 @@ final class Lane {
 
   /**
    * Gives the lane a turn. Returns its first call once that has had a turn for each unit of work.
+   */
+  @Nullable Call takeTurn() {
+    Call first = places.getFirst().call();
+    turns = Math.min(turns + 1, first.work());
+    return turns < first.work() ? null : first;
+  }
+
+  /**
+   * Removes the first call.
    *
    * @param resumedMillis when the last break in service ended; waiting before that is not counted
    */
-  @Nullable Call takeTurn(long nowMillis, long resumedMillis) {
-    if (++turns < places.getFirst().call().work()) {
-      return null;
-    }
+  void remove(long nowMillis, long resumedMillis) {
     turns = 0;
     Place first = places.removeFirst();
     long waitMillis = nowMillis - Math.max(first.sinceMillis(), resumedMillis);
@@ -61,7 +67,6 @@ final class Lane {
         waitMillis < TELLING_WAIT_MILLIS
             ? Long.MAX_VALUE
             : first.length() * LONGEST_WAIT_MILLIS / waitMillis;
-    return first.call();
   }
 
   void removeIf(Predicate<Call> matches, Consumer<Call> removed) {

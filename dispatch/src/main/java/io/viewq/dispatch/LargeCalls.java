@@ -1,126 +1,108 @@
 package io.viewq.dispatch;
 
-import io.viewq.group.MemoryPool;
+import io.viewq.protocol.wire.Request;
 import java.util.ArrayDeque;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Has calls that move many bytes take turns with those of the node's other groups. Every replica
- * copies such a call's payloads a dozen times, whether it admitted the call or not, so a few at
- * once make garbage faster than it can be collected. More in flight would not get more done.
+ * Has large calls take turns with those of the node's other groups, before they are multicast.
  *
- * <p>Small calls pass, unless they would overtake one of their own session.
+ * <p>A batch of tasks first waits for the {@link BulkPace}. Then any call that moves many bytes
+ * waits for memory. Every replica copies such a call's payloads a dozen times, whether it admitted
+ * the call or not, so a few at once make garbage faster than it can be collected. The two queues
+ * are apart so that a large claim does not wait for a load.
  */
 final class LargeCalls {
+
+  /** The room of a delivered batch, which is kept from the next while a replica is behind. */
+  private record Pause(int work, long endMillis) {}
+
   private final AnswerSizes answerSizes;
-
-  /** Other dispatchers use it on other threads, so it is also the lock of {@link #account}. */
-  private final MemoryPool pool;
-
-  private final MemoryPool.Account account;
-  private final Queue<Call> waiting = new ArrayDeque<>();
-  private final Map<String, Integer> waitingBySession = new HashMap<>();
-  private final Map<Call, Integer> bytesInFlight = new HashMap<>();
-  private volatile boolean mayHaveTurn;
+  private final BulkPace pace;
+  private final PoolQueue batches;
+  private final PoolQueue bytes;
+  private final Queue<Pause> pauses = new ArrayDeque<>();
 
   /** Takes a way to have the dispatcher drained, from any thread. */
   LargeCalls(AnswerSizes answerSizes, RequestMemory memory, Runnable wake) {
     this.answerSizes = answerSizes;
-    this.pool = memory.largeInFlight;
-    synchronized (pool) {
-      this.account =
-          pool.open(
-              () -> {
-                mayHaveTurn = true;
-                wake.run();
-              });
-    }
+    this.pace = memory.bulkPace();
+    this.batches = new PoolQueue(pace.inFlight, call -> call.isBatch() ? call.work() : 0, wake);
+    this.bytes = new PoolQueue(memory.largeInFlight, this::bytesOf, wake);
   }
 
   /** Returns whether the call may go now. If not, {@link #poll} returns it when it may. */
-  boolean offer(Call call) {
-    boolean isBehindItsOwn = !waiting.isEmpty() && waitingBySession.containsKey(sessionOf(call));
-    if (!isBehindItsOwn) {
-      int bytes = bytesOf(call);
-      if (bytes == 0 || (waiting.isEmpty() && tryToBegin(call, bytes))) {
-        return true;
+  boolean offer(Call call, long nowMillis) {
+    if (call.isBatch()) {
+      batches.add(call, nowMillis); // Even if there is room, the small calls at hand go first.
+      return false;
+    }
+    return batches.offer(call, nowMillis) && bytes.offer(call, nowMillis);
+  }
+
+  /** For the times, see {@link Lane#remove}. */
+  @Nullable Call poll(long nowMillis, long resumedMillis) {
+    while (true) {
+      Call call = bytes.poll(nowMillis, resumedMillis);
+      if (call != null) {
+        return call;
+      }
+      call = batches.poll(nowMillis, resumedMillis);
+      if (call == null || bytes.offer(call, nowMillis)) {
+        return call;
       }
     }
-    waiting.add(call);
-    waitingBySession.merge(sessionOf(call), 1, Integer::sum);
-    return false;
   }
 
-  @Nullable Call poll() {
-    Call first = waiting.peek();
-    if (first == null) {
-      return null;
+  /** Returns the lane in which a request would wait for its session's batches, if any. */
+  @Nullable Lane laneOf(Request request) {
+    return batches.laneOf(request);
+  }
+
+  /** Like {@link #end}, for a call that every replica now has to apply. */
+  void delivered(Call call, long nowMillis) {
+    int work = batches.takeOver(call);
+    if (work > 0) {
+      pauses.add(new Pause(work, nowMillis + BulkPace.LONGEST_PAUSE_MILLIS));
     }
-    int bytes = bytesOf(first);
-    return bytes == 0 || tryToBegin(first, bytes) ? forget(waiting.remove()) : null;
+    bytes.end(call);
   }
 
-  /**
-   * Lets the next call go. That is due when this one has been delivered or parked, and also when it
-   * has been given up, since a group without a quorum must not hold the others up for good.
-   */
+  /** See {@link PoolQueue#end}. */
   void end(Call call) {
-    Integer bytes = bytesInFlight.isEmpty() ? null : bytesInFlight.remove(call);
-    if (bytes != null) {
-      synchronized (pool) {
-        account.giveBack(bytes);
-      }
+    batches.end(call);
+    bytes.end(call);
+  }
+
+  void endPauses(long nowMillis) {
+    while (!pauses.isEmpty()
+        && (pauses.element().endMillis() <= nowMillis || !pace.mustPause(nowMillis))) {
+      batches.giveBack(pauses.remove().work());
     }
   }
 
-  /** Passes on a turn that came when there was nothing to send, or no way to send it. */
+  /** See {@link PoolQueue#endIdleTurn}. */
   void endIdleTurn(boolean isServing) {
-    if (mayHaveTurn && (waiting.isEmpty() || !isServing)) {
-      mayHaveTurn = false;
-      synchronized (pool) {
-        account.endTurn();
-      }
-    }
+    batches.endIdleTurn(isServing);
+    bytes.endIdleTurn(isServing);
   }
 
   void removeIf(Predicate<Call> matches, Consumer<Call> removed) {
-    Call.removeFrom(waiting, call -> call, matches, call -> removed.accept(forget(call)));
+    bytes.removeIf(matches, removed);
+    batches.removeIf(matches, removed);
   }
 
   void close() {
-    synchronized (pool) {
-      account.close();
-    }
+    batches.close();
+    bytes.close();
   }
 
   /** Returns 0 for a small call. */
   private int bytesOf(Call call) {
-    int bytes = call.request().getSerializedSize() + answerSizes.expectedFor(call.request());
-    return bytes > RequestMemory.SMALL_BYTES ? bytes : 0;
-  }
-
-  private boolean tryToBegin(Call call, int bytes) {
-    synchronized (pool) {
-      if (!account.askFor(bytes)) {
-        return false;
-      }
-      account.take(bytes);
-    }
-    bytesInFlight.put(call, bytes);
-    return true;
-  }
-
-  private Call forget(Call call) {
-    waitingBySession.computeIfPresent(sessionOf(call), (_, count) -> count == 1 ? null : count - 1);
-    return call;
-  }
-
-  private static String sessionOf(Call call) {
-    return FairQueue.sessionOf(call.request());
+    int size = call.request().getSerializedSize() + answerSizes.expectedFor(call.request());
+    return size > RequestMemory.SMALL_BYTES ? size : 0;
   }
 }

@@ -40,6 +40,8 @@ public final class RequestMemory {
   /** See {@link LargeCalls}. */
   final MemoryPool largeInFlight;
 
+  private final BulkPace bulkPace = new BulkPace();
+
   /**
    * Makes the budgets of one node.
    *
@@ -53,6 +55,10 @@ public final class RequestMemory {
     this.large = new Budget(Integer.MAX_VALUE, heapBytes / 2);
     this.largeEnqueues = large.share(LARGE_ENQUEUE_SHARE);
     this.assuredBytes = Math.clamp(assuredBytes, SMALL_BYTES, MOST_ASSURED_BYTES);
+  }
+
+  public BulkPace bulkPace() {
+    return bulkPace;
   }
 
   /** Whether a request of that size stands a chance of being admitted now. For any thread. */

@@ -16,8 +16,8 @@ import java.util.function.Supplier;
 
 /**
  * Takes this replica's own requests from admission to their answers. A call is in one place at a
- * time: pending, queued, in flight, deferred, parked, braked, or behind a barrier. What this class
- * sees of the state only steers calls; an operation is decided nowhere but at its delivery.
+ * time: pending, queued, in flight, deferred, parked, or behind a barrier. What this class sees of
+ * the state only steers calls; an operation is decided nowhere but at its delivery.
  */
 final class Service {
   /** While there is no room to wait, how often to look for claims whose callers have left. */
@@ -42,8 +42,9 @@ final class Service {
   private final Allotment allotment;
   private final Flights flights;
   private final Reads reads;
-  private final BulkBrake brake;
+
   private final DiskGate disk;
+  private final Runnable wake;
 
   /** Calls on their way in, in order of arrival. They stay here while the replica cannot serve. */
   private final Queue<Call> pending = new ArrayDeque<>();
@@ -64,7 +65,6 @@ final class Service {
       Waiters waiters,
       Standing standing,
       RequestMemory memory,
-      BulkBrake brake,
       Group group,
       Clock clock,
       Runnable wake) {
@@ -72,9 +72,10 @@ final class Service {
     this.answerSizes = new AnswerSizes(state);
     this.largeCalls = new LargeCalls(answerSizes, memory, wake);
     this.allotment = new Allotment(memory.busyReplicas);
-    this.brake = brake;
+
     this.disk = new DiskGate(state);
     this.clock = clock;
+    this.wake = wake;
     this.standing = standing;
     this.waiters = waiters;
     this.state = state;
@@ -134,7 +135,9 @@ final class Service {
     if (calls.isEmpty()) {
       return;
     }
-    calls.forEach(largeCalls::end);
+    for (Call call : calls) {
+      largeCalls.delivered(call, clock.monotonicMillis());
+    }
     if (outcome instanceof Outcome.Deferred) {
       calls.forEach(waiters::leave); // Other claims may have the task that woke one of these.
       calls.forEach(deferred::add);
@@ -159,7 +162,7 @@ final class Service {
     lookupBytes += outcome instanceof Outcome.Lookup ? reply.getSerializedSize() : 0;
     answerSizes.answered(first.request(), reply);
     calls.forEach(waiters::leave);
-    brake.finish(first, reply);
+    first.finish(reply);
     for (int i = 1; i < calls.size(); i++) {
       answerDuplicate(calls.get(i), reply);
     }
@@ -206,7 +209,7 @@ final class Service {
       waiters.endWaitsIf(_ -> true);
     }
     waiters.moveUnparkedTo(pending);
-    brake.releaseDueBy(out ? Long.MAX_VALUE : nowMillis);
+
     deferred.releaseIfRested(out ? Long.MAX_VALUE : nowMillis, this::sendAgain);
     giveUp(call -> out || call.isOverdue(nowMillis));
     Predicate<Call> isTooLate = call -> out || call.isOverdue(nowMillis + FLIGHT_ALLOWANCE_MILLIS);
@@ -226,12 +229,10 @@ final class Service {
     }
     // What is stuck in a group without a quorum must not shut out the groups that can serve.
     disk.setReserved(standing.isServing() ? flights.diskBytes() : 0);
+    long nowMillis = clock.monotonicMillis();
+    largeCalls.endPauses(nowMillis);
     if (standing.isServing()) {
-      long nowMillis = clock.monotonicMillis();
       deferred.releaseIfRested(nowMillis, this::sendAgain);
-      for (Call call = largeCalls.poll(); call != null; call = largeCalls.poll()) {
-        sendNow(call);
-      }
       // Parked claims go first, as they have waited longer than any that is pending.
       waiters.wake(state::claimable, call -> queue.add(call, nowMillis));
       sendQueued(nowMillis);
@@ -240,6 +241,7 @@ final class Service {
         route(pending.remove(), nowMillis);
       }
       sendQueued(nowMillis);
+      sendLarge(nowMillis);
       reads.requestBarrier();
       // One timer message does bounded work, so a backlog takes many, which must not wait for
       // ticks.
@@ -256,7 +258,8 @@ final class Service {
 
   /** A session that has calls queued leaves the last of the memory to those that have none. */
   private boolean hasRoomFor(Request request) {
-    Lane lane = queue.laneOf(request);
+    Lane lane = largeCalls.laneOf(request);
+    lane = lane != null ? lane : queue.laneOf(request);
     return lane == null
         ? admission.hasRoomFor(request)
         : !lane.isFull() && admission.hasRoomToSpareFor(request);
@@ -268,7 +271,7 @@ final class Service {
       answerLater(call, () -> state.read(request, groupMillis()));
     } else if ((queue.isEmpty() ? maySend() : mayPass(call))
         && (disk.hasRoomInFlight() || disk.isSlight(request))) {
-      send(call);
+      send(call, nowMillis);
     } else {
       queue.add(call, nowMillis);
     }
@@ -297,7 +300,21 @@ final class Service {
 
   private void sendQueued(long nowMillis) {
     while (!queue.isEmpty() && maySend() && disk.hasRoomInFlight()) {
-      send(queue.remove(nowMillis, resumedMillis));
+      send(queue.remove(nowMillis, resumedMillis), nowMillis);
+    }
+  }
+
+  /**
+   * Stops after a batch. Checking its ids takes milliseconds, and nothing that was multicast leaves
+   * the node until the host gets its thread back.
+   */
+  private void sendLarge(long nowMillis) {
+    for (Call call; (call = largeCalls.poll(nowMillis, resumedMillis)) != null; ) {
+      sendNow(call);
+      if (call.isBatch()) {
+        wake.run();
+        return;
+      }
     }
   }
 
@@ -309,13 +326,13 @@ final class Service {
     return flights.hasRoom(queue.sessions() + allotment.work());
   }
 
-  /** Spares a claim the wait for a batch of enqueues to land. */
+  /** Spares a claim of one task the wait for a claim of hundreds to land. */
   private boolean mayPass(Call call) {
     return flights.letsPass(call) && queue.laneOf(call.request()) == null;
   }
 
-  private void send(Call call) {
-    if (largeCalls.offer(call)) {
+  private void send(Call call, long nowMillis) {
+    if (largeCalls.offer(call, nowMillis)) {
       sendNow(call);
     }
   }
@@ -380,7 +397,7 @@ final class Service {
   private void answerDuplicate(Call call, Reply reply) {
     boolean isResult = reply.getPosition() != 0;
     if (StateMachine.claimedIn(reply).isEmpty()) {
-      brake.finish(call, isResult ? state.replay(call.zone(), reply) : reply);
+      call.finish(isResult ? state.replay(call.zone(), reply) : reply);
     } else {
       reads.add(call, () -> state.replay(call.zone(), reply));
     }

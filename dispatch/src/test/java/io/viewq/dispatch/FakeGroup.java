@@ -129,7 +129,7 @@ final class FakeGroup implements Clock {
       nodes.forEach(Node::flush);
       busy = false;
       for (Node node : nodes) {
-        busy |= node.catchUp();
+        busy |= node.catchUp() || !node.tasks.isEmpty();
       }
     }
   }

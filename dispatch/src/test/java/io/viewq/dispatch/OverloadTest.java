@@ -39,12 +39,24 @@ final class OverloadTest extends GroupScenario {
     String[] ids = IntStream.range(0, 1_000).mapToObj(i -> "t" + i).toArray(String[]::new);
     List<Client> batches = producers.stream().map(p -> b.submit(p.enqueue(ids))).toList();
     b.sending = false;
+    group.settle();
     Client claim = b.send(robot.claim());
 
-    assertThat(b.outbox).hasSize(3);
+    assertThat(b.outbox).hasSize(5);
     b.sending = true;
     group.settle();
-    assertThat(positionOf(claim)).isLessThan(positionOf(batches.get(2)));
+    assertThat(positionOf(claim)).isLessThan(positionOf(batches.get(4)));
+  }
+
+  @Test
+  void aClaimPassesLargeClaimsWithoutWaitingForOneToLand() {
+    List<Device> sorters = IntStream.range(0, 20).mapToObj(i -> group.open("s" + i)).toList();
+    Claim.Builder many = Claim.newBuilder().addQueues(Device.QUEUE).setMax(1_000);
+    sorters.forEach(sorter -> b.submit(sorter.claim(0, many)));
+    b.sending = false;
+    b.send(robot.claim());
+
+    assertThat(b.outbox).hasSize(3);
   }
 
   @Test

@@ -7,12 +7,14 @@ package io.viewq.group.detector;
  * @param diskLow it is short of disk space
  * @param logCrowded its log is running out of room for what a replica needs to catch up
  * @param diskShortage how far it has gone into its disk's reserve, from 0 to 15
+ * @param behind it applies or stores its groups' entries more slowly than they come
  */
-public record Health(boolean stuck, boolean diskLow, boolean logCrowded, int diskShortage) {
+public record Health(
+    boolean stuck, boolean diskLow, boolean logCrowded, int diskShortage, boolean behind) {
   public static final Health GOOD = new Health(false, false, false);
 
-  /** Describes a node that has its disk's reserve left. */
+  /** Describes a node that keeps up, and has its disk's reserve left. */
   public Health(boolean stuck, boolean diskLow, boolean logCrowded) {
-    this(stuck, diskLow, logCrowded, 0);
+    this(stuck, diskLow, logCrowded, 0, false);
   }
 }

@@ -14,7 +14,7 @@ import java.nio.ByteBuffer;
 public record Heartbeat(
     long process, long sentMillis, long echoMillis, boolean hearsYou, Health health) {
   /** The size of an encoded heartbeat. */
-  public static final int BYTES = 3 * Long.BYTES + 1;
+  public static final int BYTES = 3 * Long.BYTES + Short.BYTES;
 
   public byte[] encode() {
     int flags =
@@ -22,12 +22,13 @@ public record Heartbeat(
             | (health.stuck() ? 2 : 0)
             | (health.diskLow() ? 4 : 0)
             | (health.logCrowded() ? 8 : 0)
-            | health.diskShortage() << 4;
+            | health.diskShortage() << 4
+            | (health.behind() ? 256 : 0);
     return ByteBuffer.allocate(BYTES)
         .putLong(process)
         .putLong(sentMillis)
         .putLong(echoMillis)
-        .put((byte) flags)
+        .putShort((short) flags)
         .array();
   }
 
@@ -36,9 +37,14 @@ public record Heartbeat(
     long process = bytes.getLong();
     long sentMillis = bytes.getLong();
     long echoMillis = bytes.getLong();
-    int flags = bytes.get();
+    int flags = bytes.getShort();
     Health health =
-        new Health((flags & 2) != 0, (flags & 4) != 0, (flags & 8) != 0, flags >> 4 & 15);
+        new Health(
+            (flags & 2) != 0,
+            (flags & 4) != 0,
+            (flags & 8) != 0,
+            flags >> 4 & 15,
+            (flags & 256) != 0);
     return new Heartbeat(process, sentMillis, echoMillis, (flags & 1) != 0, health);
   }
 }

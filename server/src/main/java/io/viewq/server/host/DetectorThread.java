@@ -1,5 +1,6 @@
 package io.viewq.server.host;
 
+import io.viewq.dispatch.BulkPace;
 import io.viewq.group.NodeId;
 import io.viewq.group.detector.FailureDetector;
 import io.viewq.group.detector.Health;
@@ -27,13 +28,16 @@ final class DetectorThread implements AutoCloseable {
   private final Surroundings node;
   private final OrderingThread ordering;
   private final List<StallWatch> watches;
+  private final BulkPace bulkPace;
   private final IoLoop loop;
   private final Mesh mesh;
   private final Lifelines lifelines;
   private final FailureDetector detector;
   private volatile boolean isStuck;
 
-  DetectorThread(Surroundings node, OrderingThread ordering, List<StallWatch> watches) {
+  DetectorThread(
+      Surroundings node, OrderingThread ordering, List<StallWatch> watches, BulkPace bulkPace) {
+    this.bulkPace = bulkPace;
 
     this.node = node;
     this.ordering = ordering;
@@ -99,7 +103,9 @@ final class DetectorThread implements AutoCloseable {
             anyStuck,
             node.storage().isDiskLow(),
             node.log().isCrowded(),
-            node.storage().space().shortage()));
+            node.storage().space().shortage(),
+            bulkPace.isBehind(node.clock().monotonicMillis())));
+    bulkPace.setNeighbourBehind(ordering.suspicions().isAnyBehind());
   }
 
   private final class Input implements Mesh.Listener {

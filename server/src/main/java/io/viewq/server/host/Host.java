@@ -56,7 +56,12 @@ public final class Host implements AutoCloseable {
     applying = new Applying(sizing, node.cluster().groups(), node.failed());
     tenants = new Tenants(node, ordering, applying, sizing.memory().rowBytes());
     groups = tenants.groups();
-    detector = new DetectorThread(node, ordering, stallWatches(node.storage(), node.log()));
+    detector =
+        new DetectorThread(
+            node,
+            ordering,
+            stallWatches(node.storage(), node.log()),
+            applying.admitted().bulkPace());
     mover = new Mover(node, ordering, detector, tenants);
     loop.every(Mover.PERIOD_MILLIS, mover::check);
     loop.every(DIRECTORY_SAVE_MILLIS, () -> tenants.directory().ifPresent(HostedDirectory::save));

@@ -115,6 +115,11 @@ public final class Suspicions {
     return !isSuspected(node) && subject(node).health.logCrowded();
   }
 
+  /** Whether a trusted neighbour is behind. For any thread. */
+  boolean isAnyBehind() {
+    return subjects.values().stream().anyMatch(it -> !it.isSuspected && it.health.behind());
+  }
+
   void setHealth(NodeId node, Health health) {
     subject(node).health = health;
   }

@@ -77,11 +77,9 @@ final class ToDispatcher implements Application {
 
   @Override
   public void deliver(Delivery delivery) {
-    for (ByteBuffer message : delivery.messages()) {
-      gatheredBytes += message.remaining();
-    }
+    gatheredBytes += delivery.sizeBytes();
     strand.addEvent(() -> dispatcher.deliver(delivery));
-    if (delivery.local() || hasWaitingClaims) {
+    if (delivery.local() || hasWaitingClaims || Dispatcher.isLarge(delivery)) {
       urgentTurn.markDue();
     } else if (gatheredBytes >= mostGatheredBytes) {
       leisurelyTurn.markDue();

@@ -84,7 +84,7 @@ class HealthTest {
 
   @Test
   void aHeartbeatCarriesTheGreatestShortage() {
-    Heartbeat sent = new Heartbeat(1, 2, 3, true, new Health(false, true, false, 15));
+    Heartbeat sent = new Heartbeat(1, 2, 3, true, new Health(false, true, false, 15, true));
 
     assertThat(Heartbeat.decode(ByteBuffer.wrap(sent.encode()))).isEqualTo(sent);
   }

@@ -130,7 +130,7 @@ final class RocksStore implements Store {
 
   @Override
   public boolean isBehind() {
-    return database.isBehind();
+    return threads.writers().isCrowded() || database.isBehind();
   }
 
   /** Completes once the database has all writes so far. For any thread. */

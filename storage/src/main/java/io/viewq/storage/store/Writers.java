@@ -36,6 +36,11 @@ final class Writers {
             });
   }
 
+  /** Whether so much is unwritten that callers may soon have to wait. */
+  boolean isCrowded() {
+    return room.availablePermits() < MAX_PENDING_BYTES / 2;
+  }
+
   /** Counts the bytes of all writes that have begun. */
   long takenBytes() {
     return takenBytes.sum();

@@ -233,6 +233,18 @@ class BackgroundWriteTest {
   }
 
   @Test
+  void theStoreIsBehindBeforeItsCallersHaveToWaitForItsWriters() throws Exception {
+    try (Database database = new Database(root, true, 64 << 20, _ -> {})) {
+      RocksStore store = storeOn(database);
+      store.write(at(1), changes -> changes.put(Table.ROWS, key(0), new byte[17 << 20]));
+      assertThat(store.isBehind()).isTrue();
+
+      heldBack.removeFirst().run();
+      assertThat(store.isBehind()).isFalse();
+    }
+  }
+
+  @Test
   void theStoreIsBehindUntilCompactionHasCaughtUp() throws Exception {
     try (Database database = new Database(root, true, 4 << 20, _ -> {})) {
       RocksStore store = storeOn(database);
