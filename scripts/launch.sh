@@ -50,12 +50,22 @@ launch() {
   if [[ ${1:-} == node ]] && has_one_core; then tuning+=(-XX:TieredStopAtLevel=1); fi
   if [[ -t 2 ]]; then tuning+=(-Dviewq.terminal=true); fi
 
+  # The JVM locks a signed jar for 0.2 s to check it, and a node's other threads would wait to look
+  # for their classes in it. So Bouncy Castle's come last.
+  local path=$lib/\* jar
+  if [[ ${1:-} == node ]]; then
+    path=
+    for jar in "$lib"/*.jar; do
+      if [[ $jar == "$lib"/bc* ]]; then path=$path:$jar; else path=:$jar$path; fi
+    done
+  fi
+
   # The JVM writes its warnings to standard output unless told otherwise, and that is for results.
   local warnings=(-XX:+DisplayVMOutputToStderr -Xlog:all=off:stdout -Xlog:all=warning:stderr)
   local java=("$home/bin/java" "${warnings[@]}" --enable-native-access=ALL-UNNAMED
     --sun-misc-unsafe-memory-access=allow "${tuning[@]}" "${options[@]}"
-    -Dviewq.launcher="$launcher" -Dviewq.typed="$0"
-    -cp "$lib/*" io.viewq.cli.Viewq "$@")
+    -Dpicocli.disable.closures=true -Dviewq.launcher="$launcher" -Dviewq.typed="$0"
+    -cp "${path#:}" io.viewq.cli.Viewq "$@")
   if [[ $* == warm-up ]]; then
     warm_up "$cache" "${java[@]}"
   else

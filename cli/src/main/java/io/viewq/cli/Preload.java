@@ -35,6 +35,7 @@ final class Preload {
         CompletableFuture.allOf(
             inBackground(Libraries::loadToml), inBackground(Libraries::loadNetty));
     var _ = inBackground(Libraries::loadCryptography);
+    var _ = inBackground(() -> Stream.of(Replica.class, NodeStorage.class).forEach(Preload::link));
   }
 
   /**
@@ -48,10 +49,7 @@ final class Preload {
   /** Begins with what a node needs once it has read its log. */
   static void beginRest(NodeConfig config) {
     var _ = inBackground(() -> Libraries.loadMapCodec(config.cluster()));
-    var _ =
-        inBackground(
-            () ->
-                Stream.of(NodeStorage.class, Dispatcher.class, Node.class).forEach(Preload::link));
+    var _ = inBackground(() -> Stream.of(Dispatcher.class, Node.class).forEach(Preload::link));
   }
 
   /**
