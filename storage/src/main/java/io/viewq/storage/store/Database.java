@@ -86,7 +86,8 @@ final class Database implements AutoCloseable {
     blobStarts =
         List.of(
             new BlobStart(files, Table.RUNS, smallBytes),
-            new BlobStart(files, Table.HASHES, smallBytes),
+            // These are not compressed, and most of their files do not last.
+            new BlobStart(files, Table.HASHES, smallBytes / 2),
             // Finished tasks compress best, and stay longest.
             new BlobStart(files, Table.ARCHIVE, 4 * smallBytes));
     // A store of release 0.1.0 lacks the families that came later.

@@ -46,6 +46,11 @@ final class RocksTuning implements AutoCloseable {
    */
   private static final int KEY_LEVEL_SHARE = 4;
 
+  // A compaction of level 0 rewrites all of the next level, however small the flushes were, but
+  // each of its files costs a look-up one more filter. Large flushes are compacted by their size.
+  private static final int ROW_FLUSHES_PER_COMPACTION = 8;
+  private static final int INDEX_FLUSHES_PER_COMPACTION = 12;
+
   /** Each read after a range delete sorts all of the memtable's range deletes again. */
   private static final int MAX_MEMTABLE_RANGE_DELETES = 2048;
 
@@ -177,10 +182,13 @@ final class RocksTuning implements AutoCloseable {
 
   ColumnFamilyOptions table(Table table) {
     return switch (table) {
-      case ROWS -> filtered(blocks(4));
+      case ROWS ->
+          filtered(blocks(4)).setLevel0FileNumCompactionTrigger(ROW_FLUSHES_PER_COMPACTION);
       // Pages repeat their tasks' ids, and only entropy coding shrinks random ones.
       case INDEXES ->
-          filtered(blocks(4)).setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION);
+          filtered(blocks(4))
+              .setLevel0FileNumCompactionTrigger(INDEX_FLUSHES_PER_COMPACTION)
+              .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION);
       case FINISHED -> filtered(blocks(16));
       // Blobs are written once. They expire in the order of their writing, so whole files die
       // together, and compaction only ever moves the keys.
