@@ -16,8 +16,11 @@ final class Feed {
   /** The state is smaller than the whole log that led to it, and quicker to copy than to redo. */
   private static final long LONGEST_REPLAY_ENTRIES = 5_000;
 
-  /** Redoing a log passes through every state that the group has had, and some may not fit. */
-  private static final long LONGEST_REPLAY_BYTES = 8 << 20;
+  /**
+   * Redoing a log passes through every state that the group has had, and some may not fit. It also
+   * costs several times what copying does, and a wiped node would do it for all groups at once.
+   */
+  private static final long LONGEST_REPLAY_BYTES = 1 << 20;
 
   private record Batch(long lastIndex, int bytes) {}
 

@@ -42,7 +42,7 @@ final class LongLogScenariosTest extends DeviceStory {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aBlankReplicaCopiesTheStateOfAFewLargeEntries(boolean afterAFlush) {
-    for (int i = 0; i < 36; i++) {
+    for (int i = 0; i < 6; i++) {
       succeed(manager, A, Verbs.enqueue(Queues.PUT, Verbs.task("t" + i, 250 * KIBIBYTE)));
     }
 
