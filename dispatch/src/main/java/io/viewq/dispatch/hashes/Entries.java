@@ -39,6 +39,12 @@ final class Entries {
     blocks[size++] = block;
   }
 
+  void addAll(Entries other, int from, int to) {
+    for (int place = from; place < to; place++) {
+      add(other.hashes[place], other.blocks[place]);
+    }
+  }
+
   /** Returns them in the order of their hashes. */
   Entries sorted() {
     long[] order = new long[size];

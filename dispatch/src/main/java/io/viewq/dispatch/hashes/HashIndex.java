@@ -31,6 +31,12 @@ public final class HashIndex {
 
     /** Whether it is certain that this block and all lower ones are dead. */
     boolean areDeadUpTo(long block);
+
+    /** Returns a bound on the keys that the live blocks have been given. */
+    long mostKeys();
+
+    /** Returns the keys that a live block still has. It is seldom asked. */
+    List<Key> keysIn(long block);
   }
 
   /** Two segments are merged once the older is at most this many times as large. */
@@ -44,6 +50,12 @@ public final class HashIndex {
 
   /** Recent entries then take under a tenth as much as the cache. */
   private static final int CACHE_BYTES_PER_RECENT_ENTRY = 512;
+
+  /** Only writing a segment prunes {@link Repeats}. */
+  private static final int MOST_RECENT_REPEATS = 4;
+
+  /** At each write-back, which then takes a few milliseconds longer. */
+  private static final int STEPS_WHILE_MOSTLY_DEAD = 8;
 
   private static final long[] NO_BLOCKS = {};
 
@@ -73,7 +85,7 @@ public final class HashIndex {
    */
   public HashIndex(RowCache cache, int tag, long newSalt, Blocks blocks, LongSupplier clock) {
     this.cache = cache;
-    this.rows = new SegmentRows(cache, tag, blocks);
+    this.rows = new SegmentRows(cache, tag, blocks, new Repeats(blocks, this::hashOf));
     this.blocks = blocks;
     this.clock = clock;
     this.headKey = Key.tagged(tag).build();
@@ -91,10 +103,11 @@ public final class HashIndex {
   }
 
   public void add(Key key, long block) {
-    recent.entries.add(hashOf(key), block);
+    int repeats = recent.add(hashOf(key), block);
     highestBlock = Math.max(highestBlock, block);
     long most = cache.capacityBytes() / CACHE_BYTES_PER_RECENT_ENTRY;
-    if (recent.entries.size() >= Math.clamp(most, Segment.PAGE_ENTRIES, MOST_RECENT_ENTRIES)) {
+    if (repeats >= MOST_RECENT_REPEATS
+        || recent.entries.size() >= Math.clamp(most, Segment.PAGE_ENTRIES, MOST_RECENT_ENTRIES)) {
       flush();
     } else if (++additionsSinceStep >= ADDITIONS_PER_STEP) {
       step();
@@ -102,7 +115,7 @@ public final class HashIndex {
   }
 
   /**
-   * Returns the live blocks that the key was added with, highest first, and rarely others. It may
+   * Returns live blocks, highest first. Among them is the highest that has the key, if any. It may
    * leave out what was added while the clock showed {@code since} or less.
    */
   public long[] find(Key key, long since) {
@@ -123,11 +136,16 @@ public final class HashIndex {
       }
     }
     Entries entries = recent.entries;
-    if (entries.size() > 0 && !blocks.areDeadUpTo(highestBlock)) {
+    // A segment is only ever rewritten by merging it with another, if need be an empty one.
+    boolean needsPartner = segments.size() == 1 && segments.getFirst().isWhole() && isMostlyDead();
+    if (needsPartner || (entries.size() > 0 && !blocks.areDeadUpTo(highestBlock))) {
       Segment segment =
           Segment.forEntries(++lastSegmentNumber, entries.size(), highestBlock, clock.getAsLong());
       rows.writeAll(segment, entries.sorted());
       segments.addFirst(segment);
+      step();
+    }
+    for (int steps = 0; steps < STEPS_WHILE_MOSTLY_DEAD && isMostlyDead(); steps++) {
       step();
     }
     recent = new RecentEntries();
@@ -167,7 +185,17 @@ public final class HashIndex {
   private boolean isDueForMerge(int newer) {
     return newer + 1 < segments.size()
         && segments.get(newer + 1).isWhole()
-        && segments.get(newer).weight() * SIZE_RATIO >= segments.get(newer + 1).weight();
+        && (segments.get(newer).weight() * SIZE_RATIO >= segments.get(newer + 1).weight()
+            || isMostlyDead());
+  }
+
+  /** Additions alone would never purge the index of a backlog that has been drained. */
+  private boolean isMostlyDead() {
+    long weight = 0;
+    for (Segment segment : segments) {
+      weight += segment.weight();
+    }
+    return weight > 2 * blocks.mostKeys() + Segment.PART_ENTRIES;
   }
 
   private long hashOf(Key key) {

@@ -61,9 +61,14 @@ final class Segment {
     return merged;
   }
 
-  /** Returns its entries, or more if most of those that it was sized for were dead. */
+  /**
+   * Returns its entries, or more if most of those that it was sized for were dead. Until it is
+   * whole, returns its inputs'.
+   */
   long weight() {
-    return Math.max(entries, (long) pages * PAGE_ENTRIES / MOST_SHRINKAGE);
+    return inputs.isEmpty()
+        ? Math.max(entries, (long) pages * PAGE_ENTRIES / MOST_SHRINKAGE)
+        : inputs.getFirst().weight() + inputs.getLast().weight();
   }
 
   boolean isWhole() {

@@ -27,11 +27,13 @@ final class SegmentRows {
   private final Rows<byte[]> rows;
   private final int tag;
   private final HashIndex.Blocks blocks;
+  private final Repeats repeats;
 
   /** The numbers of the segments that the next write-back deletes whole. */
   private final List<Long> dropped = new ArrayList<>();
 
-  SegmentRows(RowCache cache, int tag, HashIndex.Blocks blocks) {
+  SegmentRows(RowCache cache, int tag, HashIndex.Blocks blocks, Repeats repeats) {
+    this.repeats = repeats;
     this.cache = cache;
     this.rows = cache.rows(Table.HASHES, new EncodedRows());
     this.tag = tag;
@@ -128,7 +130,8 @@ final class SegmentRows {
     return taken;
   }
 
-  private void writePart(Segment segment, Entries sorted) {
+  private void writePart(Segment segment, Entries all) {
+    Entries sorted = repeats.prune(all);
     int part = segment.writtenParts++;
     int end = 0;
     for (int page = segment.firstPageOf(part); page < segment.firstPageOf(part + 1); page++) {

@@ -95,6 +95,7 @@ public final class MemoryStore implements Store {
       case RUNS -> 4;
       case HASHES -> 5;
       case ARCHIVE -> 6;
+      case PAYLOADS -> 7;
     };
   }
 

@@ -17,5 +17,7 @@ public enum Table {
   /** Pages of hash indexes: written once, read at random, and deleted within seconds or hours. */
   HASHES,
   /** Large blocks written once in key order, rarely read, dropped by range: finished tasks. */
-  ARCHIVE
+  ARCHIVE,
+  /** Like {@link #RUNS}, but up to 256 KiB each, so compressing must be quick: large payloads. */
+  PAYLOADS
 }

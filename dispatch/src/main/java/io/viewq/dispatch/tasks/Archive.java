@@ -10,7 +10,9 @@ import io.viewq.dispatch.store.RowWriter;
 import io.viewq.dispatch.store.Rows;
 import io.viewq.dispatch.store.Table;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 final class Archive implements HashIndex.Blocks {
   /** A look-up reads a whole block, so the task that reaches this size is the last. */
   private static final int FULL_BYTES = 8 << 10;
+
+  private static final int LEAST_TASK_BYTES = 16;
 
   /** With n, the disk holds up to 1/n more than it must. */
   private static final int SPANS_PER_WINDOW = 32;
@@ -79,11 +83,7 @@ final class Archive implements HashIndex.Blocks {
    */
   @Nullable FinishedTask find(Key task, long sinceTicket) {
     for (long number : index.find(task, sinceTicket)) {
-      Key key = Keys.archived(number);
-      RowReader block =
-          number > lastBlock
-              ? new RowReader(open.array(), 0, open.size())
-              : new RowReader(Linked.row(blocks.peek(key), key));
+      RowReader block = read(number);
       RowReader last = null;
       while (block.hasMore()) {
         boolean isIt = block.part().isRest(task.bytes());
@@ -110,6 +110,20 @@ final class Archive implements HashIndex.Blocks {
   @Override
   public boolean areDeadUpTo(long block) {
     return !isLive(block);
+  }
+
+  @Override
+  public long mostKeys() {
+    return (lastBlock + 1 - lastDroppedBlock) * FULL_BYTES / LEAST_TASK_BYTES;
+  }
+
+  @Override
+  public List<Key> keysIn(long number) {
+    List<Key> keys = new ArrayList<>();
+    for (RowReader block = read(number); block.hasMore(); block.part()) {
+      keys.add(Key.wrap(block.part().rest()));
+    }
+    return keys;
   }
 
   /** Must come before each write-back of the cache. */
@@ -140,6 +154,13 @@ final class Archive implements HashIndex.Blocks {
       writtenLastBlock = lastBlock;
       writtenLastDroppedBlock = lastDroppedBlock;
     }
+  }
+
+  private RowReader read(long number) {
+    Key key = Keys.archived(number);
+    return number > lastBlock
+        ? new RowReader(open.array(), 0, open.size())
+        : new RowReader(Linked.row(blocks.peek(key), key));
   }
 
   private void seal() {

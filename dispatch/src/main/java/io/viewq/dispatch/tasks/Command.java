@@ -76,12 +76,7 @@ record Command(
           isSurelyFree ? Result.Added.Entry.created(id) : lookUp(id, key, given, enqueue);
       if (entry.isCreated()) {
         queue = queue != null ? queue : tables.queues().findOrCreate(zone, enqueue.queue());
-        Task task = new Task(key, queue);
-        task.isReopened =
-            !isSurelyFree
-                && enqueue.reopensCancelled()
-                && tables.finished().stateOf(key, 0, nowMillis) != null;
-        create(task, given, enqueue);
+        create(new Task(key, queue), given, enqueue);
       }
       added.add(entry);
     }
@@ -275,8 +270,9 @@ record Command(
   }
 
   private Task heldWith(String id, long token) throws Refusal {
-    Task task = tables.find(zone, id);
-    if (task == null) {
+    Key key = Keys.task(zone, id);
+    Task task = tables.live().find(key);
+    if (task == null && !tables.runs().has(key)) {
       finished(id); // A task that is not remembered either is refused as unknown.
     }
     if (task == null || !task.isHeldWith(token)) {

@@ -62,7 +62,6 @@ final class Filing {
     if (!isSurelyUnused
         && (tables.locks().named(task.zone, task.lock).hasRows()
             || tables.runs().takeOutLock(task.zone, task.lock, sinceTicket))) {
-      task.runsLeft = 0;
       return false;
     }
     if (offerInRun(task, isInBulk)) {

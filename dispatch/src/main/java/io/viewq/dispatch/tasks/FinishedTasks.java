@@ -6,7 +6,6 @@ import io.viewq.dispatch.store.EncodedRows;
 import io.viewq.dispatch.store.Key;
 import io.viewq.dispatch.store.RowCache;
 import io.viewq.dispatch.store.RowReader;
-import io.viewq.dispatch.store.RowWriter;
 import io.viewq.dispatch.store.Rows;
 import io.viewq.dispatch.store.Table;
 import io.viewq.protocol.wire.TaskInfo;
@@ -19,10 +18,9 @@ import org.jspecify.annotations.Nullable;
  * Remembers completed and cancelled tasks for the keep-finished time. Each has its own deadline, so
  * answers never depend on when its space is given back.
  *
- * <p>Nearly all are in the {@link Archive}. Three things have rows instead: the tasks that release
- * 0.1.0 finished; large results, which a refusal or a repeated id should not have to read; and
- * reopened tasks, since one id can finish any number of times that way. Those rows are keyed first
- * by generation, a span of group time, so that one range deletion drops them.
+ * <p>They are in the {@link Archive}. Two things have rows instead: the tasks that release 0.1.0
+ * finished, and large results, which a refusal or a repeated id should not have to read. Those rows
+ * are keyed first by generation, a span of group time, so that one range deletion drops them.
  */
 final class FinishedTasks {
   /** With n, a miss among the rows costs up to n + 1 look-ups. */
@@ -54,12 +52,7 @@ final class FinishedTasks {
       finished = new FinishedTask(deadlineMillis, task, null, true);
       rows.pack(keyOfResult(finished), result.toByteArray());
     }
-    if (task.isReopened) {
-      rows.pack(Keys.finished(generation, task.key), finished.write(new RowWriter()).finish());
-      ledger.newestGenerationWithRows = generation;
-    } else {
-      archive.add(finished);
-    }
+    archive.add(finished);
     archive.advanceTo(nowMillis);
   }
 
@@ -79,7 +72,7 @@ final class FinishedTasks {
    * Whether it is sure that none is remembered. One that has only just been forgotten may count.
    */
   boolean lacksAll(List<Key> tasks, long nowMillis) {
-    for (long generation = ledger.newestGenerationWithRows;
+    for (long generation = ledger.newestFormerGeneration;
         generation >= oldestKept(nowMillis);
         generation--) {
       List<Key> keys = new ArrayList<>(tasks.size());
@@ -144,18 +137,15 @@ final class FinishedTasks {
     return Math.floorDiv(nowMillis - ledger.keepFinishedMillis, generationMillis);
   }
 
-  /** While an id's row is remembered, the archive can only have an earlier end of that id. */
   private @Nullable FinishedTask lookUp(Key task, long sinceTicket, long nowMillis) {
-    FinishedTask found = newestRow(task, nowMillis);
-    if (found == null || found.deadlineMillis() <= nowMillis) {
-      found = archive.find(task, sinceTicket);
-    }
+    FinishedTask found = archive.find(task, sinceTicket);
+    found = found != null ? found : newestFormer(task, nowMillis);
     return found != null && nowMillis < found.deadlineMillis() ? found : null;
   }
 
-  private @Nullable FinishedTask newestRow(Key task, long nowMillis) {
+  private @Nullable FinishedTask newestFormer(Key task, long nowMillis) {
     long oldest = oldestKept(nowMillis);
-    for (long generation = ledger.newestGenerationWithRows; generation >= oldest; generation--) {
+    for (long generation = ledger.newestFormerGeneration; generation >= oldest; generation--) {
       byte[] row = rows.peek(Keys.finished(generation, task));
       if (row != null) {
         return FinishedTask.read(task, new RowReader(row));

@@ -44,7 +44,12 @@ final class Keys {
   }
 
   /** A payload that is too large to be rewritten with its task. */
-  static Key payload(String zone, String id) {
+  static Key payload(long number) {
+    return Key.tagged(0x17).number(number).build();
+  }
+
+  /** The same, as release 0.1.0 stored it. */
+  static Key formerPayload(String zone, String id) {
     return Key.of(0x11, zone, id);
   }
 

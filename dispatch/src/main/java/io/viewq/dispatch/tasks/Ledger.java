@@ -30,10 +30,11 @@ final class Ledger {
 
   long newestGeneration = -1;
 
-  /** No later generation has a finished task in a row of its own. */
-  long newestGenerationWithRows = -1;
+  /** The newest in which release 0.1.0 finished a task. */
+  long newestFormerGeneration = -1;
 
   long lastRunNumber;
+  long liveRuns;
   long tasksInRuns;
 
   Stranded stranded = Stranded.NONE;
@@ -95,8 +96,9 @@ final class Ledger {
         .unsigned(lastPageNumber)
         .unsigned(stranded.overdue())
         .unsigned(stranded.dead())
-        .signed(newestGenerationWithRows)
+        .signed(newestFormerGeneration)
         .unsigned(lastRunNumber)
+        .unsigned(liveRuns)
         .unsigned(tasksInRuns)
         .finish();
   }
@@ -118,10 +120,11 @@ final class Ledger {
     lastPageNumber = in.unsigned();
     stranded = new Stranded(in.unsigned(), in.unsigned());
     if (format == FORMER_FORMAT) {
-      newestGenerationWithRows = newestGeneration;
+      newestFormerGeneration = newestGeneration;
     } else {
-      newestGenerationWithRows = in.signed();
+      newestFormerGeneration = in.signed();
       lastRunNumber = in.unsigned();
+      liveRuns = in.unsigned();
       tasksInRuns = in.unsigned();
     }
   }

@@ -28,7 +28,6 @@ final class Lifecycle {
     tables.births().note(task.key);
     beginWaiting(task, arrival.delayMillis(), nowMillis);
     tables.live().attach(task, arrival.payload());
-    task.runsLeft = task.isReopened ? 0 : Runs.MOST_RUNS_PER_TASK;
     if (!filing.arriveInRun(task, arrival.lockUnusedAtTicket(), arrival.isInBulk())) {
       filing.place(task, nowMillis);
       long among =

@@ -26,10 +26,12 @@ final class LiveTasks {
 
   private final Rows<Task> tasks;
   private final Rows<ByteString> payloads;
+  private final Rows<ByteString> formerPayloads;
 
   LiveTasks(RowCache cache) {
     tasks = cache.countedRows(Table.ROWS, Task.CODEC, Keys.TASK_CENSUS);
-    payloads = cache.rows(Table.ROWS, new PayloadCodec());
+    payloads = cache.rows(Table.PAYLOADS, new PayloadCodec());
+    formerPayloads = cache.rows(Table.ROWS, new PayloadCodec());
   }
 
   @Nullable Task find(Key task) {
@@ -62,13 +64,14 @@ final class LiveTasks {
     tasks.prefetch(entries.stream().map(IndexEntry::target).toList());
   }
 
-  /** Gives a new task its payload. */
+  /** Gives a new task its payload. It must have its first ticket. */
   void attach(Task task, ByteString payload) {
     if (payload.size() <= INLINE_PAYLOAD_BYTES) {
       task.inlinePayload = payload;
     } else {
       task.separatePayloadBytes = payload.size();
-      payloads.create(Keys.payload(task.zone, task.id()), payload);
+      task.payloadNumber = task.ticket;
+      payloads.create(keyOfPayload(task), payload);
     }
   }
 
@@ -105,7 +108,7 @@ final class LiveTasks {
   void delete(Task task) {
     removeRow(task);
     if (task.inlinePayload == null) {
-      payloads.discard(Keys.payload(task.zone, task.id()));
+      rowsOfPayload(task).discard(keyOfPayload(task));
     }
   }
 
@@ -113,8 +116,8 @@ final class LiveTasks {
     if (task.inlinePayload != null) {
       return task.inlinePayload;
     }
-    Key key = Keys.payload(task.zone, task.id());
-    return Linked.row(payloads.peek(key), key);
+    Key key = keyOfPayload(task);
+    return Linked.row(rowsOfPayload(task).peek(key), key);
   }
 
   /**
@@ -147,6 +150,16 @@ final class LiveTasks {
         task.ticket,
         Deadlines.remainingMillis(task.dueMillis, nowMillis),
         task.lock);
+  }
+
+  private Rows<ByteString> rowsOfPayload(Task task) {
+    return task.payloadNumber == 0 ? formerPayloads : payloads;
+  }
+
+  private static Key keyOfPayload(Task task) {
+    return task.payloadNumber == 0
+        ? Keys.formerPayload(task.zone, task.id())
+        : Keys.payload(task.payloadNumber);
   }
 
   private static final class PayloadCodec implements RowCodec<ByteString> {

@@ -17,7 +17,7 @@ import java.util.Arrays;
 final class Run {
   static final RowCodec<Run> CODEC = new Codec();
 
-  private static final int MOST_TASKS = Long.SIZE;
+  static final int MOST_TASKS = Long.SIZE;
 
   /** The last slots are kept for the further tasks of a lock that is already here. */
   private static final int KEPT_SLOTS = 4;

@@ -1,6 +1,5 @@
 package io.viewq.dispatch.tasks;
 
-import io.viewq.dispatch.hashes.HashIndex;
 import io.viewq.dispatch.store.Key;
 import io.viewq.dispatch.store.RowCache;
 import io.viewq.dispatch.store.RowCodec;
@@ -15,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Numbers the runs, and keeps a bit for each that still exists. A merge of their index asks about
  * millions of runs a second, which the store could not answer.
  */
-final class RunNumbers implements HashIndex.Blocks {
+final class RunNumbers {
   private static final int WORDS_PER_PAGE = 64;
   private static final int RUNS_PER_PAGE = WORDS_PER_PAGE * Long.SIZE;
 
@@ -37,23 +36,19 @@ final class RunNumbers implements HashIndex.Blocks {
 
   long add() {
     long number = ++ledger.lastRunNumber;
+    ledger.liveRuns++;
     flip(number);
     return number;
   }
 
   void remove(long number) {
+    ledger.liveRuns--;
     flip(number);
   }
 
-  @Override
-  public boolean isLive(long number) {
+  boolean isLive(long number) {
     long[] page = pages.get(keyOf(number));
     return page != null && (page[wordOf(number)] >>> number & 1) != 0;
-  }
-
-  @Override
-  public boolean areDeadUpTo(long number) {
-    return ledger.tasksInRuns == 0;
   }
 
   private void flip(long number) {

@@ -7,6 +7,7 @@ import io.viewq.dispatch.store.RowCache;
 import io.viewq.dispatch.store.RowWriter;
 import io.viewq.dispatch.store.Rows;
 import io.viewq.dispatch.store.Table;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * a lock. A run that has been written does not change. The tasks that have left it are its
  * <em>gaps</em>, a bit each in a small row, so that a cancellation need not write 16 KiB.
  */
-final class RunRows {
+final class RunRows implements HashIndex.Blocks {
   /** A run that has lost all but this part of its tasks by id is written again without them. */
   private static final int SPARSE_SHARE = 4;
 
@@ -40,7 +41,7 @@ final class RunRows {
     this.runs = cache.rows(Table.RUNS, Run.CODEC);
     this.gaps = cache.rows(Table.INDEXES, new NumberCodec());
     this.numbers = new RunNumbers(cache, ledger);
-    this.byKey = new HashIndex(cache, Keys.RUN_HASHES, hashSalt, numbers, ledger::lastTicket);
+    this.byKey = new HashIndex(cache, Keys.RUN_HASHES, hashSalt, this, ledger::lastTicket);
     this.indexes = indexes;
     this.ledger = ledger;
   }
@@ -162,8 +163,33 @@ final class RunRows {
     return true;
   }
 
-  boolean isLive(Run run) {
-    return numbers.isLive(run.number);
+  @Override
+  public boolean isLive(long number) {
+    return numbers.isLive(number);
+  }
+
+  @Override
+  public boolean areDeadUpTo(long number) {
+    return ledger.liveRuns == 0;
+  }
+
+  @Override
+  public long mostKeys() {
+    return ledger.liveRuns * 2 * Run.MOST_TASKS;
+  }
+
+  @Override
+  public List<Key> keysIn(long number) {
+    Run run = peek(Keys.run(number));
+    List<Key> keys = new ArrayList<>();
+    for (long left = present(run); left != 0; left &= left - 1) {
+      Task task = run.task(Long.numberOfTrailingZeros(left));
+      keys.add(task.key);
+      if (task.lock != null) {
+        keys.add(Keys.lanes(task.zone, task.lock));
+      }
+    }
+    return keys;
   }
 
   /** Must come before each write-back of the cache. */

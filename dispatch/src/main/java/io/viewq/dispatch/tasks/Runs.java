@@ -20,15 +20,12 @@ import org.jspecify.annotations.Nullable;
  * <p>Within a priority, a task that became ready later ranks later. So a queue's runs never
  * overlap, and its first run has the first of all their tasks.
  *
- * <p>A lock has tasks in a run only while nobody holds it and all its tasks are in that one run.
- * They are taken out together, also when the lock gets a task that cannot join them.
+ * <p>A lock has tasks in a run only while nobody holds it and all its tasks, which are few, are in
+ * that one run. They are taken out together, also when the lock gets a task that cannot join them.
  */
 final class Runs {
-  /**
-   * Each run that a task has been in may have to be read when it is looked for. So it enters only
-   * so many, and none if its id or its lock has a past.
-   */
-  static final int MOST_RUNS_PER_TASK = 3;
+  /** They are taken out together, which an entry's budget cannot count, as replicas differ. */
+  private static final int MOST_TASKS_PER_LOCK = 8;
 
   /** The tasks of a shorter queue are claimed too soon for a run to pay. */
   private static final int DEEP_QUEUE = 64;
@@ -78,7 +75,6 @@ final class Runs {
    */
   boolean suits(TaskQueue queue, Task task, boolean isInBulk) {
     return task.state == TaskState.READY
-        && task.runsLeft > 0
         && (isInBulk || isDeep(queue, task))
         && isStreamKnown(queue, task.priority);
   }
@@ -87,7 +83,7 @@ final class Runs {
   void add(TaskQueue queue, Task task) {
     Run run = rows.open(queue, task.priority);
     run = run != null && run.hasRoom() ? run : rows.begin(queue, task);
-    append(run, task);
+    rows.append(run, task);
     if (task.lock != null) {
       rows.note(Keys.lanes(task.zone, task.lock), run);
     }
@@ -96,14 +92,14 @@ final class Runs {
   /** Adds a new task behind the others of its lock, if those are in the run that it would join. */
   boolean addBehindLock(TaskQueue queue, Task task, String lock) {
     Run run = rows.open(queue, task.priority);
-    if (run == null
-        || !run.hasRoomForSameLock()
-        || task.state != TaskState.READY
-        || task.runsLeft == 0
-        || run.withLock(rows.present(run), lock) == 0) {
+    if (run == null || !run.hasRoomForSameLock() || task.state != TaskState.READY) {
       return false;
     }
-    append(run, task);
+    int others = Long.bitCount(run.withLock(rows.present(run), lock));
+    if (others == 0 || others == MOST_TASKS_PER_LOCK) {
+      return false;
+    }
+    rows.append(run, task);
     return true;
   }
 
@@ -133,18 +129,20 @@ final class Runs {
   }
 
   /**
-   * Takes out the lock's tasks, if they are in a run, and returns whether any run has had it. It
-   * may miss those that were created by the time of that ticket.
+   * Takes out the lock's tasks, if they are in a run, and returns whether they were. It may miss
+   * those that were created by the time of that ticket.
    */
   boolean takeOutLock(String zone, String lock, long sinceTicket) {
     ToLongFunction<Run> tasksIn = run -> run.withLock(rows.present(run), lock);
     Place place = inLastNamed(zone, tasksIn);
-    long[] numbers = place == null ? rows.find(Keys.lanes(zone, lock), sinceTicket) : new long[0];
-    place = place == null ? inAny(numbers, zone, tasksIn) : place;
+    place =
+        place != null
+            ? place
+            : inAny(rows.find(Keys.lanes(zone, lock), sinceTicket), zone, tasksIn);
     if (place != null) {
       takeOutOfTurn(place);
     }
-    return place != null || numbers.length > 0;
+    return place != null;
   }
 
   /**
@@ -205,11 +203,6 @@ final class Runs {
     return isKnown || rows.open(queue, priority) != null;
   }
 
-  private void append(Run run, Task task) {
-    task.runsLeft--;
-    rows.append(run, task);
-  }
-
   private @Nullable Place placeOf(Key task, long sinceTicket) {
     if (taskCount() == 0) {
       return null;
@@ -233,7 +226,7 @@ final class Runs {
 
   private @Nullable Place inLastNamed(String zone, ToLongFunction<Run> tasksIn) {
     Run run = lastNamed;
-    if (run == null || !run.zone.equals(zone) || !rows.isLive(run)) {
+    if (run == null || !run.zone.equals(zone) || !rows.isLive(run.number)) {
       return null;
     }
     long tasks = tasksIn.applyAsLong(run);
@@ -244,7 +237,7 @@ final class Runs {
     Run run = place.run();
     TaskQueue queue = queues.get(Keys.queue(run.zone, run.queue));
     Task task = takeOut(queue, place);
-    if (rows.isLive(run) && rows.shrinkIfSparse(queue, run)) {
+    if (rows.isLive(run.number) && rows.shrinkIfSparse(queue, run)) {
       lastNamed = null; // Its slots may now be others.
     }
     return task;

@@ -37,14 +37,10 @@ final class Task {
   /** Null if the payload has a row of its own. */
   @Nullable ByteString inlinePayload;
 
-  /** The size of a payload that has a row of its own; 0 in rows that release 0.1.0 wrote. */
+  /** The number and size of a payload that has a row of its own; 0 if release 0.1.0 stored that. */
+  long payloadNumber;
+
   int separatePayloadBytes;
-
-  /** Whether it took the id of a cancelled task. */
-  boolean isReopened;
-
-  /** How many more {@link Runs} it may enter. Replicas may differ in this. */
-  int runsLeft;
 
   /** Not stored, and null once the claim is in the indexes. */
   FreshClaims.@Nullable Entry freshClaim;
@@ -107,9 +103,9 @@ final class Task {
   void end(TaskState last) {
     state = last;
     inlinePayload = null;
+    payloadNumber = 0;
     separatePayloadBytes = 0;
     replyTo = null;
-    runsLeft = 0;
   }
 
   boolean isHeld() {

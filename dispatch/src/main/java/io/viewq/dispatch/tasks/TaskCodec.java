@@ -13,17 +13,14 @@ import org.jspecify.annotations.Nullable;
  * with a bit for each field that is there, so further fields need no new format.
  */
 final class TaskCodec implements RowCodec<Task> {
-  // The first seven bits take one byte.
-  private static final int RUNS_LEFT = 0b11;
-  private static final int HAS_INLINE_PAYLOAD = 1 << 2;
-  private static final int HAS_SEPARATE_PAYLOAD = 1 << 3;
-  private static final int HAS_ATTEMPT = 1 << 4;
-  private static final int HAS_HOLDER = 1 << 5;
-  private static final int HAS_REPLY_TO = 1 << 6;
-  private static final int HAS_REASON = 1 << 7;
-  private static final int IS_CANCEL_REQUESTED = 1 << 8;
-  private static final int IS_REOPENED = 1 << 9;
-  private static final int ALL_BITS = (1 << 10) - 1;
+  private static final int HAS_INLINE_PAYLOAD = 1;
+  private static final int HAS_SEPARATE_PAYLOAD = 1 << 1;
+  private static final int HAS_ATTEMPT = 1 << 2;
+  private static final int HAS_HOLDER = 1 << 3;
+  private static final int HAS_REPLY_TO = 1 << 4;
+  private static final int HAS_REASON = 1 << 5;
+  private static final int IS_CANCEL_REQUESTED = 1 << 6;
+  private static final int ALL_BITS = (1 << 7) - 1;
 
   @Override
   public void write(Task task, RowWriter out) {
@@ -62,18 +59,17 @@ final class TaskCodec implements RowCodec<Task> {
 
   static void writeDetails(Task task, RowWriter out) {
     out.unsigned(
-        task.runsLeft
-            | (task.inlinePayload != null ? HAS_INLINE_PAYLOAD : 0)
+        (task.inlinePayload != null ? HAS_INLINE_PAYLOAD : 0)
             | (task.separatePayloadBytes != 0 ? HAS_SEPARATE_PAYLOAD : 0)
             | (task.attempt != 0 ? HAS_ATTEMPT : 0)
             | (task.holder != null ? HAS_HOLDER : 0)
             | (task.replyTo != null ? HAS_REPLY_TO : 0)
             | (task.reason != null ? HAS_REASON : 0)
-            | (task.cancelRequested ? IS_CANCEL_REQUESTED : 0)
-            | (task.isReopened ? IS_REOPENED : 0));
+            | (task.cancelRequested ? IS_CANCEL_REQUESTED : 0));
     if (task.inlinePayload != null) {
       out.bytes(task.inlinePayload);
     }
+    writeUnlessZero(task.payloadNumber, out);
     writeUnlessZero(task.separatePayloadBytes, out);
     writeUnlessZero(task.attempt, out);
     writeIfPresent(task.holder, out);
@@ -83,15 +79,14 @@ final class TaskCodec implements RowCodec<Task> {
 
   static void readDetails(Task task, RowReader in) {
     int bits = in.upTo(ALL_BITS);
-    task.runsLeft = bits & RUNS_LEFT;
     task.inlinePayload = (bits & HAS_INLINE_PAYLOAD) == 0 ? null : in.bytes();
+    task.payloadNumber = (bits & HAS_SEPARATE_PAYLOAD) == 0 ? 0 : in.unsigned();
     task.separatePayloadBytes = (bits & HAS_SEPARATE_PAYLOAD) == 0 ? 0 : in.unsignedInt();
     task.attempt = (bits & HAS_ATTEMPT) == 0 ? 0 : in.unsignedInt();
     task.holder = (bits & HAS_HOLDER) == 0 ? null : in.text();
     task.replyTo = (bits & HAS_REPLY_TO) == 0 ? null : in.text();
     task.reason = (bits & HAS_REASON) == 0 ? null : in.text();
     task.cancelRequested = (bits & IS_CANCEL_REQUESTED) != 0;
-    task.isReopened = (bits & IS_REOPENED) != 0;
   }
 
   @Override
@@ -106,7 +101,7 @@ final class TaskCodec implements RowCodec<Task> {
     return text == null ? 0 : 44 + text.length();
   }
 
-  private static void writeUnlessZero(int number, RowWriter out) {
+  private static void writeUnlessZero(long number, RowWriter out) {
     if (number != 0) {
       out.unsigned(number);
     }

@@ -26,9 +26,11 @@ class HashIndexTest implements HashIndex.Blocks {
 
   private final CountingStore store = new CountingStore();
   private final BitSet dead = new BitSet();
+  private final Map<Long, List<Key>> keys = new HashMap<>();
   private RowCache cache;
   private HashIndex index;
   private long clock;
+  private int highestBlock;
 
   @Override
   public boolean isLive(long block) {
@@ -40,6 +42,18 @@ class HashIndexTest implements HashIndex.Blocks {
     return dead.nextClearBit(0) > block;
   }
 
+  @Override
+  public long mostKeys() {
+    return (long) (highestBlock + 1 - dead.get(0, highestBlock + 1).cardinality())
+        * 4
+        * KEYS_PER_BLOCK;
+  }
+
+  @Override
+  public List<Key> keysIn(long block) {
+    return keys.get(block);
+  }
+
   @BeforeEach
   void open() {
     cache = new RowCache(store, 1 << 20);
@@ -48,15 +62,20 @@ class HashIndexTest implements HashIndex.Blocks {
 
   @ParameterizedTest
   @ValueSource(ints = {3, 300, 30_000})
-  void findsTheLiveBlocksOfEveryKeyThroughMergesAndRestarts(int additionsPerWriteBack) {
+  void findsTheBlockOfEveryKeyThroughMergesAndRestarts(int additionsPerWriteBack) {
     record Added(long block, long clock) {}
     Random random = new Random(additionsPerWriteBack);
     Map<Integer, List<Added>> model = new HashMap<>();
-    int keys = Math.min(60_000, 2_000 * additionsPerWriteBack);
-    for (clock = 1; clock < keys; clock++) {
+    int count = Math.min(60_000, 2_000 * additionsPerWriteBack);
+    for (clock = 1; clock < count; clock++) {
       int block = (int) clock / KEYS_PER_BLOCK + random.nextInt(3);
-      int added = random.nextInt(keys);
-      index.add(key(added), block);
+      int added = random.nextInt(random.nextBoolean() ? count : 100);
+      // As with runs, a key is in one block at a time.
+      for (Added earlier :
+          model.getOrDefault(added, List.of()).reversed().stream().limit(1).toList()) {
+        keys.get(earlier.block()).remove(key(added));
+      }
+      add(key(added), block);
       model.computeIfAbsent(added, _ -> new ArrayList<>()).add(new Added(block, clock));
       if (random.nextInt(KEYS_PER_BLOCK) == 0) {
         dead.set(random.nextBoolean() ? dead.nextClearBit(0) / 2 * 2 : random.nextInt(block + 1));
@@ -67,17 +86,17 @@ class HashIndexTest implements HashIndex.Blocks {
           open();
         }
       }
-      int sought = random.nextInt(keys);
+      int sought = random.nextInt(random.nextBoolean() ? count : 100);
       long since = random.nextBoolean() ? 0 : random.nextLong(clock);
-      List<Added> live =
-          model.getOrDefault(sought, List.of()).stream().filter(it -> isLive(it.block())).toList();
+      List<Added> all = model.getOrDefault(sought, List.of());
       List<Long> found = Arrays.stream(index.find(key(sought), since)).boxed().toList();
       assertThat(found)
           .isSortedAccordingTo(Comparator.reverseOrder())
-          .isSubsetOf(live.stream().map(Added::block).toList());
-      live.stream()
-          .filter(it -> it.clock() > since)
-          .forEach(it -> assertThat(found).contains(it.block()));
+          .allMatch(this::isLive)
+          .hasSizeLessThan(15);
+      if (!all.isEmpty() && all.getLast().clock() > since && isLive(all.getLast().block())) {
+        assertThat(found).contains(all.getLast().block());
+      }
     }
   }
 
@@ -98,7 +117,7 @@ class HashIndexTest implements HashIndex.Blocks {
     long mostBytes = 0;
     for (int i = 0; i < 300_000; i++) {
       store.resetCounts();
-      index.add(key(i), i / KEYS_PER_BLOCK);
+      add(key(i), i / KEYS_PER_BLOCK);
       mostBytes = Math.max(mostBytes, store.bytesGot);
       if (i % 1_000 == 999) {
         writeBack();
@@ -121,6 +140,18 @@ class HashIndexTest implements HashIndex.Blocks {
   }
 
   @Test
+  void itShrinksWithoutAdditionsOnceMostBlocksAreDead() {
+    load(0, 200_000);
+    dead.set(1, 200_000 / KEYS_PER_BLOCK - 1);
+    for (int i = 0; i < 50; i++) {
+      writeBack();
+    }
+
+    assertThat(storedBytes()).isLessThan(5_000);
+    assertThat(index.find(key(0), 0)).containsExactly(0);
+  }
+
+  @Test
   void theHashIsPartOfTheFormat() {
     assertThat(Key.of(0x10, "zone", "order-1").saltedHash(7)).isEqualTo(4054819313943373089L);
   }
@@ -135,10 +166,16 @@ class HashIndexTest implements HashIndex.Blocks {
         row -> new Page(row).collect(0, Long.MAX_VALUE, this, new Entries(0)));
   }
 
+  private void add(Key key, long block) {
+    keys.computeIfAbsent(block, _ -> new ArrayList<>()).add(key);
+    highestBlock = Math.max(highestBlock, (int) block);
+    index.add(key, block);
+  }
+
   private void load(int from, int to) {
     for (int i = from; i < to; i++) {
       clock++;
-      index.add(key(i), i / KEYS_PER_BLOCK);
+      add(key(i), i / KEYS_PER_BLOCK);
       if (i % 1_000 == 999) {
         writeBack();
       }

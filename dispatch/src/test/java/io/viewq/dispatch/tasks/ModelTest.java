@@ -5,14 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.MessageLite;
 import io.viewq.dispatch.store.Key;
 import io.viewq.dispatch.store.RowReader;
-import io.viewq.dispatch.store.RowWriter;
 import io.viewq.dispatch.store.Table;
 import io.viewq.dispatch.tasks.ReferenceZone.Item;
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.ErrorCode;
-import io.viewq.protocol.wire.Extend;
 import io.viewq.protocol.wire.Found;
 import io.viewq.protocol.wire.ListQueues;
 import io.viewq.protocol.wire.Release;
@@ -21,8 +19,6 @@ import io.viewq.protocol.wire.Sought;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskState;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
@@ -77,7 +73,7 @@ class ModelTest {
     claimFromEveryQueue();
     finishEverything();
     assertSameRows();
-    for (Table table : List.of(Table.FINISHED, Table.ARCHIVE, Table.HASHES)) {
+    for (Table table : List.of(Table.FINISHED, Table.ARCHIVE, Table.HASHES, Table.PAYLOADS)) {
       assertThat(calm.store.contents(table)).isEmpty();
       assertThat(harried.store.contents(table)).isEmpty();
     }
@@ -259,13 +255,18 @@ class ModelTest {
   private void assertSameRows() {
     calm.writeBack();
     harried.writeBack();
-    // Only the harried replica has runs. A refused command takes its task out of one.
-    reference.all().forEach(item -> harried.apply(Extend.newBuilder().setTask(item.info.getId())));
+    // Only the harried replica has runs. A refused release takes its task out of one.
+    reference
+        .all()
+        .filter(item -> item.is(TaskState.READY))
+        .forEach(item -> harried.apply(Release.newBuilder().setTask(item.info.getId())));
     harried.writeBack();
     beginEntry();
     assertThat(harried.store.contents(Table.RUNS)).isEmpty();
     assertThat(harried.store.contents(Table.FINISHED))
         .isEqualTo(calm.store.contents(Table.FINISHED));
+    assertThat(harried.store.contents(Table.PAYLOADS))
+        .isEqualTo(calm.store.contents(Table.PAYLOADS));
     List<String> pages = harried.store.contents(Table.INDEXES);
     byte[] census = harried.store.get(Table.INDEXES, Keys.PAGE_CENSUS.bytes());
     assertThat(new RowReader(census).unsigned()).isEqualTo(pages.size() - 1);
@@ -280,18 +281,9 @@ class ModelTest {
             Keys.ARCHIVE_HEAD,
             Key.tagged(Keys.RUN_HASHES).build(),
             Key.tagged(Keys.FINISHED_HASHES).build());
-    List<String> rows = new ArrayList<>();
-    for (String row : board.store.contents(Table.ROWS)) {
-      Key key = Key.wrap(HexFormat.of().parseHex(row, 0, row.indexOf('=')));
-      if (key.bytes()[0] == Keys.task("", "").bytes()[0]) {
-        Task task = Task.CODEC.read(key, new RowReader(board.store.get(Table.ROWS, key.bytes())));
-        task.runsLeft = 0;
-        rows.add(key + "=" + HexFormat.of().formatHex(Task.CODEC.encode(task, new RowWriter())));
-      } else if (!own.contains(key)) {
-        rows.add(row);
-      }
-    }
-    return rows;
+    return board.store.contents(Table.ROWS).stream()
+        .filter(row -> own.stream().noneMatch(key -> row.startsWith(key + "=")))
+        .toList();
   }
 
   private long claimable(String queue) {

@@ -26,7 +26,8 @@ record Chunk(
           Table.RESULTS,
           Table.RUNS,
           Table.HASHES,
-          Table.ARCHIVE);
+          Table.ARCHIVE,
+          Table.PAYLOADS);
 
   record Row(Table table, byte[] key, byte[] value) {
     int sizeBytes() {

@@ -148,7 +148,7 @@ public final class RocksStores implements AutoCloseable {
       stores.values().forEach(RocksStore::forgetHalfOfResults);
     }
     long taskBytes = 0;
-    for (Table table : List.of(Table.ROWS, Table.INDEXES, Table.RUNS)) {
+    for (Table table : List.of(Table.ROWS, Table.INDEXES, Table.RUNS, Table.PAYLOADS)) {
       taskBytes += database.files().fileBytes(table) - database.files().blobs(table).deadBytes();
     }
     long tasks = stores.values().stream().mapToLong(RocksStore::tasks).sum();

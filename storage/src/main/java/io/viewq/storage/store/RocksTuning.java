@@ -198,6 +198,7 @@ final class RocksTuning implements AutoCloseable {
               .setLevel0FileNumCompactionTrigger(2);
       // Ids are hexadecimal or decimal, and only entropy coding shrinks those.
       case RUNS, ARCHIVE -> withLastingBlobs(CompressionType.ZSTD_COMPRESSION);
+      case PAYLOADS -> withLastingBlobs(CompressionType.LZ4_COMPRESSION);
       case HASHES -> withLastingBlobs(CompressionType.NO_COMPRESSION);
     };
   }
