@@ -34,6 +34,7 @@ it reads their blocks and keeps those that still have the key.
 
 The same review found that a drained backlog's entries stayed for good, since only additions drove merges. It also found that a lock with 60 tasks in one run made an entry do 60 times the work that its
 budget counted, which took 104 MB. A run now has at most 8 tasks of one lock.
+And the hash was first the row cache's own, seeded with the salt. That has pairs of 16 bytes that collide under half of all salts, so it is now PolymurHash, which has a proof.
 
 ## Only the sender looks
 

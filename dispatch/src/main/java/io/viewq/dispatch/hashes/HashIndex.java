@@ -1,5 +1,7 @@
 package io.viewq.dispatch.hashes;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.viewq.dispatch.store.Changes;
 import io.viewq.dispatch.store.Key;
 import io.viewq.dispatch.store.RowCache;
@@ -66,6 +68,9 @@ public final class HashIndex {
   private final Key headKey;
   private final long salt;
 
+  /** Whatever two keys are chosen, they collide under hardly any salt. */
+  private final Hasher64 hasher;
+
   /** Newest first. */
   private final List<Segment> segments = new ArrayList<>();
 
@@ -99,6 +104,7 @@ public final class HashIndex {
       lastSegmentNumber = in.unsigned();
       segments.addAll(in.list(Segment::read));
     }
+    hasher = Hashing.polymurHash2_0(0, salt);
     writtenHead = encodeHead();
   }
 
@@ -198,8 +204,8 @@ public final class HashIndex {
     return weight > 2 * blocks.mostKeys() + Segment.PART_ENTRIES;
   }
 
-  private long hashOf(Key key) {
-    return key.saltedHash(salt) >>> (Long.SIZE - Entries.HASH_BITS);
+  long hashOf(Key key) {
+    return hasher.hashBytesToLong(key.bytes()) >>> (Long.SIZE - Entries.HASH_BITS);
   }
 
   private byte[] encodeHead() {

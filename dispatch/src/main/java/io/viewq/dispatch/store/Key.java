@@ -87,11 +87,6 @@ public final class Key implements Comparable<Key> {
     return hash;
   }
 
-  /** Returns a hash of which every bit is good. Stored indexes depend on it. */
-  public long saltedHash(long salt) {
-    return mix(wideHash(salt, bytes, 0, length));
-  }
-
   /** Returns a hash of two numbers. */
   public static int hashOf(long first, long second) {
     return (int) mix(mix(first) ^ second);
@@ -107,10 +102,6 @@ public final class Key implements Comparable<Key> {
    * numbers would collide.
    */
   static int hash(long seed, byte[] bytes, int from, int to) {
-    return (int) wideHash(seed, bytes, from, to);
-  }
-
-  private static long wideHash(long seed, byte[] bytes, int from, int to) {
     long hash = seed + (to - from);
     int at = from;
     for (; at + Long.BYTES <= to; at += Long.BYTES) {
@@ -120,7 +111,7 @@ public final class Key implements Comparable<Key> {
     for (; at < to; at++) {
       rest = (rest << Byte.SIZE) | (bytes[at] & 0xFF);
     }
-    return mix(hash ^ rest);
+    return (int) mix(hash ^ rest);
   }
 
   private static long mix(long word) {

@@ -153,7 +153,7 @@ class HashIndexTest implements HashIndex.Blocks {
 
   @Test
   void theHashIsPartOfTheFormat() {
-    assertThat(Key.of(0x10, "zone", "order-1").saltedHash(7)).isEqualTo(4054819313943373089L);
+    assertThat(index.hashOf(key(1))).isEqualTo(452646583993L);
   }
 
   @Test
