@@ -73,6 +73,76 @@ Sending the donor's own table files was not built: they mix groups and hold dele
 
 A donor's apply thread used to wait for the store's pending writes before each snapshot. The snapshot now takes its turn among them.
 
+## With runs in blob files
+
+The aim was half of 0.1.0's time for 20 million tasks. All figures here are single runs on 32 AMD EPYC cores that other work kept at a load average of 30 to 90.
+
+### The roofline
+
+With payloads of 40 bytes and ten minutes' results at 10,000 operations a second, a node's snapshots are 2.6 GiB, and 2.0 GiB on its disk.
+
+| step | measured | for that node |
+|---|---|---|
+| Starting the JVM and making an empty store | | 3.4 to 7.8 s |
+| The disk, by `dd` beside the other work | 554 MB/s direct, and 230 through the page cache | 4 to 9 s |
+| Reading, on the donors | 3.2 ms a MiB | 8 CPU-s, on up to eight threads |
+| TLS and framing, on the receiver's ordering thread | At most 1.6 ms a MiB | 4 s |
+| Putting rows into memtables | 1.5 ms a MiB | 4 CPU-s, on four threads |
+| Flushing: zstd, checksums and the write | 5.7 ms a MiB | 15 CPU-s |
+
+So the flush is the dearest step, and needs four threads to keep up with that disk. Crossing into RocksDB row by row no longer matters with values of kibibytes.
+
+### Where the time went
+
+With the new layout and the old transfer, that node voted after 30.7 s: 7.8 s to start, 1.5 s to connect, 20.5 s to copy, and under a second to catch up and be admitted.
+Admission took 0.1 s a group, so it was left alone. Ingested files kept their values inline and landed in level 0, since each flush spans all groups.
+One thread then compacted them into blob files, and installs waited for it.
+
+A harness copied 2,194 MiB of such rows in 64 groups between two stores, with no throttle, while writing to the groups that had arrived. One group had a fifth of the bytes.
+
+| values as they are stored now, with zstd | MiB/s | CPU-s of receiving, flushing and compacting | MiB left in table files |
+|---|---|---|---|
+| Ingested, as before | 113 | 47 | 391 |
+| Through memtables, one flush thread, slot freed before the commit | 95 | 27 | 24 |
+| Four flush threads, slot held through the commit | 106 | 20 | 28 |
+| **Four flush threads, slot freed before the commit** | 315 | 17 | 26 |
+
+Neither change gains anything without the other. A commit waits for a flush of all that the other copies have written, which took 0.8 to 1.7 s on average.
+
+| earlier trials, when blobs had LZ4 | MiB/s | verdict |
+|---|---|---|
+| Ingested; the same with the slot freed early | 186 to 288; 417 | The fastest, but 1,285 MiB were still to be rewritten, and zstd made that the bottleneck. |
+| Through memtables, with one flush thread; with two | 154; 243 | Hence four. Memtables are half the size and twice as many, so the memory is the same. |
+| The first 4 MiB of small rows through memtables too | 163, against 154 | Within the noise. Kept, since it spares most groups two stops of all writes and a flush. |
+| Syncing every 4 MiB; direct writes | 223; 202 | Not kept. One thread alone made 163 to 266 from run to run, and larger syncs hold up the log's. |
+
+A snapshot that fails leaves dead values in blob files, among live ones. Moving those needs room, which a disk that is too small does not have. So the last part of a disk
+is filled the old way. On a disk of 300 MiB, five attempts at a snapshot of 387 MiB each gave all their space back within a second or two.
+
+### On a cluster
+
+| change | what it did |
+|---|---|
+| The busiest group does not wait its turn | It was installed 17th to 29th in four runs, and last or next to last in two. In both runs of 0.1.0 it was last. Its gain was not timed alone. The log's length stands in for the size, which only the donor knows. |
+| Eight slots instead of four | Not kept: 13.7 s against 14.5 with no load, for less data. |
+| A donor sends 256 MiB/s, not 128 | Not timed alone. Three donors at 128 could not feed four flush threads. The limit stays, since a donor's links also carry its groups' messages. |
+| A blank replica redoes 1 MiB of log at most, not 8 | In a young cluster with 10 million tasks, 39 groups redid their logs on a cold JVM, and the first snapshot was installed after 6.7 s. Afterwards that was 2.7 s, and the node voted after 17.1 s instead of 18.9. |
+
+`viewq bench --scenario rebuild --payload 40 --devices 2000 --connections 16 --rate 10000`:
+
+| build | tasks | store, MiB | votes after, s | normal p99, ms | p99 meanwhile, times that | longest wait, ms |
+|---|---|---|---|---|---|---|
+| 0.1.0 | 10 million | 1,674 | 53.2 | 183 | 2.2 | 2,611 |
+| Now | 10 million | 1,186 | 17.1 | 45 | 2.1 | 330 |
+| New layout, old transfer | 20 million | 2,013 | 30.7 | 54 | 2.2 | 288 |
+| Now, twice on the same cluster | 20 million | 2,641; 2,946 | 29.0; 26.1 | 10; 25 | 133; 4.8 | 1,961; 273 |
+| Now, with no load and no donor killed | 20 million | About 2,500 | 14.5; 14.4 | | | |
+
+Under a fifth of the machine was idle wherever that was recorded, so these show the direction and no more. The wait of 1,961 ms was not traced, and did not recur.
+Without load the copy made 360 MiB/s. In the scenario a second node is killed halfway, so part of the p99 is that failover, and groups that then need all three of their voters.
+
+Not built: sending blobs still compressed, which would spare the zstd on both sides. RocksDB cannot adopt blob files, so it needs values that viewq compresses itself.
+
 ## Two late or bad messages
 
 A donor kept one donation for each receiver, so a late first request of an abandoned transfer closed the present

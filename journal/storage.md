@@ -74,6 +74,24 @@ and a hit would pay for both.
 Range deletes free space without help. After a restore replaced a group of 454 MiB, the store was under
 1 MiB three seconds later. So `deleteFilesInRanges`, which ignores snapshots, is not used.
 
+## A compaction that ends in an empty file
+
+While a harness copied 64 groups between two stores, one run ended with "the store is damaged: while stat a file for size". A node would have
+stopped there. RocksDB 11.0 to 11.8 keep a compaction's table files and blob files in one list, and look up the last name in it when a blob file is finished.
+Above the last level, a range deletion can begin a file of its own. If it covers nothing it is dropped, and that file has just been deleted.
+Installing a snapshot makes such deletions, and so can expiry. RocksDB fixed this in its pull request 15021, which came after 11.8.1.
+
+| option | verdict |
+|---|---|
+| Go back to 10.10.1 | Tried, and the storage tests passed. But it failed with "bad block contents" on two stores that 0.1.0 had written, although RocksDB's own checks list it as able to read 11.8's files. |
+| Resume after the error | Not tried. The same compaction would be picked again. |
+| Compact level 0 straight into the last, or never cut a compaction's output | Not tried. The first rewrites all keys each time, and the second needs their size in free space. |
+| Put one key after all others into each write to a table with blobs | Chosen (`AtomicWrite.LAST_KEY`). Every compaction of level 0 then ends with a row. |
+
+That covers the compactions that make blob files in the usual way. One between two middle levels also writes blobs while `BlobFiles` moves values, or if it meets
+a file that was ingested on a nearly full disk. It could still fail, if its input ends with a range deletion of nothing. That has not been seen.
+The cure is a RocksDB with the fix.
+
 ## Every option, checked
 
 After the insert hint (below), each option and call was checked against RocksDB's headers, change log
