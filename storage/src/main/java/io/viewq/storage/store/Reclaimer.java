@@ -123,12 +123,7 @@ public final class Reclaimer {
 
     void visit(Need need, long spareBytes) {
       long deadBytes = blobs.deadBytes();
-      long liveBytes = files.fileBytes(table) - deadBytes;
-      // Results and finished tasks expire in the order of their writing, so their files go whole.
-      long allowedBytes =
-          table == Table.RESULTS || table == Table.ARCHIVE
-              ? Math.max(liveBytes, blobs.fullFileBytes())
-              : allowedDeadBytes(liveBytes, blobs.fullFileBytes(), need, spareBytes);
+      long allowedBytes = allowance(files.fileBytes(table) - deadBytes, need, spareBytes);
       boolean isOverdue = !hasFailed && deadBytes > OVERDUE * allowedBytes;
       if (!isOverdue && clockNanos.getAsLong() - visitEndNanos < need.restFactor * wastedNanos) {
         return;
@@ -141,6 +136,20 @@ public final class Reclaimer {
         wastedNanos = SHORTEST_PASS.toNanos();
       }
       visitEndNanos = clockNanos.getAsLong();
+    }
+
+    /**
+     * Results and finished tasks expire in the order of their writing, so their files go whole. But
+     * an idle group drops its finished tasks hours late, and moving those few frees much.
+     */
+    private long allowance(long liveBytes, Need need, long spareBytes) {
+      long fileBytes = blobs.fullFileBytes();
+      return switch (table) {
+        case RESULTS -> Math.max(liveBytes, fileBytes);
+        case ARCHIVE ->
+            allowedDeadBytes(liveBytes, fileBytes, need, Math.min(spareBytes, fileBytes));
+        default -> allowedDeadBytes(liveBytes, fileBytes, need, spareBytes);
+      };
     }
 
     private void pass(BooleanSupplier compaction) {

@@ -87,7 +87,7 @@ class BlobFilesTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"RUNS", "HASHES"})
+  @EnumSource(names = {"RUNS", "HASHES", "ARCHIVE"})
   void theFewValuesThatAreLeftDoNotKeepTheirFilesOnceSpaceIsShort(Table table) {
     put(table, 0, 100);
     database.files().compact(table);
