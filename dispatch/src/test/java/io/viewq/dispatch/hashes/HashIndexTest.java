@@ -152,6 +152,56 @@ class HashIndexTest implements HashIndex.Blocks {
   }
 
   @Test
+  void aLookUpSinceSomeTimeReadsOnlyTheSegmentsAfterIt() {
+    load(0, 10_000);
+    clock++;
+    add(key(-1), 7);
+    writeBack();
+    assertThat(index.find(key(-1), clock - 1)).containsExactly(7);
+
+    open();
+    store.resetCounts();
+    assertThat(index.find(key(5), clock - 1)).isEmpty();
+    assertThat(store.gets).isEqualTo(1);
+  }
+
+  @Test
+  void aSegmentLivesAsLongAsItsHighestBlockWhicheverCameLast() {
+    clock++;
+    add(key(1), 9);
+    add(key(2), 1);
+    writeBack();
+    add(key(3), 2);
+    writeBack();
+    dead.set(0, 9);
+    writeBack();
+
+    assertThat(index.find(key(1), 0)).containsExactly(9);
+  }
+
+  @Test
+  void aMergeThatIsCutShortLeavesNoRowBehind() {
+    for (int from = 0; from < 200_000; ) {
+      int to = from + 10_000 + from / 4;
+      for (; from < to; from++) {
+        add(key(from), from);
+      }
+      dead.set(0, from);
+      writeBack();
+      assertThat(store.contents(Table.HASHES)).isEmpty();
+    }
+  }
+
+  @Test
+  void entriesBecomeRowsWithoutAWriteBackSoThatTheCacheCountsThem() {
+    for (int i = 0; i < 10_000; i++) {
+      add(key(i), i / KEYS_PER_BLOCK);
+    }
+
+    assertThat(cache.unwrittenBytes()).isGreaterThan(5 * 8_000);
+  }
+
+  @Test
   void theHashIsPartOfTheFormat() {
     assertThat(index.hashOf(key(1))).isEqualTo(452646583993L);
   }

@@ -1,8 +1,10 @@
 package io.viewq.dispatch.tasks;
 
+import static io.viewq.dispatch.tasks.TestBoard.ids;
 import static io.viewq.dispatch.tasks.TestBoard.task;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.dispatch.store.Table;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.NewTask;
 import java.util.Collections;
@@ -70,6 +72,46 @@ class BirthsTest {
     recovered.board.skipTokensTo(1_000);
 
     assertThat(recovered.apply(sent).getEnqueued().getTasks(0).getCreated()).isFalse();
+  }
+
+  @Test
+  void aLostHistoryDoesNotHideATaskThatFinishedBeforeItsTicket() {
+    TestBoard recovered = new TestBoard(60_000, 1 << 20);
+    recovered.enqueue("pick", task("x"));
+    recovered.cancel("x");
+    recovered.writeBack();
+    recovered.board.skipTokensTo(0);
+
+    assertThat(recovered.apply(sent).getEnqueued().getTasks(0).getCreated()).isFalse();
+  }
+
+  @Test
+  void aLostHistoryDoesNotHideALockThatIsInARun() {
+    board.enqueue("pick", task(), task());
+    byte[] locked =
+        board.send(Enqueue.newBuilder().setQueue("lift").addTasks(task("rival").setLock("pallet")));
+    TestBoard recovered = new TestBoard(60_000, 0);
+    recovered.enqueue("pick", task("a"), task("b"), task("first").setLock("pallet"));
+    recovered.writeBack();
+    assertThat(recovered.store.contents(Table.RUNS)).hasSize(1);
+    recovered.board.skipTokensTo(1_000);
+    recovered.apply(locked);
+    recovered.writeBack();
+
+    assertThat(recovered.store.contents(Table.RUNS)).isEmpty();
+    assertThat(ids(recovered.claim(1, "lift"))).containsExactly("rival");
+    assertThat(ids(recovered.claim(9, "pick"))).doesNotContain("first");
+  }
+
+  @Test
+  void aBatchDoesNotTakeAHeldLockForUnused() {
+    board.enqueue("lift", task("holder").setLock("pallet"));
+    board.take("lift");
+    Enqueue.Builder batch = Enqueue.newBuilder().setQueue("pick");
+    batch.addTasks(task("free").setLock("other")).addTasks(task("rival").setLock("pallet"));
+
+    assertThat(board.board.checkNovelty(board.zone, batch.build(), 0).unusedLocks().stream())
+        .containsExactly(0);
   }
 
   private boolean creates() {

@@ -59,6 +59,7 @@ class IndexesTest {
     Rank probe = probe(arrival);
     assertThat(indexes.first(index)).isEqualTo(valueOf(expected.firstEntry()));
     assertThat(indexes.ceiling(index, probe)).isEqualTo(valueOf(expected.ceilingEntry(probe)));
+    assertThat(indexes.floor(index, probe)).isEqualTo(valueOf(expected.floorEntry(probe)));
     if (random.nextInt(500) == 0) {
       checkSummaries(probe, probe(arrival));
       store.write(Checkpoint.ORIGIN, cache::writeBack);
