@@ -23,9 +23,8 @@ launch() {
     # A pause of 200 ms makes a node's peers suspect it, hence ZGC. The heap is modest because the
     # store's memory is outside it, and five nodes may share a machine. The JVM's statistics file
     # would make each pause wait for a busy disk, and memory that is given back is slow to get again.
-    # ZGC takes most of a second for each GiB of initial heap, so the node claims that as it runs.
     node) tuning=("${lasting[@]}" "${steady[@]}" -XX:+UseZGC -XX:MaxRAMPercentage=18 -XX:ErgoHeapSizeLimit=3g
-      -XX:InitialHeapSize=32m -XX:-ZUncommit -XX:+PerfDisableSharedMem -XX:+ExitOnOutOfMemoryError) ;;
+      -XX:-ZUncommit -XX:+PerfDisableSharedMem -XX:+ExitOnOutOfMemoryError) ;;
     bench | demo | faults) tuning=("${lasting[@]}" -XX:MaxGCPauseMillis=15) ;;
     # A driver's pauses would count as its devices' waits.
     drive) tuning=("${lasting[@]}" "${steady[@]}" -XX:+UseZGC -XX:ErgoHeapSizeLimit=3g -XX:+PerfDisableSharedMem) ;;
@@ -42,6 +41,11 @@ launch() {
   # A scenario's own devices meet the failover too, and its pauses would count as their waits.
   if [[ ${1:-} == bench && $* == *--scenario* ]]; then
     tuning=("${lasting[@]}" "${steady[@]}" -XX:+UseZGC -XX:+PerfDisableSharedMem)
+  fi
+  # ZGC takes most of a second for each GiB of initial heap, so the node claims that as it runs. A
+  # size in the JVM's own variables comes earlier on its command line, and would clash with this one.
+  if [[ ${1:-} == node && "${JDK_JAVA_OPTIONS:-} ${JAVA_TOOL_OPTIONS:-}" != *-Xms* ]]; then
+    tuning+=(-XX:InitialHeapSize=32m)
   fi
   # The store's cache is filled and emptied by many threads. With an arena for each, which is
   # glibc's default, what one has freed is of no use to the others, and it takes twice its size.
