@@ -69,6 +69,15 @@ class DiskGateTest extends GroupScenario {
   }
 
   @Test
+  void theStoreIsToldHowManyTasksTheDiskMustHaveRoomToFinish() {
+    b.send(manager.enqueue("x", "y", "z"));
+    b.send(complete(b.send(robot.claim()).tasks().getFirst(), 2));
+    b.dispatcher.writeBack();
+
+    assertThat(b.store.tasks).isEqualTo(2);
+  }
+
+  @Test
   void aLargeResultCountsLikeANewTask() {
     b.send(manager.enqueue("x"));
     ClaimedTask held = b.send(robot.claim()).tasks().getFirst();

@@ -22,6 +22,7 @@ public final class WatchedStore implements Store {
   CompletableFuture<Void> commitGate = CompletableFuture.completedFuture(null);
 
   boolean behind;
+  long tasks;
   Runnable onWrite = () -> {};
 
   private boolean committing;
@@ -34,6 +35,11 @@ public final class WatchedStore implements Store {
   @Override
   public byte[] get(Table table, byte[] key) {
     return use().get(table, key);
+  }
+
+  @Override
+  public void noteTasks(long count) {
+    tasks = count;
   }
 
   @Override
