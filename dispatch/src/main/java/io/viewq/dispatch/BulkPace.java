@@ -1,7 +1,8 @@
 package io.viewq.dispatch;
 
 import io.viewq.group.MemoryPool;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
  * How fast one node's groups together may send batches of tasks. A loader that waits for its
@@ -11,41 +12,65 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 public final class BulkPace {
   /** Four full batches, so that some are replicated while others are checked or applied. */
-  static final int WORK_IN_FLIGHT = 4_000;
+  private static final int WORK_IN_FLIGHT = 4_000;
 
   /** So a replica that stays behind slows a load, but does not make it fail. */
   static final long LONGEST_PAUSE_MILLIS = 250;
 
-  /** A replica is behind if it applies a large entry later than this after it was ordered. */
-  static final long TOLERATED_LAG_MILLIS = 25;
+  /** The room of a delivered batch, which is kept from the next. */
+  private record Pause(int work, long endMillis) {}
 
-  /** Counts {@linkplain Call#work work}, not bytes. */
+  /** Counts {@linkplain Call#work work}, not bytes. It is the lock of its accounts. */
   final MemoryPool inFlight = new MemoryPool(WORK_IN_FLIGHT);
 
-  private final AtomicLong behindUntilMillis = new AtomicLong(Long.MIN_VALUE);
+  private final MemoryPool.Account paused = inFlight.open(() -> {});
+  private final Queue<Pause> pauses = new ConcurrentLinkedQueue<>();
+  private final DelayTarget target = new DelayTarget();
+  private volatile long behindUntilMillis = Long.MIN_VALUE;
   private volatile boolean isNeighbourBehind;
 
   /** Whether this node asks its neighbours to pause. */
   public boolean isBehind(long nowMillis) {
-    return nowMillis < behindUntilMillis.get();
+    return nowMillis < behindUntilMillis;
   }
 
   public void setNeighbourBehind(boolean isNeighbourBehind) {
     this.isNeighbourBehind = isNeighbourBehind;
   }
 
-  /** Notes a large entry that a replica here has applied, and asks for the time to catch up. */
-  void noteApplied(long lagMillis, boolean isStoreBehind, long nowMillis) {
+  /** Notes that a replica here has come to a large entry, that long after it was ordered. */
+  synchronized void noteLag(long lagMillis, boolean isStoreBehind, long nowMillis) {
+    long excessMillis = lagMillis - target.millisWith(Math.max(0, lagMillis), nowMillis);
     long pauseMillis =
         isStoreBehind
             ? 2 * LONGEST_PAUSE_MILLIS // This must last until the entries after the pause renew it.
-            : Math.min(lagMillis - TOLERATED_LAG_MILLIS, LONGEST_PAUSE_MILLIS);
-    if (pauseMillis > 0) {
-      behindUntilMillis.accumulateAndGet(nowMillis + pauseMillis, Math::max);
+            : Math.min(excessMillis, LONGEST_PAUSE_MILLIS);
+    behindUntilMillis = Math.max(behindUntilMillis, nowMillis + pauseMillis);
+  }
+
+  /** Notes that one of this node's batches has been delivered, before it gives back its room. */
+  void delivered(int work, long nowMillis) {
+    if (mustPause(nowMillis)) {
+      synchronized (inFlight) {
+        paused.take(work);
+        pauses.add(new Pause(work, nowMillis + LONGEST_PAUSE_MILLIS));
+      }
     }
   }
 
-  boolean mustPause(long nowMillis) {
+  void endPauses(long nowMillis) {
+    if (pauses.isEmpty()) {
+      return;
+    }
+    synchronized (inFlight) {
+      while (!pauses.isEmpty()
+          && (pauses.element().endMillis() <= nowMillis || !mustPause(nowMillis))) {
+        paused.giveBack(pauses.remove().work());
+      }
+    }
+  }
+
+  private boolean mustPause(long nowMillis) {
     return isNeighbourBehind || isBehind(nowMillis);
   }
 }

@@ -190,6 +190,10 @@ public final class Dispatcher implements Application {
   @Override
   public void deliver(Delivery delivery) {
     advanceTo(delivery.after());
+    if (isLarge(delivery) && standing.isServing()) {
+      long lagMillis = standing.groupMillis() - delivery.after().timeMillis();
+      bulkPace.noteLag(lagMillis, store.isBehind(), clock.monotonicMillis());
+    }
     service.beginEntry();
     List<ByteBuffer> messages = delivery.messages();
     boolean hasDeferred = false;
@@ -211,10 +215,6 @@ public final class Dispatcher implements Application {
       state.writeBack();
     }
     service.endEntry(hasDeferred, hasTimer);
-    if (isLarge(delivery) && standing.isServing()) {
-      long lagMillis = standing.groupMillis() - delivery.after().timeMillis();
-      bulkPace.noteApplied(lagMillis, store.isBehind(), clock.monotonicMillis());
-    }
   }
 
   @Override

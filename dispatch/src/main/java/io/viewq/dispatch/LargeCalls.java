@@ -1,8 +1,6 @@
 package io.viewq.dispatch;
 
 import io.viewq.protocol.wire.Request;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -17,14 +15,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class LargeCalls {
 
-  /** The room of a delivered batch, which is kept from the next while a replica is behind. */
-  private record Pause(int work, long endMillis) {}
-
   private final AnswerSizes answerSizes;
   private final BulkPace pace;
   private final PoolQueue batches;
   private final PoolQueue bytes;
-  private final Queue<Pause> pauses = new ArrayDeque<>();
 
   /** Takes a way to have the dispatcher drained, from any thread. */
   LargeCalls(AnswerSizes answerSizes, RequestMemory memory, Runnable wake) {
@@ -64,11 +58,10 @@ final class LargeCalls {
 
   /** Like {@link #end}, for a call that every replica now has to apply. */
   void delivered(Call call, long nowMillis) {
-    int work = batches.takeOver(call);
-    if (work > 0) {
-      pauses.add(new Pause(work, nowMillis + BulkPace.LONGEST_PAUSE_MILLIS));
+    if (call.isBatch()) {
+      pace.delivered(call.work(), nowMillis);
     }
-    bytes.end(call);
+    end(call);
   }
 
   /** See {@link PoolQueue#end}. */
@@ -78,10 +71,7 @@ final class LargeCalls {
   }
 
   void endPauses(long nowMillis) {
-    while (!pauses.isEmpty()
-        && (pauses.element().endMillis() <= nowMillis || !pace.mustPause(nowMillis))) {
-      batches.giveBack(pauses.remove().work());
-    }
+    pace.endPauses(nowMillis);
   }
 
   /** See {@link PoolQueue#endIdleTurn}. */

@@ -73,17 +73,8 @@ final class PoolQueue {
    * has been given up, since a group without a quorum must not hold the others up for good.
    */
   void end(Call call) {
-    giveBack(takeOver(call));
-  }
-
-  /** Forgets the call, and returns its room, which the caller must {@link #giveBack}. */
-  int takeOver(Call call) {
     Integer room = roomInUse.isEmpty() ? null : roomInUse.remove(call);
-    return room == null ? 0 : room;
-  }
-
-  void giveBack(int room) {
-    if (room > 0) {
+    if (room != null) {
       synchronized (pool) {
         account.giveBack(room);
       }

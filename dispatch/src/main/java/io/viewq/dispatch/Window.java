@@ -18,20 +18,10 @@ final class Window {
   /** Added in each round trip, and so also the least size. */
   static final int LEAST_WORK = 4;
 
-  /** The queueing that is tolerated, for the sake of large batches. */
-  private static final long SLACK_MILLIS = 10;
-
-  /** The quickest round trip is forgotten after one to two of these, as a disk may slow down. */
-  private static final long ERA_MILLIS = 2_000;
-
-  /**
-   * Under a long overload even the quickest has queued, and the target must not creep up for ever.
-   */
-  private static final long LONGEST_QUICKEST_MILLIS = 100;
-
   private static final int SMALL_WORK = 16;
   private static final int PASSING_WORK = 128;
 
+  private final DelayTarget target = new DelayTarget();
   private double size = RESTING_WORK;
   private long inFlight;
   private long smallInFlight;
@@ -40,10 +30,6 @@ final class Window {
    * What was in flight when the last message left. Deliveries come in runs, and empty the window.
    */
   private long inUse;
-
-  private long eraEndMillis = Long.MIN_VALUE;
-  private long quickestMillis = LONGEST_QUICKEST_MILLIS;
-  private long formerQuickestMillis = LONGEST_QUICKEST_MILLIS;
 
   /**
    * The last message may overshoot, or else a large one could never go.
@@ -75,8 +61,7 @@ final class Window {
 
   /** Learns from a message that has been delivered. */
   void observe(int work, long delayMillis, long nowMillis) {
-    // Twice, because under load a message waits for the sync before its own.
-    double targetMillis = 2 * quickestWith(delayMillis, nowMillis) + SLACK_MILLIS;
+    double targetMillis = (double) target.millisWith(delayMillis, nowMillis);
     if (delayMillis > targetMillis) {
       size = Math.min(size, (double) inUse + LEAST_WORK); // Room that is not in use is no brake.
     }
@@ -88,15 +73,5 @@ final class Window {
   /** Opens up after a break in service, which has left a backlog that is no sign of congestion. */
   void reopen() {
     size = Math.max(size, (double) inFlight + RESTING_WORK);
-  }
-
-  private long quickestWith(long delayMillis, long nowMillis) {
-    if (nowMillis >= eraEndMillis) {
-      eraEndMillis = nowMillis + ERA_MILLIS;
-      formerQuickestMillis = quickestMillis;
-      quickestMillis = LONGEST_QUICKEST_MILLIS;
-    }
-    quickestMillis = Math.min(quickestMillis, delayMillis);
-    return Math.min(quickestMillis, formerQuickestMillis);
   }
 }

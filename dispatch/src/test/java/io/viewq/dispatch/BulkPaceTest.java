@@ -94,15 +94,20 @@ final class BulkPaceTest {
   @Test
   void aFollowerThatAppliesABatchLateAsksForTheTimeToCatchUp() {
     BulkPace follower = second.b.memory.bulkPace();
-    second.b.hearing = false;
     load(1);
-    second.pass(BulkPace.TOLERATED_LAG_MILLIS + 100);
-    second.b.hearing = true;
-    second.settle();
+    deliverLate(DelayTarget.SLACK_MILLIS + 100);
 
     assertThat(follower.isBehind(second.monotonicMillis() + 99)).isTrue();
     assertThat(follower.isBehind(second.monotonicMillis() + 100)).isFalse();
     assertThat(second.c.memory.bulkPace().isBehind(second.monotonicMillis())).isFalse();
+  }
+
+  @Test
+  void aFollowerThatIsAlwaysEquallyLateIsFarAwayAndNotBehind() {
+    for (int i = 0; i < 3; i++) {
+      deliverLate(60);
+      assertThat(second.b.memory.bulkPace().isBehind(second.monotonicMillis())).isFalse();
+    }
   }
 
   @Test
@@ -133,12 +138,10 @@ final class BulkPaceTest {
   }
 
   @Test
-  void aReplicaThatDepartsDuringAPauseGivesItsRoomUp() {
-    memory.bulkPace().setNeighbourBehind(true);
+  void aReplicaThatDepartsGivesItsRoomUp() {
     occupy();
-    release();
     first.a.dispatcher.depart();
-    assertThat(answered(load(5))).isEqualTo(4);
+    assertThat(answered(load(5))).isEqualTo(5);
   }
 
   /** Leaves four batches in flight in the first group. */
@@ -153,6 +156,14 @@ final class BulkPaceTest {
   private void release() {
     first.a.sending = true;
     first.settle();
+    second.settle();
+  }
+
+  private void deliverLate(long millis) {
+    second.b.hearing = false;
+    load(1);
+    second.pass(millis);
+    second.b.hearing = true;
     second.settle();
   }
 
