@@ -152,6 +152,21 @@ class HashIndexTest implements HashIndex.Blocks {
   }
 
   @Test
+  void aLoneSegmentShrinksToo() {
+    cache.resize(16 << 20);
+    clock++;
+    for (int i = 0; i < 10_000; i++) {
+      add(key(i), i / KEYS_PER_BLOCK);
+    }
+    writeBack();
+    dead.set(1, 10_000 / KEYS_PER_BLOCK);
+    writeBack();
+
+    assertThat(storedBytes()).isLessThan(5_000);
+    assertThat(index.find(key(0), 0)).containsExactly(0);
+  }
+
+  @Test
   void aLookUpSinceSomeTimeReadsOnlyTheSegmentsAfterIt() {
     load(0, 10_000);
     clock++;

@@ -35,6 +35,21 @@ class ArchiveTest {
   }
 
   @Test
+  void anIdThatEndsAgainAndAgainShowsItsLastEndAndSparesOneThatCollides() {
+    enqueueAndCancel("n1373281");
+    for (int i = 0; i < 10; i++) {
+      board.writeBack();
+      Enqueue.Builder again = Enqueue.newBuilder().setQueue("pick").setReopenCancelled(true);
+      board.apply(again.addTasks(task("n1749780").setPriority(i)));
+      board.cancel("n1749780");
+      board.restart();
+
+      assertThat(board.lookUp("n1749780").getTask().getPriority()).isEqualTo(i);
+      assertThat(board.state("n1373281")).isEqualTo(TaskState.CANCELLED);
+    }
+  }
+
+  @Test
   void manyTasksBetweenTwoWriteBacksFillManySmallBlocks() {
     IntStream.range(0, 2_000).forEach(i -> enqueueAndCancel("order-" + i));
     board.writeBack();

@@ -84,6 +84,16 @@ class FormerRowsTest {
   }
 
   @Test
+  void aLargePayloadGoesWithItsTask() {
+    byte[] key = Keys.formerPayload(board.zone, "large").bytes();
+    assertThat(board.store.get(Table.ROWS, key)).isNotNull();
+    board.cancel("large");
+    board.writeBack();
+
+    assertThat(board.store.get(Table.ROWS, key)).isNull();
+  }
+
+  @Test
   void aCancelledTaskIsReopenedAndAllAreForgottenInTime() {
     board.pass(40_000);
     board.apply(

@@ -221,6 +221,18 @@ class RunEdgesTest {
   }
 
   @Test
+  void aLockThatHasBeenInManyRunsIsFoundInTheLast() {
+    Enqueue rival = Enqueue.newBuilder().addTasks(task().setLock("dock")).build();
+    for (int i = 0; i < 10; i++) {
+      board.enqueue("pick", task(), task(), task("visit-" + i).setLock("dock"));
+      board.writeBack();
+
+      assertThat(board.board.checkNovelty(board.zone, rival, 0).unusedLocks().stream()).isEmpty();
+      board.cancel("visit-" + i);
+    }
+  }
+
+  @Test
   void aLatePageOfAListingReadsNoEarlyRun() {
     for (int i = 0; i < 200; i++) {
       board.enqueue("pick", task("order-" + i));
