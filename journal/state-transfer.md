@@ -138,7 +138,7 @@ is filled the old way. On a disk of 300 MiB, five attempts at a snapshot of 387 
 | Now, twice on the same cluster | 20 million | 2,641; 2,946 | 29.0; 26.1 | 10; 25 | 133; 4.8 | 1,961; 273 |
 | Now, with no load and no donor killed | 20 million | About 2,500 | 14.5; 14.4 | | | |
 
-Under a fifth of the machine was idle wherever that was recorded, so these show the direction and no more. The wait of 1,961 ms was not traced, and did not recur.
+Under a quarter of the machine was idle wherever that was recorded, so these show the direction and no more. The wait of 1,961 ms was not traced, and did not recur.
 Without load the copy made 360 MiB/s. In the scenario a second node is killed halfway, so part of the p99 is that failover, and groups that then need all three of their voters.
 
 Not built: sending blobs still compressed, which would spare the zstd on both sides. RocksDB cannot adopt blob files, so it needs values that viewq compresses itself.
