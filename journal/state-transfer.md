@@ -75,7 +75,7 @@ A donor's apply thread used to wait for the store's pending writes before each s
 
 ## With runs in blob files
 
-The aim was half of 0.1.0's time for 20 million tasks. All figures here are single runs on 32 AMD EPYC cores that other work kept at a load average of 30 to 90.
+The aim was half of 0.1.0's time for 20 million tasks. All figures here are single runs on 32 AMD EPYC cores that other work kept at a load average of 10 to 90.
 
 ### The roofline
 
@@ -123,7 +123,7 @@ is filled the old way. On a disk of 300 MiB, five attempts at a snapshot of 387 
 
 | change | what it did |
 |---|---|
-| The busiest group does not wait its turn | It was installed 17th to 29th in four runs, and last or next to last in two. In both runs of 0.1.0 it was last. Its gain was not timed alone. The log's length stands in for the size, which only the donor knows. |
+| The busiest group does not wait its turn | It was installed 17th to 29th in four early runs, and last or next to last in two. In both runs of 0.1.0 it was last. Its gain was not timed alone. The log's length stands in for the size, which only the donor knows. |
 | Eight slots instead of four | Not kept: 13.7 s against 14.5 with no load, for less data. |
 | A donor sends 256 MiB/s, not 128 | Not timed alone. Three donors at 128 could not feed four flush threads. The limit stays, since a donor's links also carry its groups' messages. |
 | A blank replica redoes 1 MiB of log at most, not 8 | In a young cluster with 10 million tasks, 39 groups redid their logs on a cold JVM, and the first snapshot was installed after 6.7 s. Afterwards that was 2.7 s, and the node voted after 17.1 s instead of 18.9. |
@@ -135,10 +135,11 @@ is filled the old way. On a disk of 300 MiB, five attempts at a snapshot of 387 
 | 0.1.0 | 10 million | 1,674 | 53.2 | 183 | 2.2 | 2,611 |
 | Now | 10 million | 1,186 | 17.1 | 45 | 2.1 | 330 |
 | New layout, old transfer | 20 million | 2,013 | 30.7 | 54 | 2.2 | 288 |
-| Now, twice on the same cluster | 20 million | 2,641; 2,946 | 29.0; 26.1 | 10; 25 | 133; 4.8 | 1,961; 273 |
-| Now, with no load and no donor killed | 20 million | About 2,500 | 14.5; 14.4 | | | |
+| Before the last change above, twice on that same cluster | 20 million | 2,641; 2,946 | 29.0; 26.1 | 10; 25 | 133; 4.8 | 1,961; 273 |
+| The same, with no load and no donor killed | 20 million | About 2,500 | 14.5; 14.4 | | | |
+| Now, on a new cluster, with the quicker start of a node | 20 million | 1,989 | 11.7 | 28 | 1.3 | 152 |
 
-Under a quarter of the machine was idle wherever that was recorded, so these show the direction and no more. The wait of 1,961 ms was not traced, and did not recur.
+Under a quarter of the machine was idle wherever that was recorded, but for up to a half in the last run. So these show the direction and no more. The wait of 1,961 ms was not traced, and did not recur.
 Without load the copy made 360 MiB/s. In the scenario a second node is killed halfway, so part of the p99 is that failover, and groups that then need all three of their voters.
 
 Not built: sending blobs still compressed, which would spare the zstd on both sides. RocksDB cannot adopt blob files, so it needs values that viewq compresses itself.
