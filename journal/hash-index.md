@@ -29,8 +29,9 @@ Finished tasks had the same cost waiting for the second day: 860 million rows wi
 
 Having no deletions has a price: one key can collect entries. A client could requeue one task for ever, cancel and reopen one id, or use one lock again and again, and each look-up would
 then read ever more blocks. The first answer (1bc3d81) was a rule for each case: three runs a task, none for a lock that a run has had, and a row for a reopened task. A reviewer found two more cases within
-minutes. One was an id that returns after `keep_finished`, whose look-up took 2,671 reads after 2,000 lives. So the rules are gone, and the index defends itself: when it writes more than two entries with one hash,
-it reads their blocks and keeps those that still have the key.
+minutes. One was an id that returns after `keep_finished`, whose look-up took 2,671 reads after 2,000 lives. So the rules are gone, and the index defends itself: when it writes more than 8 entries with one hash,
+it reads their blocks and keeps those that still have the key. With a limit of 2, a wave of 100,000 that was cancelled and reopened three times made one cancellation read
+3,244 blocks. That can still happen after nine times, and is about what one entry may read anyway.
 
 The same review found that a drained backlog's entries stayed for good, since only additions drove merges. It also found that a lock with 60 tasks in one run made an entry do 60 times the work that its
 budget counted, which took 104 MB. A run now has at most 8 tasks of one lock.

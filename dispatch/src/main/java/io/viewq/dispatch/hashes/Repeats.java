@@ -10,8 +10,11 @@ import java.util.function.ToLongFunction;
  * again. Each would cost every look-up of that key a read.
  */
 record Repeats(HashIndex.Blocks blocks, ToLongFunction<Key> hasher) {
-  /** Pruning reads their blocks, and ordinary keys have no more than this. */
-  private static final int MOST_UNPRUNED = 2;
+  /**
+   * Pruning reads a block for each entry, so at worst thousands for one part. A wave that is
+   * cancelled and placed again a few times must not cause that.
+   */
+  private static final int MOST_UNPRUNED = 8;
 
   /** Of a sorted list's repeated hashes, keeps only the highest block that still has each key. */
   Entries prune(Entries sorted) {

@@ -93,7 +93,7 @@ class HashIndexTest implements HashIndex.Blocks {
       assertThat(found)
           .isSortedAccordingTo(Comparator.reverseOrder())
           .allMatch(this::isLive)
-          .hasSizeLessThan(15);
+          .hasSizeLessThan(50);
       if (!all.isEmpty() && all.getLast().clock() > since && isLive(all.getLast().block())) {
         assertThat(found).contains(all.getLast().block());
       }
