@@ -149,3 +149,87 @@ for 45 s straight after a load of 20 million, with the brake and the same evicti
 With 200 million tasks a killed node was ready after 12.0, 11.7 and 8.8 s, against a target of 10. The backlog is probably not the cause. With 20 million,
 thread dumps every half second found the start in `LogRecovery.scan` for about 4 s of 7, reading 1.1 GiB of evicted segments one after
 another, and in RocksDB once. [restarts.md](restarts.md) goes on from there.
+
+## Claims during a load
+
+On the warehouse load, five nodes on one machine loaded 127,000 to 137,000 tasks a second at commit `7b5c2d2`, and bystanders' claims had a p99 of
+2.2 to 3.4 s. Unless it says otherwise, each figure below is one run on 32 AMD EPYC cores that ran nothing else, with five cold nodes and the loader on
+them, one disk, and 10 to 12 million tasks of 40 bytes. The bystanders made only 1,400 to 4,700 claims a run, so a p99 is rough.
+
+### Where they waited
+
+A group's `Window` always lets one batch go, and sees only its own sender's delay. With 64 groups that is no limit for a node, and a follower's
+work counted nowhere. It gathered in leisurely turns of up to a mebibyte for each group, and an overdue turn goes before an urgent one. A claim
+needs two turns. This was read from the code, and confirmed only by what limiting the batches did.
+
+| option | verdict |
+|---|---|
+| Give claims' turns priority | Not built. A claim must wait for the earlier entries of its own group anyway, and with parked claims every turn is urgent. |
+| Have each group wait for its slowest replica's `applied` | Not built. Only the sequencer would know, and a slow node would slow claims too. |
+| Count batches in the existing pool of large calls | Not built. A claim of large tasks would wait behind a paused load. |
+| **A pool of work for batches alone, and pauses while a heartbeat says "behind"** | Chosen. It replaces `BulkBrake`, which saw only the sender's store and could not slow a loader that did not wait. |
+
+On three nodes and 8 busy cores, with the old layout, the first version took the p99 from 1,247 to 261 ms, and the rate from 65,000 to 53,000.
+With tasks appended straight to runs, the sender's check still slow, and a fixed limit on the lag:
+
+| work in flight for each node | lag that pauses, ms | tasks a second | p50, ms | p99, ms |
+|---|---|---|---|---|
+| No limit | none | 289,000 | 19.7 | 545 |
+| 1,000 | 40 | Did not finish in 120 s | | |
+| 2,000 | none | 198,000 | 8.7 | 67 |
+| 2,000, on a busy host | 40 | 157,000 | 10.8 | 73 |
+| 4,000 | 40 | 237,000 | 11.4 | 75 |
+| 4,000 | 20 | 223,000 | 10.5 | 63 |
+
+So the pool does nearly all of it where the nodes are alike, and costs a fifth of the rate. The pauses are for a replica that is slower than the senders.
+
+Then the sender's check became cheaper, a turn sent only one batch and sent it after its small calls, and batches left the `Window`.
+These were not measured apart. A fixed limit on the lag would pause for good on a slow disk, so it became `DelayTarget`, which `Window` already had.
+
+| work in flight | lag that pauses, ms | tasks a second | p50, ms | p99, ms | batches followed by a pause |
+|---|---|---|---|---|---|
+| 4,000, on a busy host | 25 | 282,000 | 12.9 | 57 | |
+| 3,000 | 15 | 277,000 | 7.7 | 29 | |
+| 3,000 | `DelayTarget`, which was 10 | 267,000 | 8.5 | 31 | 28% |
+| **4,000** | the same | 352,000; 308,000 | 9.0; 8.7 | 51; 40 | 30%; 33% |
+| 6,000 | the same | 256,000 | 10.4 | 48 | 57% |
+
+More in flight is slower, since the bursts trip the pauses, and a pause lasts for at least a heartbeat's 30 ms.
+
+In an import, whose zones are even, half of the batches were followed by a pause, though nine turns in ten began within 2 ms. The median lag was 12 ms. A follower
+hears that an entry is stable with the next one, or at the sequencer's tick, and that is no queue. So the tick's 10 ms is now allowed on top.
+That last change came after all the runs here, and its gain has not been measured.
+
+### What is left
+
+Timers were put into the nodes for the second run with 4,000. They count whole milliseconds, rounded down.
+
+| after the first 8 s | p50 | p99 | longest |
+|---|---|---|---|
+| Applying a batch | 2 | 6 | 15 |
+| The sender's check of a batch | 2 | 6 | 12 |
+| A write-back, with any wait for the store's writers | 2 | 10 | 20 |
+| The log's sync | 0 | 6 | 26 |
+| A claim, from the client thread to its dispatcher | 0 | 9 | 24 |
+| A small call, from its multicast to its delivery | 4 | 15 | 32 |
+| The same in the first 8 s | 5 | 55 | 119 |
+
+So write-backs and syncs are no cause, and the tail is mostly code that has not been compiled yet: a first batch took up to 93 ms to apply. The collector's
+logs of a smaller run had no allocation stall.
+
+A profile of one warm node on busy cores gave, in µs a task: 0.3 for parsing, 1.2 for validating and the fingerprint, 0.3 for the answer and 0.25 for
+encoding the log's message, all on the sender alone; and 0.25 for the stored result, 0.7 for the log's writer and 0.35 for the store's writers. The board took
+2.1, and the sender's check 3. Nothing was changed for these. The bench's loader makes and encodes a task in about 1.2 µs on one thread, so one driver
+process would be the limit near 800,000 a second.
+
+| other ways to load | `7b5c2d2` | now |
+|---|---|---|
+| HTTP: tasks a second, and p99 in ms | 214,000 and 132, for only 3 million | 297,000 and 41, for 8 million |
+| `viewq import` of 4 million, with its check of the file | 304,000 | 251,000 |
+| The same for 8 million | 155,000 | 232,000 |
+
+## Was the small backlog slower?
+
+Three pairs of runs with 40,000 devices had each given the new build a higher p99. Four more pairs, with 12,000 devices, 30,000 operations a
+second and 30 s each, did not: 13.5, 8.7, 9.2 and 8.4 ms at `7b5c2d2`, and 8.6, 13.4, 8.6 and 11.0 ms at `da0c571`. Both have a few stalls of 30 to 140 ms in
+a run, and how many there are decides the p99. Their cause was not found. The threads that had been added took 0.003 cores.

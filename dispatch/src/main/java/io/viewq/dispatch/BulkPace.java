@@ -17,6 +17,9 @@ public final class BulkPace {
   /** So a replica that stays behind slows a load, but does not make it fail. */
   static final long LONGEST_PAUSE_MILLIS = 250;
 
+  /** A follower that waits for no entry may hear this late that one is stable, queue or not. */
+  static final long NOTICE_MILLIS = 10;
+
   /** The room of a delivered batch, which is kept from the next. */
   private record Pause(int work, long endMillis) {}
 
@@ -40,7 +43,8 @@ public final class BulkPace {
 
   /** Notes that a replica here has come to a large entry, that long after it was ordered. */
   synchronized void noteLag(long lagMillis, boolean isStoreBehind, long nowMillis) {
-    long excessMillis = lagMillis - target.millisWith(Math.max(0, lagMillis), nowMillis);
+    long excessMillis =
+        lagMillis - NOTICE_MILLIS - target.millisWith(Math.max(0, lagMillis), nowMillis);
     long pauseMillis =
         isStoreBehind
             ? 2 * LONGEST_PAUSE_MILLIS // This must last until the entries after the pause renew it.

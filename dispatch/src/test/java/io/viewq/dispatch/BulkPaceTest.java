@@ -95,7 +95,7 @@ final class BulkPaceTest {
   void aFollowerThatAppliesABatchLateAsksForTheTimeToCatchUp() {
     BulkPace follower = second.b.memory.bulkPace();
     load(1);
-    deliverLate(DelayTarget.SLACK_MILLIS + 100);
+    deliverLate(BulkPace.NOTICE_MILLIS + DelayTarget.SLACK_MILLIS + 100);
 
     assertThat(follower.isBehind(second.monotonicMillis() + 99)).isTrue();
     assertThat(follower.isBehind(second.monotonicMillis() + 100)).isFalse();

@@ -38,6 +38,26 @@ class HealthTest {
   }
 
   @Test
+  void aNeighbourThatIsBehindCountsOnlyWhileItIsTrusted() {
+    NodeId peer = new NodeId(2);
+    List<Throwable> failures = new ArrayList<>();
+    try (IoLoop loop = new IoLoop("unstarted", failures::add)) {
+      Suspicions suspicions = new Suspicions(new NodeId(1), loop, _ -> {});
+      suspicions.setNeighbours(Set.of(peer), Set.of(peer));
+      suspicions.linkOpened(peer);
+      suspicions.acquit(peer);
+      assertThat(suspicions.isAnyBehind()).isFalse();
+
+      suspicions.setHealth(peer, new Health(false, false, false, 0, /* behind= */ true));
+      assertThat(suspicions.isAnyBehind()).isTrue();
+
+      suspicions.accuse(peer, "went silent");
+      assertThat(suspicions.isAnyBehind()).isFalse();
+    }
+    assertThat(failures).isEmpty();
+  }
+
+  @Test
   void onlyWorkWithoutProgressIsAStall() {
     AtomicLong progress = new AtomicLong();
     AtomicBoolean hasWork = new AtomicBoolean();
