@@ -55,6 +55,24 @@ Asking the caller first, with the size of the last such answer, left 36.
 - **Charging each claim for the largest answer.** That would allow about a dozen ordinary claims in flight.
 - **Refusing by how full the heap is.** Under ZGC that mostly measures garbage, and it does nothing for a follower.
 
+## Outside the heap
+
+A node with 200 million tasks on a machine of 4 GiB was resident in 2.2 GiB, of which the heap and RocksDB's budget explained 1.1. One node, told that it had 4 GiB, took the warehouse load of 8,000 devices
+with 40-byte payloads. Each run was made once, on a busy machine. The first four had 8 million tasks in the layout before hash indexes.
+
+| glibc's arenas | heap, MiB | RocksDB's budget | peak resident | tasks loaded a second |
+|---|---|---|---|---|
+| The default, 8 for each core | 614 | 512 | 1,952 | 146,000 |
+| 4 | 614 | 512 | 1,571 | 134,000 |
+| 2 | 614 | 512 | 1,456 | 135,000 |
+| 1 | 614 | 512 | 1,423 | 114,000 |
+| **4**, with 40 million tasks in runs | 738 | 246 | 1,258 | 107,000, at twice the machine's load |
+
+The JVM's own tracking counted 150 MiB beside the heap in each. The rest was memory that one thread had freed and another could not use. The loading rates are within the noise, except perhaps with one arena, so four were chosen.
+
+RocksDB's cache no longer holds tasks, so half of its budget went to the kernel's cache and to the heap, which now has the hash indexes' filters. One node that sends all of 40 million tasks' operations
+needs as many filters as one of five with 200 million. Its peak was not measured with 200 million.
+
 ## What is left
 
 A node that catches up applies as fast as it can, and still had 200 to 300 stalls, of up to 270 ms. One of them got it
