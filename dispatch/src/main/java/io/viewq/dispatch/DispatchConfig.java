@@ -17,7 +17,7 @@ public record DispatchConfig(
     EntryLimits entryLimits,
     long cacheBytes,
     long hashSalt) {
-  /** Has the limits of every real cluster, and no salt. Only simulations use smaller limits. */
+  /** For benchmarks and tests: it has the limits of every real cluster, but no salt. */
   public DispatchConfig(
       long clusterId, int group, long retryWindowMillis, long keepFinishedMillis, long cacheBytes) {
     this(
@@ -28,10 +28,5 @@ public record DispatchConfig(
         EntryLimits.DEFAULT,
         cacheBytes,
         0);
-  }
-
-  public DispatchConfig withHashSalt(long salt) {
-    return new DispatchConfig(
-        clusterId, group, retryWindowMillis, keepFinishedMillis, entryLimits, cacheBytes, salt);
   }
 }

@@ -123,6 +123,7 @@ public final class Node implements AutoCloseable {
       throw new ConfigException(
           config.self() + " has been removed from the cluster; delete its directory");
     }
+    StoreUpgrade.runIfDue(storage, config.cluster(), sizing.memory());
     Identity identity =
         new Identity(
             config, new SecureRandom().nextLong(), security == null ? null : security.tls(), cache);

@@ -199,6 +199,11 @@ public final class NodeStorage implements AutoCloseable {
     return state.stores().storedBytes(group);
   }
 
+  /** See {@link RocksStores#compactRows}. */
+  public void compactRows() {
+    state.stores().compactRows();
+  }
+
   /** See {@link RocksStores#isStateInTheWay}. */
   public boolean isStateInTheWay(int group) {
     return state.stores().isStateInTheWay(group);

@@ -124,6 +124,11 @@ public final class SpaceWatch implements Closeable {
     return measured.roomBytes() - (writtenBytes() - measured.writtenBytes());
   }
 
+  /** Returns the room beyond the reserve, as it is just now. It blocks. */
+  public long measureSpareBytes() throws IOException {
+    return measure().roomBytes() - reserve.bytes();
+  }
+
   private boolean hasRoomForSnapshot(long receivedBytes) {
     return roomBytes() > reserve.snapshotStopBytes(last.store().fileBytes() + receivedBytes);
   }

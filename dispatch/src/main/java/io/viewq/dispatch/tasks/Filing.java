@@ -3,6 +3,7 @@ package io.viewq.dispatch.tasks;
 import io.viewq.dispatch.store.Key;
 import io.viewq.group.Invariant;
 import io.viewq.protocol.wire.TaskState;
+import java.util.List;
 
 /**
  * Keeps a task in the counts and indexes that its row calls for. A field that decides its place may
@@ -77,6 +78,16 @@ final class Filing {
         && offerInRun(task, /* isInBulk= */ false);
   }
 
+  /** Moves ready tasks that {@link Runs#add} would take out of their rows. */
+  void moveToRun(List<Task> tasks) {
+    TaskQueue queue = tables.queues().of(tasks.getFirst());
+    for (Task task : tasks.reversed()) {
+      removeWaiting(queue, task);
+      tables.live().removeRow(task);
+    }
+    tables.offers().offerInRun(queue, tasks);
+  }
+
   /** Undoes {@link #file}, and returns the task's queue. */
   TaskQueue unfile(Task task) {
     TaskQueue queue = tables.queues().of(task);
@@ -119,7 +130,7 @@ final class Filing {
     boolean suits = tables.runs().suits(queue, task, isInBulk);
     if (suits) {
       tables.queues().addToCount(queue, task.state, 1);
-      tables.offers().offerInRun(queue, task);
+      tables.offers().offerInRun(queue, List.of(task));
     }
     return suits;
   }

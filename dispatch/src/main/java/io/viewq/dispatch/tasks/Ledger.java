@@ -5,7 +5,9 @@ import io.viewq.dispatch.store.RowReader;
 import io.viewq.dispatch.store.RowWriter;
 import io.viewq.dispatch.store.Store;
 import io.viewq.dispatch.store.Table;
+import io.viewq.protocol.Limits;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** The board's one row of counters and marks, which also names the format of all its rows. */
 final class Ledger {
@@ -37,6 +39,9 @@ final class Ledger {
   long liveRuns;
   long tasksInRuns;
 
+  /** Null unless tasks of release 0.1.0 wait for their {@link Conversion}. */
+  Conversion.@Nullable Progress conversion;
+
   Stranded stranded = Stranded.NONE;
 
   private long lastTicket;
@@ -45,7 +50,7 @@ final class Ledger {
   private byte[] written;
 
   Ledger(Store store, long keepFinishedMillis) {
-    this.keepFinishedMillis = keepFinishedMillis;
+    this.keepFinishedMillis = Math.min(keepFinishedMillis, Limits.EXACT_INTEGER);
     byte[] row = store.get(Table.ROWS, Keys.LEDGER.bytes());
     if (row != null) {
       decode(new RowReader(row));
@@ -83,8 +88,8 @@ final class Ledger {
   }
 
   private byte[] encode() {
-    return new RowWriter()
-        .unsigned(FORMAT)
+    RowWriter out = new RowWriter();
+    out.unsigned(FORMAT)
         .unsigned(keepFinishedMillis)
         .unsigned(leasesHeldUntilMillis)
         .unsigned(delaysEndedMillis)
@@ -100,7 +105,11 @@ final class Ledger {
         .unsigned(lastRunNumber)
         .unsigned(liveRuns)
         .unsigned(tasksInRuns)
-        .finish();
+        .flag(conversion != null);
+    if (conversion != null) {
+      conversion.write(out);
+    }
+    return out.finish();
   }
 
   private void decode(RowReader in) {
@@ -121,11 +130,13 @@ final class Ledger {
     stranded = new Stranded(in.unsigned(), in.unsigned());
     if (format == FORMER_FORMAT) {
       newestFormerGeneration = newestGeneration;
+      conversion = Conversion.Progress.start(lastTicket);
     } else {
       newestFormerGeneration = in.signed();
       lastRunNumber = in.unsigned();
       liveRuns = in.unsigned();
       tasksInRuns = in.unsigned();
+      conversion = in.flag() ? Conversion.Progress.read(in) : null;
     }
   }
 

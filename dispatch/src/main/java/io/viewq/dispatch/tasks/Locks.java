@@ -142,6 +142,20 @@ final class Locks {
       return !indexes.isEmpty(lanes) || holders.peek(holder) != null;
     }
 
+    /** Returns all of a free lock's tasks, if they are so few and in that queue, or else none. */
+    List<IndexEntry> onlyLane(TaskQueue queue, int most) {
+      List<IndexEntry> all = indexes.list(lanes, Rank.LOWEST, most + 1);
+      if (all.size() > most
+          || all.stream().anyMatch(task -> task.rank().queue() != queue.number)
+          || holder() != null
+          || isParked(queue)) {
+        return List.of();
+      }
+      return all.stream()
+          .map(task -> new IndexEntry(task.rank().inQueue(0), task.target()))
+          .toList();
+    }
+
     void take(String worker, String task) {
       Invariant.check(holder() == null, "a lock is taken twice");
       holders.create(holder, new Holder(worker, task, reopening.remove(zone, name)));

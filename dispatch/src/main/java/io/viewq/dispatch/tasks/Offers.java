@@ -44,10 +44,10 @@ final class Offers {
     count(queue, task.rank().readyMillis());
   }
 
-  /** Offers a task that {@linkplain Runs#suits suits} a run. No other task may have its lock. */
-  void offerInRun(TaskQueue queue, Task task) {
-    runs.add(queue, task);
-    count(queue, task.dueMillis);
+  /** Offers the first of the tasks that {@link Runs#add} takes. */
+  void offerInRun(TaskQueue queue, List<Task> tasks) {
+    runs.add(queue, tasks);
+    count(queue, tasks.getFirst().dueMillis);
   }
 
   private void count(TaskQueue queue, long readyMillis) {

@@ -1,5 +1,8 @@
 package io.viewq.dispatch.tasks;
 
+import io.viewq.dispatch.store.RowReader;
+import io.viewq.dispatch.store.RowWriter;
+
 /**
  * A place in an index. Ranks sort by their components, in order. In an index in {@link ZoneOrder},
  * the first two hold a zone's name.
@@ -42,6 +45,14 @@ record Rank(long queue, long value, long readyMillis, long ticket) implements Co
   /** Returns the lowest rank above this one. */
   Rank next() {
     return new Rank(queue, value, readyMillis, ticket + 1);
+  }
+
+  RowWriter write(RowWriter out) {
+    return out.signed(queue).signed(value).signed(readyMillis).signed(ticket);
+  }
+
+  static Rank read(RowReader in) {
+    return new Rank(in.signed(), in.signed(), in.signed(), in.signed());
   }
 
   boolean isBefore(Rank other) {

@@ -22,6 +22,9 @@ final class Run {
   /** The last slots are kept for the further tasks of a lock that is already here. */
   private static final int KEPT_SLOTS = 4;
 
+  /** A run that {@linkplain #hasRoom has room} has slots for this many. */
+  static final int TASKS_THAT_FIT = 1 + KEPT_SLOTS;
+
   /** A look-up by id reads the whole run, so the task that reaches this size fills it. */
   private static final int FULL_BYTES = 16 << 10;
 

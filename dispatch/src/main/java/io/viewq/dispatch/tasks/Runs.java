@@ -79,14 +79,24 @@ final class Runs {
         && isStreamKnown(queue, task.priority);
   }
 
-  /** Takes a task that {@linkplain #suits suits}. No other task may have its lock. */
-  void add(TaskQueue queue, Task task) {
-    Run run = rows.open(queue, task.priority);
-    run = run != null && run.hasRoom() ? run : rows.begin(queue, task);
-    rows.append(run, task);
-    if (task.lock != null) {
-      rows.note(Keys.lanes(task.zone, task.lock), run);
+  /**
+   * Takes a task that ranks after all of its priority in the queue's open run, or up to {@link
+   * Run#TASKS_THAT_FIT} that are all the tasks of one lock.
+   */
+  void add(TaskQueue queue, List<Task> tasks) {
+    Task first = tasks.getFirst();
+    Run open = rows.open(queue, first.priority);
+    Run run = open != null && open.hasRoom() ? open : rows.begin(queue, first);
+    for (Task task : tasks) {
+      rows.append(run, task);
     }
+    if (first.lock != null) {
+      rows.note(Keys.lanes(first.zone, first.lock), run);
+    }
+  }
+
+  boolean hasOpenRun(TaskQueue queue, long priority) {
+    return rows.open(queue, priority) != null;
   }
 
   /** Adds a new task behind the others of its lock, if those are in the run that it would join. */
@@ -200,7 +210,7 @@ final class Runs {
     int cell = hash & (REMEMBERED_STREAMS - 1);
     boolean isKnown = seenStreams[cell] == hash;
     seenStreams[cell] = hash;
-    return isKnown || rows.open(queue, priority) != null;
+    return isKnown || hasOpenRun(queue, priority);
   }
 
   private @Nullable Place placeOf(Key task, long sinceTicket) {

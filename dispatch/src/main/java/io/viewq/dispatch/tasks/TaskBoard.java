@@ -3,11 +3,11 @@ package io.viewq.dispatch.tasks;
 import io.viewq.dispatch.store.Changes;
 import io.viewq.dispatch.store.RowCache;
 import io.viewq.dispatch.store.Store;
-import io.viewq.protocol.Limits;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.WorkerInfo;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +47,7 @@ public final class TaskBoard {
       long cacheBytes,
       long hashSalt,
       Listener listener) {
-    Ledger ledger = new Ledger(store, Math.min(keepFinishedMillis, Limits.EXACT_INTEGER));
+    Ledger ledger = new Ledger(store, keepFinishedMillis);
     cache = new RowCache(store, cacheBytes);
     tables = Tables.in(cache, ledger, limits, hashSalt, listener);
     filing = new Filing(tables);
@@ -165,6 +165,24 @@ public final class TaskBoard {
               cache.trim();
             })
         .run();
+  }
+
+  /** Whether the store has tasks that {@link #convertSome} has yet to pass. */
+  public static boolean needsConversion(Store store, long keepFinishedMillis) {
+    return new Ledger(store, keepFinishedMillis).conversion != null;
+  }
+
+  /**
+   * Takes a step of the {@link Conversion}, tells how many tasks it passed, and returns whether any
+   * was left to take. This object must not apply commands, before or after.
+   */
+  public boolean convertSome(LongConsumer passed) {
+    cache.trim();
+    Conversion.Progress progress = tables.ledger().conversion;
+    if (progress != null) {
+      passed.accept(new Conversion(tables, filing).step(progress));
+    }
+    return progress != null;
   }
 
   /** Changes the bound on the heap for its cache. */

@@ -13,6 +13,7 @@ import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.EnqueuedTask;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.Release;
+import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskState;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -72,6 +73,17 @@ class FormerRowsTest {
     board.pass(5_001);
     assertThat(ids(board.claim(9, "pick"))).containsExactly("ready", "large", "dead", "delayed");
     assertThat(ids(board.claim(1_000, "lift"))).hasSize(500).noneMatch(id -> id.startsWith("new"));
+  }
+
+  @Test
+  void theirConversionIsDueOnceAndChangesNoAnswer() {
+    List<TaskInfo> before = board.list("pick", TaskState.READY, 9);
+    assertThat(TaskBoard.needsConversion(board.store, 60_000)).isTrue();
+    board.convert(Integer.MAX_VALUE);
+
+    assertThat(TaskBoard.needsConversion(board.store, 60_000)).isFalse();
+    assertThat(board.store.contents(Table.RUNS)).isNotEmpty();
+    assertThat(board.list("pick", TaskState.READY, 9)).isEqualTo(before);
   }
 
   @Test

@@ -192,8 +192,18 @@ class ModelTest {
               .isEqualTo(reference.queues());
       case 12 -> checkSearch(Sought.OVERDUE_TASKS, TaskState.OVERDUE);
       case 13 -> checkSearch(Sought.DEAD_TASKS, TaskState.DEAD);
+      case 14 -> convertSome();
       default -> {}
     }
+  }
+
+  private void convertSome() {
+    harried.writeBack();
+    if (harried.store.contents(Table.RUNS).isEmpty()) {
+      harried.markForConversion();
+    }
+    harried.convert(random.nextInt(4));
+    beginEntry();
   }
 
   private void checkTask(String id) {

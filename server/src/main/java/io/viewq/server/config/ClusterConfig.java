@@ -1,6 +1,9 @@
 package io.viewq.server.config;
 
+import io.viewq.dispatch.DispatchConfig;
+import io.viewq.dispatch.tasks.EntryLimits;
 import io.viewq.group.NodeId;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HexFormat;
@@ -65,6 +68,18 @@ public record ClusterConfig(
     if (!retryWindow.isPositive()) {
       throw new ConfigException("retry_window must be longer than 0");
     }
+  }
+
+  /** Returns what a replica of the group is told, with a new salt. */
+  public DispatchConfig dispatchOf(int group, long cacheBytes) {
+    return new DispatchConfig(
+        id,
+        group,
+        retryWindow.toMillis(),
+        keepFinished.toMillis(),
+        EntryLimits.DEFAULT,
+        cacheBytes,
+        new SecureRandom().nextLong());
   }
 
   /** Reads an id as {@link #name} writes it. */

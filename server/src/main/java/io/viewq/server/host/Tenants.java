@@ -8,7 +8,6 @@ import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Assignment;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.topology.Topology;
-import java.security.SecureRandom;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
@@ -27,7 +26,6 @@ import org.slf4j.LoggerFactory;
 final class Tenants {
   private static final Logger LOG = LoggerFactory.getLogger(Tenants.class);
 
-  private final SecureRandom salts = new SecureRandom();
   private final Surroundings node;
   private final OrderingThread ordering;
   private final Applying applying;
@@ -112,14 +110,7 @@ final class Tenants {
       directory = new HostedDirectory(node, ordering, assignment);
       return directory.replica();
     }
-    DispatchConfig config =
-        new DispatchConfig(
-                cluster.id(),
-                number,
-                cluster.retryWindow().toMillis(),
-                cluster.keepFinished().toMillis(),
-                firstCacheBytes)
-            .withHashSalt(salts.nextLong());
+    DispatchConfig config = cluster.dispatchOf(number, firstCacheBytes);
     HostedGroup group = new HostedGroup(config, assignment, node, ordering, applying);
     groups.add((int) groups.stream().filter(other -> other.number() < number).count(), group);
     byNumber.set(number, group);

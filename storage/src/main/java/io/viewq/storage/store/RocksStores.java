@@ -175,6 +175,13 @@ public final class RocksStores implements AutoCloseable {
     return rocksStore(group).fileBytes() + rocksStore(group).resultBytes();
   }
 
+  /** Frees the space of deleted rows and index pages. It blocks. */
+  public void compactRows() {
+    flush().join();
+    database.files().compact(Table.ROWS);
+    database.files().compact(Table.INDEXES);
+  }
+
   /** Whether a group has a state beside which its last snapshot did not fit. */
   public boolean isStateInTheWay(int group) {
     return rocksStore(group).isInTheWay();

@@ -1,0 +1,43 @@
+package io.viewq.dispatch;
+
+import io.viewq.dispatch.store.Store;
+import io.viewq.dispatch.tasks.TaskBoard;
+import java.util.function.LongConsumer;
+
+/**
+ * Brings the backlog of a group that is not running from the layout of release 0.1.0 into today's.
+ * The state is whole and means the same after every write, so it may be cut short or left out.
+ */
+public final class Upgrade {
+  private Upgrade() {}
+
+  public static boolean isDue(Store store, long keepFinishedMillis) {
+    return TaskBoard.needsConversion(store, keepFinishedMillis);
+  }
+
+  /** Returns how many unfinished tasks the group has. */
+  public static long countTasks(DispatchConfig config, Store store) {
+    return boardOf(config, store).taskCount();
+  }
+
+  /** Goes on from where the store has got to, and tells of the tasks that it passes. */
+  public static void run(DispatchConfig config, Store store, LongConsumer passed) {
+    TaskBoard board = boardOf(config, store);
+    while (board.convertSome(passed)) {
+      if (board.needsWriteBack()) {
+        store.write(store.checkpoint(), board::writeBack);
+      }
+    }
+    store.write(store.checkpoint(), board::writeBack);
+  }
+
+  private static TaskBoard boardOf(DispatchConfig config, Store store) {
+    return new TaskBoard(
+        store,
+        config.keepFinishedMillis(),
+        config.entryLimits(),
+        config.cacheBytes(),
+        config.hashSalt(),
+        (_, _) -> {});
+  }
+}
