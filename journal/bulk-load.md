@@ -228,6 +228,9 @@ process would be the limit near 800,000 a second.
 | `viewq import` of 4 million, with its check of the file | 304,000 | 251,000 |
 | The same for 8 million | 155,000 | 232,000 |
 
+A limit for each node could cost most where one node sends everything. Two million tasks into one zone, on three nodes and 8 busy cores, went at 84,000 and
+80,000 a second with a p99 of 90 and 70 ms. Beside them `7b5c2d2` did 56,000 and 79,000, with 102 and 125 ms.
+
 ## Was the small backlog slower?
 
 Three pairs of runs with 40,000 devices had each given the new build a higher p99. Four more pairs, with 12,000 devices, 30,000 operations a

@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * are apart so that a large claim does not wait for a load.
  */
 final class LargeCalls {
-
   private final AnswerSizes answerSizes;
   private final BulkPace pace;
   private final PoolQueue batches;
