@@ -39,7 +39,7 @@ And each object that outlived a young collection cost the collector several miss
 2. **Claims are indexed only if they last** (`FreshClaims`). A claimed task is in three indexes, and most
    are completed before anyone reads one. They wait in a list for 250 ms, or until a read, a timer or a
    write-back needs the indexes. The price: replicas no longer store identical pages, only identical contents.
-3. **One replica looks up a new id** (`Births`). Two misses in RocksDB were a fifth of every replica's thread.
+3. **One replica looks up a new id** (`RecentKeys`). Two misses in RocksDB were a fifth of every replica's thread.
    The sender now makes them, and writes in the message at which ticket the ids were free. The others check
    a fixed table of hashes for a task created since, and ask the store only if it cannot rule that out.
    The price: the others no longer check the sender's store. Damage there is thrown, never read as a miss.

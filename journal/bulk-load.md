@@ -74,7 +74,7 @@ twice, and slowed writes; the limit is now 40. The gear was [later taken out](#c
 |---|---|
 | A high-water mark for each stem of ids | Not built. A row for each stem is a row for each UUID, and a fixed table fills with old stems' marks for good. |
 | **Sort a batch's ids, seek once and walk** (`RangeProbe`) | RocksDB's share of the apply threads fell from 48% to 14%. Random ids end the walk after about 32 rows, and are looked up as before. |
-| **Two Bloom filters for the latest tasks** (`Births`) | By calculation, followers looked up 6% more ids for each batch in flight in their group, and now under 1% in all. |
+| **Two Bloom filters for the latest tasks** (`RecentKeys`) | By calculation, followers looked up 6% more ids for each batch in flight in their group, and now under 1% in all. |
 
 Old and new in turn, three times, on 32 quiet cores with 8 million tasks a load:
 

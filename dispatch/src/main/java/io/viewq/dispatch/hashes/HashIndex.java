@@ -16,7 +16,8 @@ import java.util.function.LongSupplier;
 
 /**
  * Tells in which numbered blocks a key may be. It keeps only a hash of each key, so the caller must
- * look in the block. That also spares deletions: an entry stays until its whole block is dead.
+ * look in the block, which is a run or a block of the archive. That also spares deletions: an entry
+ * stays until its whole block is dead.
  *
  * <p>A row for each key would cost the store an insertion, a deletion and their share of a dozen
  * compactions, and each of those far more than this index spends in all. It is a log-structured
@@ -44,7 +45,7 @@ public final class HashIndex {
   /** Two segments are merged once the older is at most this many times as large. */
   private static final int SIZE_RATIO = 3;
 
-  /** So a merge is done before an eighth as many entries have come on top. */
+  /** Merges take a step after this many, so each ends before an eighth as many have come on top. */
   private static final int ADDITIONS_PER_STEP = Segment.PART_ENTRIES / 8;
 
   /** Sorting this many takes about a millisecond. */
@@ -56,7 +57,7 @@ public final class HashIndex {
   /** Only writing a segment prunes {@link Repeats}. */
   private static final int MOST_RECENT_REPEATS = 4;
 
-  /** At each write-back, which then takes a few milliseconds longer. */
+  /** The further steps that each write-back then takes, which cost it a few milliseconds. */
   private static final int STEPS_WHILE_MOSTLY_DEAD = 8;
 
   private static final long[] NO_BLOCKS = {};
@@ -180,11 +181,13 @@ public final class HashIndex {
         segments.set(i, Segment.mergedFrom(++lastSegmentNumber, segments.get(i), older));
       }
       Segment segment = segments.get(i);
-      boolean isMerging = !segment.isWhole();
-      if (isMerging) {
+      if (!segment.isWhole()) {
         rows.mergePart(segment);
+        if (segment.isWhole()) {
+          continue; // It may now be due for its next merge.
+        }
       }
-      i += isMerging && segment.isWhole() ? 0 : 1;
+      i++;
     }
   }
 

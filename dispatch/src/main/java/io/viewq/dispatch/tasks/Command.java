@@ -71,7 +71,7 @@ record Command(
       Key key = Keys.task(zone, id);
       tables.budget().spendOnTask();
       boolean isSurelyFree =
-          given.id() == null || tables.births().isNoneSince(enqueue.freeAtTicket(), key);
+          given.id() == null || tables.recentKeys().isNoneSince(enqueue.freeAtTicket(), key);
       Result.Added.Entry entry =
           isSurelyFree ? Result.Added.Entry.created(id) : lookUp(id, key, given, enqueue);
       if (entry.isCreated()) {
@@ -89,7 +89,7 @@ record Command(
     if (!version.isAtLeast(LogVersion.V4)) {
       return new Result.Added.Entry(id, !tables.isTaken(key, nowMillis), null, false);
     }
-    long sinceTicket = tables.births().trusted(enqueue.freeAtTicket());
+    long sinceTicket = tables.recentKeys().trusted(enqueue.freeAtTicket());
     Task live = tables.peek(key, sinceTicket);
     if (live != null) {
       tables.budget().spendOnBytes(LiveTasks.mostBytesLike(given.payload()));

@@ -47,19 +47,19 @@ final class Filing {
    *
    * @param lockUnusedAtTicket one at which no task held or waited for its lock, or 0
    */
-  boolean arriveInRun(Task task, long lockUnusedAtTicket, boolean isInBulk) {
+  boolean tryRunForNew(Task task, long lockUnusedAtTicket, boolean isInBulk) {
     if (task.lock == null) {
       return offerInRun(task, isInBulk);
     }
     Key lanes = Keys.lanes(task.zone, task.lock);
-    boolean isSurelyUnused = tables.births().isNoneSince(lockUnusedAtTicket, lanes);
-    tables.births().note(lanes);
+    boolean isSurelyUnused = tables.recentKeys().isNoneSince(lockUnusedAtTicket, lanes);
+    tables.recentKeys().note(lanes);
     TaskQueue queue = tables.queues().of(task);
     if (!isSurelyUnused && tables.runs().addBehindLock(queue, task, task.lock)) {
       tables.queues().addToCount(queue, task.state, 1);
       return true;
     }
-    long sinceTicket = tables.births().trusted(lockUnusedAtTicket);
+    long sinceTicket = tables.recentKeys().trusted(lockUnusedAtTicket);
     if (!isSurelyUnused
         && (tables.locks().named(task.zone, task.lock).hasRows()
             || tables.runs().takeOutLock(task.zone, task.lock, sinceTicket))) {
@@ -72,8 +72,8 @@ final class Filing {
     return false;
   }
 
-  /** Like {@link #arriveInRun}, for a task that has just been let go. */
-  boolean returnToRun(Task task) {
+  /** Like {@link #tryRunForNew}, for a task that has just been let go. */
+  boolean tryRunForLetGo(Task task) {
     return (task.lock == null || !tables.locks().named(task.zone, task.lock).hasRows())
         && offerInRun(task, /* isInBulk= */ false);
   }

@@ -25,10 +25,10 @@ final class Lifecycle {
   record Arrival(ByteString payload, long delayMillis, long lockUnusedAtTicket, boolean isInBulk) {}
 
   void create(Task task, Arrival arrival, long nowMillis) {
-    tables.births().note(task.key);
+    tables.recentKeys().note(task.key);
     beginWaiting(task, arrival.delayMillis(), nowMillis);
     tables.live().attach(task, arrival.payload());
-    if (!filing.arriveInRun(task, arrival.lockUnusedAtTicket(), arrival.isInBulk())) {
+    if (!filing.tryRunForNew(task, arrival.lockUnusedAtTicket(), arrival.isInBulk())) {
       filing.place(task, nowMillis);
       long among =
           arrival.isInBulk()
@@ -137,7 +137,9 @@ final class Lifecycle {
     boolean wasHeld = task.isHeld();
     leave(task);
     beginWaiting(task, delayMillis, nowMillis);
-    if (wasHeld ? filing.returnToRun(task) : filing.arriveInRun(task, 0, /* isInBulk= */ false)) {
+    if (wasHeld
+        ? filing.tryRunForLetGo(task)
+        : filing.tryRunForNew(task, 0, /* isInBulk= */ false)) {
       tables.live().removeRow(task);
     } else {
       filing.file(task, nowMillis);

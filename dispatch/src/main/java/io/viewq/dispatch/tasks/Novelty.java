@@ -43,7 +43,7 @@ public record Novelty(long ticket, BitSet unusedLocks) {
     int place = -1;
     for (Locks.Lock lock : locks) {
       place = unused.nextSetBit(place + 1);
-      unused.set(place, (haveNoRows || !lock.hasRows()) && tables.runs().lacks(lock.lanes));
+      unused.set(place, (haveNoRows || !lock.hasRows()) && tables.runs().rulesOut(lock.lanes));
     }
     return unused;
   }

@@ -12,14 +12,14 @@ import java.util.Arrays;
  * Ready tasks of one queue and priority, in claim order, as one row. It grows until it is first
  * written. It stays in its stored form, since most of the time only one of its tasks is wanted.
  *
- * <p>A set of its tasks is a long, with a bit for each slot.
+ * <p>Each task has a <em>slot</em>, and a set of slots is a long with a bit for each.
  */
 final class Run {
   static final RowCodec<Run> CODEC = new Codec();
 
   static final int MOST_TASKS = Long.SIZE;
 
-  /** The last slots are kept for the further tasks of a lock that is already here. */
+  /** The last slots are kept for the further tasks of a lock, so that most locks' tasks fit. */
   private static final int KEPT_SLOTS = 4;
 
   /** A run that {@linkplain #hasRoom has room} has slots for this many. */
@@ -55,7 +55,7 @@ final class Run {
   private long[] slots = new long[2 * FIELDS];
   private int size;
 
-  /** The tasks that have a lock. */
+  /** The slots whose tasks have a lock. */
   private long locked;
 
   private Run(Key key, byte[] bytes) {
@@ -79,8 +79,8 @@ final class Run {
   /** Takes a task that ranks after the others, and two writers to use and leave empty. */
   void append(Task task, RowWriter out, RowWriter details) {
     TaskCodec.writeDetails(task, details);
-    out.unsigned(task.dueMillis - before(size, READY, start.readyMillis()));
-    out.unsigned(task.ticket - before(size, TICKET, start.ticket()));
+    out.unsigned(task.dueMillis - ofPrevious(size, READY, start.readyMillis()));
+    out.unsigned(task.ticket - ofPrevious(size, TICKET, start.ticket()));
     task.key
         .fields()
         .skipText()
@@ -138,20 +138,20 @@ final class Run {
     return task;
   }
 
-  /** Returns those of the tasks that have the id. */
-  long withId(long tasks, String id) {
-    return matching(tasks, id, false);
+  /** Returns those of the slots whose tasks have the id. */
+  long withId(long among, String id) {
+    return matching(among, id, false);
   }
 
-  /** Returns those of the tasks that have the lock. */
-  long withLock(long tasks, String lock) {
-    return matching(tasks & locked, lock, true);
+  /** Returns those of the slots whose tasks have the lock. */
+  long withLock(long among, String lock) {
+    return matching(among & locked, lock, true);
   }
 
-  private long matching(long tasks, String name, boolean isLock) {
+  private long matching(long among, String name, boolean isLock) {
     byte[] utf8 = name.getBytes(UTF_8);
     long found = 0;
-    for (long left = tasks; left != 0; left &= left - 1) {
+    for (long left = among; left != 0; left &= left - 1) {
       RowReader in = reader(Long.numberOfTrailingZeros(left));
       if (isLock) {
         in.skipText();
@@ -165,7 +165,7 @@ final class Run {
     return new RowReader(bytes, (int) slots[slot * FIELDS + ID_AT], length);
   }
 
-  private long before(int slot, int field, long atStart) {
+  private long ofPrevious(int slot, int field, long atStart) {
     return slot == 0 ? atStart : slots[(slot - 1) * FIELDS + field];
   }
 
@@ -177,8 +177,8 @@ final class Run {
       } else if (size * FIELDS == slots.length) {
         slots = Arrays.copyOf(slots, Math.min(4 * size, MOST_TASKS) * FIELDS);
       }
-      slots[size * FIELDS + READY] = before(size, READY, start.readyMillis()) + in.unsigned();
-      slots[size * FIELDS + TICKET] = before(size, TICKET, start.ticket()) + in.unsigned();
+      slots[size * FIELDS + READY] = ofPrevious(size, READY, start.readyMillis()) + in.unsigned();
+      slots[size * FIELDS + TICKET] = ofPrevious(size, TICKET, start.ticket()) + in.unsigned();
       slots[size * FIELDS + ID_AT] = (long) end - in.remaining();
       in.skipText();
       locked |= in.skipText() ? 1L << size : 0;

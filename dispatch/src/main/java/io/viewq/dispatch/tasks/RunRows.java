@@ -22,7 +22,7 @@ final class RunRows implements HashIndex.Blocks {
   /** A run that has lost all but this part of its tasks by id is written again without them. */
   private static final int SPARSE_SHARE = 4;
 
-  private record Stream(long queue, long priority) {}
+  private record QueuePriority(long queue, long priority) {}
 
   private final Rows<Run> runs;
   private final Rows<Long> gaps;
@@ -31,8 +31,10 @@ final class RunRows implements HashIndex.Blocks {
   private final Indexes indexes;
   private final Ledger ledger;
 
-  /** The last run of each stream, if it is unwritten. It therefore stays in the cache. */
-  private Map<Stream, Run> open = new HashMap<>();
+  /**
+   * The last run of each queue and priority, if it is unwritten. It therefore stays in the cache.
+   */
+  private Map<QueuePriority, Run> open = new HashMap<>();
 
   private final RowWriter out = new RowWriter();
   private final RowWriter details = new RowWriter();
@@ -52,7 +54,7 @@ final class RunRows implements HashIndex.Blocks {
 
   /** Returns the run that a task of that queue and priority could join. */
   @Nullable Run open(TaskQueue queue, long priority) {
-    return open.get(new Stream(queue.number, priority));
+    return open.get(new QueuePriority(queue.number, priority));
   }
 
   /** Begins an open run for the task, in place of the last. */
@@ -62,7 +64,7 @@ final class RunRows implements HashIndex.Blocks {
     gaps.noteAbsent(run.gapsKey);
     indexes.add(queue.runsIndex, run.start, run.key);
     queue.firstRun = null;
-    Run full = open.put(new Stream(queue.number, task.priority), run);
+    Run full = open.put(new QueuePriority(queue.number, task.priority), run);
     if (full != null) {
       full.seal();
       runs.putAway(full.key, full);
@@ -77,12 +79,12 @@ final class RunRows implements HashIndex.Blocks {
     note(task.key, run);
   }
 
-  /** Lets {@link #find} find the run under a further key. */
+  /** Lets {@link #find} find the run under a task's key, or a lock's key of its lanes. */
   void note(Key key, Run run) {
     byKey.add(key, run.number);
   }
 
-  /** Returns the numbers of the runs that have or had the key, and rarely others. */
+  /** Returns the numbers of live runs, among them the one that has the key, if any. */
   long[] find(Key key, long sinceTicket) {
     return byKey.find(key, sinceTicket);
   }
@@ -96,7 +98,7 @@ final class RunRows implements HashIndex.Blocks {
     return Linked.row(runs.get(key), key);
   }
 
-  /** Returns the tasks that are still in the run. */
+  /** Returns the slots whose tasks are still in the run. */
   long present(Run run) {
     Long gone = gaps.get(run.gapsKey);
     return gone == null ? run.all() : run.all() & ~gone;
@@ -128,15 +130,15 @@ final class RunRows implements HashIndex.Blocks {
     }
   }
 
-  /** Takes some of the run's present tasks off it. */
-  void remove(TaskQueue queue, Run run, long tasks) {
-    ledger.tasksInRuns -= Long.bitCount(tasks);
-    long left = present(run) & ~tasks;
+  /** Takes the tasks in those slots off the run. */
+  void remove(TaskQueue queue, Run run, long slots) {
+    ledger.tasksInRuns -= Long.bitCount(slots);
+    long left = present(run) & ~slots;
     if (left != 0) {
       gaps.put(run.gapsKey, run.all() & ~left);
       return;
     }
-    open.remove(new Stream(queue.number, run.start.value()), run);
+    open.remove(new QueuePriority(queue.number, run.start.value()), run);
     indexes.remove(queue.runsIndex, run.start);
     queue.firstRun = null;
     numbers.remove(run.number);
@@ -157,7 +159,7 @@ final class RunRows implements HashIndex.Blocks {
     for (; left != 0; left &= left - 1) {
       shrunk.append(run.task(Long.numberOfTrailingZeros(left)), out, details);
     }
-    open.remove(new Stream(queue.number, run.start.value()), run);
+    open.remove(new QueuePriority(queue.number, run.start.value()), run);
     runs.putAway(run.key, shrunk);
     gaps.delete(run.gapsKey);
     return true;

@@ -24,24 +24,23 @@ import org.jspecify.annotations.Nullable;
  * that one run. They are taken out together, also when the lock gets a task that cannot join them.
  */
 final class Runs {
-  /** They are taken out together, which an entry's budget cannot count, as replicas differ. */
+  /**
+   * The tasks of one lock in a run are taken out together, which an entry's budget cannot count, as
+   * replicas differ.
+   */
   private static final int MOST_TASKS_PER_LOCK = 8;
 
-  /** The tasks of a shorter queue are claimed too soon for a run to pay. */
+  // See isDeep.
   private static final int DEEP_QUEUE = 64;
-
-  /** Unless the cache is so small that they take more than this part of it. */
   private static final int QUEUE_SHARE = 128;
-
-  /** A backlog that takes no more than this part of the cache is left there. */
   private static final int CACHE_SHARE = 4;
 
-  private static final int REMEMBERED_STREAMS = 1 << 11;
+  private static final int REMEMBERED_PRIORITIES = 1 << 11;
 
-  /** Some of a run's present tasks. */
-  private record Place(Run run, long tasks) {
+  /** Some slots of a run, whose tasks are still there. */
+  private record Slots(Run run, long bits) {
     Task first() {
-      return run.task(Long.numberOfTrailingZeros(tasks));
+      return run.task(Long.numberOfTrailingZeros(bits));
     }
   }
 
@@ -53,10 +52,10 @@ final class Runs {
   /**
    * Hashes of recent queues and priorities. A task with a priority of its own is better in a row.
    */
-  private final int[] seenStreams = new int[REMEMBERED_STREAMS];
+  private final int[] seenPriorities = new int[REMEMBERED_PRIORITIES];
 
   /** Listings and bulk cancellations name one task of a run after another. */
-  private @Nullable Run lastNamed;
+  private @Nullable Run lastFound;
 
   Runs(RunRows rows, Indexes indexes, LiveTasks live, Queues queues) {
     this.rows = rows;
@@ -76,7 +75,7 @@ final class Runs {
   boolean suits(TaskQueue queue, Task task, boolean isInBulk) {
     return task.state == TaskState.READY
         && (isInBulk || isDeep(queue, task))
-        && isStreamKnown(queue, task.priority);
+        && notePriority(queue, task.priority);
   }
 
   /**
@@ -115,11 +114,11 @@ final class Runs {
 
   /** Whether a run has the task. Nearly all that it is asked about are new. */
   boolean has(Key task) {
-    return !lacks(task) && placeOf(task, 0) != null;
+    return !rulesOut(task) && slotsOf(task, 0) != null;
   }
 
-  /** Whether it is sure that no run has, or had, a task or a lock with that key. */
-  boolean lacks(Key key) {
+  /** Whether the index alone shows that no run has the task or lock. It reads no run. */
+  boolean rulesOut(Key key) {
     return taskCount() == 0 || rows.find(key, 0).length == 0;
   }
 
@@ -128,14 +127,14 @@ final class Runs {
    * created by the time of that ticket.
    */
   @Nullable Task peek(Key task, long sinceTicket) {
-    Place place = placeOf(task, sinceTicket);
-    return place == null ? null : place.first();
+    Slots slots = slotsOf(task, sinceTicket);
+    return slots == null ? null : slots.first();
   }
 
   /** Gives the task a row again, if it is in a run. */
   @Nullable Task takeOut(Key task) {
-    Place place = placeOf(task, 0);
-    return place == null ? null : takeOutOfTurn(place);
+    Slots slots = slotsOf(task, 0);
+    return slots == null ? null : takeOutAndShrink(slots);
   }
 
   /**
@@ -143,16 +142,16 @@ final class Runs {
    * those that were created by the time of that ticket.
    */
   boolean takeOutLock(String zone, String lock, long sinceTicket) {
-    ToLongFunction<Run> tasksIn = run -> run.withLock(rows.present(run), lock);
-    Place place = inLastNamed(zone, tasksIn);
-    place =
-        place != null
-            ? place
-            : inAny(rows.find(Keys.lanes(zone, lock), sinceTicket), zone, tasksIn);
-    if (place != null) {
-      takeOutOfTurn(place);
+    ToLongFunction<Run> slotsIn = run -> run.withLock(rows.present(run), lock);
+    Slots slots = searchLastFound(zone, slotsIn);
+    slots =
+        slots != null
+            ? slots
+            : searchRuns(rows.find(Keys.lanes(zone, lock), sinceTicket), zone, slotsIn);
+    if (slots != null) {
+      takeOutAndShrink(slots);
     }
-    return place != null;
+    return slots != null;
   }
 
   /**
@@ -169,7 +168,7 @@ final class Runs {
       return null;
     }
     rows.readAhead(queue, run);
-    return takeOut(queue, new Place(run, Long.lowestOneBit(present))).offer();
+    return takeOut(queue, new Slots(run, Long.lowestOneBit(present))).offer();
   }
 
   /** Returns up to {@code limit} of the queue's tasks at or above the rank, in claim order. */
@@ -199,69 +198,77 @@ final class Runs {
     rows.writeBack(changes);
   }
 
+  /**
+   * Whether the group's tasks would take over a quarter of its cache as rows, and the queue has 64
+   * ready ones or would take 1/128 of the cache. Otherwise tasks are claimed too soon for a run to
+   * pay.
+   */
   private boolean isDeep(TaskQueue queue, Task like) {
     long ready = queue.count(TaskState.READY);
     return (ready >= DEEP_QUEUE || live.wouldOverflow(QUEUE_SHARE * ready, like))
         && live.wouldOverflow(CACHE_SHARE * (live.count() + taskCount()), like);
   }
 
-  private boolean isStreamKnown(TaskQueue queue, long priority) {
+  /**
+   * Remembers that the queue has had the priority, and returns whether it had it lately already.
+   */
+  private boolean notePriority(TaskQueue queue, long priority) {
     int hash = Key.hashOf(queue.number, priority);
-    int cell = hash & (REMEMBERED_STREAMS - 1);
-    boolean isKnown = seenStreams[cell] == hash;
-    seenStreams[cell] = hash;
+    int cell = hash & (REMEMBERED_PRIORITIES - 1);
+    boolean isKnown = seenPriorities[cell] == hash;
+    seenPriorities[cell] = hash;
     return isKnown || hasOpenRun(queue, priority);
   }
 
-  private @Nullable Place placeOf(Key task, long sinceTicket) {
+  private @Nullable Slots slotsOf(Key task, long sinceTicket) {
     if (taskCount() == 0) {
       return null;
     }
     Key.Reader names = task.fields();
     String zone = names.text();
     String id = names.text();
-    ToLongFunction<Run> tasksIn = run -> run.withId(rows.present(run), id);
-    Place place = inLastNamed(zone, tasksIn);
-    return place != null ? place : inAny(rows.find(task, sinceTicket), zone, tasksIn);
+    ToLongFunction<Run> slotsIn = run -> run.withId(rows.present(run), id);
+    Slots slots = searchLastFound(zone, slotsIn);
+    return slots != null ? slots : searchRuns(rows.find(task, sinceTicket), zone, slotsIn);
   }
 
-  private @Nullable Place inAny(long[] numbers, String zone, ToLongFunction<Run> tasksIn) {
-    Place place = null;
-    for (int i = 0; i < numbers.length && place == null; i++) {
-      lastNamed = rows.peek(Keys.run(numbers[i]));
-      place = inLastNamed(zone, tasksIn);
+  private @Nullable Slots searchRuns(long[] numbers, String zone, ToLongFunction<Run> slotsIn) {
+    Slots slots = null;
+    for (int i = 0; i < numbers.length && slots == null; i++) {
+      lastFound = rows.peek(Keys.run(numbers[i]));
+      slots = searchLastFound(zone, slotsIn);
     }
-    return place;
+    return slots;
   }
 
-  private @Nullable Place inLastNamed(String zone, ToLongFunction<Run> tasksIn) {
-    Run run = lastNamed;
+  private @Nullable Slots searchLastFound(String zone, ToLongFunction<Run> slotsIn) {
+    Run run = lastFound;
     if (run == null || !run.zone.equals(zone) || !rows.isLive(run.number)) {
       return null;
     }
-    long tasks = tasksIn.applyAsLong(run);
-    return tasks == 0 ? null : new Place(run, tasks);
+    long tasks = slotsIn.applyAsLong(run);
+    return tasks == 0 ? null : new Slots(run, tasks);
   }
 
-  private Task takeOutOfTurn(Place place) {
-    Run run = place.run();
+  private Task takeOutAndShrink(Slots slots) {
+    Run run = slots.run();
     TaskQueue queue = queues.get(Keys.queue(run.zone, run.queue));
-    Task task = takeOut(queue, place);
+    Task task = takeOut(queue, slots);
     if (rows.isLive(run.number) && rows.shrinkIfSparse(queue, run)) {
-      lastNamed = null; // Its slots may now be others.
+      lastFound = null; // Its slots may now be others.
     }
     return task;
   }
 
-  /** Returns the place's first task. The others of its lock leave with it. */
-  private Task takeOut(TaskQueue queue, Place place) {
-    Run run = place.run();
-    Task wanted = place.first();
-    long tasks = wanted.lock == null ? place.tasks() : run.withLock(rows.present(run), wanted.lock);
+  /** Returns the first of the slots' tasks. The others of its lock leave with it. */
+  private Task takeOut(TaskQueue queue, Slots slots) {
+    Run run = slots.run();
+    Task wanted = slots.first();
+    long tasks = wanted.lock == null ? slots.bits() : run.withLock(rows.present(run), wanted.lock);
     Lane lane = wanted.lock == null ? null : emptyLane(queue, wanted.lock, Long.bitCount(tasks));
     for (long left = tasks; left != 0; left &= left - 1) {
       int slot = Long.numberOfTrailingZeros(left);
-      Task task = slot == Long.numberOfTrailingZeros(place.tasks()) ? wanted : run.task(slot);
+      Task task = slot == Long.numberOfTrailingZeros(slots.bits()) ? wanted : run.task(slot);
       task.join(queue);
       live.addRow(task);
       Key index = left == tasks ? queue.offeredIndex : Keys.blocked(queue.number);
@@ -275,10 +282,10 @@ final class Runs {
   }
 
   /** The lock has no rows, and saying so spares the store the look-ups. */
-  private Lane emptyLane(TaskQueue queue, String lock, int tasks) {
+  private Lane emptyLane(TaskQueue queue, String lock, int taskCount) {
     Key lanes = Keys.lanes(queue.zone, lock);
     indexes.noteEmpty(lanes);
-    if (tasks > 1) {
+    if (taskCount > 1) {
       indexes.noteEmpty(Keys.parkedLanes(queue.zone, lock));
     }
     return new Lane(indexes, lanes, queue);

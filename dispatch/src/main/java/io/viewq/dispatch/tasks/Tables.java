@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 record Tables(
     Ledger ledger,
     EntryBudget budget,
-    Births births,
+    RecentKeys recentKeys,
     Indexes indexes,
     LiveTasks live,
     Runs runs,
@@ -36,7 +36,7 @@ record Tables(
     return new Tables(
         ledger,
         budget,
-        new Births(ledger, cache.capacityBytes()),
+        new RecentKeys(ledger, cache.capacityBytes()),
         indexes,
         live,
         runs,

@@ -152,7 +152,7 @@ public final class TaskBoard {
   /** Makes every later token, and every id that is made up, come from above that number. */
   public void skipTokensTo(long number) {
     tables.ledger().skipTicketsTo(number);
-    tables.births().forgetAll(); // What a sender saw may have been lost in a recovery.
+    tables.recentKeys().forgetAll(); // What a sender saw may have been lost in a recovery.
   }
 
   /** Pauses every queue and voids every token. The caller may write back between the steps. */

@@ -12,7 +12,7 @@ import java.util.Arrays;
  * <p>Where it cannot, the id is looked for among the tasks since that ticket. So no answer depends
  * on it, and it is not stored.
  */
-final class Births {
+final class RecentKeys {
   /** The filters then reach back 32,768 tasks or more, which a bulk load may have in flight. */
   private static final int MOST_WORDS = 1 << 13;
 
@@ -39,7 +39,7 @@ final class Births {
   /** What senders saw up to this ticket may belong to a history that was lost. */
   private long distrusted;
 
-  Births(Ledger ledger, long cacheBytes) {
+  RecentKeys(Ledger ledger, long cacheBytes) {
     int words = Integer.highestOneBit(Math.clamp(cacheBytes / CACHE_BYTES_PER_WORD, 1, MOST_WORDS));
     this.newer = new long[words];
     this.older = new long[words];
@@ -50,20 +50,23 @@ final class Births {
   /**
    * Must hear of every new task, and of its lock, and of the lock of a dead task that is revived.
    */
-  void note(Key task) {
+  void note(Key key) {
     if (newerTasks == newer.length * TASKS_PER_WORD) {
       beginNewFilter();
     }
-    newer[wordOf(task)] |= bitsOf(task);
+    newer[wordOf(key)] |= bitsOf(key);
     newerTasks++;
   }
 
-  /** Whether it is certain that no task with that key has been created since the ticket. */
-  boolean isNoneSince(long ticket, Key task) {
+  /**
+   * Whether it is certain that no task with that key, or with the lock that has it, has been
+   * created since the ticket.
+   */
+  boolean isNoneSince(long ticket, Key key) {
     return horizon < ticket
         && trusted(ticket) == ticket
-        && lacks(newer, task)
-        && (newerSince <= ticket || lacks(older, task));
+        && lacks(newer, key)
+        && (newerSince <= ticket || lacks(older, key));
   }
 
   /** Stops relying on what senders saw up to now. */
@@ -87,17 +90,17 @@ final class Births {
     newerSince = ledger.lastTicket();
   }
 
-  private boolean lacks(long[] filter, Key task) {
-    return (bitsOf(task) & ~filter[wordOf(task)]) != 0;
+  private boolean lacks(long[] filter, Key key) {
+    return (bitsOf(key) & ~filter[wordOf(key)]) != 0;
   }
 
-  private int wordOf(Key task) {
-    return task.hashCode() & (newer.length - 1);
+  private int wordOf(Key key) {
+    return key.hashCode() & (newer.length - 1);
   }
 
   /** Three bits, chosen by the hash's upper 18. A shift takes six bits of its distance. */
-  private static long bitsOf(Key task) {
-    int hash = task.hashCode();
+  private static long bitsOf(Key key) {
+    int hash = key.hashCode();
     return 1L << (hash >>> 14) | 1L << (hash >>> 20) | 1L << (hash >>> 26);
   }
 }

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class BirthsTest {
+class RecentKeysTest {
   private final TestBoard board = new TestBoard(60_000, 1 << 20);
   private byte[] sent;
 
