@@ -123,11 +123,18 @@ A task's *details* have one form in a row, in a run and in the archive, and begi
 is one from before the upgrade. To find a tag's tasks, each tag can keep a list of ids in the order of their creation. That is the same on every replica, which runs are not, and neighbours in it
 mostly share a run, which `Runs` keeps at hand. None of that changes what is stored today.
 
-## No migration
+## The upgrade
 
-Rewriting 200 million old rows as runs would read each once by id, in claim order. That is exactly what claiming them costs, so a migration would only move that cost into an outage, and need
-the backlog's size again in free space. Old rows therefore stay, new tasks go into runs behind them, and old finished tasks are looked up where they are until they expire. `FormerRows` reads both.
-The cost is that an inherited backlog is as dear as it was for as long as it lasts.
+The first choice was no migration. Converting reads each old row once by id, in claim order, which is just what claiming it would cost, and `FormerRows` reads old rows anyway.
+On five real machines with 126 million tasks, that upgrade was ready in 3.5 s, and then ran no better than 0.1.0: 4.8 cores a node, and three nodes fell behind at 30,000 operations a second.
+The least urgent tasks might have stayed for days. So the rows are now converted at the first start.
+
+| question | choice | why not otherwise |
+|---|---|---|
+| While serving, or before? | Before | It would need pacing, on a cluster that has no time to spare, and a log-free way to write back. A stop was acceptable for this upgrade. |
+| In which order? | Claim order, with reads ahead | A scan in key order would read faster, but then needs a sort on disk. |
+| What if it is cut short, or has no room? | The node serves what it has | Every step leaves a whole store, so there is nothing to undo, and no reason to refuse to start. |
+| When are the old rows compacted away? | When no further group fits, and at the end | After each group, the threads spent half their time waiting for each other's compactions: 37 and 41 s against 28 for 5 million tasks. |
 
 ## Not built
 
