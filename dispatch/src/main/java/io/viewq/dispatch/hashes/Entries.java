@@ -57,17 +57,17 @@ final class Entries {
     return sorted;
   }
 
-  /** Merges two sorted lists. */
-  Entries mergedWith(Entries other) {
-    Entries merged = new Entries(size + other.size);
-    for (int ours = 0, theirs = 0; ours < size || theirs < other.size; ) {
-      if (theirs == other.size || (ours < size && hashes[ours] <= other.hashes[theirs])) {
-        merged.add(hashes[ours], blocks[ours++]);
-      } else {
-        merged.add(other.hashes[theirs], other.blocks[theirs++]);
-      }
+  /** Merges another sorted list into this sorted one. */
+  void merge(Entries other) {
+    int ours = size;
+    addAll(other, 0, other.size);
+    for (int theirs = other.size, to = size - 1; theirs > 0; to--) {
+      boolean isOurs = ours > 0 && hashes[ours - 1] > other.hashes[theirs - 1];
+      Entries from = isOurs ? this : other;
+      int place = isOurs ? --ours : --theirs;
+      hashes[to] = from.hashes[place];
+      blocks[to] = from.blocks[place];
     }
-    return merged;
   }
 
   /** Returns the distinct blocks that are live, highest first. */

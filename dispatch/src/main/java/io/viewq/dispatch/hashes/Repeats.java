@@ -18,6 +18,9 @@ record Repeats(HashIndex.Blocks blocks, ToLongFunction<Key> hasher) {
 
   /** Of a sorted list's repeated hashes, keeps only the highest block that still has each key. */
   Entries prune(Entries sorted) {
+    if (!hasAnyToPrune(sorted)) {
+      return sorted;
+    }
     Entries kept = new Entries(sorted.size());
     for (int from = 0, to = 0; from < sorted.size(); from = to) {
       while (to < sorted.size() && sorted.hash(to) == sorted.hash(from)) {
@@ -32,6 +35,15 @@ record Repeats(HashIndex.Blocks blocks, ToLongFunction<Key> hasher) {
       }
     }
     return kept;
+  }
+
+  private static boolean hasAnyToPrune(Entries sorted) {
+    for (int place = MOST_UNPRUNED; place < sorted.size(); place++) {
+      if (sorted.hash(place) == sorted.hash(place - MOST_UNPRUNED)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void keepCurrent(long hash, long[] candidates, Entries kept) {

@@ -69,8 +69,10 @@ final class SegmentRows {
   void mergePart(Segment segment) {
     long from = startOfPart(segment, segment.writtenParts);
     long to = startOfPart(segment, segment.writtenParts + 1);
-    Entries newer = takeRange(segment.inputs.getFirst(), from, to);
-    writePart(segment, newer.mergedWith(takeRange(segment.inputs.getLast(), from, to)));
+    Entries merged = takeRange(segment.inputs.getLast(), from, to, shareOf(segment, from, to));
+    Segment newer = segment.inputs.getFirst();
+    merged.merge(takeRange(newer, from, to, shareOf(newer, from, to)));
+    writePart(segment, merged);
     if (segment.isWhole()) {
       segment.inputs = List.of();
     }
@@ -113,9 +115,13 @@ final class SegmentRows {
     return filter;
   }
 
-  private Entries takeRange(Segment input, long from, long to) {
-    Entries taken =
-        new Entries((input.pageOf(to - 1) - input.pageOf(from) + 1) * Segment.PAGE_ENTRIES);
+  /** Returns a little more than the entries that the segment is likely to have in that range. */
+  private static int shareOf(Segment segment, long from, long to) {
+    return (int) (segment.weight() * 1.1 * (to - from) / (1L << Entries.HASH_BITS));
+  }
+
+  private Entries takeRange(Segment input, long from, long to, int capacity) {
+    Entries taken = new Entries(capacity);
     for (int page = input.pageOf(from); page <= input.pageOf(to - 1); page++) {
       Key key = key(input, PAGE, page);
       new Page(read(key)).collect(from, to, blocks, taken);

@@ -86,7 +86,6 @@ final class Database implements AutoCloseable {
     blobStarts =
         List.of(
             new BlobStart(files, Table.RUNS, smallBytes),
-            new BlobStart(files, Table.PAYLOADS, smallBytes),
             // These are not compressed, and most of their files do not last.
             new BlobStart(files, Table.HASHES, smallBytes / 2),
             // Finished tasks compress best, and stay longest.

@@ -198,7 +198,9 @@ final class RocksTuning implements AutoCloseable {
               .setLevel0FileNumCompactionTrigger(2);
       // Ids are hexadecimal or decimal, and only entropy coding shrinks those.
       case RUNS, ARCHIVE -> withLastingBlobs(CompressionType.ZSTD_COMPRESSION);
-      case PAYLOADS -> withLastingBlobs(CompressionType.LZ4_COMPRESSION);
+      // These come in bursts, which would be over before a BlobStart had noticed them.
+      case PAYLOADS ->
+          withLastingBlobs(CompressionType.LZ4_COMPRESSION).setBlobFileStartingLevel(0);
       case HASHES -> withLastingBlobs(CompressionType.NO_COMPRESSION);
     };
   }
