@@ -8,7 +8,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.rocksdb.LevelMetaData;
-import org.rocksdb.SstFileMetaData;
+import org.rocksdb.TableProperties;
 
 /**
  * Turns deleted rows into free space. RocksDB compacts as new writes push on the old, so a store
@@ -173,20 +173,19 @@ public final class Reclaimer {
         return false;
       }
       List<LevelMetaData> levels = files.levels(table);
-      long upperFiles = 0;
+      if (levels.subList(0, levels.size() - 1).stream()
+          .allMatch(level -> level.files().isEmpty())) {
+        return false;
+      } else if (need != Need.NONE) {
+        return true;
+      }
       long entries = 0;
       long deletions = 0;
-      for (LevelMetaData level : levels) {
-        for (SstFileMetaData file : level.files()) {
-          upperFiles += level.level() < levels.size() - 1 ? 1 : 0;
-          entries += file.numEntries();
-          deletions += file.numDeletions();
-        }
+      for (TableProperties file : files.properties(table)) {
+        entries += file.getNumEntries();
+        deletions += file.getNumDeletions();
       }
-      return upperFiles > 0
-          && (need != Need.NONE
-              || (areDeletionsDue && deletions > 0)
-              || deletions > entries / DELETION_SHARE);
+      return deletions > (areDeletionsDue ? 0 : entries / DELETION_SHARE);
     }
 
     /**

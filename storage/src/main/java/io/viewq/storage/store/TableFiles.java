@@ -4,6 +4,7 @@ import io.viewq.dispatch.store.Table;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileStore;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -16,6 +17,7 @@ import org.rocksdb.Range;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
+import org.rocksdb.TableProperties;
 
 /** The space that the tables take, and the compactions that are asked for to get it back. */
 final class TableFiles {
@@ -121,6 +123,17 @@ final class TableFiles {
 
   List<LevelMetaData> levels(Table table) {
     return database.rocks().getColumnFamilyMetaData(database.family(table)).levels();
+  }
+
+  /**
+   * The counts in {@link #levels} may be 0, as RocksDB fills them in for only 20 files at a time.
+   */
+  Collection<TableProperties> properties(Table table) {
+    try {
+      return database.rocks().getPropertiesOfAllTables(database.family(table)).values();
+    } catch (RocksDBException e) {
+      throw database.fail(e);
+    }
   }
 
   long countInLastLevel(Table table) {
