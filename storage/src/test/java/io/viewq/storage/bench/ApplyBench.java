@@ -109,7 +109,10 @@ final class ApplyBench {
     while (requests < end) {
       List<Devices.Turn> turns = devices.nextTurns(REQUESTS_PER_PASS);
       if (turns.isEmpty()) {
-        break;
+        if (!devices.areWaiting()) {
+          break;
+        }
+        startMillis += Dispatcher.TICK_MILLIS; // A node may pause a load, and only time ends that.
       }
       requests += turns.size();
       nanos -= Meter.threadNanos();

@@ -32,6 +32,7 @@ final class Devices {
   private final int[] zones;
   private final SplittableRandom random = new SplittableRandom(2);
   private final List<Device> idle = new ArrayList<>();
+  private int unanswered;
 
   Devices(Workload workload, IntPredicate isOwnZone) {
     this.workload = workload;
@@ -71,12 +72,17 @@ final class Devices {
     return idle.stream().anyMatch(Device::hasWork);
   }
 
+  boolean areWaiting() {
+    return unanswered > 0;
+  }
+
   List<Turn> nextTurns(int most) throws InvalidRequestException {
     List<Turn> turns = new ArrayList<>();
     while (turns.size() < most && !idle.isEmpty()) {
       Device device = idle.set(random.nextInt(idle.size()), idle.getLast());
       idle.removeLast();
       if (device.hasWork()) {
+        unanswered++;
         turns.add(
             new Turn(device.zone % workload.groups, ValidRequest.of(device.nextRequest()), device));
       }
@@ -120,6 +126,7 @@ final class Devices {
     @Override
     public void reply(Reply reply) {
       this.reply = reply;
+      unanswered--;
       idle.add(this);
     }
 
