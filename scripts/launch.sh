@@ -23,7 +23,7 @@ launch() {
     # A pause of 200 ms makes a node's peers suspect it, hence ZGC. The heap is modest because the
     # store's memory is outside it, and five nodes may share a machine. The JVM's statistics file
     # would make each pause wait for a busy disk, and memory that is given back is slow to get again.
-    node) tuning=("${lasting[@]}" "${steady[@]}" -XX:+UseZGC -XX:MaxRAMPercentage=18 -XX:ErgoHeapSizeLimit=3g
+    node) tuning=("${lasting[@]}" "${steady[@]}" -XX:+UseZGC -XX:MaxRAMPercentage=18 -XX:ErgoHeapSizeLimit=5g
       -XX:-ZUncommit -XX:+PerfDisableSharedMem -XX:+ExitOnOutOfMemoryError) ;;
     bench | demo | faults) tuning=("${lasting[@]}" -XX:MaxGCPauseMillis=15) ;;
     # A driver's pauses would count as its devices' waits.

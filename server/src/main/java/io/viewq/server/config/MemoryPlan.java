@@ -19,9 +19,11 @@ public record MemoryPlan(long heapBytes, long storeBytes) {
     return new MemoryPlan(Runtime.getRuntime().maxMemory(), StoreMemory.hashCacheBytes());
   }
 
-  /** Rows that are cached or unwritten. */
+  /**
+   * Rows that are cached or unwritten. A deep backlog keeps it full, and gains nothing from more.
+   */
   public long rowBytes() {
-    return sixtyFourths(8);
+    return Math.min(320L << 20, sixtyFourths(8));
   }
 
   /** Requests that no dispatcher has seen yet. */

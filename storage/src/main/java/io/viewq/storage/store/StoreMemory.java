@@ -8,10 +8,11 @@ public final class StoreMemory {
 
   /**
    * Returns the part of the heap that is the {@link HashCache}'s. On a machine of 4 GiB it has room
-   * for the filters of about 100 million ids and locks.
+   * for the filters of about 100 million ids and locks. It would fill any size with rows that are
+   * used once, and leave the collector too little, so it stops at room for 400 million.
    */
   public static long hashCacheBytes() {
-    return Runtime.getRuntime().maxMemory() / 6;
+    return Math.min(Runtime.getRuntime().maxMemory() / 6, 512 * MIB);
   }
 
   /**
