@@ -179,7 +179,11 @@ class CostTest {
       life.run();
     }
     board.writeBack();
-    assertThat(store.gets + store.deletes + store.puts).isLessThan(20);
+    assertThat(store.gets).as("the index's one earlier page").isEqualTo(1);
+    assertThat(store.deletes).as("that page and its filter").isEqualTo(2);
+    assertThat(store.puts)
+        .as("a block, a page, a filter, two heads, the queue and the ledger")
+        .isEqualTo(7);
     assertThat(store.bytesPut).isLessThan(100 * 64);
   }
 
