@@ -20,7 +20,7 @@ class LogMessageTest {
   void keepsItsFormat() {
     Request claim = new Device("s").claim();
     String hex =
-        "040203"
+        "050203"
             + "feffffffffffffff"
             + "08667265657a6572"
             + "01"
@@ -34,7 +34,7 @@ class LogMessageTest {
     Instruction take = new Instruction.Take(List.of("pick"), 1, Instruction.QUEUES_LEASE);
     assertThat(LogMessage.decode(ByteBuffer.wrap(HexFormat.of().parseHex("ff" + hex)).position(1)))
         .isEqualTo(
-            new Ordered.Operation(LogVersion.V4, 3, true, -2, "freezer", "", "s", 1, 0, take));
+            new Ordered.Operation(LogVersion.V5, 3, true, -2, "freezer", "", "s", 1, 0, take));
   }
 
   static List<Request> requests() {
@@ -60,10 +60,10 @@ class LogMessageTest {
   @Test
   void refusesAnotherVersion() {
     byte[] bytes = LogMessage.timer(1).encode();
-    bytes[0] = 5;
+    bytes[0] = 6;
 
     assertThatIllegalArgumentException()
         .isThrownBy(() -> LogMessage.decode(ByteBuffer.wrap(bytes)))
-        .withMessageContaining("version 5");
+        .withMessageContaining("version 6");
   }
 }

@@ -10,13 +10,17 @@ public enum LogVersion {
   V3(3),
 
   /**
-   * A release spares a running lease unless it expects one. An enqueue describes the task that has
-   * a repeated id, and can reopen a cancelled one. An entry keeps to the {@link EntryLimits}.
+   * That of the build 6ff92d9. A release spares a running lease unless it expects one. An enqueue
+   * describes the task that has a repeated id, and can reopen a cancelled one. An entry keeps to
+   * the {@link EntryLimits}.
    */
-  V4(4);
+  V4(4),
+
+  /** That of release 0.2.0. */
+  V5(5);
 
   /** The one that this program writes. */
-  public static final LogVersion CURRENT = V4;
+  public static final LogVersion CURRENT = V5;
 
   /** A message's first byte. */
   public final int number;
