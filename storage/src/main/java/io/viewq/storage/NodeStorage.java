@@ -2,6 +2,7 @@ package io.viewq.storage;
 
 import io.viewq.dispatch.store.Store;
 import io.viewq.group.Clock;
+import io.viewq.storage.disk.Disk;
 import io.viewq.storage.disk.IoThreads;
 import io.viewq.storage.disk.RealDisk;
 import io.viewq.storage.identity.MappedWitness;
@@ -60,14 +61,7 @@ public final class NodeStorage implements AutoCloseable {
     new Headroom(disk).releaseIfNeeded();
     mapFile = WholeFile.map(disk);
     addressFile = WholeFile.addresses(disk);
-    state =
-        own(
-            new RocksState(
-                new RocksStores.Setup(
-                    config.directory().resolve(Layout.STORE),
-                    Math.min(config.memoryBytes(), disk.totalBytes() / DISK_BYTES_PER_MEMORY_BYTE),
-                    config.transferBytesPerSecond(),
-                    Layout.markingDamage(disk, failed))));
+    state = own(new RocksState(storeSetup(config, disk, Layout.markingDamage(disk, failed))));
     IoThreads threads = own(new IoThreads(failed));
     LogHost host =
         new LogHost(
@@ -113,6 +107,15 @@ public final class NodeStorage implements AutoCloseable {
       closeAll(resources);
       throw e;
     }
+  }
+
+  static RocksStores.Setup storeSetup(StorageConfig config, Disk disk, Consumer<Throwable> failed)
+      throws IOException {
+    return new RocksStores.Setup(
+        config.directory().resolve(Layout.STORE),
+        Math.min(config.memoryBytes(), disk.totalBytes() / DISK_BYTES_PER_MEMORY_BYTE),
+        config.transferBytesPerSecond(),
+        failed);
   }
 
   private <T extends Closeable> T own(T resource) {

@@ -8,6 +8,7 @@ import io.viewq.storage.identity.Identity;
 import io.viewq.storage.identity.MappedWitness;
 import io.viewq.storage.identity.ProcessLock;
 import io.viewq.storage.identity.RefusedException;
+import io.viewq.storage.store.RocksStores;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -59,14 +60,17 @@ public final class Staging {
       for (String name : disk.list(Layout.RESTORING)) {
         disk.delete(Layout.RESTORING + "/" + name);
       }
-      NodeStorage storage =
-          NodeStorage.open(new StorageConfig(staged, config.owner()), clock, _ -> {}, _ -> {});
+      StorageConfig stagedConfig = new StorageConfig(staged, config.owner());
+      NodeStorage storage = NodeStorage.open(stagedConfig, clock, _ -> {}, _ -> {});
       try {
         try (storage) {
           Layout.clear(disk);
           filler.fill(storage::store);
           storage.flushStores().join();
         }
+        // No log holds these rows. Opening the store again puts them all at the head of a new
+        // manifest, so that damage at its end cannot pass for a torn write and drop some.
+        RocksStores.open(NodeStorage.storeSetup(stagedConfig, disk, _ -> {})).close();
         // The identity goes last: without it, a node refuses the directory.
         for (String name : Layout.CONTENTS.reversed()) {
           disk.rename(Layout.RESTORING + "/" + name, name);

@@ -66,10 +66,7 @@ public final class RocksStores implements AutoCloseable {
     if (Files.isSymbolicLink(directory) && Files.notExists(directory)) {
       throw new RefusedException(directory + " is a link that leads nowhere; is its disk mounted?");
     }
-    if (Files.notExists(directory.resolve("CURRENT"))) {
-      throw new DamageException("the store is missing");
-    }
-    StoreFormat.check(directory);
+    StoreCheck.run(directory);
     return open(setup, false);
   }
 

@@ -9,9 +9,6 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.rocksdb.ChecksumType;
-import org.rocksdb.Options;
-import org.rocksdb.RocksDB;
-import org.rocksdb.RocksDBException;
 
 /**
  * The format of the store's files. It is named here so that a newer RocksDB does not change it by
@@ -27,24 +24,15 @@ final class StoreFormat {
   private StoreFormat() {}
 
   /**
-   * Checks a store without changing it. Opening it for writing would replace some of its files, and
-   * would look at only a few of its tables.
+   * Looks at the version of every table file.
    *
-   * @throws RefusedException if a newer version of viewq has written it
+   * @throws RefusedException if a newer version of viewq has written one
    */
-  static void check(Path directory) throws IOException {
+  static void checkTables(Path directory) throws IOException {
     try (DirectoryStream<Path> tables = Files.newDirectoryStream(directory, "*.sst")) {
       for (Path table : tables) {
         checkTable(table);
       }
-    }
-    NativeLibrary.load();
-    try (RocksLogger logger = new RocksLogger();
-        Options options = new Options().setLogger(logger);
-        RocksDB catalogOnly = RocksDB.openReadOnly(options, directory.toString())) {
-      Catalog.read(catalogOnly);
-    } catch (RocksDBException e) {
-      throw RocksErrors.translate(e);
     }
   }
 
