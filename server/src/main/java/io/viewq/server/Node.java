@@ -12,6 +12,7 @@ import io.viewq.protocol.AddressBook;
 import io.viewq.server.api.Backend;
 import io.viewq.server.api.ClientPorts;
 import io.viewq.server.config.Address;
+import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.ConfigException;
 import io.viewq.server.config.NodeConfig;
 import io.viewq.server.config.Sizing;
@@ -205,18 +206,29 @@ public final class Node implements AutoCloseable {
   }
 
   private FoundingRecord readFounded(Path home, NodeStorage storage, Path data) {
+    ClusterConfig cluster = config.cluster();
+    boolean isBlank = storage.directory().standing() == Standing.BLANK;
+    boolean hasRows =
+        storage.recoveredGroups().stream()
+            .anyMatch(group -> storage.store(group).checkpoint().index() > 0);
+    // Only a restore gives such a cluster its first rows, so they show that the path is right.
+    boolean mayHaveServed = cluster.mayHaveServed() && !(cluster.isRestored() && hasRows);
     FoundingRecord founded =
-        new FoundingRecord(
-            home,
-            config.cluster().name(),
-            storage.hasFirstReleaseRunElsewhere(),
-            directory::execute);
+        new FoundingRecord(home, cluster.name(), mayHaveServed, directory::execute);
     directory.every(FoundingRecord.RETRY_MILLIS, founded::save);
-    if (founded.hasServed() && storage.directory().standing() == Standing.BLANK) {
+    if (founded.hasServed() && isBlank) {
       LOG.warn(
           "{} has served before, but starts with no data in {}. If the path is wrong or its disk"
               + " is not mounted, stop the node and start it on the right one. Otherwise it copies"
               + " its groups from the nodes that have them",
+          config.self(),
+          data);
+    } else if (mayHaveServed && !founded.hasServed() && !hasRows) {
+      LOG.warn(
+          "an earlier release wrote the node.toml of {}, so the node takes it that it has served"
+              + " before, but it starts with no data in {}. If the path is wrong or its disk is not"
+              + " mounted, stop the node and start it on the right one. Only if the cluster has"
+              + " never served, set 'version = 2' in every node.toml and start the nodes again",
           config.self(),
           data);
     }

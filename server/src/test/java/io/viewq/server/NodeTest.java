@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.viewq.dispatch.validation.ValidRequest;
-import io.viewq.group.Incarnation;
 import io.viewq.group.NodeId;
 import io.viewq.group.detector.Health;
 import io.viewq.protocol.Replies;
@@ -25,6 +24,7 @@ import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.MemoryPlan;
 import io.viewq.server.config.NodeConfig;
+import io.viewq.server.config.Origin;
 import io.viewq.server.config.Sizing;
 import io.viewq.server.directory.FoundingRecord;
 import io.viewq.server.directory.MapSeed;
@@ -35,7 +35,6 @@ import io.viewq.server.topology.Topology;
 import io.viewq.server.topology.Verdict;
 import io.viewq.storage.identity.MappedWitness;
 import io.viewq.storage.identity.Owner;
-import io.viewq.storage.identity.Witness;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ServerSocket;
@@ -50,6 +49,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whole nodes in one process, mostly four. The zone's group is on n1, n2 and n3. */
 @Timeout(TestClusters.LIMIT_SECONDS * 2)
@@ -264,17 +265,31 @@ class NodeTest {
     await("a map", () -> map(1).groups().stream().allMatch(Placement::founded));
   }
 
-  @Test
-  void aNodeOfTheFirstReleaseFoundsNothingIfItIsUpgradedOntoAWrongPath() throws Exception {
+  /** It has neither a witness nor a record, as after an upgrade and a reboot. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aClusterOfAnEarlierReleaseFoundsNothingAtAnyStartOnAWrongPath(boolean restored)
+      throws Exception {
     cluster = TestClusters.cluster(1, 1, 1);
-    try (MappedWitness witness = MappedWitness.open(new Owner(cluster.name(), new NodeId(1)))) {
-      witness.swear(new Witness.Testimony(new Incarnation(1, 2), 3, Witness.Admission.UNKNOWN));
+    restartAllOn("first");
+    decide(1, enqueue(openSession(1), 1));
+    nodes.remove(1).stop();
+    Files.delete(disks.resolve("first-home1").resolve(FoundingRecord.NAME));
+    cluster =
+        TestClusters.withOrigin(
+            cluster, new Origin.Founding(List.of(), restored, /* mayHaveServed= */ true));
+
+    for (int slip = 0; slip < 2; slip++) {
+      MappedWitness.delete(new Owner(cluster.name(), new NodeId(1)));
+      restartAllOn("wrong");
+      await("n1 to decide", () -> map(1).isPublished() || directoryWaitsFor(1, "not new"));
+      assertThat(map(1).isPublished()).isFalse();
+      assertThat(send(1, countTasks()).getFailure().getCode()).isEqualTo(ErrorCode.NO_QUORUM);
+      nodes.remove(1).close();
     }
 
-    restartAllOn("wrong");
-
-    await("n1 to decide", () -> nodes.get(1).backend().isReady() || waitsFor(1, "not new"));
-    assertThat(nodes.get(1).backend().isReady()).isFalse();
+    restartAllOn("first");
+    assertThat(decide(1, countTasks()).getQueue().getReady()).isOne();
   }
 
   @Test
@@ -379,6 +394,11 @@ class NodeTest {
 
   private boolean waitsFor(int node, String what) {
     return nodes.get(node).backend().replicas().join().stream()
+        .anyMatch(replica -> replica.status().waitingFor().contains(what));
+  }
+
+  private boolean directoryWaitsFor(int node, String what) {
+    return nodes.get(node).backend().administration().replica().join().stream()
         .anyMatch(replica -> replica.status().waitingFor().contains(what));
   }
 

@@ -7,6 +7,7 @@ import io.viewq.group.NodeId;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.NodeConfig;
+import io.viewq.server.config.Origin;
 import io.viewq.server.config.Protection;
 import io.viewq.server.peer.Identity;
 import io.viewq.server.topology.Topology;
@@ -40,6 +41,18 @@ public final class TestClusters {
     Duration window = Duration.ofMinutes(10);
     return new ClusterConfig(
         RANDOM.nextLong(), addresses, groups, replicas, window, window, protection);
+  }
+
+  public static ClusterConfig withOrigin(ClusterConfig cluster, Origin origin) {
+    return new ClusterConfig(
+        cluster.id(),
+        cluster.nodes(),
+        cluster.groups(),
+        cluster.replicas(),
+        cluster.retryWindow(),
+        cluster.keepFinished(),
+        cluster.protection(),
+        origin);
   }
 
   /** Returns the identity of a process that has just started. */

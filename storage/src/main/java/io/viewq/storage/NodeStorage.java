@@ -41,7 +41,6 @@ public final class NodeStorage implements AutoCloseable {
   private final WholeFile mapFile;
   private final WholeFile addressFile;
   private final RealDisk disk;
-  private final Witness witness;
 
   private NodeStorage(
       StorageConfig config,
@@ -56,7 +55,7 @@ public final class NodeStorage implements AutoCloseable {
     own(
         ProcessLock.acquire(
             config.directory(), Layout.LOCK, disk + " is in use by another process"));
-    witness = own(MappedWitness.open(config.owner()));
+    Witness witness = own(MappedWitness.open(config.owner()));
     own(disk);
     new Headroom(disk).releaseIfNeeded();
     mapFile = WholeFile.map(disk);
@@ -126,15 +125,6 @@ public final class NodeStorage implements AutoCloseable {
   /** Returns the node's incarnation, standing and log. */
   public DataDirectory directory() {
     return directory;
-  }
-
-  /** Whether the witness is one that version 0.1.0 left, about a disk other than this one. */
-  public boolean hasFirstReleaseRunElsewhere() {
-    return witness
-        .testimony()
-        .filter(seen -> seen.admission() == Witness.Admission.UNKNOWN)
-        .filter(seen -> !seen.incarnation().equals(directory.incarnation()))
-        .isPresent();
   }
 
   /** Whether contents that some start did not trust are still in the directory. It blocks. */

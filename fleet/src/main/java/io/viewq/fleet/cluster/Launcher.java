@@ -1,5 +1,12 @@
 package io.viewq.fleet.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import io.viewq.server.config.Address;
+import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.config.Durations;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -39,6 +46,25 @@ public record Launcher(List<String> command, Map<String, String> environment) {
     Map<String, String> changed = new HashMap<>(environment);
     changed.merge("JDK_JAVA_OPTIONS", options, (earlier, added) -> earlier + " " + added);
     return new Launcher(command, changed);
+  }
+
+  /** Has this build write a cluster like that one, under an id of its own. */
+  void init(Path directory, ClusterConfig like) throws IOException {
+    Process init =
+        viewq(
+                "init",
+                directory.toString(),
+                "--nodes=" + like.nodes().stream().map(Address::toString).collect(joining(",")),
+                "--groups=" + like.groups(),
+                "--replicas=" + like.replicas(),
+                "--retry-window=" + Durations.format(like.retryWindow()),
+                "--keep-finished=" + Durations.format(like.keepFinished()),
+                "--secure=" + like.isSecure())
+            .start();
+    String said = new String(init.getInputStream().readAllBytes(), UTF_8);
+    if (init.onExit().join().exitValue() != 0) {
+      throw new IOException("%s cannot make a cluster: %s".formatted(command.getFirst(), said));
+    }
   }
 
   public ProcessBuilder viewq(String... arguments) {

@@ -102,7 +102,7 @@ public final class LocalCluster implements AutoCloseable {
       throws IOException {
     ClusterConfig config = newConfig(Ports.free(shape.nodes()), shape);
     Path directory = Files.createTempDirectory(parent, "viewq-");
-    create(directory, config);
+    createFor(launcher, directory, config);
     return new LocalCluster(launcher, directory, Tenure.TEMPORARY);
   }
 
@@ -110,7 +110,7 @@ public final class LocalCluster implements AutoCloseable {
   public static LocalCluster kept(Launcher launcher, Path directory, Shape shape)
       throws IOException {
     if (!Files.exists(directory.resolve(ClusterDirectory.CLIENT_FILE))) {
-      create(directory, newConfig(Ports.free(shape.nodes()), shape));
+      createFor(launcher, directory, newConfig(Ports.free(shape.nodes()), shape));
     }
     return new LocalCluster(launcher, directory, Tenure.KEPT);
   }
@@ -143,6 +143,16 @@ public final class LocalCluster implements AutoCloseable {
       SecureDirectory.create(directory, config, Certificates.generated(config));
     } else {
       ClusterDirectory.create(directory, config);
+    }
+  }
+
+  /** Another build may not read this one's files, so it writes its own. */
+  private static void createFor(Launcher launcher, Path directory, ClusterConfig config)
+      throws IOException {
+    if (launcher.command().equals(Launcher.current().command())) {
+      create(directory, config);
+    } else {
+      launcher.init(directory, config);
     }
   }
 

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -109,6 +110,11 @@ public record ClusterConfig(
     return origin instanceof Origin.Founding founding && founding.restored();
   }
 
+  /** See {@link Origin.Founding#mayHaveServed}. */
+  public boolean mayHaveServed() {
+    return origin instanceof Origin.Founding founding && founding.mayHaveServed();
+  }
+
   /** Returns the number of the directory group, which follows those of the data groups. */
   public int directory() {
     return groups;
@@ -130,20 +136,25 @@ public record ClusterConfig(
 
   /** Returns the node's rack, or nothing if it has none or that is not known here. */
   public String rackOf(NodeId node) {
-    return origin instanceof Origin.Founding(List<String> racks, _) && !racks.isEmpty()
+    return origin instanceof Origin.Founding(List<String> racks, _, _) && !racks.isEmpty()
         ? racks.get(node.number() - 1)
         : "";
   }
 
   /** Describes the settings that decide what replicas compute. Nodes must agree in them. */
   public String replicatedSettings() {
-    return "%d groups, %d replicas, retry window %s, keep finished %s"
-        .formatted(groups, replicas, Durations.format(retryWindow), Durations.format(keepFinished));
+    return String.format(
+        Locale.ROOT,
+        "%d groups, %d replicas, retry window %s, keep finished %s",
+        groups,
+        replicas,
+        Durations.format(retryWindow),
+        Durations.format(keepFinished));
   }
 
   private static void checkOrigin(Origin origin, int nodes) {
     switch (origin) {
-      case Origin.Founding(List<String> racks, _) -> {
+      case Origin.Founding(List<String> racks, _, _) -> {
         if (!racks.isEmpty() && racks.size() != nodes) {
           throw new ConfigException(
               "racks has %d entries, but needs one for each of the %d nodes"

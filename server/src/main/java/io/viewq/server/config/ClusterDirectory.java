@@ -48,7 +48,7 @@ public final class ClusterDirectory {
     }
     Files.writeString(
         directory.resolve(CLIENT_FILE),
-        "version = %d\n".formatted(CLIENT_FILE_VERSION)
+        "version = %s\n".formatted(CLIENT_FILE_VERSION)
             + "# Any other cluster at these addresses refuses a client that names this id.\n"
             + "cluster_id = \"%s\"\n".formatted(cluster.name())
             + "# The nodes' HTTP addresses.\n"

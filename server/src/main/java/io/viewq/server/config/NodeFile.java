@@ -16,7 +16,11 @@ import tools.jackson.databind.node.ObjectNode;
 public final class NodeFile {
   public static final String NAME = "node.toml";
 
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
+
+  /** It has the same settings, but its cluster may have served without a record of the founding. */
+  private static final int EARLIER_VERSION = 1;
+
   private static final String RESTORED_SETTING =
       "# The groups begin from a backup. One that no node has restored waits.\nrestored = true\n";
 
@@ -38,13 +42,13 @@ public final class NodeFile {
       List<String> nodes,
       List<String> racks,
       List<Integer> numbers) {
-    Origin origin() {
+    Origin origin(boolean mayHaveServed) {
       if (!numbers.isEmpty() && !racks.isEmpty()) {
         throw new ConfigException(
             "racks cannot go with numbers: a node that was added learns the racks from the others");
       }
       return numbers.isEmpty()
-          ? new Origin.Founding(racks, restored)
+          ? new Origin.Founding(racks, restored, mayHaveServed)
           : new Origin.Added(numbers.stream().map(NodeId::new).toList());
     }
 
@@ -77,17 +81,18 @@ public final class NodeFile {
     }
   }
 
+  /** Numbers go in as strings, since {@code %d} would use the digits of the locale. */
   static void write(Path directory, NodeConfig config) throws IOException {
     ClusterConfig cluster = config.cluster();
     String text =
         """
-        version = %d
-        node = %d
+        version = %s
+        node = %s
 
         # Fixed when the cluster is created. Nodes that differ in these refuse each other.
         cluster_id = "%s"
-        groups = %d
-        replicas = %d
+        groups = %s
+        replicas = %s
         retry_window = "%s"
         keep_finished = "%s"
 
@@ -100,7 +105,7 @@ public final class NodeFile {
         # and its peers on the one after that.
         %s"""
             .formatted(
-                VERSION,
+                cluster.mayHaveServed() ? EARLIER_VERSION : VERSION,
                 config.self().number(),
                 cluster.name(),
                 cluster.groups(),
@@ -120,7 +125,7 @@ public final class NodeFile {
 
   private static String originSetting(Origin origin) {
     return switch (origin) {
-      case Origin.Founding(List<String> racks, boolean restored) ->
+      case Origin.Founding(List<String> racks, boolean restored, _) ->
           racksSetting(racks) + (restored ? RESTORED_SETTING : "");
       case Origin.Added(List<NodeId> names) ->
           "# Their numbers. This node was added later, and asks them for the cluster's map.\nnumbers = %s\n"
@@ -132,8 +137,14 @@ public final class NodeFile {
     return racks.isEmpty() ? "" : racks.stream().collect(joining("\", \"", "racks = [\"", "\"]\n"));
   }
 
-  private static NodeConfig parse(String text) {
-    TomlFile.requireVersion(TOML.readValue(text, Header.class).version(), VERSION);
+  private static NodeConfig parse(String written) {
+    String text = TomlFile.withAsciiDigits(written);
+    int version = TOML.readValue(text, Header.class).version();
+    if (version != EARLIER_VERSION) {
+      TomlFile.requireVersion(version, VERSION);
+    }
+    // No earlier release could start from a file with other digits.
+    boolean mayHaveServed = version == EARLIER_VERSION && text.equals(written);
     TomlFile.given(text, Fields.class); // Or a misspelt setting would be called missing.
     ObjectNode defaults = TOML.createObjectNode().put("secure", false).put("restored", false);
     defaults.putArray("racks");
@@ -150,6 +161,6 @@ public final class NodeFile {
             Durations.parse(fields.retryWindow()),
             Durations.parse(fields.keepFinished()),
             fields.protection(),
-            fields.origin()));
+            fields.origin(mayHaveServed)));
   }
 }

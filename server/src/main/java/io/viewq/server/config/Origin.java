@@ -13,8 +13,14 @@ public sealed interface Origin {
    *
    * @param racks of each of them; empty if the cluster has none
    * @param restored whether the groups begin from a backup, so that none may begin empty
+   * @param mayHaveServed whether an earlier release made the cluster, whose nodes may then have
+   *     founded its groups and kept no record of that
    */
-  record Founding(List<String> racks, boolean restored) implements Origin {
+  record Founding(List<String> racks, boolean restored, boolean mayHaveServed) implements Origin {
+    public Founding(List<String> racks, boolean restored) {
+      this(racks, restored, /* mayHaveServed= */ false);
+    }
+
     public Founding(List<String> racks) {
       this(racks, /* restored= */ false);
     }

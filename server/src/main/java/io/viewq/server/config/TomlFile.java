@@ -28,6 +28,8 @@ public final class TomlFile {
 
   private static final Pattern SUBJECT = Pattern.compile("'([^']*)'|([^ ]*)");
   private static final Pattern NOT_PLAIN = Pattern.compile("[^\t -~]");
+  private static final Pattern FOREIGN_NUMBER =
+      Pattern.compile("(?m)(?<=^[a-z]{1,16} = )[\\p{Nd}&&[^0-9]]{1,9}$");
   private static final int SHOWN_CHARACTERS = 60;
 
   private TomlFile() {}
@@ -61,7 +63,14 @@ public final class TomlFile {
         .withoutFeatures(
             DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES,
             DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
-        .readValue(text);
+        .readValue(withAsciiDigits(text));
+  }
+
+  /** Earlier releases wrote numbers in the digits of the locale, such as Arabic ones. */
+  static String withAsciiDigits(String text) {
+    return FOREIGN_NUMBER
+        .matcher(text)
+        .replaceAll(number -> Integer.toString(Integer.parseInt(number.group())));
   }
 
   public static void requireVersion(int found, int known) {

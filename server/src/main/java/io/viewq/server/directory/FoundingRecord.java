@@ -51,7 +51,8 @@ public final class FoundingRecord {
    * Reads the record, and writes it back to learn whether that is possible. It blocks.
    *
    * @param home the node's directory
-   * @param mayHaveServed whether the node is known to have run without keeping a record
+   * @param mayHaveServed whether the node may have run without keeping a record. What the file
+   *     lists may then be only what it has seen since, so it forbids every founding
    * @param writer the one thread that calls {@link #save}
    * @throws ConfigException if the file cannot be read, since to go on without it is not safe
    */
@@ -61,7 +62,7 @@ public final class FoundingRecord {
     this.writer = writer;
     written = read();
     written.forEach(group -> groups.put(group, CompletableFuture.completedFuture(null)));
-    isIncomplete = mayHaveServed && written.isEmpty();
+    isIncomplete = mayHaveServed;
     write(written);
   }
 
@@ -70,9 +71,9 @@ public final class FoundingRecord {
     return isIncomplete || groups.containsKey(group);
   }
 
-  /** Whether the node has had a part in any group, or must assume so. */
+  /** Whether the node is known to have had a part in any group. */
   public boolean hasServed() {
-    return isIncomplete || !groups.isEmpty();
+    return !groups.isEmpty();
   }
 
   /**
@@ -123,9 +124,10 @@ public final class FoundingRecord {
     }
   }
 
+  /** The version goes in as a string, since {@code %d} would use the digits of the locale. */
   private String textOf(Set<Integer> founded) {
     return """
-      version = %d
+      version = %s
       # The node writes this file. These groups have been founded, so they never start empty again
       # unless an operator runs 'viewq recover'.
       cluster_id = "%s"

@@ -122,7 +122,7 @@ public record Identity(
   }
 
   private long founders() {
-    return config.cluster().origin() instanceof Origin.Founding(List<String> racks, _)
+    return config.cluster().origin() instanceof Origin.Founding(List<String> racks, _, _)
         ? hash(config.cluster().nodes().size() + " " + racks)
         : 0;
   }

@@ -9,6 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,6 +40,43 @@ class ConfigTest {
     assertThat(NodeFile.read(directory.resolve("n2")))
         .isEqualTo(new NodeConfig(new NodeId(2), cluster));
     assertThat(directory.resolve("client.toml")).content().contains("\"[::1]:7400\",");
+  }
+
+  @Test
+  void filesAndTheHashedSettingsAreTheSameInEveryLocale() throws IOException {
+    ClusterConfig cluster = cluster(THREE, 3, false);
+    ClusterDirectory.create(directory.resolve("plain"), cluster);
+    String settings = cluster.replicatedSettings();
+
+    Locale usual = Locale.getDefault();
+    Locale.setDefault(Locale.of("ar", "SA"));
+    try {
+      ClusterDirectory.create(directory.resolve("arabic"), cluster);
+      assertThat(cluster.replicatedSettings()).isEqualTo(settings);
+    } finally {
+      Locale.setDefault(usual);
+    }
+
+    for (String file : List.of("client.toml", "n1/node.toml")) {
+      assertThat(directory.resolve("arabic/" + file))
+          .hasSameBinaryContentAs(directory.resolve("plain/" + file));
+    }
+  }
+
+  @Test
+  void onlyAFileThatAnEarlierReleaseCouldStartFromMayHaveServed() throws IOException {
+    ClusterConfig cluster = cluster(THREE, 3, false);
+    Path home = ClusterDirectory.create(directory, cluster).getFirst();
+    Path file = home.resolve(NodeFile.NAME);
+    String text = Files.readString(file);
+    assertThat(NodeFile.read(home).cluster().mayHaveServed()).isFalse();
+
+    Files.writeString(file, text.replace("version = 2", "version = 1"));
+    assertThat(NodeFile.read(home).cluster().mayHaveServed()).isTrue();
+
+    Files.writeString(
+        file, text.replace("version = 2", "version = ١").replace("groups = 8", "groups = ٨"));
+    assertThat(NodeFile.read(home).cluster()).isEqualTo(cluster);
   }
 
   @Test
@@ -81,7 +120,7 @@ class ConfigTest {
         "groups = 8|groups = 8.5|'groups' is missing or has the wrong type",
         "groups = 8|#|'groups' is missing or has the wrong type",
         "# Allows|colour = 1 #|'colour' is not a setting",
-        "version = 1|version = 2|reads version 1",
+        "version = 2|version = 3|reads version 2",
         "node = 1|node = 4|must be 1 to 3",
         "1500ms|soon|'soon' is not a duration",
       })

@@ -37,7 +37,7 @@ class TomlFileTest {
       delimiter = '|',
       textBlock =
           """
-      version = 1    | version = 9
+      version = 2    | version = 9
       node = 1       | node = 3
       node = 1       | node = 0
       node = 1       | node = "first"

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,6 +42,31 @@ class FoundingRecordTest {
     writes.forEach(Runnable::run);
 
     assertThat(open("b").forbidsFounding(3)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"١", "۱", "১", "१"})
+  void aFileThatWasWrittenWithTheDigitsOfALocaleOpens(String one) throws IOException {
+    Path file = home.resolve(FoundingRecord.NAME);
+    Files.writeString(file, "version = " + one + "\ncluster_id = \"a\"\ngroups = [3]\n");
+
+    Locale usual = Locale.getDefault();
+    Locale.setDefault(Locale.of("ar", "SA"));
+    try {
+      assertThat(open("a").forbidsFounding(3)).isTrue();
+    } finally {
+      Locale.setDefault(usual);
+    }
+    assertThat(file).content().startsWith("version = 1\n");
+  }
+
+  @Test
+  void aRecordThatBeganLateForbidsEveryFounding() {
+    var _ = open("a").add(3);
+    writes.forEach(Runnable::run);
+
+    FoundingRecord late = new FoundingRecord(home, "a", /* mayHaveServed= */ true, writes::add);
+    assertThat(late.forbidsFounding(2)).isTrue();
   }
 
   @ParameterizedTest
