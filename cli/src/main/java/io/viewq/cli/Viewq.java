@@ -19,6 +19,7 @@ import io.viewq.server.config.Durations;
 import io.viewq.server.security.Role;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -125,7 +126,9 @@ public final class Viewq {
       case FleetException _ -> fail(err, ExitCode.FAILED, message);
       case IOException _, UncheckedIOException _ -> fail(err, ExitCode.FAILED, failure.toString());
       default -> {
-        failure.printStackTrace(err);
+        StringWriter trace = new StringWriter();
+        failure.printStackTrace(new PrintWriter(trace));
+        err.println(Terminal.withoutTokens(trace.toString().stripTrailing()));
         yield ExitCode.FAILED.number();
       }
     };

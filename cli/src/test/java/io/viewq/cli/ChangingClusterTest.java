@@ -49,6 +49,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Secure nodes in one process, which an operator changes from the command line. */
 @Timeout(120)
@@ -217,6 +219,82 @@ class ChangingClusterTest {
       assertThatThrownBy(session.claim("q")::run)
           .isInstanceOf(AccessException.class)
           .hasMessageContaining("revoked");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStartingNodeTakesNoTokenThatWasRevokedWhileItWasDown(boolean losesItsDisk)
+      throws Exception {
+    found(3, "--groups=1");
+    Credentials robot = device();
+    nodes.remove(3).close();
+    succeed(run("revoke", "--name=w", "--cluster=" + site()));
+    nodes.remove(1).stop();
+    nodes.remove(2).stop();
+    if (losesItsDisk) {
+      Directories.delete(home(3).resolve("data"));
+    }
+
+    start(3);
+    assertThat(statusOfWhoami(robot, 3)).isEqualTo(503);
+    start(1, 2);
+
+    int status;
+    do {
+      status = statusOfWhoami(robot, 3);
+    } while (status == 503);
+    assertThat(status).isEqualTo(401);
+  }
+
+  @Test
+  void nodesThatStartWhileTheDirectoryIsDownTakeTokens() throws Exception {
+    found(5, "--groups=5", "--replicas=3");
+    Credentials robot = device();
+    List<NodeId> down = mapAt(1).directoryReplicas().subList(0, 2);
+    nodes.values().forEach(Node::close);
+    nodes.clear();
+
+    start(IntStream.rangeClosed(1, 5).filter(n -> !down.contains(new NodeId(n))).toArray());
+
+    for (int number : nodes.keySet()) {
+      while (statusOfWhoami(robot, number) != 200) {
+        Thread.sleep(50);
+      }
+    }
+  }
+
+  @Test
+  void noErrorShowsATokenThatWasGivenInTheWrongPlace() throws Exception {
+    found(1, "--groups=1");
+    String token = Files.readString(site().resolve("admin.token")).strip();
+
+    for (String line :
+        List.of(
+            "revoke %s",
+            "revoke --name=%s",
+            "status --token-file=%s",
+            "status --token=%s",
+            "status --ca=%s",
+            "status %s")) {
+      Outcome outcome = run((line.formatted(token) + " --cluster=" + site()).split(" ", -1));
+
+      assertThat(outcome.exitCode()).as(line).isEqualTo(ExitCode.USAGE.number());
+      assertThat(outcome.out() + outcome.err())
+          .as(line)
+          .doesNotContain(token.substring(token.lastIndexOf('.')));
+    }
+  }
+
+  private Credentials device() throws IOException {
+    Outcome issued = run("token", site().toString(), "--role=device", "--name=w");
+    return Credentials.of(site().resolve("ca.pem"), issued.out());
+  }
+
+  private int statusOfWhoami(Credentials credentials, int node) throws Exception {
+    try (HttpClient http = credentials.httpClient()) {
+      HttpRequest request = credentials.request(Address.parse(address(node)), "/v1/whoami").build();
+      return http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
     }
   }
 

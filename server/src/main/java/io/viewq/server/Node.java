@@ -143,7 +143,8 @@ public final class Node implements AutoCloseable {
     router = new Router(identity, new HostedReplicas(host), sizing.memory(), clock, failed);
     closers.push(router::close);
     host.passWaitsTo(router::submit);
-    backend = new NodeBackend(config, host, router, directory);
+    BooleanSupplier takesTokens = security == null ? () -> true : security.tokens()::isCurrent;
+    backend = new NodeBackend(config, host, router, directory, takesTokens);
 
     closers.push(PeerPort.open(identity, this::acceptorFor, failed)::close);
     EventLoopGroup loops = clientLoops(sizing);
@@ -238,6 +239,9 @@ public final class Node implements AutoCloseable {
   /** Revocations and renewed certificates take effect without a restart. */
   private void keepCurrent(NodeSecurity security, PrometheusRegistry metrics) {
     directory.watch(map -> security.tokens().revoke(map.revoked()));
+    RevocationCheck revocations =
+        new RevocationCheck(directory, security.tokens(), config.cluster().replicas() == 1);
+    directory.every(RevocationCheck.PERIOD_MILLIS, revocations::check);
     directory.every(Renewal.PERIOD_MILLIS, security.renewal()::check);
     NodeMetrics.addCertificate(metrics, security.renewal());
   }

@@ -15,17 +15,25 @@ import io.viewq.server.host.HostedGroup;
 import io.viewq.server.relay.Router;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** What the client ports call. */
 final class NodeBackend implements Backend {
   private final Host host;
   private final Router router;
+  private final BooleanSupplier takesTokens;
 
   private final int groups;
   private final ClientMap map;
   private final Administration administration;
 
-  NodeBackend(NodeConfig config, Host host, Router router, Directory directory) {
+  NodeBackend(
+      NodeConfig config,
+      Host host,
+      Router router,
+      Directory directory,
+      BooleanSupplier takesTokens) {
+    this.takesTokens = takesTokens;
     this.host = host;
     this.router = router;
     this.groups = config.cluster().groups();
@@ -65,7 +73,7 @@ final class NodeBackend implements Backend {
 
   @Override
   public boolean isReady() {
-    return host.isReady();
+    return host.isReady() && takesTokens.getAsBoolean();
   }
 
   @Override

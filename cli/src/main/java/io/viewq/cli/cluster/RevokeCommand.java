@@ -61,6 +61,11 @@ public final class RevokeCommand extends DirectoryCommand {
     if (ids.isEmpty() && names.isEmpty()) {
       throw usage("give a token's id, or --name");
     }
+    if (!ids.stream().allMatch(id -> Terminal.withoutTokens(id).equals(id))) {
+      throw usage(
+          "that is a token, so nothing was revoked. Give its id, as %s lists it, or --name"
+              .formatted(IssuedTokens.FILE));
+    }
     Optional<Path> files = cluster.directory();
     List<Entry> issued = files.isPresent() ? IssuedTokens.in(files.get()) : List.of();
     List<String> all =

@@ -5,10 +5,14 @@ import java.util.List;
 import java.util.Locale;
 import java.util.StringJoiner;
 import java.util.function.IntPredicate;
+import java.util.regex.Pattern;
 
 /** Keeps users' text from moving the cursor, starting lines or reordering what is around it. */
 public final class Terminal {
   private static final int DELETE = 0x7f;
+
+  /** A token's two JSON objects and its signature, which is the secret part. */
+  private static final Pattern TOKEN = Pattern.compile("\\beyJ[\\w-]++\\.eyJ[\\w-]++\\.[\\w-]++");
 
   private Terminal() {}
 
@@ -26,7 +30,12 @@ public final class Terminal {
 
   /** Prints a failure or a warning. */
   public static void complain(PrintWriter err, String message) {
-    err.println("viewq: " + escape(message));
+    err.println("viewq: " + escape(withoutTokens(message)));
+  }
+
+  /** Errors quote what they were given, which may be a token in the wrong place, and get logged. */
+  public static String withoutTokens(String message) {
+    return TOKEN.matcher(message).replaceAll("(a token, not shown)");
   }
 
   /** Returns a constant's name as the API spells it. */

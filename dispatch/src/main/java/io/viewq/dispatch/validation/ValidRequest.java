@@ -154,9 +154,17 @@ public record ValidRequest(Request request, long fingerprint) {
 
   /** Returns this waiting claim as it should be passed on: its wait does not start again. */
   public ValidRequest waitingUntil(long endMillis, long nowMillis) {
-    int leftMillis = Math.clamp(endMillis - nowMillis + 1, 0, request.getWrite().getWaitMs());
+    return waitingAtMost(endMillis - nowMillis + 1);
+  }
+
+  /** Returns this request with its wait, if it has one, cut to that length. */
+  public ValidRequest waitingAtMost(long millis) {
+    int waitMillis = Math.clamp(millis, 0, request.getWrite().getWaitMs());
+    if (waitMillis == request.getWrite().getWaitMs()) {
+      return this;
+    }
     return new ValidRequest(
-        request.toBuilder().setWrite(request.getWrite().toBuilder().setWaitMs(leftMillis)).build(),
+        request.toBuilder().setWrite(request.getWrite().toBuilder().setWaitMs(waitMillis)).build(),
         fingerprint);
   }
 }

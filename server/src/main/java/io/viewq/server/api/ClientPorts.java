@@ -36,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 public final class ClientPorts implements AutoCloseable {
   private static final Duration CLOSING_GRACE = Duration.ofSeconds(2);
 
+  /** A starting node accepts nobody while it learns the revocations, unless that takes longer. */
+  private static final long REVOCATIONS_MILLIS = 2_000;
+
   /** Room for a dead node's devices, which all arrive at once. The kernel may allow less. */
   private static final int ACCEPT_BACKLOG = 65_535;
 
@@ -119,6 +122,7 @@ public final class ClientPorts implements AutoCloseable {
           new InetSocketAddress(address, port + Framing.PORT_OFFSET),
           (channel, loop) -> new NativeConnection(channel, loop, new Gate(tokens), backend),
           NativeConnection.plainTextRefusal());
+      ports.beginAccepting(tokens);
       return ports;
     } catch (IOException e) {
       ports.close();
@@ -152,6 +156,20 @@ public final class ClientPorts implements AutoCloseable {
     surveyor.close();
   }
 
+  private void beginAccepting(@Nullable TokenVerifier tokens) {
+    Runnable accept = () -> listeners.forEach(listener -> listener.config().setAutoRead(true));
+    if (tokens == null) {
+      accept.run();
+    } else {
+      tokens.onRevocation(connections::reviewTokens);
+      var _ =
+          tokens
+              .whenCurrent()
+              .completeOnTimeout(null, REVOCATIONS_MILLIS, MILLISECONDS)
+              .thenRun(accept);
+    }
+  }
+
   private void listen(InetSocketAddress address, Connections.Factory protocol, byte[] plainRefusal)
       throws IOException {
     ServerBootstrap port =
@@ -160,6 +178,7 @@ public final class ClientPorts implements AutoCloseable {
             : handshakes.secure(acceptor, protocol, plainRefusal);
     ChannelFuture bound =
         port.channel(EpollServerSocketChannel.class)
+            .option(ChannelOption.AUTO_READ, false)
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
             .childOption(ChannelOption.TCP_NODELAY, true)

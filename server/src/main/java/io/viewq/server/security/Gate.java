@@ -1,6 +1,7 @@
 package io.viewq.server.security;
 
 import io.viewq.dispatch.validation.InvalidRequestException;
+import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.protocol.wire.ErrorCode;
 import java.util.Collections;
 import java.util.List;
@@ -42,7 +43,10 @@ public final class Gate {
     return grant();
   }
 
-  /** Returns what the last token allows now. */
+  /**
+   * Returns what the last token allows now. A node that may lack revocations takes only the tokens
+   * with which operators find out why, and see {@link #requireRevocations} for what those may do.
+   */
   @SuppressWarnings("ReferenceEquality")
   public Grant grant() throws InvalidRequestException {
     if (verifier == null) {
@@ -54,17 +58,49 @@ public final class Gate {
     Grant grant = presented.grant();
     List<String> revoked = verifier.revoked();
     if (revoked != clearedBy) {
-      if (Collections.binarySearch(revoked, grant.id()) >= 0) {
+      if (isRevoked(grant.id())) {
         throw unauthenticated("The token has been revoked. Issue another with 'viewq token'.");
       }
       clearedBy = revoked;
     }
-    if (verifier.hasLapsed(grant)) {
+    if (verifier.millisLeft(grant) <= 0) {
       throw unauthenticated(
           "The token expired at %s. Issue another with 'viewq token'."
               .formatted(grant.expiry().orElseThrow()));
     }
+    if (!verifier.isCurrent() && !grant.allows(Permission.MONITOR)) {
+      requireRevocations();
+    }
     return grant;
+  }
+
+  /** Returns the request as the last token may submit it. No claim waits past the token's end. */
+  public ValidRequest permit(ValidRequest request) throws InvalidRequestException {
+    Grant grant = grant();
+    ValidRequest permitted = grant.permit(request);
+    requireRevocations();
+    return verifier == null || request.request().getWrite().getWaitMs() == 0
+        ? permitted
+        : permitted.waitingAtMost(verifier.millisLeft(grant));
+  }
+
+  /** Must pass before any token reaches the cluster's data or changes its map. */
+  public void requireRevocations() throws InvalidRequestException {
+    if (verifier != null && !verifier.isCurrent()) {
+      throw new InvalidRequestException(
+          ErrorCode.NO_QUORUM,
+          "This node has yet to learn from the others which tokens are revoked. Retry, on another"
+              + " node if possible.");
+    }
+  }
+
+  /** Returns the id of the last token, or the empty string if that was none or a bad one. */
+  public String tokenId() {
+    return presented == null ? "" : presented.grant().id();
+  }
+
+  public boolean isRevoked(String tokenId) {
+    return verifier != null && Collections.binarySearch(verifier.revoked(), tokenId) >= 0;
   }
 
   private static InvalidRequestException unauthenticated(String message) {

@@ -2,9 +2,12 @@ package io.viewq.server.security;
 
 import java.nio.ByteBuffer;
 import java.security.PublicKey;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +27,10 @@ public final class TokenVerifier {
   private final InstantSource clock;
   private final AtomicReferenceArray<@Nullable Verified> recent = new AtomicReferenceArray<>(SLOTS);
 
+  private final CompletableFuture<@Nullable Void> current = new CompletableFuture<>();
+
   private volatile List<String> revoked = List.of();
+  private volatile Runnable onRevocation = () -> {};
 
   TokenVerifier(PublicKey key, InstantSource clock) {
     this.key = key;
@@ -55,7 +61,26 @@ public final class TokenVerifier {
   public void revoke(List<String> ids) {
     if (!ids.equals(revoked)) {
       revoked = ids;
+      onRevocation.run();
     }
+  }
+
+  /** Sets what runs after each change of the revocations. It must not block. */
+  public void onRevocation(Runnable listener) {
+    onRevocation = listener;
+  }
+
+  /** Says that the revocations are no longer just those that the node happened to start with. */
+  public void markCurrent() {
+    current.complete(null);
+  }
+
+  public boolean isCurrent() {
+    return current.isDone();
+  }
+
+  public CompletableFuture<@Nullable Void> whenCurrent() {
+    return current.copy();
   }
 
   /** Returns the same list for as long as it does not change. */
@@ -63,8 +88,9 @@ public final class TokenVerifier {
     return revoked;
   }
 
-  /** Asked for each request, since a connection may outlive its token. */
-  boolean hasLapsed(Grant grant) {
-    return grant.expiry().isPresent() && clock.millis() >= grant.expiry().get().toEpochMilli();
+  /** Returns how long the token is still good. A connection, or a wait, may last longer. */
+  long millisLeft(Grant grant) {
+    Optional<Instant> expiry = grant.expiry();
+    return expiry.isEmpty() ? Long.MAX_VALUE : expiry.get().toEpochMilli() - clock.millis();
   }
 }

@@ -11,7 +11,9 @@ import io.netty.handler.ssl.SslProvider;
 import io.viewq.dispatch.Caller;
 import io.viewq.protocol.Framing;
 import io.viewq.protocol.wire.Authenticate;
+import io.viewq.protocol.wire.Claims;
 import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.server.api.HttpSocket.Answer;
 import io.viewq.server.api.connection.PortLimits;
@@ -29,12 +31,13 @@ import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,10 +47,11 @@ class SecurePortsTest {
   private static final int MANY = 1_000;
   private static final Duration LONG = Duration.ofMinutes(1);
 
-  private static NodeSecurity security;
+  private static Path home;
   private static TokenIssuer issuer;
   private static SSLContext trust;
 
+  private NodeSecurity security;
   private TestPorts node;
 
   @BeforeAll
@@ -55,9 +59,7 @@ class SecurePortsTest {
     ClusterConfig cluster =
         new ClusterConfig(
             1, List.of(Address.parse("127.0.0.1:7400")), 1, 1, LONG, LONG, Protection.SECURE);
-    Path home =
-        SecureDirectory.create(directory, cluster, Certificates.generated(cluster)).getFirst();
-    security = NodeSecurity.read(home, NodeFile.read(home));
+    home = SecureDirectory.create(directory, cluster, Certificates.generated(cluster)).getFirst();
     issuer = TokenIssuer.of(directory);
     SslContextBuilder client = SslContextBuilder.forClient().sslProvider(SslProvider.JDK);
     trust =
@@ -65,14 +67,15 @@ class SecurePortsTest {
             .context();
   }
 
-  @AfterAll
-  static void free() {
-    security.tls().close();
+  @BeforeEach
+  void load() throws IOException {
+    security = NodeSecurity.read(home, NodeFile.read(home));
   }
 
   @AfterEach
   void stop() throws IOException {
     node.close();
+    security.tls().close();
   }
 
   @ParameterizedTest
@@ -188,11 +191,90 @@ class SecurePortsTest {
     eventually(caller::isGone);
   }
 
+  @Test
+  void aNodeThatMayLackRevocationsServesOnlyItsOwnPagesToOperators() throws Exception {
+    node = new TestPorts(PortLimits.standard(), new ClientPorts.Secured(security, 1));
+    HttpSocket http = https();
+    NativeSocket device = greeted().send(authenticate(issuer.issue(Grant.of(Role.DEVICE, "w"))));
+
+    assertThat(device.receive().getFailure().getCode()).isEqualTo(ErrorCode.NO_QUORUM);
+    assertThat(device.send(read(2)).receive().getFailure().getCode())
+        .isEqualTo(ErrorCode.NO_QUORUM);
+    assertThat(http.get("/v1/whoami", bearer(Role.DEVICE)).error()).isEqualTo("503 no_quorum");
+    assertThat(http.get("/v1/zones/z/queues", bearer(Role.ADMIN)).status()).isEqualTo(503);
+    for (String path : List.of("/v1/cluster/changes", "/v1/node/backup/0")) {
+      http.send(HttpSocket.head("POST " + path, bearer(Role.ADMIN)));
+      assertThat(http.receive().error()).isEqualTo("503 no_quorum");
+    }
+    assertThat(http.get("/metrics", bearer(Role.ADMIN)).status()).isEqualTo(200);
+    assertThat(node.backend.calls).isEmpty();
+
+    security.tokens().markCurrent();
+
+    device.send(read(3));
+    assertThat(node.backend.nextCall().request().getId()).isEqualTo(3);
+  }
+
+  @Test
+  void aRevocationEndsTheWaitsOfThatTokenAlone() throws Exception {
+    open(MANY, LONG);
+    Grant stolen = Grant.of(Role.DEVICE, "w");
+    HttpSocket http = https().send(waitingClaim(stolen));
+    FakeBackend.Call overHttp = node.backend.nextCall();
+    NativeSocket gateway = greeted().send(authenticate(issuer.issue(stolen)));
+    gateway.send(NativeSocket.waitingClaim(2));
+    FakeBackend.Call underStolen = node.backend.nextCall();
+    gateway.send(authenticate(issuer.issue(Grant.of(Role.DEVICE, "w"))));
+    gateway.send(NativeSocket.waitingClaim(3));
+    FakeBackend.Call underGood = node.backend.nextCall();
+    gateway.receive();
+    gateway.receive();
+
+    security.tokens().revoke(List.of(stolen.id()));
+
+    assertThat(http.receive().error()).isEqualTo("504 outcome_unknown");
+    Reply ended = gateway.receive();
+    assertThat(ended.getId()).isEqualTo(2);
+    assertThat(ended.getFailure().getCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    assertThat(overHttp.caller().isGone()).isTrue();
+    assertThat(underStolen.caller().isGone()).isTrue();
+    assertThat(underGood.caller().isGone()).isFalse();
+
+    // Tasks that were on their way do not reach the thief.
+    List.of(overHttp, underStolen, underGood)
+        .forEach(call -> call.reply(Reply.newBuilder().setClaims(Claims.getDefaultInstance())));
+    assertThat(gateway.receive().getId()).isEqualTo(3);
+    assertThat(http.send(waitingClaim(stolen)).receive().error()).isEqualTo("401 unauthenticated");
+  }
+
+  @Test
+  void noClaimWaitsPastTheEndOfItsToken() throws Exception {
+    open(MANY, LONG);
+    Grant brief = Grant.of(Role.DEVICE, "w").until(Instant.now().plusSeconds(40));
+
+    https().send(waitingClaim(brief));
+    greeted().send(authenticate(issuer.issue(brief))).send(NativeSocket.waitingClaim(2));
+
+    assertThat(node.backend.nextCall().request().getWrite().getWaitMs()).isBetween(1, 40_000);
+    assertThat(node.backend.nextCall().request().getWrite().getWaitMs()).isBetween(1, 40_000);
+  }
+
   private void open(int handshakes, Duration patience) {
-    node =
-        new TestPorts(
-            new PortLimits(MANY, 1 << 20, 1 << 20, LONG, handshakes, patience, MANY, MANY),
-            new ClientPorts.Secured(security, 1));
+    open(new PortLimits(MANY, 1 << 20, 1 << 20, LONG, handshakes, patience, MANY, MANY));
+  }
+
+  private void open(PortLimits limits) {
+    security.tokens().markCurrent();
+    node = new TestPorts(limits, new ClientPorts.Secured(security, 1));
+  }
+
+  private HttpSocket https() throws IOException {
+    return new HttpSocket(secure(node.port, "TLSv1.3"));
+  }
+
+  private static String waitingClaim(Grant grant) {
+    return HttpSocket.write("claim", "{\"queues\":[\"q\"],\"wait_ms\":60000}")
+        .replaceFirst("\r\n", "\r\nAuthorization: Bearer " + issuer.issue(grant) + "\r\n");
   }
 
   private Socket secure(int port, String protocol) throws IOException {

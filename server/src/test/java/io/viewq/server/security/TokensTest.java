@@ -12,6 +12,7 @@ import io.viewq.server.config.ConfigException;
 import java.security.KeyPair;
 import java.time.Instant;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class TokensTest {
@@ -20,7 +21,13 @@ class TokensTest {
   private static final Grant ROBOT = Grant.of(Role.DEVICE, "robot-1").inZones("wh07-");
 
   private Instant now = Instant.ofEpochSecond(1_000);
-  private final Gate gate = new Gate(new TokenVerifier(KEYS.getPublic(), () -> now));
+  private final TokenVerifier verifier = new TokenVerifier(KEYS.getPublic(), () -> now);
+  private final Gate gate = new Gate(verifier);
+
+  @BeforeEach
+  void knowTheRevocations() {
+    verifier.markCurrent();
+  }
 
   @Test
   void aTokenSaysWhatItWasIssuedWithUntilItExpires() throws Exception {

@@ -27,6 +27,7 @@ import io.viewq.server.api.connection.Loop;
 import io.viewq.server.api.connection.Port;
 import io.viewq.server.security.Gate;
 import io.viewq.server.security.Grant;
+import java.util.List;
 
 /** One connection of the native protocol, with many requests in flight. */
 public final class NativeConnection extends Connection {
@@ -46,7 +47,6 @@ public final class NativeConnection extends Connection {
   private static final Reply NO_MEMORY =
       overloaded("The node has no memory left for large requests. Try again.");
 
-  private final Gate gate;
   private final Backend backend;
 
   /**
@@ -63,8 +63,7 @@ public final class NativeConnection extends Connection {
   private long bytesToSkip;
 
   public NativeConnection(SocketChannel channel, Loop loop, Gate gate, Backend backend) {
-    super(channel, loop, Port.NATIVE);
-    this.gate = gate;
+    super(channel, loop, Port.NATIVE, gate);
     this.backend = backend;
   }
 
@@ -158,6 +157,11 @@ public final class NativeConnection extends Connection {
   }
 
   @Override
+  protected List<Exchange> waitingClaims() {
+    return List.copyOf(waiting.values());
+  }
+
+  @Override
   protected boolean owesReplies() {
     return requestsInFlight > 0;
   }
@@ -203,20 +207,19 @@ public final class NativeConnection extends Connection {
       return;
     }
     try {
-      Grant grant =
-          request.hasAuthenticate() ? authenticate(request.getAuthenticate()) : gate.grant();
+      var _ = request.hasAuthenticate() ? authenticate(request.getAuthenticate()) : gate().grant();
       ValidRequest valid = ValidRequest.of(request);
       if (request.hasAuthenticate()) {
         write(request.getId(), 0, Reply.getDefaultInstance());
       } else if (request.hasAbandon()) {
         abandon(request.getAbandon().getId());
       } else if (exchange.waits()) {
-        startWaiting(grant.permit(valid), exchange);
+        startWaiting(gate().permit(valid), exchange);
       } else if (request.hasDescribeCluster()) {
         track(exchange)
             .reply(Descriptions.answer(request.getDescribeCluster(), backend.clusterMap()));
       } else {
-        backend.submit(grant.permit(valid), track(exchange));
+        backend.submit(gate().permit(valid), track(exchange));
       }
     } catch (InvalidRequestException e) {
       report(exchange, e.reply());
@@ -230,7 +233,7 @@ public final class NativeConnection extends Connection {
     if (objection != null) {
       throw new InvalidRequestException(ErrorCode.UNAUTHENTICATED, objection);
     }
-    return gate.present(request.getToken());
+    return gate().present(request.getToken());
   }
 
   private boolean isThrottled(Exchange exchange) {

@@ -9,12 +9,16 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.viewq.group.Invariant;
+import io.viewq.protocol.Replies;
+import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.server.loop.Budget;
 import io.viewq.server.loop.ReplyBacklog;
+import io.viewq.server.security.Gate;
 import io.viewq.server.security.Tls;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,6 +43,13 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
 
   private static final int SWEEPS_OF_LINGERING = 3;
 
+  /** The claim may have taken a task just before, so this must not say that it was not applied. */
+  private static final Reply REVOKED_MEANWHILE =
+      Replies.failure(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "The token was revoked while the claim waited, which ended the wait. Retry with the same"
+              + " operation ID and another token.");
+
   private enum Phase {
     SERVING,
     /** Takes no more requests, and lingers once its replies are sent. */
@@ -52,6 +63,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
   private final SocketChannel channel;
   private final Loop loop;
   private final Port port;
+  private final Gate gate;
   private final Outbox outbox;
   private ByteBuf input = Unpooled.EMPTY_BUFFER;
   private Phase phase = Phase.SERVING;
@@ -65,10 +77,11 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
   /** Set once no reply can reach the client any more, which may be before it is closed. */
   private volatile boolean unreachable;
 
-  protected Connection(SocketChannel channel, Loop loop, Port port) {
+  protected Connection(SocketChannel channel, Loop loop, Port port, Gate gate) {
     this.channel = channel;
     this.loop = loop;
     this.port = port;
+    this.gate = gate;
     this.outbox = new Outbox(channel, this::readerProgressed);
   }
 
@@ -86,6 +99,9 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
 
   /** Writes the reply to an exchange. */
   protected abstract void answer(Exchange exchange, Reply reply);
+
+  /** Returns the claims that are waiting, in a collection that answering them does not change. */
+  protected abstract List<Exchange> waitingClaims();
 
   /** Whether a reply is due soon. That of a waiting claim is not. */
   protected abstract boolean owesReplies();
@@ -109,6 +125,10 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
 
   protected final Loop loop() {
     return loop;
+  }
+
+  protected final Gate gate() {
+    return gate;
   }
 
   /** Returns a buffer with an array and room for so many bytes, to be sent with its batch. */
@@ -174,19 +194,27 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
 
   /** Writes a reply. Returns true for the first since {@link #proceed}, which is then due. */
   final boolean deliver(Exchange exchange) {
-    Reply reply = affordable(exchange.request(), exchange.takeReply());
-    loop.metrics().answered(port, exchange, reply);
-    guarded(
-        () -> {
-          answer(exchange, reply);
-          if (outbox.batchBytes() >= BATCH_BYTES) {
-            outbox.send();
-            countMemory();
-          }
-        });
+    Reply reply = exchange.takeReply();
+    if (!exchange.isCutShort) {
+      write(exchange, affordable(exchange.request(), reply));
+    }
     boolean first = !hasNewReplies;
     hasNewReplies = true;
     return first;
+  }
+
+  /** Ends the waits that were begun with a token that has since been revoked. */
+  final void reviewTokens() {
+    List<Exchange> revoked =
+        waitingClaims().stream().filter(claim -> gate.isRevoked(claim.tokenId())).toList();
+    for (Exchange claim : revoked) {
+      claim.abandon();
+      claim.isCutShort = true;
+      write(claim, REVOKED_MEANWHILE);
+    }
+    if (!revoked.isEmpty()) {
+      proceed();
+    }
   }
 
   /** Does all that can be done now: takes requests, sends replies, and closes if it is time. */
@@ -241,6 +269,18 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     closed = true;
     unreachable = true;
     var _ = channel.close();
+  }
+
+  private void write(Exchange exchange, Reply reply) {
+    loop.metrics().answered(port, exchange, reply);
+    guarded(
+        () -> {
+          answer(exchange, reply);
+          if (outbox.batchBytes() >= BATCH_BYTES) {
+            outbox.send();
+            countMemory();
+          }
+        });
   }
 
   private void takeRequests() {

@@ -73,6 +73,11 @@ public final class Connections {
     return requireNonNull(loops.get(thread));
   }
 
+  /** Has each connection end what a token that is no longer good has begun. For any thread. */
+  public void reviewTokens() {
+    loops.values().forEach(Loop::reviewTokens);
+  }
+
   /** Asks clients to move to other nodes, and serves them while they do. */
   public void seeOff() {
     Farewell.bid(loops.values());

@@ -13,6 +13,7 @@ public final class Exchange implements Caller {
   private final Connection connection;
   private final Request request;
   private final Verb verb;
+  private final String tokenId;
   private final long startNanos = System.nanoTime();
   private volatile boolean abandoned;
 
@@ -20,10 +21,14 @@ public final class Exchange implements Caller {
   private @Nullable Reply reply;
   @Nullable Exchange link;
 
+  /** Whether the connection has answered by itself, so that the real reply is dropped. */
+  boolean isCutShort;
+
   public Exchange(Connection connection, Request request) {
     this.connection = connection;
     this.request = request;
     this.verb = Verb.of(request);
+    this.tokenId = connection.gate().tokenId();
   }
 
   @Override
@@ -59,6 +64,11 @@ public final class Exchange implements Caller {
 
   Connection connection() {
     return connection;
+  }
+
+  /** Returns the id of the token that the request came with. The connection's may change. */
+  String tokenId() {
+    return tokenId;
   }
 
   Verb verb() {

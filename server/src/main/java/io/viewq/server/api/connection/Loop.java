@@ -125,6 +125,11 @@ public final class Loop {
     }
   }
 
+  /** For any thread. */
+  void reviewTokens() {
+    execute(() -> List.copyOf(connections).forEach(Connection::reviewTokens));
+  }
+
   /** Returns the connections that are open. For any thread. */
   CompletableFuture<List<Connection>> list() {
     return CompletableFuture.supplyAsync(() -> List.copyOf(connections), thread);

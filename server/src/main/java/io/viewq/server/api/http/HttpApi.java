@@ -58,7 +58,7 @@ public final class HttpApi {
     Endpoint endpoint = findPublic(target.path());
     if (endpoint == null) {
       String token = tokenOf(received);
-      endpoint = find(target.path(), gate.present(token), token);
+      endpoint = find(target.path(), gate, token);
     }
     if (endpoint == null) {
       return new Route.Done(
@@ -80,8 +80,9 @@ public final class HttpApi {
     };
   }
 
-  private @Nullable Endpoint find(List<String> path, Grant grant, String token)
+  private @Nullable Endpoint find(List<String> path, Gate gate, String token)
       throws InvalidRequestException {
+    Grant grant = gate.present(token);
     if (isBelow(ZONES, path)) {
       String zone = path.get(ZONES.size());
       grant.requireZone(zone);
@@ -94,6 +95,7 @@ public final class HttpApi {
       return monitoring(grant, () -> pages.group(path.getLast()));
     }
     if (isBelow(BACKUP, path) && path.size() == BACKUP.size() + 1) {
+      gate.requireRevocations();
       return action(grant, Permission.BACK_UP, () -> backups.begin(path.getLast()));
     }
     if (isBelow(CHUNKS, path) && path.size() == CHUNKS.size() + 1) {
@@ -115,6 +117,7 @@ public final class HttpApi {
       case "v1/cluster/map" -> monitoring(grant, directory::map);
       case "v1/cluster/changes" -> {
         grant.require(Permission.ADMINISTER);
+        gate.requireRevocations();
         yield new Endpoint(HttpMethod.POST, directory::change);
       }
       default -> null;

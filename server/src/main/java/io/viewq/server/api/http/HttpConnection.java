@@ -21,6 +21,7 @@ import io.viewq.server.api.connection.Exchange;
 import io.viewq.server.api.connection.Loop;
 import io.viewq.server.api.connection.Port;
 import io.viewq.server.security.Gate;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +35,6 @@ public final class HttpConnection extends Connection {
           ErrorCode.OVERLOADED,
           "The node has no memory left for large requests. Try again, here or elsewhere.");
 
-  private final Gate gate;
   private final Backend backend;
   private final HttpApi api;
   private RequestReader reader;
@@ -42,7 +42,8 @@ public final class HttpConnection extends Connection {
   /** The request that is being served. */
   private @Nullable HttpRequest current;
 
-  private boolean currentWaits;
+  /** That request, if it is a claim that may wait. */
+  private @Nullable Exchange waiting;
 
   /** Where the first request's token is checked; null from then on, and if there are no tokens. */
   private @Nullable Executor tokenChecks;
@@ -56,8 +57,7 @@ public final class HttpConnection extends Connection {
       @Nullable Executor tokenChecks,
       Backend backend,
       HttpApi api) {
-    super(channel, loop, Port.HTTP);
-    this.gate = gate;
+    super(channel, loop, Port.HTTP, gate);
     this.tokenChecks = tokenChecks;
     this.backend = backend;
     this.api = api;
@@ -105,8 +105,13 @@ public final class HttpConnection extends Connection {
   }
 
   @Override
+  protected List<Exchange> waitingClaims() {
+    return waiting == null ? List.of() : List.of(waiting);
+  }
+
+  @Override
   protected boolean owesReplies() {
-    return current != null && !currentWaits;
+    return current != null && waiting == null;
   }
 
   @Override
@@ -126,7 +131,6 @@ public final class HttpConnection extends Connection {
 
   private void serve(Received received) {
     current = received.head();
-    currentWaits = false;
     if (received.isDiscarded()) {
       loop().metrics().refused(Port.HTTP, ErrorCode.OVERLOADED);
       respond(NO_MEMORY);
@@ -141,14 +145,14 @@ public final class HttpConnection extends Connection {
     // A signature costs more than a request, and a stampede brings thousands.
     bytesAwaitingCheck = received.body().length;
     var _ =
-        CompletableFuture.runAsync(() -> gate.expect(HttpApi.tokenOf(received)), elsewhere)
+        CompletableFuture.runAsync(() -> gate().expect(HttpApi.tokenOf(received)), elsewhere)
             .whenComplete((_, _) -> later(() -> route(received)));
   }
 
   private void route(Received received) {
     bytesAwaitingCheck = 0;
     try {
-      switch (api.route(received, gate)) {
+      switch (api.route(received, gate())) {
         case Route.Call(Request request) -> submit(request);
         case Route.Done(Response response) -> respond(response);
         case Route.Pending(CompletableFuture<Response> future) -> {
@@ -161,9 +165,9 @@ public final class HttpConnection extends Connection {
   }
 
   private void submit(Request request) throws InvalidRequestException {
-    ValidRequest valid = gate.grant().permit(ValidRequest.of(request));
+    ValidRequest valid = gate().permit(ValidRequest.of(request));
     Exchange exchange = new Exchange(this, request);
-    currentWaits = exchange.waits();
+    waiting = exchange.waits() ? exchange : null;
     backend.submit(valid, exchange);
   }
 
@@ -176,6 +180,7 @@ public final class HttpConnection extends Connection {
   private void respond(Response response) {
     HttpRequest request = current;
     current = null;
+    waiting = null;
     if (reader.headBytes() > USUAL_HEAD_BYTES) {
       reader = newReader(); // A decoder keeps a buffer as long as the longest line that it has met.
     }
