@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -88,6 +89,19 @@ class CompatibilityTest {
         discard(node);
       }
     }
+  }
+
+  /** An archive is unpacked into a folder that is named after its version. */
+  @Test
+  void thisVersionHasNotTheNumberOfAnEarlierOne() throws IOException {
+    List<String> versions =
+        Files.readAllLines(Path.of("../CHANGELOG.md")).stream()
+            .filter(line -> line.startsWith("## "))
+            .map(line -> line.substring("## ".length()))
+            .toList();
+
+    assertThat(versions).doesNotHaveDuplicates();
+    assertThat(Path.of("pom.xml")).content().contains("<version>" + versions.getFirst() + "<");
   }
 
   private static void replay(List<Exchange> exchanges, SampleClient client) throws Exception {

@@ -43,6 +43,7 @@ final class SampleStory {
       Zone filled = new Zone(zoneIn(group, "stored-é"));
       filled.fill();
       filled.addBacklog();
+      filled.addRuns("stored");
     }
   }
 
@@ -65,6 +66,8 @@ final class SampleStory {
     for (Zone filled : List.copyOf(zones)) {
       filled.finish("held-too");
       filled.office.write("update", "{'task': 'plain', 'priority': 3}");
+      filled.workOnRuns("stored", 200);
+      filled.addRuns("logged");
       new Zone(zoneIn(Zones.groupOf(filled.zone, GROUPS), "logged")).fill();
     }
   }
@@ -174,6 +177,36 @@ final class SampleStory {
       office.send("enqueue", "{'queue': 'q', 'tasks': [{'payload': '%s'}]}", "y".repeat(260_000));
       new Worker(zone, "lifter").write("claim", "{'queues': ['q'], 'lease_ms': 86400000}");
       read("queues/backlog/tasks?state=ready&limit=1000");
+    }
+
+    /** A batch that goes into runs with its locks, and enough finished tasks to fill blocks. */
+    void addRuns(String queue) throws Exception {
+      String tasks =
+          IntStream.range(0, BACKLOG)
+              .mapToObj(
+                  i ->
+                      "{'id': '%1$s-%2$d', 'payload': %2$d, 'lock': '%1$s-bin-%3$d'}"
+                          .formatted(queue, i, i / 2))
+              .collect(joining(","));
+      office.send("enqueue", "{'queue': '%s', 'tasks': [%s]}", queue, tasks);
+      workOnRuns(queue, 400);
+      read("queues/" + queue + "/tasks?state=ready&limit=1000");
+    }
+
+    /** Takes tasks out of the front of the runs, and out of their middle. */
+    void workOnRuns(String queue, int middle) throws Exception {
+      for (int i = middle; i < middle + 100; i++) {
+        office.send("cancel", "{'task': '%s-%d'}", queue, i);
+      }
+      office.write("update", "{'task': '%s-%d', 'priority': 1}", queue, middle - 1);
+      JsonNode claims =
+          robot.write("claim", "{'queues': ['%s'], 'max': 5, 'lease_ms': 86400000}", queue);
+      String first = claims.at("/tasks/0/id").asString();
+      tokens.put(first, claims.at("/tasks/0/token").asLong());
+      finish(first);
+      for (int i : List.of(0, middle, middle + 99, middle + 100)) {
+        read("tasks/" + queue + "-" + i);
+      }
     }
 
     void finish(String task) throws Exception {
