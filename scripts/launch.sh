@@ -8,6 +8,14 @@ source "${BASH_SOURCE[0]%/*}/find-jdk.sh"
 launch() {
   local launcher=$1 lib=$2 home options tuning
   shift 2
+  if [[ $lib == *:* ]]; then
+    echo "viewq: Java cannot run from a path that has a colon. Move viewq out of $lib." >&2
+    return 1
+  fi
+  # The JVM hands the host's locale to native code too. RocksDB would misread fractions where there
+  # is a decimal comma, errors would be translated, and under cron no path could have an accent.
+  export LC_ALL=C.UTF-8
+  unset LANGUAGE
   home=$(find_jdk java)
   read -ra options <<<"${VIEWQ_JAVA_OPTS:-}"
 

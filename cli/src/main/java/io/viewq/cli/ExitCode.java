@@ -1,5 +1,7 @@
 package io.viewq.cli;
 
+import java.util.stream.Stream;
+
 /** How a command ended. Scripts rely on the numbers, which {@code docs/cli.md} lists. */
 public enum ExitCode {
   OK(0),
@@ -22,6 +24,11 @@ public enum ExitCode {
 
   ExitCode(int number) {
     this.number = number;
+  }
+
+  /** Returns {@link #FAILED} for a number that is none of these. */
+  static ExitCode numbered(int number) {
+    return Stream.of(values()).filter(code -> code.number == number).findAny().orElse(FAILED);
   }
 
   public int number() {

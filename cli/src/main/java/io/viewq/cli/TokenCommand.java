@@ -51,6 +51,7 @@ final class TokenCommand implements Callable<Integer> {
 
   @Option(
       names = "--zones",
+      converter = NotEmpty.class,
       paramLabel = "PREFIX",
       description = "Only for the zones whose names begin with PREFIX (default: all).")
   private String zonePrefix = "";

@@ -9,21 +9,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.viewq.cli.text.Terminal;
 import io.viewq.client.OperationId;
-import io.viewq.fleet.FleetException;
 import io.viewq.fleet.driver.Part;
 import io.viewq.fleet.scenario.Scenario;
 import io.viewq.protocol.wire.OnOverdue;
 import io.viewq.protocol.wire.TaskState;
-import io.viewq.server.config.ConfigException;
 import io.viewq.server.config.Durations;
 import io.viewq.server.security.Role;
-import java.io.IOException;
 import java.io.PrintWriter;
-import java.io.StringWriter;
-import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -33,25 +31,30 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Model.UsageMessageSpec;
 import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.TypeConversionException;
-import picocli.CommandLine.UnmatchedArgumentException;
 
 /** The {@code viewq} command. */
 @Command(
     name = "viewq",
     description = "A replicated task-dispatch service.",
-    mixinStandardHelpOptions = true,
     versionProvider = Viewq.Version.class,
     scope = CommandLine.ScopeType.INHERIT)
 public final class Viewq {
   // What the JVM makes of the bytes of an argument that the locale cannot decode.
   private static final char UNDECODABLE = '\uFFFD';
 
+  private static final Map<String, String> SHORT_OPTIONS =
+      Map.of("-h", "--help", "-V", "--version");
+
   private Viewq() {}
 
   public static void main(String[] args) {
+    // Files, hellos and messages must not depend on the host's language, digits or decimal mark.
+    Locale.setDefault(Locale.ROOT);
     int exitCode =
         run(
             new PrintWriter(System.out, true, UTF_8),
@@ -62,36 +65,79 @@ public final class Viewq {
   }
 
   /** Runs a command, and returns its exit code. */
-  static int run(PrintWriter out, PrintWriter err, String... args) {
+  static int run(PrintWriter standardOutput, PrintWriter err, String... args) {
+    ResultWriter result = new ResultWriter(standardOutput);
+    PrintWriter out = new PrintWriter(result, true);
+    Failures failures = new Failures(err);
+    int exitCode = execute(out, err, failures, withLongOptions(args));
+    if (exitCode != ExitCode.OK.number() && result.isEmpty() && options(args).contains("--json")) {
+      out.println(failures.asJson(ExitCode.numbered(exitCode)));
+    }
+    // This also flushes. A script must not take a claim whose token it never saw for a success.
+    return out.checkError() && exitCode == ExitCode.OK.number()
+        ? failures.fail(
+            ExitCode.FAILED, "the command succeeded, but its output could not be written")
+        : exitCode;
+  }
+
+  private static int execute(PrintWriter out, PrintWriter err, Failures failures, String[] args) {
     if (Stream.of(args).anyMatch(arg -> arg.indexOf(UNDECODABLE) >= 0)) {
-      return fail(
-          err, ExitCode.USAGE, "an argument is not text in this locale; try LC_ALL=C.UTF-8");
+      return failures.fail(ExitCode.USAGE, "an argument is not UTF-8 text");
+    }
+    // Relative paths would lead into another directory, which has the name as it was decoded.
+    if (System.getProperty("user.dir").indexOf(UNDECODABLE) >= 0) {
+      return failures.fail(ExitCode.USAGE, "the working directory's name is not UTF-8 text");
     }
     if (args.length > 0 && args[0].equals("node")) {
       NodeCommand.turnOffNameCache();
       Preload.beginLibraries();
     }
-    int exitCode =
-        commandLineFor(args)
-            .setOut(out)
-            .setErr(err)
-            // A name that starts with @ is a name, not a file to read arguments from.
-            .setExpandAtFiles(false)
-            .setCaseInsensitiveEnumValuesAllowed(true)
-            .registerConverter(TaskState.class, oneOf(READY, DELAYED, CLAIMED, OVERDUE, DEAD))
-            .registerConverter(OnOverdue.class, oneOf(OnOverdue.HOLD, OnOverdue.REQUEUE))
-            .registerConverter(Scenario.class, converter(Scenario::named))
-            .registerConverter(Part.class, converter(Part::parse))
-            .registerConverter(Duration.class, converter(Durations::parse))
-            .registerConverter(Role.class, converter(Role::parse))
-            .registerConverter(OperationId.class, converter(OperationId::parse))
-            .setParameterExceptionHandler((e, _) -> onBadUsage(err, e))
-            .setExecutionExceptionHandler((e, _, _) -> onFailure(err, e))
-            .execute(args);
-    // This also flushes. A script must not take a claim whose token it never saw for a success.
-    return out.checkError() && exitCode == ExitCode.OK.number()
-        ? fail(err, ExitCode.FAILED, "the command succeeded, but its output could not be written")
-        : exitCode;
+    return commandLineFor(args)
+        .setOut(out)
+        .setErr(err)
+        // A name that starts with @ is a name, not a file to read arguments from.
+        .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .registerConverter(Path.class, text -> Path.of(new NotEmpty().convert(text)))
+        .registerConverter(TaskState.class, oneOf(READY, DELAYED, CLAIMED, OVERDUE, DEAD))
+        .registerConverter(OnOverdue.class, oneOf(OnOverdue.HOLD, OnOverdue.REQUEUE))
+        .registerConverter(Scenario.class, converter(Scenario::named))
+        .registerConverter(Part.class, converter(Part::parse))
+        .registerConverter(Duration.class, converter(Durations::parse))
+        .registerConverter(Role.class, converter(Role::parse))
+        .registerConverter(OperationId.class, converter(OperationId::parse))
+        .setExecutionStrategy(parsed -> helpOrRun(parsed, failures))
+        .setParameterExceptionHandler((e, _) -> failures.onBadUsage(e))
+        .setExecutionExceptionHandler((e, _, _) -> failures.onFailure(e))
+        .execute(args);
+  }
+
+  /** Returns the arguments that may be options. */
+  private static List<String> options(String[] args) {
+    return Stream.of(args).takeWhile(arg -> !arg.equals("--")).toList();
+  }
+
+  /** If picocli knew a short option, it would take every name that begins with it for that. */
+  private static String[] withLongOptions(String[] args) {
+    String[] spelledOut = args.clone();
+    for (int i = options(args).size() - 1; i >= 0; i--) {
+      spelledOut[i] = SHORT_OPTIONS.getOrDefault(args[i], args[i]);
+    }
+    return spelledOut;
+  }
+
+  /** Beside other names, {@code -h} may be a task's id, so help must not pass for success. */
+  private static int helpOrRun(ParseResult parsed, Failures failures) {
+    ParseResult command = parsed.asCommandLineList().getLast().getParseResult();
+    boolean wantsHelp = command.isUsageHelpRequested() || command.isVersionHelpRequested();
+    if (wantsHelp && !command.matchedPositionals().isEmpty()) {
+      CommandLine line = command.commandSpec().commandLine();
+      line.usage(line.getErr());
+      return failures.fail(
+          ExitCode.USAGE, "nothing was done; a name such as -h or -V must come after --");
+    }
+    checkBooleans(command);
+    return new CommandLine.RunLast().execute(parsed);
   }
 
   /** Reading every command's options would take longer than most commands do. */
@@ -102,41 +148,44 @@ public final class Viewq {
     List<Class<?>> named = all.stream().filter(type -> Topic.nameOf(type).equals(name)).toList();
     CommandLine line = new CommandLine(new Viewq());
     (concernsAll || named.isEmpty() ? all : named).forEach(line::addSubcommand);
+    addHelpOptions(line);
     line.getHelpSectionMap().remove(UsageMessageSpec.SECTION_KEY_COMMAND_LIST_HEADING);
     line.getHelpSectionMap().put(UsageMessageSpec.SECTION_KEY_COMMAND_LIST, Topic::listAll);
     return line;
   }
 
-  private static int onBadUsage(PrintWriter err, ParameterException e) {
-    if (e.getCommandLine().getParent() == null && !(e instanceof UnmatchedArgumentException)) {
-      e.getCommandLine().usage(err);
-      return ExitCode.USAGE.number();
+  private static void addHelpOptions(CommandLine line) {
+    if (!line.getCommandSpec().helpCommand()) {
+      line.getCommandSpec()
+          .addOption(
+              OptionSpec.builder("--help")
+                  .usageHelp(true)
+                  .description("Show this help; also -h.")
+                  .build())
+          .addOption(
+              OptionSpec.builder("--version")
+                  .versionHelp(true)
+                  .description("Print the version; also -V.")
+                  .build());
     }
-    int exitCode = fail(err, ExitCode.USAGE, String.valueOf(e.getMessage()));
-    UnmatchedArgumentException.printSuggestions(e, err);
-    err.println("See '" + e.getCommandLine().getCommandSpec().qualifiedName() + " --help'.");
-    return exitCode;
+    line.getSubcommands().values().stream().distinct().forEach(Viewq::addHelpOptions);
   }
 
-  private static int onFailure(PrintWriter err, Exception failure) {
-    String message = String.valueOf(failure.getMessage());
-    return switch (failure) {
-      case CommandException e -> fail(err, e.exitCode(), message);
-      case ConfigException _ -> fail(err, ExitCode.USAGE, message);
-      case FleetException _ -> fail(err, ExitCode.FAILED, message);
-      case IOException _, UncheckedIOException _ -> fail(err, ExitCode.FAILED, failure.toString());
-      default -> {
-        StringWriter trace = new StringWriter();
-        failure.printStackTrace(new PrintWriter(trace));
-        err.println(Terminal.withoutTokens(trace.toString().stripTrailing()));
-        yield ExitCode.FAILED.number();
+  /** Picocli takes an empty text for false, before any converter could object. */
+  private static void checkBooleans(ParseResult command) {
+    List<String> args = command.originalArgs();
+    for (OptionSpec option : command.matchedOptions()) {
+      String name = option.longestName();
+      boolean isEmpty =
+          args.contains(name + "=")
+              || (option.arity().min() > 0
+                  && Collections.indexOfSubList(args, List.of(name, "")) >= 0);
+      if (isEmpty && option.typeInfo().isBoolean()) {
+        throw new ParameterException(
+            command.commandSpec().commandLine(),
+            "Invalid value for option '%s': it is empty".formatted(name));
       }
-    };
-  }
-
-  private static int fail(PrintWriter err, ExitCode exitCode, String message) {
-    Terminal.complain(err, message);
-    return exitCode.number();
+    }
   }
 
   private static <T> ITypeConverter<T> converter(Function<String, T> parse) {

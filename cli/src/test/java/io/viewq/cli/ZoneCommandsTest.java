@@ -3,6 +3,7 @@ package io.viewq.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.viewq.cli.text.Json;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.wire.Changed;
 import io.viewq.protocol.wire.Claim;
@@ -11,6 +12,7 @@ import io.viewq.protocol.wire.Claims;
 import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.Enqueued;
 import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.OnOverdue;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Requeue;
@@ -25,6 +27,9 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 class ZoneCommandsTest extends CommandTest {
   private ScriptedNode node;
@@ -102,6 +107,63 @@ class ZoneCommandsTest extends CommandTest {
                 3,
                 "{\"error\":{\"code\":\"stale_token\",\"message\":\"Too old.\"}}\n",
                 "viewq: stale_token: Too old.\n"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"-Vq3kX9_a", "-hP7wLm2c", "-h", "-V", "--help", "--version"})
+  void aNameThatLooksLikeAnOptionNeverSucceedsWithoutEffect(String id) {
+    Outcome bare = viewq("cancel dock " + id);
+    assertThat(bare.exitCode()).isEqualTo(2);
+    assertThat(bare.out()).isEmpty();
+    assertThat(bare.err()).containsPattern("(then|after) --");
+
+    run("cancel", "--nodes=127.0.0.1:" + node.port, "--", "dock", id);
+    assertThat(node.lastRequest.getWrite().getCancel().getTask()).isEqualTo(id);
+  }
+
+  @Test
+  void anOptionTakesANameThatBeginsWithADash() {
+    viewq("enqueue dock pick 1 --id=-Vq3 --lock -hP7");
+
+    assertThat(node.lastRequest.getWrite().getEnqueue().getTasks(0))
+        .extracting(NewTask::getId, NewTask::getLock)
+        .containsExactly("-Vq3", "-hP7");
+    assertThat(run("cancel", "-h").out()).contains("Usage: viewq cancel");
+    assertThat(run("-V").out()).startsWith("viewq ");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "configure dock pick --paused ",
+        "claim dock pick --worker ",
+        "resume ",
+        "import orders.csv --dry-run=",
+        "import orders.csv --label ",
+        "token site --role admin --name a --zones ",
+        "node site/n1 --data "
+      })
+  void anUnsetVariableIsNoChoice(String line) {
+    Outcome outcome = run(line.split(" ", -1));
+
+    assertThat(outcome.exitCode()).isEqualTo(2);
+    assertThat(outcome.err()).contains("it is empty");
+  }
+
+  @Test
+  void everyFailurePrintsOneJsonObject() {
+    node.reply = Replies.failure(ErrorCode.NO_QUORUM, "No majority.");
+    type("not a task");
+
+    assertThat(errorOf(viewq("task dock t --timeout 100ms --json"))).isEqualTo("4 unavailable");
+    assertThat(errorOf(viewq("import - --zone z --queue q --json"))).isEqualTo("2 usage");
+    assertThat(errorOf(viewq("claim dock --wait 5 --json"))).isEqualTo("2 usage");
+  }
+
+  private static String errorOf(Outcome outcome) {
+    JsonNode error = Json.MAPPER.readTree(outcome.out()).path("error");
+    assertThat(outcome.err()).contains(error.required("message").asString());
+    return outcome.exitCode() + " " + error.path("code").asString();
   }
 
   @Test

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import io.viewq.cli.ClusterOptions;
 import io.viewq.cli.CommandException;
 import io.viewq.cli.ExitCode;
+import io.viewq.cli.NotEmpty;
 import io.viewq.cli.text.Output;
 import io.viewq.cli.text.Terminal;
 import io.viewq.client.AccessException;
@@ -38,6 +39,7 @@ public final class ResumeCommand implements Runnable {
   private record Tally(long resumed, long leftPaused, SortedSet<Integer> unavailableGroups) {}
 
   @Parameters(
+      converter = NotEmpty.class,
       arity = "0..1",
       paramLabel = "PREFIX",
       description = "Only the zones whose names begin with this.")

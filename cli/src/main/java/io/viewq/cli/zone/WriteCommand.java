@@ -1,5 +1,6 @@
 package io.viewq.cli.zone;
 
+import io.viewq.cli.NotEmpty;
 import io.viewq.cli.text.Parting;
 import io.viewq.client.Operation;
 import io.viewq.client.Zone;
@@ -11,6 +12,7 @@ import picocli.CommandLine.Option;
 abstract class WriteCommand extends ZoneCommand {
   @Option(
       names = "--worker",
+      converter = NotEmpty.class,
       paramLabel = "NAME",
       description =
           "Act as this worker, which ends the session that it has open in the zone."
