@@ -151,8 +151,51 @@ class ImportReadingTest extends CommandTest {
         arguments("qty,sku\n1,a\n,Subtotal\n2,b\n", "line 3: It looks like a total", "--literal"),
         arguments(HEADER + ROWS + "Summe,3,x,y\n", "line 4 looks like a total", "--literal"),
         arguments("id,lock\no1,p1\nlock,id\np2,o2\n", "line 3: It looks like another header", ""),
-        arguments("id,zone\no1,Freezer\n", "line 1: No row would go to --zone z", "--keep 'zone'"),
-        arguments("id,Queue\no1,pack\n", "line 1: No row would go to --queue q", "--map 'Queue="),
+        arguments("id,zone\no1,Freezer\n", "never names --zone z", "--keep 'zone'"),
+        arguments("id,Queue\no1,pack\n", "never names --queue q", "--map 'Queue="),
+        arguments("id,Zone\no1,Freezer\no2,\no3,-\n", "never names --zone z", "--keep 'Zone'"),
+        arguments(
+            "id\titem\tn\no1\t\"Shelf\t1\no2\tNut\t2\no3\tPipe 3\"\t3\n",
+            "line 2: A quote",
+            "--quotes none"),
+        arguments("id,item\no1,\"\no2,\"\n", "line 2: A quote", "--quotes none"),
+        arguments(
+            "cd613e30-d8f1-4adf,Blue widget\n1e2feb89-414c-443c,Bolt M8\n",
+            "line 1 may be a task",
+            "--columns"),
+        arguments("9f3a7c,order\nb2e411d,Bolt\n77ac,Nut\n", "line 1 may be a task", "--columns"),
+        arguments(
+            "kqzwmt,Washer\na3k9zz,Nut\n7hq2m1,Bolt\nzz8abc,Nut\n",
+            "line 1 may be a task",
+            "--columns"),
+        arguments(
+            "Blue widget,red\nBolt M8,blue\nTape 50mm,green\n",
+            "line 1 may be a task",
+            "--columns"),
+        arguments("apple,pallet\npear,pallet\n", "line 1 may be a task", "--columns"),
+        arguments(
+            "item,colour\nHinge,red\nBolt,blue\nLock,grey\n",
+            "line 4 looks like the header, but may be a task",
+            "Give --header-line 1 "),
+        arguments(
+            "sku,bin,qty\nS-1,A,4\nS-1,B,5\nS-1 Total,,9\nS-2,A,2\n",
+            "line 4: It looks like a total",
+            "--literal"),
+        arguments(
+            "sku,qty\nS-1,4\nS-1,5\nTotal S-1,9\nS-2,2\n",
+            "line 4: It looks like a total",
+            "--literal"),
+        arguments(
+            "id,sku,qty\no1,a,4\no2,b,7\n,,11\n", "line 4: It looks like a total", "--literal"),
+        arguments(
+            "sku;kg\na;600,25\nb;700,5\n;1.300,75\n", "line 4: It looks like a total", "--literal"),
+        arguments(
+            "sku,qty\na,1\nb,2\n\nc,4\nd,5\n,9\n", "line 7: It looks like a total", "--literal"),
+        arguments(
+            "id,item,lock,note\no1,Nut,p1,x\no2,Bolt,M8,p1,\n", "line 3: It has 5 cells", "Quote"),
+        arguments("id,item,lock,note\no1,Bolt,M8,p1,\no2,Nut,p1,x\n", "line 2 has 5", "Quote"),
+        arguments("id,kg,lock,note\no1,1,5,p1,\no2,2,25,p2,\n", "line 2: It has 5 cells", "Quote"),
+        arguments("id,Lock?\no1,Y\no2,N\n", "line 3: `lock` is 'N'", "--none 'N'"),
         arguments("id,lock,Lock\no1,a,b\n", "line 1: Columns 2 and 3", "--ignore"),
         arguments("ï»¿id,sku\no1,a\n", "line 1: It is not in the expected encoding", "--encoding"),
         arguments("id,lock\no1,TBD\n", "line 2: `lock` is 'TBD'", "--none 'TBD'"),
@@ -200,6 +243,10 @@ class ImportReadingTest extends CommandTest {
   @ParameterizedTest
   @CsvSource({
     "lock,p1,P1",
+    "lock,dock-east,DOCK-EAST",
+    "lock,cold-room-17,COLD-ROOM-17",
+    "lock,Straße,STRASSE",
+    "lock,Зона,ЗОНА",
     "lock,007,7",
     "lock,A-1,\u0410-1",
     "lock,bay 1,bay_1",
@@ -228,8 +275,12 @@ class ImportReadingTest extends CommandTest {
         "id,lock\naB,0\nAb,p1\n",
         "id,lock\n340123456789012000,\u0410-17\n340123456789012017,Зона\n",
         "id,lock\n1E5,10.1.200.100\n#1001,MAR-01\n",
-        "zone,lock\n,p1\nNA,P1\n",
-        "queue,sku\nempty,a\n,b\n",
+        "zone,lock\nz,p1\nNA,P1\n",
+        "queue,sku\nempty,a\nq,b\n",
+        "Auftrag,Platz\nA-1,B-2\nA-2,C-13\n",
+        "id,priority,lock\no1,1,p1,\no2,2,p2,\n",
+        "id,lock,note\no1,p1,\"Two\nlines, here\"\no2,p2,x\n",
+        "sku,qty,lock\nColgate Total,4,p1\nNut,5,\n",
         "sku,qty\nTotal,1\nShell,2\n",
         "payload\n\"{\"\"id\"\": 1, \"\"lock\"\": 2}\"\n\"[1, 2]\"\n"
       })
@@ -237,6 +288,53 @@ class ImportReadingTest extends CommandTest {
     Outcome outcome = check(table);
 
     assertThat(outcome.out()).as(outcome.err()).contains("2 tasks were valid");
+  }
+
+  @Test
+  void theOptionForQuotesSettlesBothReadings() throws IOException {
+    String table = "id\titem\no1\t\"Shelf\no2\tPipe 3\"\n";
+
+    assertThat(sent(table, "--quotes=none"))
+        .extracting(ImportReadingTest::describe)
+        .containsExactly("o1 0  {\"item\":\"\\\"Shelf\"}", "o2 0  {\"item\":\"Pipe 3\\\"\"}");
+    assertThat(check(table, "--quotes=csv").out()).contains("1 task was valid");
+  }
+
+  @Test
+  void everyLineThatIsNoTaskIsCounted() {
+    String table =
+        "Monday\nDock 3\nid,sku,note\n--,--,--\no1,a,\"x\ny\"\n\n,,\nid,sku,note\no2,b,z\n";
+
+    assertThat(check(table, "--header-line=3").err())
+        .contains(
+            "above the header, passed over: 2, the first on line 1",
+            "dashes, passed over: 1, the first on line 4",
+            "quoted cell: 1, the first on line 6",
+            "Blank lines, passed over: 2, the first on line 7",
+            "repeat the header, passed over: 1, the first on line 9");
+  }
+
+  @Test
+  void aScanKeepsItsControlCharacters() throws IOException {
+    String scans = "id,scan\no1, \u001D01😀\u001E\u0004 \no2,\"\u001D02\u001D\"\no3,03\u001A";
+
+    assertThat(sent(scans))
+        .extracting(
+            task -> Json.MAPPER.readTree(task.getPayload().toStringUtf8()).path("scan").asString())
+        .containsExactly("\u001D01😀\u001E\u0004", "\u001D02\u001D", "03");
+  }
+
+  @Test
+  void numbersThatAddUpByChanceAreNoTotal() {
+    assertThat(check("id,lock\n1,p1\n2,p2\n3,\n").exitCode()).isZero();
+    assertThat(check("sku,qty,lock\n1001,1,p1\n1002,2,p2\n1003,3,\n").exitCode()).isZero();
+  }
+
+  @Test
+  void badRowsAreListedInTheOrderOfTheirLines() {
+    String table = "id,priority\no1,1\no1,2\n" + "o2,high\n".repeat(20);
+
+    assertThat(check(table).err()).startsWith("line 3: Line 2 has the id");
   }
 
   @Test
@@ -263,7 +361,7 @@ class ImportReadingTest extends CommandTest {
         {"zone": "y", "priority": 5, "payload": 1}
         """;
 
-    Outcome outcome = check(table);
+    Outcome outcome = check(table, "--map=zone=zone");
 
     assertThat(outcome.err()).contains("NULL in `lock`, read as empty: 1");
     assertThat(outcome.out())

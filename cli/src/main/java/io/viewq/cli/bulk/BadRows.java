@@ -1,18 +1,25 @@
 package io.viewq.cli.bulk;
 
-import java.util.ArrayList;
-import java.util.List;
+import static java.util.Comparator.comparingLong;
 
-/** Counts the rows that cannot be imported, and keeps the first few complaints. */
+import java.util.List;
+import java.util.TreeSet;
+
+/** Counts the rows that cannot be imported, and keeps the complaints about the first few lines. */
 final class BadRows {
   private static final int LISTED = 10;
 
-  private final List<String> complaints = new ArrayList<>();
+  private record Complaint(long line, String problem) {}
+
+  private final TreeSet<Complaint> complaints =
+      new TreeSet<>(comparingLong(Complaint::line).thenComparing(Complaint::problem));
   private long count;
 
   void add(long line, String problem) {
-    if (++count <= LISTED) {
-      complaints.add("line %d: %s".formatted(line, problem));
+    count++;
+    complaints.add(new Complaint(line, problem));
+    if (complaints.size() > LISTED) {
+      complaints.removeLast();
     }
   }
 
@@ -21,6 +28,8 @@ final class BadRows {
   }
 
   List<String> complaints() {
-    return complaints;
+    return complaints.stream()
+        .map(each -> "line %d: %s".formatted(each.line, each.problem))
+        .toList();
   }
 }

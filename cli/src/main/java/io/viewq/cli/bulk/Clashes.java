@@ -1,5 +1,7 @@
 package io.viewq.cli.bulk;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.viewq.protocol.wire.NewTask;
 import java.io.IOException;
 import java.util.Arrays;
@@ -20,13 +22,12 @@ final class Clashes {
   /** Bounds the second look, if much of the file is repeated. */
   private static final int MAX_SUSPECTS = 100_000;
 
-  private static final long FNV_OFFSET = 0xCBF29CE484222325L;
-  private static final long FNV_PRIME = 0x100000001B3L;
+  private static final Hasher64 HASHER = Hashing.komihash5_0();
 
   /**
    * A lock's hash ends in these bits of its spelling's, so that sorting brings spellings together.
    */
-  private static final long SPELLING_BITS = 0xFFFF;
+  private static final long SPELLING_BITS = 0xFF_FFFF;
 
   /** What is kept of a row. A hash is 0 if the row has no such name. */
   record Hashes(long id, long lock) {}
@@ -34,16 +35,7 @@ final class Clashes {
   /** Names clash only if these are equal. The zone is empty for the names of zones and queues. */
   private record Look(Field field, String zone, String text) {
     long hash() {
-      return hash(hash(FNV_OFFSET, zone) * FNV_PRIME, text);
-    }
-
-    private static long hash(long start, String text) {
-      long hash = start;
-      for (int i = 0; i < text.length(); i++) {
-        hash = (hash ^ text.charAt(i)) * FNV_PRIME;
-      }
-      // FNV leaves the last character mostly in the low bits, which a lock's hash gives up.
-      return Long.rotateRight(hash, Integer.SIZE);
+      return HASHER.hashStream().putString(zone).putString(text).getAsLong();
     }
   }
 
@@ -66,7 +58,7 @@ final class Clashes {
         task.hasId() ? look(Field.ID, zone, task.getId()).hash() : 0,
         task.hasLock()
             ? (look(Field.LOCK, zone, task.getLock()).hash() & ~SPELLING_BITS)
-                | (task.getLock().hashCode() & SPELLING_BITS)
+                | (HASHER.hashCharsToLong(task.getLock()) & SPELLING_BITS)
             : 0);
   }
 
@@ -112,14 +104,16 @@ final class Clashes {
     if (trustsNames) {
       return new Look(field, zone, name);
     }
-    String text = Spelling.appearance(name);
-    if (field != Field.ID) {
-      int zeros = 0;
-      while (text.startsWith("0", zeros)) {
-        zeros++;
-      }
-      text = text.substring(zeros).toLowerCase(Locale.ROOT).replace(' ', '-').replace('_', '-');
+    if (field == Field.ID) {
+      return new Look(field, zone, Spelling.appearance(name));
     }
+    // Capitals come first, since more of them have a Latin twin, and ß has only SS.
+    String text = Spelling.appearance(name.toUpperCase(Locale.ROOT).replace('İ', 'I'));
+    int zeros = 0;
+    while (text.startsWith("0", zeros)) {
+      zeros++;
+    }
+    text = text.substring(zeros).replace(' ', '-').replace('_', '-');
     return new Look(field, zone, text);
   }
 

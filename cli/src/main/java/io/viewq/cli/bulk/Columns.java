@@ -19,6 +19,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.io.JsonStringEncoder;
 
@@ -76,6 +77,10 @@ final class Columns {
     return List.copyOf(payloadFields.keySet());
   }
 
+  boolean hasId(List<String> cells) {
+    return cell(Field.ID, cells) != null;
+  }
+
   Source.Parsed parse(List<String> cells, Values values) throws InvalidRequestException {
     checkWidth(cells);
     OptionalLong priority = values.integer(Field.PRIORITY, cell(Field.PRIORITY, cells));
@@ -92,12 +97,13 @@ final class Columns {
   }
 
   /** A warehouse's own column Zone, of freezers and docks, would override all of --zone. */
-  void checkDestinations(List<Summary.Queue> queues) {
-    checkUsed(Field.ZONE, defaults.zone(), queues.stream().map(Summary.Queue::zone).toList());
-    checkUsed(Field.QUEUE, defaults.queue(), queues.stream().map(Summary.Queue::queue).toList());
+  void checkDestinations(Set<Destination> named) {
+    checkUsed(Field.ZONE, defaults.zone(), named.stream().map(Destination::zone));
+    checkUsed(Field.QUEUE, defaults.queue(), named.stream().map(Destination::queue));
   }
 
-  private void checkUsed(Field field, String given, List<String> used) {
+  private void checkUsed(Field field, String given, Stream<String> cells) {
+    List<String> used = cells.filter(not(String::isEmpty)).sorted().toList();
     Integer column = taskFields.get(field);
     if (column != null
         && !settled.contains(column)
@@ -105,7 +111,7 @@ final class Columns {
         && !used.isEmpty()
         && !used.contains(given)) {
       throw refusal(
-          "No row would go to --%1$s %2$s, because the column `%3$s` names others, such as '%4$s'. Give --map '%3$s=%1$s' to follow the column, or --keep '%3$s' to put it in the payload."
+          "The column `%3$s` never names --%1$s %2$s, and would send rows to others, such as '%4$s'. Give --map '%3$s=%1$s' to follow the column, or --keep '%3$s' to put it in the payload."
               .formatted(field, given, header.get(column), used.getFirst()));
     }
   }

@@ -1,46 +1,37 @@
 package io.viewq.cli.bulk;
 
 import static io.viewq.cli.CommandException.usage;
+import static io.viewq.cli.bulk.Records.label;
 import static io.viewq.dispatch.validation.InvalidRequestException.invalid;
 
+import io.viewq.cli.bulk.PassedOver.Kind;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
-import tools.jackson.core.exc.JacksonIOException;
-import tools.jackson.dataformat.csv.CsvMapper;
-import tools.jackson.dataformat.csv.CsvReadFeature;
-import tools.jackson.dataformat.csv.CsvSchema;
 
 /** The rows of a table that are tasks. Its {@link Columns} say what their cells mean. */
 final class Csv implements Source {
-  private static final Pattern TOTAL =
-      Pattern.compile(
-          "(?iu)((grand |sub-? ?|sous-)?(totals?|totaal|totale)|sum|(zwischen|gesamt)?summe|gesamt(ergebnis)?)"
-              + "( général| general)?( ?:.*)?|\\(\\d+ rows?( affected)?\\)");
-
   private static final Pattern UNIT =
       Pattern.compile("(?i)|-|[(\\[][^\\d]+[)\\]]|ms|s|kg|g|lbs?|[cm]?m|pcs|units?|%|[€$]|eur|usd");
 
   /** Database shells and Markdown draw such a line under the header. */
   private static final Pattern RULE = Pattern.compile("[-:+=]*");
 
-  private final JsonParser parser;
+  private final PassedOver passedOver = new PassedOver();
+  private final Totals totals = new Totals();
+  private final Records records;
   private final Values values;
   private final char delimiter;
-  private final long linesSkipped;
   private final List<String> header;
   private final Set<String> headings = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
   private final Columns columns;
+  private final Widths widths;
   private @Nullable Unparsed last;
 
   Csv(BufferedReader text, TableOptions options, Values values, Destination defaults)
@@ -57,18 +48,12 @@ final class Csv implements Source {
     if (top.declaresDelimiter() && text.readLine() != null) {
       skipped++;
     }
+    passedOver.add(Kind.ABOVE_HEADER, 1, skipped);
     this.values = values;
-    this.linesSkipped = skipped;
     this.delimiter = options.delimiter().orElseGet(top::delimiter);
-    this.parser =
-        new CsvMapper()
-            .reader(CsvSchema.emptySchema().withColumnSeparator(delimiter))
-            .with(CsvReadFeature.TRIM_SPACES)
-            .createParser(text);
-    Unparsed first = new Unparsed(skipped + 1, options.names);
-    if (options.names.isEmpty() || options.headerLine.isPresent()) {
-      first = nextFilled();
-    }
+    this.records = new Records(text, delimiter, options.quotes, skipped, passedOver);
+    boolean hasHeader = options.names.isEmpty() || options.headerLine.isPresent();
+    Unparsed first = hasHeader ? records.next() : new Unparsed(skipped + 1, options.names);
     if (first == null) {
       throw usage("the file is empty; its first row must name the columns");
     }
@@ -77,19 +62,18 @@ final class Csv implements Source {
     }
     this.header = first.cells().stream().map(Spelling::visible).toList();
     headings.addAll(header);
-    this.columns =
-        new Columns(
-            first.line(), options.names.isEmpty() ? header : options.names, options, defaults);
+    List<String> names = options.names.isEmpty() ? header : options.names;
+    this.columns = new Columns(first.line(), names, options, defaults);
+    this.widths = new Widths(names.size(), delimiter == ',' && top.mayAllRowsHaveStrayCommas());
   }
 
-  /** Passes over a repeated header, which joining files leaves behind. */
   @Override
   public @Nullable Unparsed next() {
-    Unparsed row = nextFilled();
-    while (row != null && (isHeader(row.cells()) || isRule(row.cells()))) {
-      row = nextFilled();
+    Unparsed row = records.next();
+    while (row != null && passesOver(row)) {
+      row = records.next();
     }
-    if (row == null && last != null && isTotal(last.cells())) {
+    if (row == null && last != null && last.problem() == null && isBareTotal(last.cells())) {
       throw usage(
           "line %d looks like a total, not a task. %s"
               .formatted(last.line(), removeOrKeep(last.cells())));
@@ -99,15 +83,30 @@ final class Csv implements Source {
           "line %d looks like units, not a task. %s"
               .formatted(row.line(), removeOrKeep(row.cells())));
     }
-    last = row;
-    return row;
+    last = row == null ? null : new Unparsed(row.line(), row.cells(), problemOf(row));
+    return last;
+  }
+
+  /** Joining files leaves repeated headers behind. */
+  private boolean passesOver(Unparsed row) {
+    boolean isHeader = isHeader(row.cells());
+    if ((!isHeader && !isRule(row.cells())) || values.isLiteral(label(row.cells()))) {
+      return false;
+    }
+    passedOver.add(isHeader ? Kind.REPEATED_HEADER : Kind.RULE, row.line(), 1);
+    return true;
+  }
+
+  private @Nullable String problemOf(Unparsed row) {
+    List<String> cells = row.cells();
+    if (totals.mayBeTotal(row, columns.hasId(cells)) && !values.isLiteral(label(cells))) {
+      return "It looks like a total, not a task. " + removeOrKeep(cells);
+    }
+    return widths.problemOf(row);
   }
 
   @Override
   public Parsed parse(List<String> cells) throws InvalidRequestException {
-    if (cells.contains("") && isTotal(cells)) {
-      throw invalid("It looks like a total, not a task. " + removeOrKeep(cells));
-    }
     if (repeatsHeadings(cells)) {
       throw invalid(
           "It looks like another header, unlike the first. Import each table by itself. "
@@ -117,8 +116,8 @@ final class Csv implements Source {
   }
 
   @Override
-  public void checkDestinations(List<Summary.Queue> queues) {
-    columns.checkDestinations(queues);
+  public void checkDestinations(Set<Destination> named) {
+    columns.checkDestinations(named);
   }
 
   @Override
@@ -130,6 +129,7 @@ final class Csv implements Source {
     if (!columns.payloadFields().isEmpty()) {
       notes.add("Columns in each payload: " + String.join(", ", columns.payloadFields()));
     }
+    notes.addAll(passedOver.notes());
     return notes;
   }
 
@@ -153,8 +153,8 @@ final class Csv implements Source {
     return label(cells).contains("--") && cells.stream().allMatch(RULE.asMatchPredicate());
   }
 
-  private boolean isTotal(List<String> cells) {
-    return TOTAL.matcher(label(cells)).matches() && !values.isLiteral(label(cells));
+  private boolean isBareTotal(List<String> cells) {
+    return Totals.isBare(label(cells)) && !values.isLiteral(label(cells));
   }
 
   private boolean isUnits(List<String> cells) {
@@ -165,38 +165,5 @@ final class Csv implements Source {
 
   private static String removeOrKeep(List<String> cells) {
     return "Remove it, or give --literal '%s' if it is a task.".formatted(label(cells));
-  }
-
-  /** Returns the first cell in which something can be seen, or an empty one. */
-  private static String label(List<String> cells) {
-    for (String cell : cells) {
-      if (!Spelling.visible(cell).isEmpty()) {
-        return cell;
-      }
-    }
-    return "";
-  }
-
-  private @Nullable Unparsed nextFilled() {
-    long line = linesSkipped + 1;
-    try {
-      while (parser.nextToken() != null) {
-        line = linesSkipped + parser.currentLocation().getLineNr();
-        List<String> cells = new ArrayList<>();
-        while (parser.nextToken() == JsonToken.VALUE_STRING) {
-          cells.add(parser.getString().strip());
-        }
-        if (!label(cells).isEmpty()) {
-          return new Unparsed(line, cells);
-        }
-      }
-      return null;
-    } catch (JacksonIOException e) {
-      throw new UncheckedIOException(e.getCause());
-    } catch (JacksonException e) {
-      throw usage(
-          "line %d: %s. Check its quotes, and --delimiter."
-              .formatted(line, e.getOriginalMessage()));
-    }
   }
 }

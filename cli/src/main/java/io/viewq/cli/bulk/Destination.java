@@ -4,14 +4,13 @@ import static io.viewq.dispatch.validation.InvalidRequestException.invalid;
 
 import io.viewq.dispatch.validation.Fields;
 import io.viewq.dispatch.validation.InvalidRequestException;
-import org.jspecify.annotations.Nullable;
 
 /** A queue of a zone. */
 record Destination(String zone, String queue) {
-  /** Returns this one with the names that a row gives in place of its own. */
-  Destination unlessGiven(@Nullable String givenZone, @Nullable String givenQueue) {
+  /** Returns this one, with the defaults for the names that it lacks. */
+  Destination orElse(Destination defaults) {
     return new Destination(
-        givenZone == null ? zone : givenZone, givenQueue == null ? queue : givenQueue);
+        zone.isEmpty() ? defaults.zone : zone, queue.isEmpty() ? defaults.queue : queue);
   }
 
   void check() throws InvalidRequestException {

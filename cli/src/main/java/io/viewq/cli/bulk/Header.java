@@ -22,6 +22,15 @@ final class Header {
   private static final Pattern DELIMITER = Pattern.compile("[" + DELIMITERS + "]");
   private static final Pattern QUOTED = Pattern.compile("\"[^\"]*\"");
 
+  /** A comma of running text, or a decimal one. */
+  private static final Pattern COMMA_IN_TEXT = Pattern.compile(", \\S|(^|[, ])-?\\d+,\\d");
+
+  /** Such as address1 or Week 52 (kg). */
+  private static final Pattern NUMBERED_HEADING = Pattern.compile("\\p{L}\\D*\\d{1,4}( \\D*)?");
+
+  /** A shorter heading may be as long as all its values by chance. */
+  private static final int CODE_CHARS = 6;
+
   /** Excel reads the delimiter from such a first line. */
   private static final Pattern SEP = Pattern.compile("(?i)\"?sep=(.)\"?[,;\t ]*");
 
@@ -111,7 +120,12 @@ final class Header {
   /** Refuses a first row that may be a task, which would be lost. */
   void checkIsHeader(Source.Unparsed first, char delimiter) {
     List<String> headings = first.cells();
-    List<List<String>> below = filled().skip(1).map(line -> cells(line, delimiter)).toList();
+    String headerLine = filled().findFirst().orElse("");
+    List<List<String>> below =
+        filled()
+            .filter(line -> !line.equalsIgnoreCase(headerLine))
+            .map(line -> cells(line, delimiter))
+            .toList();
     long known = headings.stream().filter(isKnown).count();
     long likeValues = 0;
     boolean hasLabel = known > 0;
@@ -119,18 +133,21 @@ final class Header {
       int column = i;
       String heading = headings.get(column);
       List<String> values =
-          below.stream().filter(row -> row.size() > column).map(row -> row.get(column)).toList();
-      if (Spelling.hasDigit(heading)) {
-        boolean isNumber = heading.chars().noneMatch(Character::isLetter);
-        if (isNumber || values.stream().anyMatch(value -> form(value).equals(form(heading)))) {
-          // A header may have years or weeks for names, but hardly in its first column.
-          likeValues += column == 0 ? 2 : 1;
-        }
-      } else if (!heading.isEmpty() && !Values.isPlaceholder(heading)) {
+          below.stream()
+              .filter(row -> row.size() > column)
+              .map(row -> row.get(column).strip())
+              .filter(value -> !value.isEmpty() && !Values.isPlaceholder(value))
+              .toList();
+      if (isLikeValues(heading, values)) {
+        // A header may have years or weeks for names, but hardly in its first column.
+        likeValues += column == 0 && Spelling.hasDigit(heading) ? 2 : 1;
+      } else if (!heading.isEmpty()
+          && !Spelling.hasDigit(heading)
+          && !Values.isPlaceholder(heading)) {
         hasLabel |=
             USUAL_HEADING.matcher(Spelling.letters(heading)).matches()
                 || !Field.resembledBy(heading).isEmpty()
-                || values.stream().anyMatch(Spelling::hasDigit);
+                || areCodes(values);
       }
     }
     if (likeValues > known || !hasLabel) {
@@ -140,12 +157,54 @@ final class Header {
     }
   }
 
+  /** Returns whether each line below the first has a comma that may be part of a cell. */
+  boolean mayAllRowsHaveStrayCommas() {
+    return filled().skip(1).allMatch(line -> COMMA_IN_TEXT.matcher(line).find());
+  }
+
+  private boolean isLikeValues(String heading, List<String> values) {
+    boolean isAsLong =
+        heading.length() >= CODE_CHARS
+            && !values.isEmpty()
+            && values.stream().allMatch(value -> value.length() == heading.length())
+            && values.stream().anyMatch(Spelling::hasDigit);
+    if (!Spelling.hasDigit(heading)) {
+      // A short random code may lack digits by chance.
+      return !isKnown.test(heading)
+          && (values.contains(heading)
+              || (isAsLong && values.stream().map(Header::form).distinct().count() > 2));
+    }
+    return heading.chars().noneMatch(Character::isLetter)
+        || isAsLong
+        || values.stream().anyMatch(value -> form(value).equals(form(heading)))
+        || (!NUMBERED_HEADING.matcher(heading).matches() && areCodes(values));
+  }
+
+  /** Returns whether they are all numbers, or all alike and with digits, as free text is not. */
+  private static boolean areCodes(List<String> values) {
+    if (values.isEmpty() || !values.stream().allMatch(Spelling::hasDigit)) {
+      return false;
+    }
+    return values.stream().allMatch(value -> value.chars().noneMatch(Character::isLetter))
+        || (values.size() > 1
+            && (values.stream().noneMatch(value -> value.contains(" "))
+                || values.stream().map(Header::form).distinct().count() == 1));
+  }
+
   /** Returns the same for A-17 and BC-2. */
   private static String form(String value) {
     return value.strip().replaceAll("\\p{L}+", "a").replaceAll("\\d+", "0");
   }
 
+  /** Lines that are as full as the supposed header may be the real one, and tasks. */
   private RuntimeException titleAbove(String header) {
+    String first = filled().findFirst().orElseThrow();
+    Predicate<String> isFilled = cell -> !cell.isBlank();
+    if (most(first, isFilled) >= most(header, isFilled)) {
+      return usage(
+          "line %1$d looks like the header, but may be a task. Give --header-line %2$d if it is a task, or --header-line %1$d if it is the header and no line above it is a task."
+              .formatted(numberOf(header), numberOf(first)));
+    }
     return usage(
         "line %1$d looks like the header, with a title above it. Give --header-line %1$d, or the line that the header is on."
             .formatted(numberOf(header)));

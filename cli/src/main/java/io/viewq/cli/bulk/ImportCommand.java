@@ -7,6 +7,7 @@ import io.viewq.cli.ClusterOptions;
 import io.viewq.cli.CommandException;
 import io.viewq.cli.ExitCode;
 import io.viewq.cli.FileErrors;
+import io.viewq.cli.NotEmpty;
 import io.viewq.cli.text.Output;
 import io.viewq.cli.text.Parting;
 import io.viewq.cli.text.ProgressBar;
@@ -21,6 +22,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -54,6 +56,7 @@ public final class ImportCommand implements Callable<Integer> {
 
   @Option(
       names = "--label",
+      converter = NotEmpty.class,
       paramLabel = "TEXT",
       description =
           "Tells this import from an earlier one of the same rows, so that those without an id are added again.")
@@ -97,7 +100,15 @@ public final class ImportCommand implements Callable<Integer> {
       try {
         ClusterOptions.reach(clients.getFirst());
         Intake.Contents contents = check(bytes, spool);
+        Optional<UnfinishedImports> unfinished =
+            input.identity().map(file -> new UnfinishedImports(scratch, file + '\n' + label));
+        if (unfinished.isPresent() && contents.counts().withId() < contents.counts().valid()) {
+          unfinished.get().begin(contents.digest());
+        }
         Tally.Totals totals = send(clients, spool, contents);
+        if (unfinished.isPresent()) {
+          unfinished.get().finish(contents.digest());
+        }
         print(new Result(totals, contents.counts()), describe(totals));
         return reportLeftOut(totals).number();
       } finally {
@@ -129,7 +140,7 @@ public final class ImportCommand implements Callable<Integer> {
       throw usage(
           "%d %s bad, so nothing was imported".formatted(bad, bad == 1 ? "row is" : "rows are"));
     }
-    source.checkDestinations(contents.counts().queues());
+    source.checkDestinations(contents.named());
     source.notes().forEach(this::note);
     values.changes().forEach(this::note);
     contents.counts().print(output.progress());
@@ -171,7 +182,7 @@ public final class ImportCommand implements Callable<Integer> {
     StringBuilder words = new StringBuilder(tasks(totals.created()) + " added.");
     if (totals.existing() > 0) {
       words.append(
-          " %s there already, the first on line %d."
+          " %s there already, the first on line %d. An id names one task in its zone, whichever queue that is in."
               .formatted(tasks(totals.existing()), totals.firstExistingLine()));
     }
     if (totals.completed() + totals.dead() > 0) {

@@ -8,6 +8,8 @@ import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import picocli.CommandLine.Mixin;
@@ -72,6 +74,14 @@ final class InputOptions {
     }
   }
 
+  /** Returns what tells this file from others, unless it is a stream. */
+  Optional<String> identity() {
+    return file.equals("-") || !Files.isRegularFile(Path.of(file))
+        ? Optional.empty()
+        : Optional.of(
+            String.join("\n", Path.of(file).toAbsolutePath().normalize().toString(), zone, queue));
+  }
+
   /** Returns where the rows go that do not say. */
   Destination defaults() {
     return new Destination(Spelling.visible(zone), Spelling.visible(queue));
@@ -85,7 +95,8 @@ final class InputOptions {
       return new Csv(text, table, values, defaults());
     }
     if (table.anyGiven()) {
-      throw usage("the options for delimiters, headers and columns are only for --format csv");
+      throw usage(
+          "the options for delimiters, quotes, headers and columns are only for --format csv");
     }
     return new JsonLines(text, /* onlyPayloads= */ chosen == Format.PAYLOADS);
   }

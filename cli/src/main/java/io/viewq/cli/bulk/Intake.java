@@ -15,6 +15,7 @@ import java.util.Deque;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -34,8 +35,9 @@ final class Intake {
    * A whole file.
    *
    * @param digest of what its rows mean, however they were written
+   * @param named the destinations as the rows give them
    */
-  record Contents(Summary.Counts counts, String digest, BadRows bad) {}
+  record Contents(Summary.Counts counts, String digest, Set<Destination> named, BadRows bad) {}
 
   private sealed interface Checked {}
 
@@ -58,7 +60,7 @@ final class Intake {
   private final Map<Destination, Destination> destinations = new ConcurrentHashMap<>();
   private final Summary summary = new Summary();
   private final Clashes clashes;
-  private final NumericNames numericNames;
+  private final WholeColumns wholeColumns;
   private final MessageDigest digest = sha256();
   private long rows;
 
@@ -67,7 +69,7 @@ final class Intake {
     this.values = values;
     this.defaults = defaults;
     this.clashes = new Clashes(values.trustsNames(), bad);
-    this.numericNames = new NumericNames(values);
+    this.wholeColumns = new WholeColumns(values);
     this.spool = spool;
   }
 
@@ -94,9 +96,12 @@ final class Intake {
     }
     spool.finish();
     clashes.report(spool);
-    numericNames.report(bad);
+    wholeColumns.report(bad);
     return new Contents(
-        summary.counts(), HexFormat.of().formatHex(digest.digest(), 0, DIGEST_BYTES), bad);
+        summary.counts(),
+        HexFormat.of().formatHex(digest.digest(), 0, DIGEST_BYTES),
+        destinations.keySet(),
+        bad);
   }
 
   private static void await(CompletableFuture<Void> taken) throws IOException {
@@ -138,8 +143,11 @@ final class Intake {
   private Checked check(Source.Unparsed row, long number, MessageDigest hasher) {
     try {
       Text.checkDecoded(row.cells());
+      if (row.problem() != null) {
+        return new Bad(row.line(), row.problem());
+      }
       Source.Parsed parsed = source.parse(row.cells());
-      Destination to = checked(values.destination(parsed, defaults));
+      Destination to = checked(values.destination(parsed));
       NewTask task = values.task(parsed);
       ValidRequest.check(task);
       return good(to, new Batch.Row(row.line(), number, task), parsed.hasPriority(), hasher);
@@ -149,13 +157,14 @@ final class Intake {
   }
 
   /** Rows share one instance, which the thread that takes them in order then finds in its cache. */
-  private Destination checked(Destination destination) throws InvalidRequestException {
-    Destination known = destinations.get(destination);
+  private Destination checked(Destination named) throws InvalidRequestException {
+    Destination known = destinations.get(named);
     if (known != null) {
       return known;
     }
+    Destination destination = named.orElse(defaults);
     destination.check();
-    destinations.put(destination, destination);
+    destinations.put(named, destination);
     return destination;
   }
 
@@ -182,7 +191,7 @@ final class Intake {
       clashes.add(good.destination(), good.row().line());
     }
     clashes.add(good.hashes());
-    numericNames.add(good.row().task(), good.row().line());
+    wholeColumns.add(good.row().task(), good.row().line());
     try {
       spool.add(good.destination(), good.encoded());
     } catch (IOException e) {

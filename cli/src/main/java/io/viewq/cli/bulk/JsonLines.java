@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class JsonLines implements Source {
   private final BufferedReader text;
   private final boolean onlyPayloads;
+  private final PassedOver passedOver = new PassedOver();
   private long line;
 
   JsonLines(BufferedReader text, boolean onlyPayloads) {
@@ -29,8 +30,14 @@ final class JsonLines implements Source {
       if (!json.isBlank()) {
         return new Unparsed(line, List.of(json.strip()));
       }
+      passedOver.add(PassedOver.Kind.BLANK, line, 1);
     }
     return null;
+  }
+
+  @Override
+  public List<String> notes() {
+    return passedOver.notes();
   }
 
   @Override

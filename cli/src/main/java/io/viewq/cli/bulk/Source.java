@@ -4,6 +4,7 @@ import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.protocol.wire.NewTask;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,8 +15,16 @@ interface Source {
   record Parsed(
       @Nullable String zone, @Nullable String queue, NewTask.Builder task, boolean hasPriority) {}
 
-  /** A row's text, and the line on which it begins. */
-  record Unparsed(long line, List<String> cells) {}
+  /**
+   * A row's text, and the line on which it begins.
+   *
+   * @param problem what the rows before it show to be wrong with it
+   */
+  record Unparsed(long line, List<String> cells, @Nullable String problem) {
+    Unparsed(long line, List<String> cells) {
+      this(line, cells, null);
+    }
+  }
 
   /** Returns the next row that is not blank, or null at the end. */
   @Nullable Unparsed next() throws IOException;
@@ -23,11 +32,13 @@ interface Source {
   /** Any thread may call this. */
   Parsed parse(List<String> cells) throws InvalidRequestException;
 
-  /** Refuses the file if where its tasks would go shows that it was misread. */
-  default void checkDestinations(List<Summary.Queue> queues) {}
+  /**
+   * Refuses the file if where its tasks would go shows that it was misread.
+   *
+   * @param named by the rows themselves, with an empty name where a row gives none
+   */
+  default void checkDestinations(Set<Destination> named) {}
 
   /** Says what was decided about the file's layout. */
-  default List<String> notes() {
-    return List.of();
-  }
+  List<String> notes();
 }

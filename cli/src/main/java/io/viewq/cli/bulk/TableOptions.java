@@ -10,11 +10,22 @@ import picocli.CommandLine.Option;
 
 /** The options that say how a table is laid out, and what its columns are for. */
 final class TableOptions {
+  enum Quotes {
+    CSV,
+    NONE
+  }
+
   @Option(
       names = "--delimiter",
       paramLabel = "CHARACTER",
       description = "Between cells, such as ';' or tab (default: the one in the header).")
   private Optional<String> delimiter = Optional.empty();
+
+  @Option(
+      names = "--quotes",
+      paramLabel = "csv|none",
+      description = "Whether double quotes enclose cells, or are text like any other.")
+  Optional<Quotes> quotes = Optional.empty();
 
   @Option(
       names = "--header-line",
@@ -46,6 +57,7 @@ final class TableOptions {
 
   boolean anyGiven() {
     return delimiter.isPresent()
+        || quotes.isPresent()
         || headerLine.isPresent()
         || !names.isEmpty()
         || columnsMentioned().findAny().isPresent();

@@ -10,6 +10,7 @@ import java.io.FilterReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.io.PushbackReader;
 import java.io.Reader;
 import java.nio.charset.Charset;
 import java.nio.charset.CodingErrorAction;
@@ -28,10 +29,12 @@ final class Text extends FilterReader {
   /** Some Windows tools end a file with this. */
   private static final char END_OF_FILE = 0x1A;
 
+  private final PushbackReader decoded;
   private long lineLength;
 
-  private Text(Reader decoded) {
+  private Text(PushbackReader decoded) {
     super(decoded);
+    this.decoded = decoded;
   }
 
   static BufferedReader of(InputStream bytes, Charset encoding) throws IOException {
@@ -43,7 +46,7 @@ final class Text extends FilterReader {
                 .onMalformedInput(CodingErrorAction.REPLACE)
                 .onUnmappableCharacter(CodingErrorAction.REPLACE)
                 .replaceWith(UNDECODABLE));
-    return new BufferedReader(new Text(decoded), 1 << 16);
+    return new BufferedReader(new Text(new PushbackReader(decoded)), 1 << 16);
   }
 
   /** UTF-16 without its mark is valid UTF-8, but for the zeros. */
@@ -60,6 +63,9 @@ final class Text extends FilterReader {
   @Override
   public int read(char[] buffer, int offset, int length) throws IOException {
     int count = super.read(buffer, offset, length);
+    if (count > 0 && buffer[offset + count - 1] == END_OF_FILE && isAtEnd()) {
+      count--;
+    }
     int end = offset;
     for (int at = offset; at < offset + count; at++) {
       char next = buffer[at];
@@ -74,5 +80,13 @@ final class Text extends FilterReader {
               .formatted(Limits.REQUEST_BYTES));
     }
     return count < 0 ? count : end - offset;
+  }
+
+  private boolean isAtEnd() throws IOException {
+    int next = decoded.read();
+    if (next >= 0) {
+      decoded.unread(next);
+    }
+    return next < 0;
   }
 }

@@ -1,6 +1,7 @@
 package io.viewq.cli.bulk;
 
 import static io.viewq.dispatch.validation.InvalidRequestException.invalid;
+import static java.util.Objects.requireNonNullElse;
 
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.protocol.wire.NewTask;
@@ -102,9 +103,11 @@ final class Values {
         .toList();
   }
 
-  /** Returns where the row goes. */
-  Destination destination(Source.Parsed row, Destination defaults) throws InvalidRequestException {
-    return defaults.unlessGiven(name(Field.ZONE, row.zone()), name(Field.QUEUE, row.queue()));
+  /** Returns where the row says that it goes. A name that it does not give is empty. */
+  Destination destination(Source.Parsed row) throws InvalidRequestException {
+    return new Destination(
+        requireNonNullElse(name(Field.ZONE, row.zone()), ""),
+        requireNonNullElse(name(Field.QUEUE, row.queue()), ""));
   }
 
   /** Returns the row's task, with its names as they were meant. */

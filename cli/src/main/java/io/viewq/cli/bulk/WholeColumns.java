@@ -1,14 +1,20 @@
 package io.viewq.cli.bulk;
 
 import io.viewq.protocol.wire.NewTask;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
 
-/** Finds the damage to numeric ids and locks that only a whole column shows. */
-final class NumericNames {
+/** Finds the damage to ids and locks that only a whole column shows. */
+final class WholeColumns {
   /** A spreadsheet keeps this many digits of a number, and makes the rest zeros. */
   private static final int KEPT_DIGITS = 15;
 
   /** Fewer zeros than this may well be chance. */
   private static final int TELLING_ZEROS = 3;
+
+  /** A column of only these says whether to lock, and not what. */
+  private static final Pattern FLAG = Pattern.compile("[YNJTF]|[ynjtf]");
 
   /** The digits of one field that lie beyond those that a spreadsheet keeps. */
   private final class LastDigits {
@@ -47,8 +53,10 @@ final class NumericNames {
   private long zeroLocks;
   private long firstZeroLockLine;
   private boolean hasLockOne;
+  private final Map<String, Long> firstFlagLines = new TreeMap<>();
+  private boolean hasLockThatIsNoFlag;
 
-  NumericNames(Values values) {
+  WholeColumns(Values values) {
     this.values = values;
   }
 
@@ -56,6 +64,10 @@ final class NumericNames {
     ids.add(task.getId(), line);
     locks.add(task.getLock(), line);
     hasLockOne |= task.getLock().equals("1");
+    if (task.hasLock() && !hasLockThatIsNoFlag) {
+      hasLockThatIsNoFlag = !FLAG.matcher(task.getLock()).matches();
+      firstFlagLines.putIfAbsent(task.getLock(), line);
+    }
     if (task.getLock().equals("0") && zeroLocks++ == 0) {
       firstZeroLockLine = line;
     }
@@ -68,6 +80,14 @@ final class NumericNames {
     // begins.
     if (zeroLocks > 1 && !hasLockOne && !values.isLiteral("0")) {
       bad.add(firstZeroLockLine, Values.vagueLock("0"));
+    }
+    if (!hasLockThatIsNoFlag) {
+      firstFlagLines.forEach(
+          (flag, line) -> {
+            if (!values.isLiteral(flag)) {
+              bad.add(line, Values.vagueLock(flag));
+            }
+          });
     }
   }
 }

@@ -1,0 +1,106 @@
+package io.viewq.cli.bulk;
+
+import static io.viewq.cli.CommandException.usage;
+
+import io.viewq.cli.bulk.PassedOver.Kind;
+import io.viewq.cli.bulk.Source.Unparsed;
+import io.viewq.cli.bulk.TableOptions.Quotes;
+import java.io.Reader;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.exc.JacksonIOException;
+import tools.jackson.dataformat.csv.CsvMapper;
+import tools.jackson.dataformat.csv.CsvReadFeature;
+import tools.jackson.dataformat.csv.CsvSchema;
+
+/** Divides a table's text into rows of cells. */
+final class Records {
+  private final JsonParser parser;
+  private final char delimiter;
+  private final boolean areQuotesSettled;
+  private final long linesSkipped;
+  private final PassedOver passedOver;
+
+  Records(
+      Reader text,
+      char delimiter,
+      Optional<Quotes> quotes,
+      long linesSkipped,
+      PassedOver passedOver) {
+    CsvSchema schema = CsvSchema.emptySchema().withColumnSeparator(delimiter);
+    this.parser =
+        new CsvMapper()
+            .reader(quotes.equals(Optional.of(Quotes.NONE)) ? schema.withoutQuoteChar() : schema)
+            .with(CsvReadFeature.TRIM_SPACES)
+            .createParser(new ControlShield(text, delimiter));
+    this.delimiter = delimiter;
+    this.areQuotesSettled = quotes.isPresent();
+    this.linesSkipped = linesSkipped;
+    this.passedOver = passedOver;
+  }
+
+  /** Returns the next row in which something can be seen, or null at the end. */
+  @Nullable Unparsed next() {
+    long line = linesSkipped + 1;
+    try {
+      while (parser.nextToken() != null) {
+        line = linesSkipped + parser.currentLocation().getLineNr();
+        List<String> cells = new ArrayList<>();
+        boolean spansLines = false;
+        while (parser.nextToken() == JsonToken.VALUE_STRING) {
+          String cell = parser.getString();
+          spansLines |= cell.indexOf('\n') >= 0 || cell.indexOf('\r') >= 0;
+          cells.add(cell);
+        }
+        if (spansLines) {
+          checkSpan(line, cells);
+        }
+        cells.replaceAll(cell -> ControlShield.restore(cell.strip()));
+        if (!label(cells).isEmpty()) {
+          return new Unparsed(line, cells);
+        }
+        passedOver.add(Kind.BLANK, line, 1);
+      }
+      return null;
+    } catch (JacksonIOException e) {
+      throw new UncheckedIOException(e.getCause());
+    } catch (JacksonException e) {
+      throw usage(
+          "line %d: %s. Check its quotes and --delimiter, or give --quotes none if the file quotes no cell."
+              .formatted(line, e.getOriginalMessage()));
+    }
+  }
+
+  /** Returns the first cell in which something can be seen, or an empty one. */
+  static String label(List<String> cells) {
+    for (String cell : cells) {
+      if (!Spelling.visible(cell).isEmpty()) {
+        return cell;
+      }
+    }
+    return "";
+  }
+
+  /** In a file that quotes nothing, a stray quote swallows the rows up to the next inch mark. */
+  private void checkSpan(long line, List<String> cells) {
+    String[] lines = String.join(String.valueOf(delimiter), cells).split("\r\n|\r|\n", -1);
+    if (!areQuotesSettled
+        && width(lines[0]) >= cells.size()
+        && width(lines[lines.length - 1]) >= cells.size()) {
+      throw usage(
+          "line %d: A quote opens a cell that runs to line %d, but those lines could be rows of their own. Give --quotes none if they are, or --quotes csv if they are one row."
+              .formatted(line, line + lines.length - 1));
+    }
+    passedOver.add(Kind.WITHIN_CELL, line + 1, lines.length - 1);
+  }
+
+  private long width(String line) {
+    return 1 + line.chars().filter(each -> each == delimiter).count();
+  }
+}
