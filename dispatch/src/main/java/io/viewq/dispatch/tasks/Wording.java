@@ -43,8 +43,9 @@ public final class Wording {
               : "It cannot be claimed while its queue is paused, and there is no claim to release.";
       case DELAYED -> "Until its delay ends, it can only be updated or cancelled.";
       case CLAIMED ->
-          "Its lease is running, so its holder may be at work on it. Only a release whose `expect`"
-              + " has the right `holder` or `attempt`, or the state claimed, takes it away.";
+          "Its lease is running, so it cannot be claimed or updated, and its holder may be at work on"
+              + " it. Only a release whose `expect` has the right `holder` or `attempt`, or the"
+              + " state claimed, takes it away.";
       case OVERDUE ->
           "To claim or update it, release it from its holder first." + UNLESS_UNEXPECTED;
       case DEAD -> "To claim or update it, revive it with `release` first." + UNLESS_UNEXPECTED;
