@@ -1,5 +1,7 @@
 package io.viewq.cli;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.viewq.server.Node;
 import io.viewq.server.config.ConfigException;
 import io.viewq.server.config.NodeConfig;
@@ -12,6 +14,7 @@ import java.nio.file.Path;
 import java.security.Security;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -39,6 +42,7 @@ final class NodeCommand implements Callable<Integer> {
     Thread.setDefaultUncaughtExceptionHandler((_, thrown) -> crash(thrown));
     Heap.aimFor(HEAP_SHARE);
     Preload.awaitLibraries();
+    startTimerThread();
     Node node = start();
     Thread stopper =
         new Thread(
@@ -60,6 +64,14 @@ final class NodeCommand implements Callable<Integer> {
   static void turnOffNameCache() {
     Security.setProperty("networkaddress.cache.ttl", "0");
     Security.setProperty("networkaddress.cache.negative.ttl", "0");
+  }
+
+  /**
+   * The JDK makes the thread behind every future's timeout at its first use. If the system allowed
+   * no more threads by then, the caller would get an error, and that would halt the node.
+   */
+  private static void startTimerThread() {
+    CompletableFuture.delayedExecutor(1, MILLISECONDS, Runnable::run).execute(() -> {});
   }
 
   private Node start() {

@@ -40,6 +40,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -112,6 +113,39 @@ class ChangingClusterTest {
           .doesNotContain("n1");
       assertThatThrownBy(() -> start(1)).hasMessageContaining("has been removed");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void allNodesThatHaveTheMapCanBeReplacedAtOnce(int count) throws Exception {
+    found(count, "--groups=2");
+    succeed(run("enqueue", "bay", "q", "1", "--id=kept", "--cluster=" + site()));
+
+    for (int number = 1; number <= count; number++) {
+      succeed(cluster("replace", "n" + number, address(count + number)));
+    }
+    succeed(cluster("replace", "n1", address(count + 1)));
+    start(IntStream.rangeClosed(count + 1, 2 * count).toArray());
+    succeed(cluster("wait"));
+
+    IntStream.rangeClosed(1, count).forEach(number -> nodes.remove(number).close());
+    assertThat(site().resolve("client.toml")).content().doesNotContain(address(1));
+    assertThat(run("enqueue", "bay", "q", "1", "--id=kept", "--json", "--cluster=" + site()).out())
+        .containsPattern("created.: ?false");
+  }
+
+  @Test
+  void aRemovalThatIsTakenBackAdvisesNoDeletion() throws Exception {
+    found(1, "--groups=1");
+    succeed(cluster("add", address(2)));
+    var removal = CompletableFuture.supplyAsync(() -> cluster("remove", "n1"));
+    await(() -> !mapAt(1).ring().contains(new NodeId(1)));
+
+    succeed(cluster("undrain", "n1", "--no-wait"));
+    succeed(cluster("remove", "n2"));
+
+    assertThat(removal.get().exitCode()).isEqualTo(ExitCode.REFUSED.number());
+    assertThat(removal.get().out()).doesNotContain("delete");
   }
 
   @Test

@@ -73,7 +73,12 @@ public final class AddressBook {
       CompletableFuture<Void> lookUp = new CompletableFuture<>();
       name.lookUp = lookUp;
       name.sinceNanos = nanoTime.getAsLong();
-      threads.execute(() -> lookUp(host, name, lookUp));
+      try {
+        threads.execute(() -> lookUp(host, name, lookUp));
+      } catch (OutOfMemoryError noThread) {
+        // That is how Java reports a limit on threads. It counts as a look-up that failed.
+        name.take(Collections.emptyList());
+      }
     }
     return name.lookUp == null || (name.isFailing() && !name.usable().isEmpty())
         ? CompletableFuture.completedFuture(null)

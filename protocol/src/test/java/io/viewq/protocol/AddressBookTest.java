@@ -36,6 +36,29 @@ class AddressBookTest {
   }
 
   @Test
+  void aLookUpThatGetsNoThreadFailsAndIsTriedAgain() throws Exception {
+    AddressBook starved =
+        new AddressBook(
+            host -> answer,
+            lookUp -> {
+              if (nowMillis == 0) {
+                throw new OutOfMemoryError("unable to create native thread");
+              }
+              lookUp.run();
+            },
+            () -> MILLISECONDS.toNanos(nowMillis));
+    answer = new InetAddress[] {ip(1)};
+    starved.addFallback("a", ip(9));
+
+    assertThat(starved.refresh("a")).isCompleted();
+    assertThat(starved.best("a")).contains(ip(9));
+
+    nowMillis += AddressBook.PAUSE_MILLIS;
+    assertThat(starved.refresh("a")).isCompleted();
+    assertThat(starved.best("a")).contains(ip(1));
+  }
+
+  @Test
   void nobodyWaitsForAnOverdueLookUpOfAKnownName() throws Exception {
     lookUp("a", ip(1));
     assertThat(book.refresh("a")).isNotDone();

@@ -31,6 +31,7 @@ import io.viewq.server.relay.Router;
 import io.viewq.server.security.LoadingSecurity;
 import io.viewq.server.security.NodeSecurity;
 import io.viewq.server.security.Renewal;
+import io.viewq.server.topology.Member;
 import io.viewq.storage.NodeStorage;
 import io.viewq.storage.StorageConfig;
 import io.viewq.storage.identity.Owner;
@@ -122,7 +123,7 @@ public final class Node implements AutoCloseable {
     MapCache cache = new MapCache(config, seed, storage.mapFile());
     if (cache.get().find(config.self()).isEmpty()) {
       throw new ConfigException(
-          config.self() + " has been removed from the cluster; delete its directory");
+          config.self() + " has been removed from the cluster. " + Member.ADVICE_IF_REMOVED);
     }
     StoreUpgrade.runIfDue(storage, config.cluster(), sizing.memory());
     Identity identity =

@@ -1,16 +1,10 @@
 package io.viewq.cli.cluster;
 
 import io.viewq.fleet.cluster.DirectoryClient;
-import io.viewq.group.NodeId;
-import io.viewq.server.config.ClusterDirectory;
-import io.viewq.server.directory.MapSeed;
 import io.viewq.server.topology.Change;
 import io.viewq.server.topology.MapPage;
-import io.viewq.server.topology.Member;
 import io.viewq.server.topology.Proposal;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.util.Optional;
 import picocli.CommandLine.Option;
 
 /** A command that proposes one change of the cluster's nodes. */
@@ -46,22 +40,7 @@ abstract class ChangeCommand extends DirectoryCommand {
     }
     rehearse(plan);
     MapPage made = commit(directory, new Proposal(change(), /* dryRun= */ false, force));
-    Optional<Path> files = cluster.directory();
-    if (files.isPresent()) {
-      if (!ClusterDirectory.listNodes(
-          files.get(), made.staying().stream().map(Member::address).toList())) {
-        output.warn("'nodes' in client.toml has been edited, so keep it current yourself");
-      }
-      seed(files.get(), made);
-    }
+    updateFiles(made);
     follow(directory, made);
-  }
-
-  /** A host that is installed afresh from these files must not take the cluster for a new one. */
-  private static void seed(Path files, MapPage made) throws IOException {
-    for (NodeId node : ClusterDirectory.nodesIn(files)) {
-      new MapSeed(files.resolve(node.toString()), made.settings().clusterId())
-          .writeIfAllFounded(made.map());
-    }
   }
 }

@@ -3,15 +3,21 @@ package io.viewq.cli.cluster;
 import io.viewq.cli.ClusterOptions;
 import io.viewq.cli.CommandException;
 import io.viewq.cli.ExitCode;
+import io.viewq.cli.FileErrors;
 import io.viewq.cli.text.Output;
 import io.viewq.fleet.FleetException;
 import io.viewq.fleet.cluster.DirectoryClient;
+import io.viewq.group.NodeId;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.server.config.Address;
+import io.viewq.server.config.ClusterDirectory;
+import io.viewq.server.directory.MapSeed;
 import io.viewq.server.topology.MapPage;
+import io.viewq.server.topology.Member;
 import io.viewq.server.topology.Proposal;
 import io.viewq.server.topology.Topology;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
@@ -66,14 +72,31 @@ abstract class DirectoryCommand implements Callable<Integer> {
     }
   }
 
+  /** Brings the directory of {@code --cluster}, if there is one, up to date with a map. */
+  void updateFiles(MapPage page) throws IOException {
+    Path files = cluster.directory().orElse(null);
+    if (files == null) {
+      return;
+    }
+    if (!ClusterDirectory.listNodes(
+        files, page.reachable().stream().map(Member::address).toList())) {
+      output.warn("'nodes' in client.toml has been edited, so keep it current yourself");
+    }
+    // A host that is installed afresh from these files must not take the cluster for a new one.
+    for (NodeId node : ClusterDirectory.nodesIn(files)) {
+      new MapSeed(files.resolve(node.toString()), page.settings().clusterId())
+          .writeIfAllFounded(page.map());
+    }
+  }
+
   /** Shows the moves' progress, from that version of the map on, until all are over. */
   Topology awaitSettled(DirectoryClient directory, long version)
       throws IOException, InterruptedException {
-    Topology map = directory.map(version).map();
+    MapPage page = directory.map(version);
     String shown = "";
     Instant shownAt = Instant.MIN;
-    while (!map.isSettled()) {
-      String line = MapText.progress(map);
+    while (!page.map().isSettled()) {
+      String line = MapText.progress(page.map());
       Duration due = line.equals(shown) ? LINE_INTERVAL.multipliedBy(10) : LINE_INTERVAL;
       if (Instant.now().isAfter(shownAt.plus(due))) {
         output.progress().println(line);
@@ -81,9 +104,16 @@ abstract class DirectoryCommand implements Callable<Integer> {
         shownAt = Instant.now();
       }
       Thread.sleep(POLL);
-      map = directory.map(map.version()).map();
+      page = directory.map(page.map().version());
     }
-    return map;
+    if (page.map().hasMoved()) {
+      try {
+        updateFiles(page); // The nodes that were leaving have gone now.
+      } catch (IOException e) {
+        output.warn("cannot bring the cluster's files up to date: " + FileErrors.describe(e));
+      }
+    }
+    return page.map();
   }
 
   /** Returns the node that answers first, and then all others, since that one may be leaving. */

@@ -1,12 +1,16 @@
 package io.viewq.cli.cluster;
 
+import io.viewq.cli.CommandException;
+import io.viewq.cli.ExitCode;
 import io.viewq.fleet.cluster.DirectoryClient;
 import io.viewq.group.NodeId;
 import io.viewq.server.topology.Change;
 import io.viewq.server.topology.MapPage;
+import io.viewq.server.topology.Topology;
 import io.viewq.server.topology.TopologyJson;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -20,8 +24,8 @@ final class MoveCommands {
     @Option(names = "--no-wait", description = "Return at once. The moves go on by themselves.")
     private boolean returnsAtOnce;
 
-    /** Says what has been achieved once all has moved. */
-    String achievement() {
+    /** Says what has been achieved, given the map in which all has moved. */
+    String achievement(Topology settled) {
       return MapText.SETTLED;
     }
 
@@ -30,7 +34,8 @@ final class MoveCommands {
       if (returnsAtOnce) {
         conclude(made.map(), MapText.progress(made.map()));
       } else {
-        conclude(awaitSettled(directory, made.map().version()), achievement());
+        Topology settled = awaitSettled(directory, made.map().version());
+        conclude(settled, achievement(settled));
       }
     }
   }
@@ -46,6 +51,16 @@ final class MoveCommands {
     String names() {
       return String.join(", ", names);
     }
+
+    /** The moves also end if somebody takes the change back, and the nodes then keep their data. */
+    void requireNone(Predicate<NodeId> isStillNeeded) {
+      List<NodeId> needed = nodes().stream().filter(isStillNeeded).toList();
+      if (!needed.isEmpty()) {
+        throw new CommandException(
+            ExitCode.REFUSED,
+            "a later change has kept %s in use; see 'viewq cluster show'".formatted(needed));
+      }
+    }
   }
 
   @Command(name = "drain", description = "Moves all replicas off nodes, which stay in the cluster.")
@@ -56,7 +71,8 @@ final class MoveCommands {
     }
 
     @Override
-    String achievement() {
+    String achievement(Topology settled) {
+      requireNone(node -> settled.ring().contains(node));
       return "No group needs %s now.".formatted(names());
     }
   }
@@ -79,7 +95,8 @@ final class MoveCommands {
     }
 
     @Override
-    String achievement() {
+    String achievement(Topology settled) {
+      requireNone(node -> settled.find(node).isPresent());
       return "Removed %s. Stop a removed node, and delete its directory and its data."
           .formatted(names());
     }

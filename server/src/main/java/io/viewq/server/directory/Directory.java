@@ -209,16 +209,12 @@ public final class Directory implements AutoCloseable {
     if (office != null) {
       office.step();
     }
-    try {
-      if (cache.save()) {
-        saved.accept(map());
-        // Not sooner, so that a node that is removed has been told.
-        List.copyOf(branches).stream()
-            .filter(branch -> map().find(branch.peer()).isEmpty())
-            .forEach(Branch::close);
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot save the cluster's map", e);
+    if (cache.save()) {
+      saved.accept(map());
+      // Not sooner, so that a node that is removed has been told.
+      List.copyOf(branches).stream()
+          .filter(branch -> map().find(branch.peer()).isEmpty())
+          .forEach(Branch::close);
     }
   }
 

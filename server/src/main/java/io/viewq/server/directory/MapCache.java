@@ -5,7 +5,6 @@ import io.viewq.server.config.NodeConfig;
 import io.viewq.server.topology.Topology;
 import io.viewq.server.topology.TopologyJson;
 import io.viewq.storage.WholeFile;
-import io.viewq.storage.disk.DiskFullException;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -35,7 +34,7 @@ public final class MapCache implements Supplier<Topology> {
     this.seed = seed;
     this.file = file;
     Topology implied = Topology.of(node.cluster());
-    this.seeded = implied.groups().isEmpty() ? implied : seed.read().orElse(implied);
+    this.seeded = seed.read().filter(this::isRecentEnough).orElse(implied);
     this.map = read(file).filter(copy -> copy.version() > seeded.version()).orElse(seeded);
     this.packed = new Register.Content(map.version(), TopologyJson.pack(map));
     this.savedVersion = isSeedBehind() ? 0 : map.version();
@@ -50,16 +49,13 @@ public final class MapCache implements Supplier<Topology> {
     return packed;
   }
 
-  /**
-   * Takes a map if it is newer, and returns whether it did. One from before this node was added is
-   * passed over, since the node would take itself for removed.
-   */
+  /** Takes a map if it is newer, and returns whether it did. */
   boolean offer(Register.Content content) throws IOException {
     if (content.version() <= map.version()) {
       return false;
     }
     Topology offered = TopologyJson.unpack(content.map(), Topology.class);
-    if (offered.lastNumber() < self.number()) {
+    if (!isRecentEnough(offered)) {
       return false;
     }
     map = offered;
@@ -68,10 +64,10 @@ public final class MapCache implements Supplier<Topology> {
   }
 
   /**
-   * Makes the map durable, blocking, and returns whether that is news. A full disk only delays it,
-   * and so does a seed that cannot be written.
+   * Makes the map durable, blocking, and returns whether that is news. An error only delays it,
+   * since the node serves as well with the map that it saved before.
    */
-  boolean save() throws IOException {
+  boolean save() {
     if (savedVersion == map.version()) {
       return false;
     }
@@ -80,12 +76,30 @@ public final class MapCache implements Supplier<Topology> {
     }
     try {
       file.write(packed.map());
-      savedVersion = map.version();
-      hasComplained = false;
-      return true;
-    } catch (DiskFullException _) {
-      complain("the disk has no room for the cluster's map");
+    } catch (IOException e) {
+      complain("cannot save the cluster's map (%s)".formatted(e));
       return false;
+    }
+    savedVersion = map.version();
+    hasComplained = false;
+    refreshSeed();
+    return true;
+  }
+
+  /** From a map from before it was added, the node would take itself for removed. */
+  private boolean isRecentEnough(Topology candidate) {
+    return candidate.lastNumber() >= self.number();
+  }
+
+  /** If all nodes lose their data, only their seeds can tell a recovery where the groups belong. */
+  private void refreshSeed() {
+    if (map.hasMoved() && map.isSettled() && map.version() > seeded.version()) {
+      try {
+        seed.writeIfAllFounded(map);
+      } catch (IOException e) {
+        LOG.warn(
+            "cannot write {} ({}); a recovery from empty disks may need it", seed, e.toString());
+      }
     }
   }
 

@@ -21,7 +21,7 @@ final class MapLog {
           now -> LOG.info("this node is {}", now.name().toLowerCase(Locale.ROOT)),
           () ->
               LOG.warn(
-                  "this node has been removed from the cluster; stop it, and delete its directory"));
+                  "this node has been removed from the cluster. {}", Member.ADVICE_IF_REMOVED));
     }
     if (!after.revoked().equals(before.revoked())) {
       LOG.info("{} tokens are revoked", after.revoked().size());

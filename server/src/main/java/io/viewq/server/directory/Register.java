@@ -22,6 +22,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The directory group's application: a register that takes a map only if its version is higher than
@@ -88,8 +89,19 @@ public final class Register implements Application {
     Checkpoint reached = checkpoint;
     if (reached.index() != savedIndex) {
       savedIndex = reached.index();
-      var _ = vault.save(reached, content).thenRunAsync(() -> seat.group().saved(reached), seat);
+      // Not thenRunAsync, which would hide a failure that must stop the node.
+      var _ =
+          vault
+              .save(reached, content)
+              .whenComplete((_, failure) -> seat.execute(() -> saved(reached, failure)));
     }
+  }
+
+  private void saved(Checkpoint reached, @Nullable Throwable failure) {
+    if (failure != null) {
+      throw new IllegalStateException("the directory's state could not be made durable", failure);
+    }
+    seat.group().saved(reached);
   }
 
   @Override

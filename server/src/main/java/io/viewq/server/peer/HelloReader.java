@@ -2,6 +2,7 @@ package io.viewq.server.peer;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.viewq.server.loop.IoLoop;
@@ -57,7 +58,7 @@ final class HelloReader extends ByteToMessageDecoder {
       case BadFrameException bad -> objected.accept(String.valueOf(bad.getMessage()));
       case Throwable _ when Tls.isFailure(cause) ->
           objected.accept("TLS failed: " + Tls.describe(cause));
-      case IOException _ -> {}
+      case IOException _, ChannelException _ -> {}
       default -> loop.fail(cause);
     }
     giveUp(context);

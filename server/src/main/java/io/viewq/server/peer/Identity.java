@@ -92,7 +92,7 @@ public record Identity(
     }
     if (hello.to().equals(Hello.OUTCAST)) {
       throw new BadFrameException(
-          "it says that this node has been removed from the cluster; stop this node, and delete its directory");
+          "it says that this node has been removed from the cluster. " + Member.ADVICE_IF_REMOVED);
     }
     if (!hello.to().equals(self())) {
       throw new BadFrameException("it takes %s for %s".formatted(self(), hello.to()));
@@ -112,9 +112,13 @@ public record Identity(
     }
   }
 
+  /** Only the directory can say so. A new node's own list is only of some nodes to ask. */
   private boolean isRemoved(NodeId node) {
     Topology known = map.get();
-    return node.number() >= 1 && node.number() <= known.lastNumber() && known.find(node).isEmpty();
+    return known.isPublished()
+        && node.number() >= 1
+        && node.number() <= known.lastNumber()
+        && known.find(node).isEmpty();
   }
 
   private long settings() {

@@ -3,6 +3,7 @@ package io.viewq.server.peer;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -10,6 +11,7 @@ import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.unix.UnixChannel;
 import io.viewq.group.NodeId;
 import io.viewq.server.loop.IoLoop;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +33,14 @@ public final class Lifelines implements AutoCloseable {
   /** Keeps a firewall from forgetting the idle connection. */
   private static final int PROBE_AFTER_SECONDS = 60;
 
+  /** See {@link PrivateSocket#PrivateSocket}. */
+  interface Holder {
+    PrivateSocket hold(int descriptor) throws IOException;
+  }
+
   private final IoLoop loop;
+  private final Holder holder;
+  private final Complaints complaints = new Complaints();
   private final Dialer dialer;
   private final Consumer<NodeId> died;
   private final boolean isSupported = PrivateSocket.isSupported();
@@ -39,7 +48,12 @@ public final class Lifelines implements AutoCloseable {
   private final Map<NodeId, Channel> watched = new HashMap<>();
 
   public Lifelines(Identity identity, IoLoop loop, Consumer<NodeId> died) {
+    this(identity, loop, died, PrivateSocket::new);
+  }
+
+  Lifelines(Identity identity, IoLoop loop, Consumer<NodeId> died, Holder holder) {
     this.loop = loop;
+    this.holder = holder;
     this.dialer = new Dialer(identity, Purpose.LIFELINE, loop);
     this.died = died;
     if (!isSupported) {
@@ -81,12 +95,20 @@ public final class Lifelines implements AutoCloseable {
 
   private void watch(Connection connection) {
     Channel channel = connection.channel;
-    channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
-    channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, PROBE_AFTER_SECONDS);
+    setIfPossible(channel, ChannelOption.SO_KEEPALIVE, true);
+    setIfPossible(channel, EpollChannelOption.TCP_KEEPIDLE, PROBE_AFTER_SECONDS);
     channel.pipeline().addLast(new Watch(connection.peer()));
     Channel older = watched.put(connection.peer(), channel);
     if (older != null) {
       var _ = older.close();
+    }
+  }
+
+  private <T> void setIfPossible(Channel channel, ChannelOption<T> option, T value) {
+    try {
+      channel.config().setOption(option, value);
+    } catch (ChannelException e) {
+      LOG.debug("cannot set {} on a lifeline", option, e);
     }
   }
 
@@ -110,7 +132,14 @@ public final class Lifelines implements AutoCloseable {
     private void hold(Connection connection) {
       if (connection.channel.isOpen()) {
         int descriptor = ((UnixChannel) connection.channel).fd().intValue();
-        PrivateSocket older = held.put(connection.peer(), new PrivateSocket(descriptor));
+        PrivateSocket older = held.remove(connection.peer());
+        try {
+          held.put(connection.peer(), holder.hold(descriptor));
+        } catch (IOException e) {
+          complaints.log("peers may notice a crash about 200 ms later: " + e.getMessage());
+          // So that it ends in a reset, since the peer would take an orderly close for a death.
+          setIfPossible(connection.channel, ChannelOption.SO_LINGER, 0);
+        }
         connection.close();
         // The peer stopped watching it before it answered the new one's hello.
         if (older != null) {

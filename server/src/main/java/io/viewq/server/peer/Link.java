@@ -2,6 +2,7 @@ package io.viewq.server.peer;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.ByteToMessageDecoder;
@@ -223,7 +224,7 @@ public final class Link {
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
       switch (cause) {
         case BadFrameException bad -> closeBecause(bad.getMessage());
-        case IOException _ -> close();
+        case IOException _, ChannelException _ -> close();
         case DecoderException _ when Tls.isFailure(cause) -> closeBecause(Tls.describe(cause));
         default -> loop.fail(cause);
       }

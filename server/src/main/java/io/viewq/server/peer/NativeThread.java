@@ -2,7 +2,7 @@ package io.viewq.server.peer;
 
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import io.viewq.group.Invariant;
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
@@ -35,8 +35,12 @@ final class NativeThread {
 
   private final long id;
 
-  /** Starts the thread. The arena must stay open until {@link #join} has returned. */
-  NativeThread(Arena memory, List<Call> calls) {
+  /**
+   * Starts the thread. The arena must stay open until {@link #join} has returned.
+   *
+   * @throws IOException if the system allows no more threads
+   */
+  NativeThread(Arena memory, List<Call> calls) throws IOException {
     // A context without a successor would end the whole process.
     long first = context(memory, Call.of("pthread_exit", 0), 0);
     for (Call call : calls.reversed()) {
@@ -46,7 +50,9 @@ final class NativeThread {
     int error =
         CLibrary.call(
             "pthread_create", thread.address(), 0, CLibrary.addressOf("setcontext"), first);
-    Invariant.check(error == 0, "a thread could not be started: error %s", error);
+    if (error != 0) {
+      throw new IOException("a thread could not be started: error " + error);
+    }
     id = thread.get(JAVA_LONG, 0);
   }
 

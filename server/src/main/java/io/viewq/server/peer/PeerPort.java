@@ -120,6 +120,9 @@ public final class PeerPort implements AutoCloseable {
           if (channel.isActive()) {
             // The peer sends no frame before it has this answer, so none is lost in the move.
             answer(channel, hello);
+          }
+          // A reset may show only when the answer is written, which then closes the channel.
+          if (channel.isActive()) {
             acceptor.accept().accept(new Connection(target, channel, hello));
           }
         };

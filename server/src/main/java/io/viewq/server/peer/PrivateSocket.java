@@ -1,6 +1,7 @@
 package io.viewq.server.peer;
 
 import io.viewq.server.peer.NativeThread.Call;
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.util.List;
 
@@ -31,16 +32,21 @@ final class PrivateSocket {
   private final NativeThread holder;
 
   /** Takes a copy of the socket. The caller closes its own afterwards. */
-  PrivateSocket(int descriptor) {
+  PrivateSocket(int descriptor) throws IOException {
     CLibrary.call("pthread_barrier_init", barrier, 0, 2);
-    holder =
-        new NativeThread(
-            memory,
-            List.of(
-                Call.of("close_range", descriptor + 1L, HIGHEST_FILE, CLOSE_RANGE_UNSHARE),
-                Call.of("close_range", 0, descriptor - 1L, CLOSE_RANGE_UNSHARE),
-                Call.of("pthread_barrier_wait", barrier),
-                Call.of("pthread_barrier_wait", barrier)));
+    try {
+      holder =
+          new NativeThread(
+              memory,
+              List.of(
+                  Call.of("close_range", descriptor + 1L, HIGHEST_FILE, CLOSE_RANGE_UNSHARE),
+                  Call.of("close_range", 0, descriptor - 1L, CLOSE_RANGE_UNSHARE),
+                  Call.of("pthread_barrier_wait", barrier),
+                  Call.of("pthread_barrier_wait", barrier)));
+    } catch (IOException e) {
+      memory.close();
+      throw e;
+    }
     CLibrary.call("pthread_barrier_wait", barrier);
   }
 

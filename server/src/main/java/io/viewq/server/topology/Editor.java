@@ -82,6 +82,7 @@ public final class Editor {
       return map;
     }
     checkNew(newcomer.address(), map.nodes().stream());
+    requireNoOnlyCopyAt(newcomer.address(), map);
     Member member = admit(map, newcomer.address(), rack);
     return map.with(member).withRing(ringOf(map).with(member).names());
   }
@@ -100,6 +101,7 @@ public final class Editor {
     checkNew(
         address, map.nodes().stream().filter(m -> !m.equals(old) || old.state() != State.JOINING));
     Topology without = map.with(old.in(State.LEAVING));
+    requireNoOnlyCopyAt(address, without);
     Member heir = admit(without, address, old.rack());
     UnaryOperator<List<NodeId>> inherit =
         nodes -> nodes.stream().map(each -> each.equals(node) ? heir.node() : each).toList();
@@ -120,6 +122,19 @@ public final class Editor {
         List.of(address),
         peers.filter(peer -> peer.state() != State.LEAVING).map(Member::address).toList(),
         cluster.protection());
+  }
+
+  /** The two nodes could never run at once, so the copy could never move. */
+  private static void requireNoOnlyCopyAt(Address address, Topology map) {
+    for (Member other : map.nodes()) {
+      if (other.state() == State.LEAVING
+          && other.address().overlaps(address)
+          && map.groups().stream().anyMatch(g -> g.replicas().equals(List.of(other.node())))) {
+        throw new ConfigException(
+            "%s has the only copy of its groups, so it must run at %s until they have moved; give the new node another host or port"
+                .formatted(other.node(), other.address()));
+      }
+    }
   }
 
   /** A node that is leaving may have the same address: its machine has often been rebuilt. */

@@ -6,6 +6,7 @@ import io.viewq.server.config.NodeConfig;
 import io.viewq.server.config.Origin;
 import io.viewq.server.config.Protection;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 
@@ -37,9 +38,24 @@ public record MapPage(Settings settings, Topology map) {
     return map.nodes().stream().filter(member -> member.state() != Member.State.LEAVING).toList();
   }
 
+  /**
+   * Returns the nodes that may answer at their addresses. Those that are leaving come last, but
+   * they count, since they may be the only ones that run.
+   */
+  public List<Member> reachable() {
+    List<Member> nodes = new ArrayList<>(staying());
+    for (Member member : map.nodes().reversed()) {
+      if (member.state() == Member.State.LEAVING
+          && nodes.stream().noneMatch(other -> other.address().overlaps(member.address()))) {
+        nodes.add(member);
+      }
+    }
+    return nodes;
+  }
+
   /** Returns the configuration of the node that has been added at that address. */
   public NodeConfig configAt(Address address) {
-    List<Member> nodes = staying();
+    List<Member> nodes = reachable();
     return new NodeConfig(
         nodes.stream()
             .filter(member -> member.address().equals(address))

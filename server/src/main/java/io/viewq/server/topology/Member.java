@@ -9,6 +9,10 @@ import io.viewq.server.config.Address;
  * @param rack names what fails together; empty in a cluster without racks
  */
 public record Member(NodeId node, Address address, String rack, State state) {
+  /** A node cannot see for itself that its groups serve elsewhere, so the operator must look. */
+  public static final String ADVICE_IF_REMOVED =
+      "Keep it stopped, and its directory and data until 'viewq status' shows that every group serves";
+
   /** What is to become of a node. */
   public enum State {
     /** It has been added, and gets replicas once it has started. */

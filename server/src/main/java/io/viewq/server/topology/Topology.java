@@ -116,6 +116,11 @@ public record Topology(
     return groups.stream().mapToInt(Placement::movesLeft).sum();
   }
 
+  /** Whether any group has ever been asked to leave the place that the first nodes gave it. */
+  public boolean hasMoved() {
+    return groups.stream().anyMatch(Placement::hasSetOut);
+  }
+
   /** Whether every group is where it should be. */
   public boolean isSettled() {
     return groups.stream().allMatch(Placement::hasArrived);

@@ -2,7 +2,9 @@ package io.viewq.server.directory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.group.Lineup;
 import io.viewq.group.NodeId;
+import io.viewq.group.Wish;
 import io.viewq.server.SystemClock;
 import io.viewq.server.TestClusters;
 import io.viewq.server.config.Address;
@@ -19,6 +21,7 @@ import io.viewq.storage.StorageConfig;
 import io.viewq.storage.identity.MappedWitness;
 import io.viewq.storage.identity.Owner;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.assertj.core.api.ThrowingConsumer;
@@ -69,6 +72,49 @@ class MapCacheTest {
           cache.save();
         });
     assertThat(seed.read()).contains(whole);
+  }
+
+  @Test
+  void anErrorOnlyDelaysTheSaving(@TempDir Path disk, @TempDir Path home) throws IOException {
+    withCache(
+        new NodeConfig(new NodeId(1), cluster),
+        new MapSeed(home, cluster.name()),
+        disk,
+        cache -> {
+          Path obstacle = Files.createDirectories(disk.resolve("map.new/in-the-way"));
+          cache.offer(packed(founding(0, Topology.of(cluster))));
+          assertThat(cache.save()).isFalse();
+
+          Files.delete(obstacle);
+          Files.delete(obstacle.getParent());
+          assertThat(cache.save()).isTrue();
+        });
+  }
+
+  @Test
+  void anAddedNodeThatLostItsDataStartsFromWhereTheGroupsLastSettled(
+      @TempDir Path disk, @TempDir Path emptyDisk, @TempDir Path home) throws IOException {
+    Topology map = founding(0, founding(1, Topology.of(cluster)));
+    map = after(map, new Change.Replace(new NodeId(1), NEWCOMER));
+    NodeConfig node = MapPage.of(cluster, map).configAt(NEWCOMER);
+    map = after(map, new Change.Started(node.self()));
+    for (int group = 0; group <= cluster.directory(); group++) {
+      Wish wish = map.group(group).assignment().wish();
+      map = after(map, new Change.Moved(group, new Lineup(9, wish.replicas(), null, wish)));
+    }
+    Topology settled = map;
+    MapSeed seed = new MapSeed(home, cluster.name());
+
+    withCache(
+        node,
+        seed,
+        disk,
+        cache -> {
+          cache.offer(packed(settled));
+          cache.save();
+        });
+
+    withCache(node, seed, emptyDisk, cache -> assertThat(cache.get()).isEqualTo(settled));
   }
 
   private void withCache(NodeConfig node, MapSeed seed, Path disk, ThrowingConsumer<MapCache> use)

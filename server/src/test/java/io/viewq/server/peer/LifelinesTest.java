@@ -16,11 +16,13 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -37,12 +39,22 @@ class LifelinesTest {
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
   private final BlockingQueue<NodeId> deaths = new LinkedBlockingQueue<>();
   private final IoLoop loop = new IoLoop("test", failures::add);
-  private final Lifelines lifelines = new Lifelines(identity(cluster, 1), loop, deaths::add);
+  private final Lifelines lifelines =
+      new Lifelines(identity(cluster, 1), loop, deaths::add, this::hold);
+  private final Semaphore hellos = new Semaphore(0);
+  private volatile boolean isOutOfThreads;
   private PeerPort port;
 
   @BeforeEach
   void start() throws IOException {
-    port = PeerPort.open(identity(cluster, 1), _ -> lifelines.acceptor(), failures::add);
+    port =
+        PeerPort.open(
+            identity(cluster, 1),
+            _ -> {
+              hellos.release();
+              return lifelines.acceptor();
+            },
+            failures::add);
     loop.start();
   }
 
@@ -82,6 +94,54 @@ class LifelinesTest {
     dial(THREE).close();
     assertThat(next(deaths)).isEqualTo(THREE);
     assertThat(deaths).isEmpty();
+  }
+
+  @Test
+  void aResetBetweenTheHelloAndItsAnswerDoesNoHarm() throws Exception {
+    dial(THREE).close();
+    assertThat(next(deaths)).isEqualTo(THREE);
+    Address one = cluster.addressOf(ONE);
+    Hello hello = identity(cluster, 2).hello(ONE, Purpose.LIFELINE);
+
+    for (int i = 0; i < 20; i++) {
+      Semaphore reset = new Semaphore(0);
+      hellos.drainPermits();
+      loop.execute(reset::acquireUninterruptibly);
+      try (Socket socket = new Socket(one.host(), one.peerPort())) {
+        socket.getOutputStream().write(ByteBufUtil.getBytes(hello.encode()));
+        hellos.acquire();
+        socket.setSoLinger(true, 0);
+      } finally {
+        reset.release();
+      }
+    }
+
+    dial(THREE).close();
+    assertThat(next(deaths)).isEqualTo(THREE);
+    assertThat(failures).isEmpty();
+  }
+
+  @Test
+  void aLifelineThatGetsNoThreadIsResetSoThatItShowsNoDeath() throws Exception {
+    assumeTrue(PrivateSocket.isSupported());
+    isOutOfThreads = true;
+    Address at = cluster.addressOf(TWO);
+    try (ServerSocket two = new ServerSocket(at.peerPort(), 1, InetAddress.getByName(at.host()))) {
+      loop.execute(() -> lifelines.offerTo(TWO));
+      try (Socket lifeline = two.accept()) {
+        assertThat(lifeline.getInputStream().readNBytes(Hello.BYTES)).hasSize(Hello.BYTES);
+        Hello answer = identity(cluster, 2).hello(ONE, Purpose.LIFELINE);
+        lifeline.getOutputStream().write(ByteBufUtil.getBytes(answer.encode()));
+        assertThatThrownBy(lifeline.getInputStream()::read).isInstanceOf(SocketException.class);
+      }
+    }
+  }
+
+  private PrivateSocket hold(int descriptor) throws IOException {
+    if (isOutOfThreads) {
+      throw new IOException("a thread could not be started");
+    }
+    return new PrivateSocket(descriptor);
   }
 
   private Socket accept(ServerSocket two) throws IOException {

@@ -12,6 +12,7 @@ import io.viewq.group.NodeId;
 import io.viewq.server.TestClusters;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.config.Origin;
 import io.viewq.server.loop.IoLoop;
 import io.viewq.server.topology.Topology;
 import java.io.DataOutputStream;
@@ -209,6 +210,17 @@ class MeshTest {
     Hello answer = two.answerTo(one.hello(two.self(), Purpose.DATA));
 
     assertThatThrownBy(() -> one.check(answer)).hasMessageContaining("this node has been removed");
+  }
+
+  @Test
+  void aNewNodeWithoutAMapCallsNobodyRemoved() {
+    ClusterConfig three = TestClusters.cluster(3, 1, 1);
+    List<NodeId> listed = List.of(new NodeId(4), new NodeId(5), new NodeId(6));
+    Identity newcomer =
+        TestClusters.identity(TestClusters.withOrigin(three, new Origin.Added(listed)), 4);
+    Hello visit = TestClusters.identity(three, 1).hello(new NodeId(4), Purpose.DIRECTORY);
+
+    assertThat(newcomer.answerTo(visit).to()).isEqualTo(new NodeId(1));
   }
 
   @Test

@@ -76,6 +76,18 @@ class EditorTest {
   }
 
   @Test
+  void theAddressOfAnOnlyCopyGoesToNoOtherNodeUntilThatHasMoved() {
+    Rehearsal cluster = new Rehearsal("..", 8, 1);
+    Address address = cluster.map.member(new NodeId(2)).address();
+    assertRefused(cluster, new Change.Replace(new NodeId(2), address), "only copy");
+
+    cluster.make(new Change.Remove(nodes(2)));
+    assertRefused(cluster, adding(address.toString()), "only copy");
+
+    cluster.settle().make(adding(address.toString()));
+  }
+
+  @Test
   void aNewNodeNeedsAnAddressThatWorksWithTheOthers() {
     Rehearsal cluster = new Rehearsal("...", 8, 3);
     Address six = Address.parse("[2001:db8::1]:7400");

@@ -35,7 +35,7 @@ public final class IoThreads implements Closeable {
             .daemon()
             .uncaughtExceptionHandler((_, failure) -> failed.accept(failure))
             .factory();
-    ExecutorService pool =
+    ThreadPoolExecutor pool =
         new ThreadPoolExecutor(
             threads,
             threads,
@@ -45,6 +45,7 @@ public final class IoThreads implements Closeable {
             factory,
             new ThreadPoolExecutor.DiscardPolicy());
     pools.add(pool);
+    pool.prestartAllCoreThreads(); // The system may allow no more threads when they are needed.
     return pool;
   }
 
