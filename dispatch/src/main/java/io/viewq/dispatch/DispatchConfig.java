@@ -3,10 +3,11 @@ package io.viewq.dispatch;
 import io.viewq.dispatch.tasks.EntryLimits;
 
 /**
- * What one group's dispatcher is told. All but the last two must be the same on its replicas.
+ * What one group's dispatcher is told. All but the last three must be the same on its replicas.
  *
  * @param clusterId random; part of every session's name, so no other cluster's session is known
  * @param cacheBytes roughly bounds the heap that cached and unwritten rows take
+ * @param overrunBytes how much more they may take within an entry, before they are spilled
  * @param hashSalt random and secret, so that no client can choose ids whose hashes collide
  */
 public record DispatchConfig(
@@ -16,7 +17,13 @@ public record DispatchConfig(
     long keepFinishedMillis,
     EntryLimits entryLimits,
     long cacheBytes,
+    long overrunBytes,
     long hashSalt) {
+  /**
+   * A spill writes each row twice, so this leaves room for the largest enqueue of ordinary tasks.
+   */
+  public static final long OVERRUN_BYTES = 6 << 20;
+
   /** For benchmarks and tests: it has the limits of every real cluster, but no salt. */
   public DispatchConfig(
       long clusterId, int group, long retryWindowMillis, long keepFinishedMillis, long cacheBytes) {
@@ -27,6 +34,7 @@ public record DispatchConfig(
         keepFinishedMillis,
         EntryLimits.DEFAULT,
         cacheBytes,
+        OVERRUN_BYTES,
         0);
   }
 }

@@ -21,7 +21,14 @@ public final class Revival {
     store.write(seed, SessionTable::dropAll);
     // It adds nothing to the hash indexes, so its salt is never stored.
     TaskBoard board =
-        new TaskBoard(store, keepFinishedMillis, EntryLimits.DEFAULT, CACHE_BYTES, 0, (_, _) -> {});
+        new TaskBoard(
+            store,
+            keepFinishedMillis,
+            EntryLimits.DEFAULT,
+            CACHE_BYTES,
+            DispatchConfig.OVERRUN_BYTES,
+            0,
+            (_, _) -> {});
     board.skipTokensTo(StateMachine.numbersPassedOverAt(seed));
     board.quarantine(
         () -> {

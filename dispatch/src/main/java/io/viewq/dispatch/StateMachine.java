@@ -193,6 +193,7 @@ final class StateMachine {
     if (checkpoint.equals(writtenBack)) {
       return;
     }
+    board.settleClaims();
     sessions.sweep(checkpoint.elapsedMillis());
     store.write(
         checkpoint,
@@ -217,6 +218,7 @@ final class StateMachine {
             config.keepFinishedMillis(),
             config.entryLimits(),
             cacheBytes - sessionsShare(),
+            config.overrunBytes(),
             config.hashSalt(),
             listener);
     store.noteTasks(board.taskCount());

@@ -37,6 +37,7 @@ public final class Upgrade {
         config.keepFinishedMillis(),
         config.entryLimits(),
         config.cacheBytes(),
+        config.overrunBytes(),
         config.hashSalt(),
         (_, _) -> {});
   }

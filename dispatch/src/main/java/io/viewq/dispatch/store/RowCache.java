@@ -8,10 +8,10 @@ import org.jspecify.annotations.Nullable;
  * A write-back cache of decoded rows, of several kinds, within one heap budget. A row that is
  * created and deleted between two write-backs never reaches the store.
  *
- * <p>Rows leave only in {@link #trim} and {@link #writeBack}, or when their user packs them. So
- * between two such calls there is one object for each row, which its user may change in place and
- * then {@linkplain Rows#put put}. Call {@link #trim} after each operation, and keep no row across
- * it.
+ * <p>Rows leave only in {@link #trim}, {@link #spill} and {@link #writeBack}, or when their user
+ * packs them. So between two such calls there is one object for each row, which its user may change
+ * in place and then {@linkplain Rows#put put}. Call {@link #trim} after each operation, and keep no
+ * row across it.
  */
 public final class RowCache {
   /** However large the budget, encoding one write-back must not hold up the thread for long. */
@@ -26,6 +26,9 @@ public final class RowCache {
   final Ring clean = new Ring();
 
   final Ring dirty = new Ring();
+
+  /** The deletions that a {@link #spill} leaves for the write-back. */
+  final Ring doomed = new Ring();
 
   /** Empty between calls. */
   final RowWriter out = new RowWriter();
@@ -59,8 +62,13 @@ public final class RowCache {
   /** Whether unwritten rows, which cannot be dropped, take too much of the budget. */
   public boolean needsWriteBack() {
     return unwrittenBytes() > capacityBytes / 4 * 3
-        || dirty.bytes > MAX_DIRTY_BYTES
+        || dirty.bytes + doomed.bytes > MAX_DIRTY_BYTES
         || packedBytes > MAX_PACKED_BYTES;
+  }
+
+  /** Returns by how much the rows that {@link #spill} would take exceed the budget. */
+  public long overrunBytes() {
+    return dirty.bytes + packedBytes - Math.min(capacityBytes, MAX_DIRTY_BYTES);
   }
 
   public Store store() {
@@ -72,7 +80,7 @@ public final class RowCache {
   }
 
   public long unwrittenBytes() {
-    return dirty.bytes + packedBytes;
+    return dirty.bytes + doomed.bytes + packedBytes;
   }
 
   /**
@@ -96,9 +104,19 @@ public final class RowCache {
 
   /** Hands over all unwritten changes. The store must have them before the next call. */
   public void writeBack(Changes changes) {
+    spill(changes);
+    writeAll(doomed, changes);
+  }
+
+  /** The same, but for the deletions of {@linkplain Rows#discardLarge large rows}. */
+  public void spill(Changes changes) {
     kinds.forEach(rows -> rows.writePacked(changes));
     packedBytes = 0;
-    for (Slot<?> slot = dirty.oldest(); slot != null; slot = dirty.oldest()) {
+    writeAll(dirty, changes);
+  }
+
+  private void writeAll(Ring ring, Changes changes) {
+    for (Slot<?> slot = ring.oldest(); slot != null; slot = ring.oldest()) {
       slot.write(changes);
       if (slot.isCold) {
         slot.evict();

@@ -121,9 +121,21 @@ public final class Rows<V> {
 
   /** Like {@link #delete}, for a key that is unlikely to be asked for again. */
   public void discard(Key key) {
+    discard(key, cache.dirty);
+  }
+
+  /**
+   * Like {@link #discard}, for a row that is too large to be copied to an {@link UndoLog}. Its
+   * deletion stays on the heap until the write-back, so one entry must not cause very many.
+   */
+  public void discardLarge(Key key) {
+    discard(key, cache.doomed);
+  }
+
+  private void discard(Key key, Ring ring) {
     Slot<V> slot = slot(key, true);
     if (slot.stored) {
-      set(slot, null, cache.dirty);
+      set(slot, null, ring);
       slot.isCold = true;
     } else {
       drop(slot);

@@ -1,7 +1,6 @@
 package io.viewq.dispatch.tasks;
 
 import io.viewq.dispatch.store.Key;
-import io.viewq.dispatch.store.RowCache;
 import io.viewq.group.Invariant;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -17,14 +16,15 @@ import org.jspecify.annotations.Nullable;
  * entries. It changes no task. Only once a search has got to its end does the claim take what was
  * found, and all of it in that one entry.
  *
- * <p>The search trims the cache as it goes, so its callers must keep no row across it.
+ * <p>The search {@linkplain HeapRoom#make makes room} as it goes, so its callers must keep no row
+ * across it.
  */
 final class ClaimSearch {
   /** An offer, and the task that a claim must look at first: its own, or that of a notice. */
   private record Head(TaskQueue queue, Task task, Locks.@Nullable Lock lock, boolean isStale) {}
 
   private final Tables tables;
-  private final RowCache cache;
+
   private final String zone;
   private final List<IndexEntry> found = new ArrayList<>(1);
   private final Set<String> locksFound = new HashSet<>();
@@ -32,9 +32,9 @@ final class ClaimSearch {
   /** The tickets of the other offers of those locks, which can then be passed without a read. */
   private final Set<Long> ticketsBehindLocks = new HashSet<>();
 
-  ClaimSearch(Tables tables, RowCache cache, String zone) {
+  ClaimSearch(Tables tables, String zone) {
     this.tables = tables;
-    this.cache = cache;
+
     this.zone = zone;
   }
 
@@ -61,6 +61,7 @@ final class ClaimSearch {
    * did.
    */
   @Nullable Task firstUnbounded(String name) {
+    tables.room().make();
     TaskQueue queue;
     IndexEntry offer;
     while ((queue = tables.queues().find(zone, name)) != null
@@ -70,7 +71,7 @@ final class ClaimSearch {
         return head.task();
       }
       tidy(head);
-      cache.trim();
+      tables.room().make();
     }
     return null;
   }
@@ -80,7 +81,7 @@ final class ClaimSearch {
     tables.locks().reopenLanesOf(entered);
     Key queueKey = entered.key;
     for (Rank from = Rank.LOWEST; found.size() < max; ) {
-      cache.trim();
+      tables.room().make();
       TaskQueue queue = tables.queues().get(queueKey);
       IndexEntry offer = tables.offers().first(queue, from);
       if (offer == null) {

@@ -1,7 +1,6 @@
 package io.viewq.dispatch.tasks;
 
 import io.viewq.dispatch.store.Key;
-import io.viewq.dispatch.store.RowCache;
 import io.viewq.group.Invariant;
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Changed;
@@ -27,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 record Command(
     Tables tables,
     Lifecycle lifecycle,
-    RowCache cache,
     String zone,
     String worker,
     LogVersion version,
@@ -66,7 +64,7 @@ record Command(
     List<Result.Added.Entry> added = new ArrayList<>(enqueue.tasks().size());
     TaskQueue queue = null;
     for (Instruction.Add.Entry given : enqueue.tasks()) {
-      cache.trim(); // The queue is unwritten from its first new task on, and so stays.
+      tables.room().make(); // The queue is kept only for its names.
       String id = given.id() != null ? given.id() : TaskIds.madeUp(tables, zone, nowMillis);
       Key key = Keys.task(zone, id);
       tables.budget().spendOnTask();
@@ -136,14 +134,14 @@ record Command(
       return null;
     }
     for (int i = 0; i < offers.size() && !room.isFull(); i++) {
-      cache.trim();
+      tables.room().make();
       granted.add(take(tables.live().get(offers.get(i)), claim, room));
     }
     return new Result.Claimed(granted);
   }
 
   private ClaimSearch search() {
-    return new ClaimSearch(tables, cache, zone);
+    return new ClaimSearch(tables, zone);
   }
 
   private Grant take(Task task, Instruction.Take claim, ReplyRoom room) {

@@ -2,7 +2,6 @@ package io.viewq.dispatch.tasks;
 
 import io.viewq.dispatch.store.Key;
 import io.viewq.group.Invariant;
-import io.viewq.protocol.wire.TaskState;
 import java.util.List;
 
 /**
@@ -10,7 +9,6 @@ import java.util.List;
  * change only between {@link #unfile} and {@link #file}.
  */
 final class Filing {
-  final FreshClaims freshClaims = new FreshClaims(this::indexClaim);
 
   private final Tables tables;
 
@@ -34,7 +32,7 @@ final class Filing {
         tables.delays().add(queue, task);
         addWaiting(queue, task);
       }
-      case CLAIMED -> freshClaims.add(task, nowMillis);
+      case CLAIMED -> tables.held().add(task, nowMillis);
       case DEAD -> tables.indexes().add(queue.indexOf(task.state), byTicket(task), task.key);
       default -> throw misfiled(task);
     }
@@ -88,8 +86,8 @@ final class Filing {
     tables.offers().offerInRun(queue, tasks);
   }
 
-  /** Undoes {@link #file}, and returns the task's queue. */
-  TaskQueue unfile(Task task) {
+  /** Undoes {@link #file}. */
+  void unfile(Task task) {
     TaskQueue queue = tables.queues().of(task);
     tables.queues().addToCount(queue, task.state, -1);
     switch (task.state) {
@@ -98,11 +96,10 @@ final class Filing {
         tables.delays().remove(queue, task);
         removeWaiting(queue, task);
       }
-      case CLAIMED -> unindexClaim(queue, task);
+      case CLAIMED -> tables.held().remove(queue, task);
       case DEAD -> tables.indexes().remove(queue.indexOf(task.state), byTicket(task));
       default -> throw misfiled(task);
     }
-    return queue;
   }
 
   /** Gives an unfiled task, and its lock, to the worker, with a new token. */
@@ -114,7 +111,7 @@ final class Filing {
     }
   }
 
-  /** Undoes {@link #hold}, if the unfiled task is held. */
+  /** Undoes {@link #hold}, if the unfiled task is held. Any other row may leave the cache. */
   void letGo(Task task) {
     if (task.holder == null) {
       return;
@@ -122,6 +119,7 @@ final class Filing {
     task.holder = null;
     if (task.lock != null) {
       tables.locks().named(task.zone, task.lock).free(task.ticket);
+      tables.live().reinstate(task);
     }
   }
 
@@ -149,31 +147,6 @@ final class Filing {
     } else {
       tables.locks().named(task.zone, task.lock).removeWaiting(queue, task.offer());
     }
-  }
-
-  private void indexClaim(Task task) {
-    TaskQueue queue = tables.queues().of(task);
-    tables.leases().add(queue, task);
-    tables.indexes().add(heldBy(task), byTicket(task), task.key);
-    countIfOverdue(queue, task, 1);
-  }
-
-  private void unindexClaim(TaskQueue queue, Task task) {
-    if (!freshClaims.remove(task)) {
-      tables.leases().remove(queue, task);
-      tables.indexes().remove(heldBy(task), byTicket(task));
-      countIfOverdue(queue, task, -1);
-    }
-  }
-
-  private void countIfOverdue(TaskQueue queue, Task task, int change) {
-    if (queue.isOverdue(task)) {
-      tables.queues().addToCount(queue, TaskState.OVERDUE, change);
-    }
-  }
-
-  private static Key heldBy(Task task) {
-    return Keys.heldBy(task.zone, Invariant.present(task.holder));
   }
 
   private static Rank byTicket(Task task) {

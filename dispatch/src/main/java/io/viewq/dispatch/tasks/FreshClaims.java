@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
  * The claims that are not in the indexes yet, oldest first. A claimed task belongs in two, and one
  * that is completed at once would be entered and removed without anyone having looked.
  *
- * <p>Whoever needs those indexes calls {@link #settle} first, and so does a write-back. Until then
- * these tasks are unwritten rows, which stay in the cache.
+ * <p>Whoever needs those indexes calls {@link HeapRoom#settleClaims} first, and so does a
+ * write-back. Until then these tasks are unwritten rows, which stay in the cache.
  */
 final class FreshClaims {
   /** Older claims are settled as new ones come, so that a write-back finds few left to do. */
@@ -72,8 +72,17 @@ final class FreshClaims {
     return firstDueMillis;
   }
 
-  /** Moves them all to the indexes. */
-  void settle() {
+  /** Moves one to the indexes, and returns whether there was any. */
+  boolean settleOldest() {
+    if (oldest == null) {
+      return false;
+    }
+    settle(oldest.task);
+    return true;
+  }
+
+  /** Moves them all, and lets no row leave the cache. */
+  void settleAll() {
     while (oldest != null) {
       settle(oldest.task);
     }

@@ -22,6 +22,9 @@ final class Keys {
 
   static final int FINISHED_HASHES = 0x0E;
 
+  /** The tag of the rows of the undo log. */
+  static final int UNDO_LOG = 0x0F;
+
   private Keys() {}
 
   /** The index of the queues with tasks in a state that has a timer, by when the next ends. */

@@ -11,7 +11,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The board's one row of counters and marks, which also names the format of all its rows. */
 final class Ledger {
-  private static final int FORMAT = 9;
+  private static final int FORMAT = 10;
+
+  /** That of the build 6ff92d9, whose rows are all still valid. */
+  private static final int PREVIOUS_FORMAT = 9;
 
   /** That of release 0.1.0, whose rows are all still valid. */
   private static final int FORMER_FORMAT = 7;
@@ -114,7 +117,7 @@ final class Ledger {
 
   private void decode(RowReader in) {
     long format = in.unsigned();
-    if (format != FORMER_FORMAT) {
+    if (format != FORMER_FORMAT && format != PREVIOUS_FORMAT) {
       expect("format version", FORMAT, format);
     }
     // Generations are cut by this setting, so another value would miss finished tasks.

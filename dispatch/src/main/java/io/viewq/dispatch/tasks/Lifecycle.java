@@ -111,7 +111,8 @@ final class Lifecycle {
 
   private void finish(Task task, TaskState state, @Nullable ByteString result, long nowMillis) {
     report(task, state, result, nowMillis);
-    tables.queues().addToCount(leave(task), state, 1);
+    leave(task);
+    tables.queues().addToCount(tables.queues().of(task), state, 1);
     tables.live().delete(task);
     task.end(state);
     tables.finished().add(task, result, nowMillis);
@@ -126,10 +127,9 @@ final class Lifecycle {
     }
   }
 
-  private TaskQueue leave(Task task) {
-    TaskQueue queue = filing.unfile(task);
+  private void leave(Task task) {
+    filing.unfile(task);
     filing.letGo(task);
-    return queue;
   }
 
   /** Takes a held or dead task. Only a held one is sure that its lock has no tasks in a run. */

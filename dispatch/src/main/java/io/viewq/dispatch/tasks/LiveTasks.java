@@ -105,10 +105,16 @@ final class LiveTasks {
     tasks.put(task.key, task);
   }
 
+  /** Makes the object the task's row again, after the cache may have dropped it. */
+  void reinstate(Task task) {
+    Linked.row(tasks.get(task.key), task.key); // The census must hear that it is cached again.
+    changed(task);
+  }
+
   void delete(Task task) {
     removeRow(task);
     if (task.inlinePayload == null) {
-      rowsOfPayload(task).discard(keyOfPayload(task));
+      rowsOfPayload(task).discardLarge(keyOfPayload(task));
     }
   }
 

@@ -35,6 +35,7 @@ final class Locks {
   private final Rows<Long> noticeTimes;
 
   private final ReopeningLocks reopening;
+  private final HeapRoom room;
   private final EntryBudget budget;
   private final Ledger ledger;
   private final Indexes indexes;
@@ -42,12 +43,14 @@ final class Locks {
   private final Offers offers;
 
   Locks(
-      RowCache cache,
+      HeapRoom room,
       Indexes indexes,
       Queues queues,
       Offers offers,
       Ledger ledger,
       EntryBudget budget) {
+    RowCache cache = room.cache();
+    this.room = room;
     this.holders = cache.countedRows(Table.ROWS, new HolderCodec(), Keys.HOLDER_CENSUS);
     this.noticeTimes = cache.countedRows(Table.ROWS, new NumberCodec(), Keys.NOTICE_CENSUS);
     this.reopening = new ReopeningLocks(cache, indexes);
@@ -170,7 +173,7 @@ final class Locks {
       }
     }
 
-    /** Takes the token with which it was held. */
+    /** Takes the token with which it was held. It {@linkplain HeapRoom#make makes room}. */
     void free(long token) {
       Holder held = Linked.row(holders.get(holder), holder);
       holders.delete(holder);
@@ -244,6 +247,7 @@ final class Locks {
       if (!reopenParked() || !budget.hasLane()) {
         return false;
       }
+      room.make();
       budget.spendLane();
       reopening.remove(zone, name);
       return true;
@@ -253,6 +257,7 @@ final class Locks {
     private boolean reopenParked() {
       IndexEntry lane = indexes.first(parkedLanes);
       for (; lane != null && budget.hasLane(); lane = indexes.first(parkedLanes)) {
+        room.make();
         reopen(queues.get(lane.target()));
       }
       return lane == null;

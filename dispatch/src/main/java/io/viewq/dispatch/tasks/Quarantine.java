@@ -19,7 +19,7 @@ final class Quarantine {
   }
 
   void run() {
-    filing.freshClaims.settle();
+    tables.room().settleClaims();
     IndexEntry entry = tables.indexes().first(Keys.allQueues());
     while (entry != null) {
       TaskQueue queue = tables.queues().get(entry.target());
@@ -42,6 +42,7 @@ final class Quarantine {
       filing.unfile(task);
       task.ticket = tables.ledger().nextTicket();
       filing.file(task, 0);
+      tables.room().settleClaims();
       betweenSteps.run();
     }
   }

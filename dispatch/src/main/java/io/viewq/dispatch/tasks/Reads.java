@@ -50,8 +50,11 @@ final class Reads {
   WorkerInfo worker(String zone, String worker, long nowMillis) {
     WorkerInfo.Builder info = WorkerInfo.newBuilder().setWorker(worker);
     int bytes = 0;
-    for (IndexEntry entry :
-        tables.indexes().list(Keys.heldBy(zone, worker), Rank.LOWEST, MAX_HELD_TASKS + 1)) {
+    Key index = Keys.heldBy(zone, worker);
+    for (IndexEntry entry = tables.indexes().first(index);
+        entry != null;
+        entry = tables.indexes().ceiling(index, entry.rank().next())) {
+      tables.room().make();
       if (info.getHeldCount() == MAX_HELD_TASKS || bytes >= MAX_HELD_BYTES) {
         return info.setHeldTruncated(true).build();
       }

@@ -194,9 +194,14 @@ final class RunRows implements HashIndex.Blocks {
     return keys;
   }
 
+  /** Lets no run grow any more. Must come before any is written. */
+  void closeAll() {
+    open = new HashMap<>();
+  }
+
   /** Must come before each write-back of the cache. */
   void flush() {
-    open = new HashMap<>();
+    closeAll();
     byKey.flush();
   }
 

@@ -188,6 +188,11 @@ final class Runs {
     return found;
   }
 
+  /** Must come before each spill of the cache. */
+  void closeAll() {
+    rows.closeAll();
+  }
+
   /** Must come before each write-back of the cache. */
   void flush() {
     rows.flush();

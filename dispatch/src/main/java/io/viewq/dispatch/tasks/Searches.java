@@ -36,6 +36,7 @@ final class Searches {
     PageCursor start = start();
     IndexEntry queue = tables.indexes().ceiling(index, start.queue());
     while (queue != null && !last.isBefore(queue.rank())) {
+      tables.room().make();
       Rank from = queue.rank().equals(start.queue()) ? start.task() : Rank.ofTicket(0);
       Rank rest = room == 0 ? from : add(queue.target(), from);
       if (rest != null) {

@@ -2,6 +2,7 @@ package io.viewq.dispatch.tasks;
 
 import io.viewq.dispatch.store.Key;
 import io.viewq.dispatch.store.RowCache;
+import io.viewq.dispatch.store.UndoLog;
 import io.viewq.protocol.wire.TaskState;
 import org.jspecify.annotations.Nullable;
 
@@ -18,10 +19,14 @@ record Tables(
     Timetable delays,
     Timetable leases,
     Offers offers,
-    Locks locks) {
+    HeldTasks held,
+    Locks locks,
+    HeapRoom room) {
 
   static Tables in(
       RowCache cache,
+      long overrunBytes,
+      UndoLog undo,
       Ledger ledger,
       EntryLimits limits,
       long hashSalt,
@@ -33,6 +38,9 @@ record Tables(
     Timetable delays = new Timetable(TaskState.DELAYED, indexes);
     Runs runs = new Runs(new RunRows(cache, indexes, ledger, hashSalt), indexes, live, queues);
     Offers offers = new Offers(indexes, runs, queues, delays, ledger, listener);
+    Timetable leases = new Timetable(TaskState.CLAIMED, indexes);
+    HeldTasks held = new HeldTasks(queues, leases, indexes);
+    HeapRoom room = new HeapRoom(cache, overrunBytes, undo, ledger, runs, held.fresh);
     return new Tables(
         ledger,
         budget,
@@ -43,9 +51,11 @@ record Tables(
         new FinishedTasks(cache, ledger, hashSalt),
         queues,
         delays,
-        new Timetable(TaskState.CLAIMED, indexes),
+        leases,
         offers,
-        new Locks(cache, indexes, queues, offers, ledger, budget));
+        held,
+        new Locks(room, indexes, queues, offers, ledger, budget),
+        room);
   }
 
   States states() {

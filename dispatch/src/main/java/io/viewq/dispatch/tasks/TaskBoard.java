@@ -3,6 +3,7 @@ package io.viewq.dispatch.tasks;
 import io.viewq.dispatch.store.Changes;
 import io.viewq.dispatch.store.RowCache;
 import io.viewq.dispatch.store.Store;
+import io.viewq.dispatch.store.UndoLog;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
@@ -16,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * never on what is cached or when it was written back. Its keys in the store start with a byte
  * below 0x80.
  *
- * <p>Each call that may add to the cache trims it first, while no row is in use.
+ * <p>Each call that may add to the cache trims it first, while no row is in use. The board may also
+ * write to the store by itself, under the store's checkpoint: see {@link HeapRoom}.
  */
 public final class TaskBoard {
   /** Hears, during a change, that a queue may have gained a task that can be claimed. */
@@ -28,9 +30,10 @@ public final class TaskBoard {
   }
 
   private final RowCache cache;
+  private final UndoLog undo;
   private final Tables tables;
   private final Filing filing;
-  private final FreshClaims freshClaims;
+
   private final Lifecycle lifecycle;
   private final Reads reads;
   private final Timers timers;
@@ -38,6 +41,7 @@ public final class TaskBoard {
   /**
    * Resumes from the store, with the heap for its cache roughly bounded by {@code cacheBytes}.
    *
+   * @param overrunBytes how much more it may take until the next write-back
    * @param hashSalt any number that clients cannot know. Replicas need not share it.
    */
   public TaskBoard(
@@ -45,16 +49,18 @@ public final class TaskBoard {
       long keepFinishedMillis,
       EntryLimits limits,
       long cacheBytes,
+      long overrunBytes,
       long hashSalt,
       Listener listener) {
+    undo = UndoLog.recover(store, Keys.UNDO_LOG);
     Ledger ledger = new Ledger(store, keepFinishedMillis);
     cache = new RowCache(store, cacheBytes);
-    tables = Tables.in(cache, ledger, limits, hashSalt, listener);
+    tables = Tables.in(cache, overrunBytes, undo, ledger, limits, hashSalt, listener);
     filing = new Filing(tables);
-    freshClaims = filing.freshClaims;
+
     lifecycle = new Lifecycle(tables, filing);
     reads = new Reads(tables);
-    timers = new Timers(tables, filing, lifecycle);
+    timers = new Timers(tables, lifecycle);
   }
 
   /** Begins a log entry, whose commands and timers share the {@link EntryLimits}. */
@@ -76,8 +82,7 @@ public final class TaskBoard {
       return null;
     }
     try {
-      return new Command(tables, lifecycle, cache, zone, worker, version, nowMillis)
-          .apply(instruction);
+      return new Command(tables, lifecycle, zone, worker, version, nowMillis).apply(instruction);
     } catch (Refusal refusal) {
       return new Result.Other(refusal.reply().build());
     }
@@ -95,7 +100,7 @@ public final class TaskBoard {
   /** Answers a valid read, without {@code position}. */
   public Reply.Builder read(Request request, long nowMillis) {
     cache.trim();
-    freshClaims.settle();
+    settleClaims();
     try {
       return reads.answer(request, nowMillis);
     } catch (Refusal refusal) {
@@ -106,7 +111,7 @@ public final class TaskBoard {
   /** Returns what the worker holds. */
   public WorkerInfo worker(String zone, String worker, long nowMillis) {
     cache.trim();
-    freshClaims.settle();
+    settleClaims();
     return reads.worker(zone, worker, nowMillis);
   }
 
@@ -192,7 +197,11 @@ public final class TaskBoard {
 
   /** Whether unwritten changes have outgrown the cache, so that it is time to write back. */
   public boolean needsWriteBack() {
-    return cache.needsWriteBack();
+    return cache.needsWriteBack() || !undo.isEmpty();
+  }
+
+  long unwrittenBytes() {
+    return cache.unwrittenBytes();
   }
 
   /** Returns how many tasks are unfinished. */
@@ -200,19 +209,25 @@ public final class TaskBoard {
     return tables.live().count() + tables.runs().taskCount();
   }
 
+  /** Should come before {@link #writeBack}, which would do the same without a bound on the heap. */
+  public void settleClaims() {
+    tables.room().settleClaims();
+  }
+
   /** Hands over all unwritten changes. The store has them before the next call. */
   public void writeBack(Changes changes) {
-    freshClaims.settle();
+    tables.held().fresh.settleAll();
     tables.runs().flush();
     tables.finished().flush();
     cache.writeBack(changes);
     tables.runs().writeBack(changes);
     tables.finished().writeBack(changes);
     tables.ledger().writeBack(changes);
+    undo.commit(changes);
   }
 
   private void beginOperation(String zone, LogVersion version) {
-    cache.trim();
+    tables.room().make();
     tables.budget().beginOperation(zone, version);
   }
 }

@@ -93,8 +93,11 @@ final class TaskCodec implements RowCodec<Task> {
   public int heapBytes(Task task) {
     int options = heapBytes(task.lock) + heapBytes(task.replyTo) + heapBytes(task.reason);
     int payload = task.inlinePayload == null ? 0 : task.inlinePayload.size();
-    // The other names are mostly shared.
-    return 200 + options + payload;
+    // A task that was read from the store shares no name, and has two again in its queue's key.
+    int names =
+        2 * (task.zone.length() + task.queue.length())
+            + (task.holder == null ? 0 : task.holder.length());
+    return 200 + names + options + payload;
   }
 
   private static int heapBytes(@Nullable String text) {

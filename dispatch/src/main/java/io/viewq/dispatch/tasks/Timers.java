@@ -13,11 +13,11 @@ final class Timers {
   static final int ALARMS_PER_RUN = 1_000;
 
   private final Tables tables;
-  private final Filing filing;
+
   private final Lifecycle lifecycle;
 
-  Timers(Tables tables, Filing filing, Lifecycle lifecycle) {
-    this.filing = filing;
+  Timers(Tables tables, Lifecycle lifecycle) {
+
     this.tables = tables;
     this.lifecycle = lifecycle;
   }
@@ -27,7 +27,7 @@ final class Timers {
       return 0;
     }
     long firstLeaseMillis =
-        Math.min(firstDueMillis(tables.leases()), filing.freshClaims.firstDueMillis());
+        Math.min(firstDueMillis(tables.leases()), tables.held().fresh.firstDueMillis());
     long leaseMillis = Math.max(firstLeaseMillis, tables.ledger().leasesHeldUntilMillis);
     return Math.min(
         Math.min(firstDueMillis(tables.delays()), leaseMillis), tables.finished().nextDropMillis());
@@ -40,7 +40,7 @@ final class Timers {
       answerAlarms(tables.delays(), nowMillis, queue -> announceDelays(queue, nowMillis));
     }
     if (nowMillis >= tables.ledger().leasesHeldUntilMillis) {
-      filing.freshClaims.settle();
+      tables.room().settleClaims();
       answerAlarms(tables.leases(), nowMillis, queue -> endLeases(queue, nowMillis));
     }
     tables.locks().reopenSome();
@@ -60,6 +60,7 @@ final class Timers {
   /** The action must move its queue's alarm on. */
   private void answerAlarms(Timetable timers, long nowMillis, Consumer<TaskQueue> action) {
     for (int answered = 0; answered < ALARMS_PER_RUN; answered++) {
+      tables.room().make();
       IndexEntry alarm = timers.firstAlarm();
       if (alarm == null || alarm.rank().value() > nowMillis) {
         return;

@@ -22,13 +22,25 @@ public final class CountingStore implements Store {
   public long bytesPut;
   public long bytesGot;
 
-  private final MemoryStore rows = new MemoryStore();
+  public Runnable beforeGet = () -> {};
+  public Runnable afterWrite = () -> {};
+
+  private MemoryStore rows = new MemoryStore();
   private final Set<Key> prefetched = new HashSet<>();
 
   public void resetCounts() {
     gets =
         unannouncedGets =
             prefetches = scans = puts = deletes = rangeDeletes = bytesPut = bytesGot = 0;
+  }
+
+  /** Returns what a crash would leave now. */
+  public MemoryStore image() {
+    return rows.copy();
+  }
+
+  public void putBack(MemoryStore image) {
+    rows = image.copy();
   }
 
   /** Returns a table's rows in order, as hexadecimal {@code key=value}. */
@@ -49,6 +61,7 @@ public final class CountingStore implements Store {
 
   @Override
   public byte[] get(Table table, byte[] key) {
+    beforeGet.run();
     gets++;
     unannouncedGets += prefetched.contains(Key.wrap(key)) ? 0 : 1;
     byte[] value = rows.get(table, key);
@@ -71,6 +84,7 @@ public final class CountingStore implements Store {
   @Override
   public void write(Checkpoint checkpoint, Consumer<Changes> writer) {
     rows.write(checkpoint, changes -> writer.accept(counting(changes)));
+    afterWrite.run();
   }
 
   @Override

@@ -213,7 +213,8 @@ class ContractTest {
   void aStoreIsNotOpenedWithAnotherKeepFinishedTime() {
     board.enqueue("pick", task("a"));
     board.writeBack();
-    assertThatThrownBy(() -> new TaskBoard(board.store, 5, EntryLimits.DEFAULT, 0, 0, (_, _) -> {}))
+    assertThatThrownBy(
+            () -> new TaskBoard(board.store, 5, EntryLimits.DEFAULT, 0, 0, 0, (_, _) -> {}))
         .hasMessageContaining("keep-finished");
   }
 }

@@ -28,9 +28,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Gives random commands to the reference and to two replicas. The calm one caches everything and is
- * never read. The harried one has a small cache, and is read, written back and restarted at random.
- * Most seeds have such small limits on an entry that claims are often deferred, and then other
- * commands come between. {@code -Dviewq.modelSeeds=N} runs more seeds.
+ * never read. The harried one has a small cache, and is read, spilled, written back and restarted
+ * at random. Most seeds have such small limits on an entry that claims are often deferred, and then
+ * other commands come between. {@code -Dviewq.modelSeeds=N} runs more seeds.
  */
 class ModelTest {
   private static final int STEPS = 1_500;
@@ -63,6 +63,10 @@ class ModelTest {
     harried =
         new TestBoard(
             keepFinishedMillis, limits, random.nextBoolean() ? 0 : random.nextInt(100_000));
+    if (seed % 2 == 0) {
+      harried.overrunBytes = 0;
+      harried.restart();
+    }
     reference = new ReferenceZone(calm.zone, keepFinishedMillis);
     commands = new RandomCommands(random, reference);
     for (int step = 0; step < STEPS; step++) {

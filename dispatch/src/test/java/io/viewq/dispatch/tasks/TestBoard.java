@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import io.viewq.dispatch.DispatchConfig;
 import io.viewq.dispatch.store.CountingStore;
 import io.viewq.dispatch.store.RowReader;
 import io.viewq.dispatch.store.RowWriter;
@@ -55,6 +56,9 @@ final class TestBoard {
   long nowMillis;
   LogVersion version = LogVersion.CURRENT;
 
+  /** Holds from the next restart on. */
+  long overrunBytes = DispatchConfig.OVERRUN_BYTES;
+
   private final long keepFinishedMillis;
   private final EntryLimits limits;
   private final long cacheBytes;
@@ -71,18 +75,21 @@ final class TestBoard {
     open();
   }
 
-  private void open() {
+  /** Goes on from what the store has, as after a crash. */
+  void open() {
     board =
         new TaskBoard(
             store,
             keepFinishedMillis,
             limits,
             cacheBytes,
+            overrunBytes,
             /* hashSalt= */ position,
             (inZone, queue) -> announced.add(inZone + "/" + queue));
   }
 
   void writeBack() {
+    board.settleClaims();
     store.write(Checkpoint.ORIGIN, board::writeBack);
   }
 

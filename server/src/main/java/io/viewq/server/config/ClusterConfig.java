@@ -80,6 +80,7 @@ public record ClusterConfig(
         keepFinished.toMillis(),
         EntryLimits.DEFAULT,
         cacheBytes,
+        DispatchConfig.OVERRUN_BYTES,
         new SecureRandom().nextLong());
   }
 

@@ -51,6 +51,8 @@ final class GroupHost {
                 KEEP_FINISHED_MILLIS,
                 setup.entryLimits(),
                 setup.cacheBytes(),
+                // Its entries are small, so it would otherwise never crash with rows spilled.
+                /* overrunBytes= */ life % 2 == 0 ? 0 : DispatchConfig.OVERRUN_BYTES,
                 /* hashSalt= */ life),
             store,
             new GroupBridge(process, id, life, this::carry),

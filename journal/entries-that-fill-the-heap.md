@@ -1,0 +1,36 @@
+# Entries that fill the heap
+
+Found by a model testing the task board.
+
+## How it showed
+
+Five claims of 1,000 tasks in one entry ended all three replicas with `OutOfMemoryError` at 720 MiB, and again at every restart. Names had 200 bytes,
+and each task had index pages of its own.
+
+## Cause
+
+Changed rows could not leave the heap before the entry's end, and the entry's budget only guessed at how many there would be: one unit for a claimed task, which
+can change four pages of 30 KB, and nothing for `cancel`, `update`, `release`, `requeue` or a lapsed lease. Indexing up to 8,192 fresh claims, at a read or a write-back, had no
+bound either. [Two earlier fixes](bounded-entries.md) had each improved the guess.
+
+## Fix
+
+| option | verdict |
+|---|---|
+| Charge more | It is another guess, and cannot apply to entries that are already logged. |
+| Checkpoints between an entry's messages | One message of 0.1.0 can be too large by itself. |
+| Write rows aside, and move them in at the end | Every read would have to look in two places, and the move needs a recovery of its own. |
+| **Write rows in place, with undo records** | Chosen. It goes by the weight of the rows, whatever changed them, and no answer depends on it. |
+
+Every loop that can touch many rows calls `HeapRoom.make`, which spills through the `UndoLog`. The deletion of a large payload is not spilled, as its record would be a copy of the payload.
+A task's weight now includes its names, and listing a worker's tasks or searching trims the cache as it goes.
+
+## Cost
+
+A spilled row is read once more and written twice, and its record takes disk until the next compaction. Only entries that overrun the cache by 6 MiB pay that.
+The format of the tasks is 10, so that no earlier build opens a store with undo records.
+
+## Tests
+
+`HeapRoomTest` measures the unwritten rows during an entry of each verb and each log version, with and without spills, and crashes after writes of a spill and of its undoing.
+Half of `ModelTest`'s seeds, and half of the simulator's processes, spill as soon as the cache is full.
