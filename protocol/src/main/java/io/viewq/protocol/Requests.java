@@ -1,10 +1,27 @@
 package io.viewq.protocol;
 
 import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Write;
 
 /** What can be told from a request alone. */
 public final class Requests {
+  /** What the objects of one task or queue take of the heap, beside their text. */
+  private static final int PART_BYTES = 192;
+
   private Requests() {}
+
+  /**
+   * Returns about how much heap a request's contents take. A task of a few bytes takes many times
+   * its encoded size.
+   */
+  public static int decodedBytes(Request request) {
+    Write write = request.getWrite();
+    int parts =
+        write.getEnqueue().getTasksCount()
+            + write.getClaim().getQueuesCount()
+            + write.getComplete().getNext().getQueuesCount();
+    return request.getSerializedSize() + PART_BYTES * parts;
+  }
 
   /** Whether the request gets a place in its group's order. All others are reads. */
   public static boolean mayChangeState(Request request) {

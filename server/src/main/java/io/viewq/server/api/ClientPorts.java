@@ -15,8 +15,10 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.viewq.protocol.Framing;
 import io.viewq.server.api.binary.NativeConnection;
+import io.viewq.server.api.binary.Throttles;
 import io.viewq.server.api.connection.Connections;
 import io.viewq.server.api.connection.Handshakes;
+import io.viewq.server.api.connection.Loop;
 import io.viewq.server.api.connection.PortLimits;
 import io.viewq.server.api.http.HttpApi;
 import io.viewq.server.api.http.HttpConnection;
@@ -29,6 +31,8 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -110,8 +114,10 @@ public final class ClientPorts implements AutoCloseable {
     InetAddress address = InetAddress.getByName(host);
     InetSocketAddress httpAddress = new InetSocketAddress(address, port);
     ClientPorts ports = new ClientPorts(loops, limits, backend, registry, secured);
-    HttpApi api = new HttpApi(httpAddress, backend, registry, ports.surveyor);
+    HttpApi api =
+        new HttpApi(httpAddress, backend, registry, ports.surveyor, limits.backupPatience());
     TokenVerifier tokens = secured == null ? null : secured.security().tokens();
+    Map<Loop, Throttles> throttles = new ConcurrentHashMap<>();
     try {
       ports.listen(
           httpAddress,
@@ -120,7 +126,13 @@ public final class ClientPorts implements AutoCloseable {
           HttpConnection.plainTextRefusal());
       ports.listen(
           new InetSocketAddress(address, port + Framing.PORT_OFFSET),
-          (channel, loop) -> new NativeConnection(channel, loop, new Gate(tokens), backend),
+          (channel, loop) ->
+              new NativeConnection(
+                  channel,
+                  loop,
+                  new Gate(tokens),
+                  throttles.computeIfAbsent(loop, _ -> new Throttles()),
+                  backend),
           NativeConnection.plainTextRefusal());
       ports.beginAccepting(tokens);
       return ports;

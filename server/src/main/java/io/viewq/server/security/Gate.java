@@ -15,6 +15,7 @@ public final class Gate {
   private TokenVerifier.@Nullable Verified presented;
   // The revocations that do not include that token. While they stand, a request looks nothing up.
   private @Nullable List<String> clearedBy;
+  private boolean wasGranted;
 
   /** Makes a gate that takes the verifier's tokens, or that lets everyone in if there is none. */
   public Gate(@Nullable TokenVerifier verifier) {
@@ -32,6 +33,7 @@ public final class Gate {
   @SuppressWarnings("ReferenceEquality")
   public Grant present(String token) throws InvalidRequestException {
     if (verifier != null) {
+      wasGranted = false;
       TokenVerifier.Verified last = presented;
       presented = token.length() > MAX_TOKEN_CHARS ? null : verifier.verify(token, presented);
       clearedBy = presented == last ? clearedBy : null;
@@ -52,6 +54,7 @@ public final class Gate {
     if (verifier == null) {
       return Grant.UNLIMITED;
     }
+    wasGranted = false;
     if (presented == null) {
       throw unauthenticated("This cluster needs a bearer token. Issue one with 'viewq token'.");
     }
@@ -71,7 +74,22 @@ public final class Gate {
     if (!verifier.isCurrent() && !grant.allows(Permission.MONITOR)) {
       requireRevocations();
     }
+    wasGranted = true;
     return grant;
+  }
+
+  /** Whether a token is needed, and there was no good one when that was last judged. */
+  public boolean isStranger() {
+    return verifier != null && !wasGranted;
+  }
+
+  /** Judges the last token again, though no request has come. */
+  public void review() {
+    try {
+      var _ = grant();
+    } catch (InvalidRequestException _) {
+      // The next request is told why.
+    }
   }
 
   /** Returns the request as the last token may submit it. No claim waits past the token's end. */

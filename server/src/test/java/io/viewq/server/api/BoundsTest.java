@@ -7,6 +7,7 @@ import static io.viewq.server.api.NativeSocket.read;
 import static io.viewq.server.api.NativeSocket.waitingClaim;
 import static io.viewq.server.api.TestPorts.eventually;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -25,11 +26,17 @@ import io.viewq.server.api.FakeBackend.Call;
 import io.viewq.server.api.HttpSocket.Answer;
 import io.viewq.server.api.connection.PortLimits;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.Socket;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class BoundsTest {
@@ -243,7 +250,7 @@ class BoundsTest {
     Answer refusal = node.http().send(unfinished).receive();
     assertThat(refusal.error()).isEqualTo("429 overloaded");
     assertThat(refusal.headers()).containsEntry("Retry-After", "1");
-    HttpSocket small = node.http().send("GET /live HTTP/1.1\r\n");
+    HttpSocket small = node.http().send("GET /live HTTP/1.1\r\nHost: a\r\n");
     node.settle();
     assertThat(small.send("\r\n").receive().status()).isEqualTo(200);
 
@@ -339,6 +346,113 @@ class BoundsTest {
                     null))
         .isInstanceOf(IOException.class)
         .hasMessageContaining("127.0.0.1:" + node.port);
+  }
+
+  @Test
+  void blankLinesBetweenRequestsBeginNone() throws Exception {
+    node = new TestPorts(new PortLimits(MANY, PLENTY, PLENTY, SHORT, MANY, LONG, MANY, MANY));
+    HttpSocket idle = node.http().send(head("GET /live") + "\r\n\r");
+    assertThat(idle.receive().status()).isEqualTo(200);
+
+    // Each takes the whole patience, so the idle one has been looked at for twice as long.
+    assertThat(node.http().send("GET").receive().status()).isEqualTo(408);
+    assertThat(node.http().send("GET").receive().status()).isEqualTo(408);
+
+    assertThat(idle.send("\n").get("/live").status()).isEqualTo(200);
+  }
+
+  @Test
+  @Tag("slow")
+  void aClientThatReadsSlowlyGetsAllOfItsReply() throws Exception {
+    Duration patience = Duration.ofSeconds(2);
+    node = new TestPorts(new PortLimits(MANY, PLENTY, PLENTY, patience, MANY, LONG, MANY, MANY));
+    NativeSocket client = node.greeted().send(read(1));
+    node.backend.nextCall().reply(HUGE_REPLY);
+
+    int left = client.in.readInt();
+    for (int step = 0; step < 60; step++) {
+      client.in.skipNBytes(64 << 10);
+      left -= 64 << 10;
+      Thread.sleep(patience.dividedBy(20));
+    }
+    client.in.skipNBytes(left);
+
+    assertThat(client.send(ping(2)).receive().hasCluster()).isTrue();
+  }
+
+  @Test
+  void refusalsAreSentWhileABurstIsStillBeingTaken() throws Exception {
+    node = new TestPorts();
+    int clients = 40;
+    String tasks = String.join(",", Collections.nCopies(1_000, "{\"payload\":1}"));
+    List<Socket> sockets = new ArrayList<>();
+    for (int i = 0; i < clients; i++) {
+      sockets.add(node.connect(node.port));
+    }
+    node.settle();
+    AtomicInteger taken = new AtomicInteger();
+    CompletableFuture<Long> answeredBeforeTheLast = new CompletableFuture<>();
+    node.backend.afterSubmit =
+        () -> {
+          if (taken.incrementAndGet() == clients) {
+            answeredBeforeTheLast.complete(sockets.stream().filter(BoundsTest::hasInput).count());
+          }
+          node.backend.calls.remove().caller().reply(Replies.failure(ErrorCode.OVERLOADED, ""));
+        };
+
+    // The loop is held up, so that it finds all the requests in one pass.
+    CompletableFuture<Void> allSent = new CompletableFuture<>();
+    node.loops.execute(allSent::join);
+    for (Socket socket : sockets) {
+      new HttpSocket(socket).send(write("enqueue", "{\"queue\":\"q\",\"tasks\":[" + tasks + "]}"));
+    }
+    allSent.complete(null);
+
+    assertThat(answeredBeforeTheLast.get(TestPorts.PATIENCE_SECONDS, SECONDS))
+        .isGreaterThan(clients * 3 / 4);
+  }
+
+  @Test
+  void aBurstOfRequestsForPagesAsksTheNodeABoundedNumberOfTimes() throws Exception {
+    node = new TestPorts();
+    List<HttpSocket> clients = new ArrayList<>();
+    for (int i = 0; i < 20; i++) {
+      clients.add(node.http().send(head("GET /v1/node")));
+    }
+    node.settle();
+    node.backend.replicas.complete(List.of());
+    for (HttpSocket client : clients) {
+      assertThat(client.receive().status()).isEqualTo(200);
+    }
+    assertThat(node.backend.askedForReplicas).hasValue(1);
+
+    node.backend.replicas = new CompletableFuture<>();
+    HttpSocket last = null;
+    for (int group = 0; group < 300; group++) {
+      last = node.http().send(head("GET /v1/node/groups/" + group));
+    }
+    assertThat(last.receive().error()).isEqualTo("429 overloaded");
+    assertThat(last.get("/metrics").status()).isEqualTo(200);
+  }
+
+  @Test
+  void aBackupOfAStuckReplicaIsAnsweredAndKeepsNoPlace() throws Exception {
+    node = new TestPorts(new PortLimits(MANY, PLENTY, PLENTY, SHORT, MANY, LONG, MANY, MANY));
+    node.backend.frozen = new CompletableFuture<>();
+    HttpSocket client = node.http();
+
+    for (int i = 0; i < 20; i++) {
+      assertThat(client.send(head("POST /v1/node/backup/0")).receive().error())
+          .isEqualTo("503 not_ready");
+    }
+  }
+
+  private static boolean hasInput(Socket socket) {
+    try {
+      return socket.getInputStream().available() > 0;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Returns an enqueue of so many tasks of 200 KiB. */

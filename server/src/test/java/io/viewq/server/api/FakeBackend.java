@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Hands each request to the test, which replies from its own thread. */
 final class FakeBackend implements Backend {
@@ -43,6 +44,10 @@ final class FakeBackend implements Backend {
   volatile Runnable afterSubmit = () -> {};
 
   volatile CompletableFuture<List<ReplicaState>> replicas = new CompletableFuture<>();
+
+  final AtomicInteger askedForReplicas = new AtomicInteger();
+  volatile CompletableFuture<Snapshot> frozen =
+      CompletableFuture.completedFuture(new MemoryStore().snapshot());
 
   Call nextCall() throws InterruptedException {
     Call call = calls.poll(TestPorts.PATIENCE_SECONDS, SECONDS);
@@ -73,6 +78,7 @@ final class FakeBackend implements Backend {
 
   @Override
   public CompletableFuture<List<ReplicaState>> replicas() {
+    askedForReplicas.incrementAndGet();
     return replicas;
   }
 
@@ -83,7 +89,7 @@ final class FakeBackend implements Backend {
 
   @Override
   public CompletableFuture<Snapshot> backUp(int group) {
-    return CompletableFuture.completedFuture(new MemoryStore().snapshot());
+    return frozen;
   }
 
   @Override

@@ -9,6 +9,7 @@ import java.io.InputStream;
 import java.net.Socket;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -33,8 +34,12 @@ final class HttpSocket implements AutoCloseable {
     this.in = new BufferedInputStream(socket.getInputStream());
   }
 
+  /** Adds a {@code Host} unless the headers have one. */
   static String head(String requestLine, String... headers) {
     StringBuilder head = new StringBuilder(requestLine).append(" HTTP/1.1\r\n");
+    if (Stream.of(headers).noneMatch(header -> header.startsWith("Host:"))) {
+      head.append("Host: node\r\n");
+    }
     for (String header : headers) {
       head.append(header).append("\r\n");
     }

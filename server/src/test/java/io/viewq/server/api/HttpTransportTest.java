@@ -136,7 +136,10 @@ class HttpTransportTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"GET /live HTTP/1.0\r\n\r\n", "GET /live HTTP/1.1\r\nConnection: close\r\n\r\n"})
+      strings = {
+        "GET /live HTTP/1.0\r\n\r\n",
+        "GET /live HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n"
+      })
   void aClientMayDoWithoutKeepAlive(String request) throws Exception {
     HttpSocket client = node.http().send(request);
 
@@ -188,6 +191,27 @@ class HttpTransportTest {
     Answer answer = node.http().get("/v1/cluster", headers.replace("PORT", "" + node.port));
 
     assertThat(answer.status()).isEqualTo(status);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "GET /live HTTP/1.1\r\n\r\n",
+        "GET /live HTTP/1.1\r\nHost: a\r\nhost: a\r\n\r\n",
+        "GET /live HTTP/1.0\r\nHost: a\r\nHost: b\r\n\r\n"
+      })
+  void aMissingOrRepeatedHostIsRefused(String request) throws Exception {
+    Answer answer = node.http().send(request).receive();
+
+    assertThat(answer.error()).isEqualTo("400 invalid_request");
+    assertThat(answer.body()).contains("Host");
+  }
+
+  @Test
+  void aWaitEndsBeforeAProxyGivesUp() throws Exception {
+    node.http().send(write("claim", "{\"queues\":[\"pick\"],\"wait_ms\":60000}"));
+
+    assertThat(node.backend.nextCall().request().getWrite().getWaitMs()).isEqualTo(55_000);
   }
 
   private static Reply.Builder nothingClaimed(long position) {

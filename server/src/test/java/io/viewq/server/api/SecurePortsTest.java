@@ -32,6 +32,7 @@ import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
@@ -257,6 +258,62 @@ class SecurePortsTest {
 
     assertThat(node.backend.nextCall().request().getWrite().getWaitMs()).isBetween(1, 40_000);
     assertThat(node.backend.nextCall().request().getWrite().getWaitMs()).isBetween(1, 40_000);
+  }
+
+  @Test
+  void strangersGiveTheirSeatsToNewcomersAndTokensKeepTheirs() throws Exception {
+    open(new PortLimits(4, 1 << 20, 1 << 20, LONG, MANY, LONG, MANY, MANY));
+    HttpSocket device = https();
+    assertThat(device.get("/v1/whoami", bearer(Role.DEVICE)).status()).isEqualTo(200);
+    HttpSocket silent = node.http();
+    HttpSocket refused = https();
+    assertThat(refused.get("/v1/whoami").status()).isEqualTo(401);
+    NativeSocket unnamed = greeted();
+
+    NativeSocket robot = greeted().send(authenticate(issuer.issue(Grant.of(Role.DEVICE, "w"))));
+    assertThat(robot.receive().hasFailure()).isFalse();
+    for (int probe = 0; probe < 10; probe++) {
+      assertThat(https().get("/ready").status()).isEqualTo(200);
+    }
+
+    assertThat(silent.isAtEnd()).isTrue();
+    assertThat(refused.isAtEnd()).isTrue();
+    assertThat(unnamed.in.read()).isNegative();
+    assertThat(device.get("/live").status()).isEqualTo(200);
+    assertThat(robot.send(ping(2)).receive().hasCluster()).isTrue();
+  }
+
+  @Test
+  void aRevokedTokenKeepsNoSeat() throws Exception {
+    open(new PortLimits(1, 1 << 20, 1 << 20, LONG, MANY, LONG, MANY, MANY));
+    Grant stolen = Grant.of(Role.DEVICE, "w");
+    NativeSocket thief = greeted().send(authenticate(issuer.issue(stolen)));
+    assertThat(thief.receive().hasFailure()).isFalse();
+    assertThat(node.http().isAtEnd()).isTrue();
+
+    security.tokens().revoke(List.of(stolen.id()));
+    node.loops.submit(() -> {}).sync();
+
+    assertThat(https().get("/live").status()).isEqualTo(200);
+    assertThat(thief.in.read()).isNegative();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5, 20})
+  void aRequestThatStallsInsideATlsRecordIsCutOff(int bytesOfRecord) throws Exception {
+    open(new PortLimits(MANY, 1 << 20, 1 << 20, Duration.ofSeconds(1), MANY, LONG, MANY, MANY));
+    HttpSocket idle = https();
+    assertThat(idle.get("/live").status()).isEqualTo(200);
+    Socket wire = node.connect(node.port);
+    SSLSocket tls =
+        (SSLSocket) trust.getSocketFactory().createSocket(wire, "127.0.0.1", node.port, true);
+    tls.startHandshake();
+
+    // Application data, of 100 bytes.
+    wire.getOutputStream().write(Arrays.copyOf(new byte[] {23, 3, 3, 0, 100}, bytesOfRecord));
+
+    assertThat(new HttpSocket(tls).receive().error()).isEqualTo("408 request_timeout");
+    assertThat(idle.get("/live").status()).isEqualTo(200);
   }
 
   private void open(int handshakes, Duration patience) {

@@ -7,8 +7,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.util.collection.LongObjectHashMap;
-import io.netty.util.collection.LongObjectMap;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.protocol.Framing;
@@ -50,20 +48,25 @@ public final class NativeConnection extends Connection {
   private final Backend backend;
 
   /**
-   * Waiting claims, by request id. They take no room from other requests, or they could keep out
-   * the very enqueue or {@code abandon} that would end their wait.
+   * These take no room from other requests, or they could keep out the very enqueue or {@code
+   * abandon} that would end their wait.
    */
-  private final LongObjectMap<Exchange> waiting = new LongObjectHashMap<>();
+  private final WaitingClaims waiting = new WaitingClaims();
 
-  private final Throttles throttles = new Throttles();
+  private final Throttles throttles;
+  private final long number;
 
   private int requestsInFlight;
   private long bytesInFlight;
   private boolean greeted;
   private long bytesToSkip;
 
-  public NativeConnection(SocketChannel channel, Loop loop, Gate gate, Backend backend) {
+  /** All connections of the loop have the same throttles. */
+  public NativeConnection(
+      SocketChannel channel, Loop loop, Gate gate, Throttles throttles, Backend backend) {
     super(channel, loop, Port.NATIVE, gate);
+    this.throttles = throttles;
+    this.number = throttles.enrol();
     this.backend = backend;
   }
 
@@ -158,7 +161,7 @@ public final class NativeConnection extends Connection {
 
   @Override
   protected List<Exchange> waitingClaims() {
-    return List.copyOf(waiting.values());
+    return waiting.all();
   }
 
   @Override
@@ -237,15 +240,17 @@ public final class NativeConnection extends Connection {
   }
 
   private boolean isThrottled(Exchange exchange) {
-    return isThrottleable(exchange)
-        && !throttles.admit(exchange.request().getWrite().getSession(), exchange.startNanos());
+    return isThrottleable(exchange) && !throttles.admit(senderOf(exchange), exchange.startNanos());
   }
 
   private void report(Exchange exchange, Reply reply) {
     if (isThrottleable(exchange)) {
-      String session = exchange.request().getWrite().getSession();
-      throttles.answered(session, reply, exchange.startNanos(), System.nanoTime());
+      throttles.answered(senderOf(exchange), reply, exchange.startNanos(), System.nanoTime());
     }
+  }
+
+  private Throttles.Sender senderOf(Exchange exchange) {
+    return new Throttles.Sender(number, exchange.request().getWrite().getSession());
   }
 
   /**
@@ -265,7 +270,7 @@ public final class NativeConnection extends Connection {
 
   private void startWaiting(ValidRequest claim, Exchange exchange) throws InvalidRequestException {
     long id = claim.request().getId();
-    if (waiting.containsKey(id)) {
+    if (waiting.get(id) != null) {
       throw invalid("Another claim is waiting under this `id`. Give each request its own.");
     }
     if (waiting.size() >= loop().limits().waitingClaims()) {

@@ -9,11 +9,13 @@ import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 
 /**
- * The sessions on one connection that were refused as overload, and send on regardless. A long
- * queue gains such a session nothing. It may have in flight what gets answered promptly, and the
- * rest is refused here, before it is validated or troubles another thread.
+ * The sessions on one thread's connections that were refused as overload, and send on regardless. A
+ * long queue gains such a session nothing. It may have in flight what gets answered promptly, and
+ * the rest is refused here, before it is validated or troubles another thread.
+ *
+ * <p>The connections share the table, so that its size does not grow with their number.
  */
-final class Throttles {
+public final class Throttles {
   /** A throttle is lifted once it has refused nothing for this long. */
   static final long LAPSE_NANOS = SECONDS.toNanos(1);
 
@@ -22,7 +24,10 @@ final class Throttles {
   private static final long PROMPT_NANOS = MILLISECONDS.toNanos(100);
 
   /** Further sessions are left to their groups to refuse. */
-  private static final int MAX_SESSIONS = 1_024;
+  private static final int MAX_SESSIONS = 8_192;
+
+  /** Anybody can name any session, so a throttle holds on one connection only. */
+  record Sender(long connection, String session) {}
 
   private static final class Throttle {
     final long sinceNanos;
@@ -39,10 +44,17 @@ final class Throttles {
   }
 
   /** The one that was refused longest ago comes first. */
-  private final SequencedMap<String, Throttle> bySession = new LinkedHashMap<>();
+  private final SequencedMap<Sender, Throttle> bySession = new LinkedHashMap<>();
+
+  private long lastConnection;
+
+  /** Returns a number for a new connection. The table must not keep a closed one alive. */
+  long enrol() {
+    return ++lastConnection;
+  }
 
   /** Whether a write may go on. If so, its end must be reported to {@link #answered}. */
-  boolean admit(String session, long nowNanos) {
+  boolean admit(Sender session, long nowNanos) {
     if (bySession.isEmpty()) {
       return true;
     }
@@ -60,7 +72,7 @@ final class Throttles {
     return false;
   }
 
-  void answered(String session, Reply reply, long admittedNanos, long nowNanos) {
+  void answered(Sender session, Reply reply, long admittedNanos, long nowNanos) {
     boolean refused = reply.getFailure().getCode() == ErrorCode.OVERLOADED;
     Throttle throttle = bySession.isEmpty() ? null : bySession.get(session);
     if (throttle == null) {

@@ -64,6 +64,8 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
   private final Loop loop;
   private final Port port;
   private final Gate gate;
+  private final Seats.Seat seat;
+  private final @Nullable TlsRecords records;
   private final Outbox outbox;
   private ByteBuf input = Unpooled.EMPTY_BUFFER;
   private Phase phase = Phase.SERVING;
@@ -72,6 +74,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
   private int sweepsAwaitingInput;
   private int sweepsAwaitingReader;
   private boolean hasNewReplies;
+  private boolean isStranger;
   private boolean closed;
 
   /** Set once no reply can reach the client any more, which may be before it is closed. */
@@ -82,6 +85,9 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     this.loop = loop;
     this.port = port;
     this.gate = gate;
+    this.isStranger = gate.isStranger();
+    this.seat = Seats.of(channel);
+    this.records = channel.pipeline().get(TlsRecords.class);
     this.outbox = new Outbox(channel, this::readerProgressed);
   }
 
@@ -162,6 +168,11 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
   }
 
   @Override
+  public final void handlerAdded(ChannelHandlerContext context) {
+    seat.closeWith(() -> loop.execute(this::giveWay));
+  }
+
+  @Override
   public final void channelRead(ChannelHandlerContext context, Object message) {
     input =
         ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(context.alloc(), input, (ByteBuf) message);
@@ -203,8 +214,10 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     return first;
   }
 
-  /** Ends the waits that were begun with a token that has since been revoked. */
+  /** Ends what a token that is no longer good has gained: waits, and a seat that is safe. */
   final void reviewTokens() {
+    gate.review();
+    noteStranger();
     List<Exchange> revoked =
         waitingClaims().stream().filter(claim -> gate.isRevoked(claim.tokenId())).toList();
     for (Exchange claim : revoked) {
@@ -217,12 +230,22 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  /** Sends the replies that have been written, and takes no request. */
+  final void send() {
+    guarded(
+        () -> {
+          outbox.send();
+          countMemory();
+        });
+  }
+
   /** Does all that can be done now: takes requests, sends replies, and closes if it is time. */
   final void proceed() {
     hasNewReplies = false;
     guarded(
         () -> {
           takeRequests();
+          noteStranger();
           outbox.send();
           countMemory();
           closeIfDone();
@@ -239,7 +262,8 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
   final void checkDeadlines() {
     sweepsAwaitingInput = awaitsInput() ? sweepsAwaitingInput + 1 : 0;
     sweepsAwaitingReader = outbox.blockedBytes() > 0 ? sweepsAwaitingReader + 1 : 0;
-    if (sweepsAwaitingReader > Loop.SWEEPS_OF_PATIENCE) {
+    if (sweepsAwaitingReader > Loop.SWEEPS_OF_PATIENCE
+        && !outbox.hasMovedWithin(loop.limits().patience())) {
       drop(Drop.NOT_READING);
     } else if (phase == Phase.LINGERING && sweepsAwaitingInput > sweepsOfLingering) {
       close();
@@ -277,8 +301,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
         () -> {
           answer(exchange, reply);
           if (outbox.batchBytes() >= BATCH_BYTES) {
-            outbox.send();
-            countMemory();
+            send();
           }
         });
   }
@@ -289,6 +312,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
       if (outbox.batchBytes() >= BATCH_BYTES) {
         outbox.send();
       }
+      loop.catchUp();
     }
     if (isServing() && input.isReadable()) {
       compactInput();
@@ -311,7 +335,28 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private boolean hasPartialRequest() {
-    return input.isReadable() || partialRequestBytes() > 0;
+    return input.isReadable() || partialRequestBytes() > 0 || partialRecordBytes() > 0;
+  }
+
+  private int partialRecordBytes() {
+    return records == null ? 0 : records.unfinishedBytes();
+  }
+
+  private void noteStranger() {
+    if (isStranger != gate.isStranger()) {
+      isStranger = !isStranger;
+      seat.setStranger(isStranger);
+    }
+  }
+
+  /**
+   * Closes the socket itself, since the farewell of TLS would wait for a client that never reads.
+   */
+  private void giveWay() {
+    if (channel.isOpen()) {
+      var _ = channel.pipeline().firstContext().close();
+      drop(Drop.NO_TOKEN_WHEN_FULL);
+    }
   }
 
   /** A buffer that has grown for one large request must not stay so large for the next. */
@@ -341,6 +386,8 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
   private void countMemory() {
     Budget buffers = loop.buffers();
     long held = input.capacity() + (long) partialRequestBytes() + outbox.blockedBytes();
+    // A part of a record cannot be refused by itself, and only a stranger may be hung up on for it.
+    held += isStranger ? partialRecordBytes() : 0;
     long growth = Math.max(0, held - UNCOUNTED_BYTES) - countedBytes;
     if (growth == 0) {
       return;

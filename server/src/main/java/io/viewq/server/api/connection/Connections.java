@@ -36,7 +36,7 @@ public final class Connections {
     Budget buffers = new Budget(limits.bufferedBytes());
     ReplyBacklog backlog = new ReplyBacklog(limits.replyBytes());
     metrics = new PortMetrics(registry, open, buffers);
-    seats = new Seats(open, metrics);
+    seats = new Seats(open, metrics, this::reviewTokens);
     for (EventExecutor thread : threads) {
       loops.put(thread, new Loop(thread, limits, buffers, backlog, metrics));
     }

@@ -3,6 +3,7 @@ package io.viewq.server.api.connection;
 /** Why the node ended a connection. */
 public enum Drop {
   TOO_MANY_CONNECTIONS,
+  NO_TOKEN_WHEN_FULL,
   PLAIN_TEXT,
   FAILED_HANDSHAKE,
   SLOW_HANDSHAKE,

@@ -4,12 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import io.viewq.dispatch.Caller;
 import io.viewq.group.Invariant;
+import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import org.jspecify.annotations.Nullable;
 
 /** One request in flight, which carries its reply back to its connection's thread. */
 public final class Exchange implements Caller {
+  private static final int OVERHEAD_BYTES = 512;
+
   private final Connection connection;
   private final Request request;
   private final Verb verb;
@@ -69,6 +72,13 @@ public final class Exchange implements Caller {
   /** Returns the id of the token that the request came with. The connection's may change. */
   String tokenId() {
     return tokenId;
+  }
+
+  /** Returns about how much it holds from its reply until that is taken. */
+  long heapBytes() {
+    return OVERHEAD_BYTES
+        + Requests.decodedBytes(request)
+        + (long) requireNonNull(reply).getSerializedSize();
   }
 
   Verb verb() {

@@ -95,11 +95,21 @@ public final class Handshakes implements Executor, AutoCloseable {
     threads.shutdownGracefully(0, 0, MILLISECONDS).awaitUninterruptibly();
   }
 
+  /** A thread that has ended has closed its connections. */
+  private static void executeOn(EventLoop thread, Runnable step) {
+    try {
+      thread.execute(step);
+    } catch (RejectedExecutionException _) {
+      // Nothing is left to do.
+    }
+  }
+
   /** The last handler of one connection until that has moved. It keeps requests that come early. */
   private final class Handshake extends ChannelInboundHandlerAdapter {
     private final SocketChannel channel;
     private final Connections.Factory protocol;
     private final byte[] plainRefusal;
+    private final EventLoop thread;
     private final Desk desk;
     private final Runnable beginning = this::begin;
     private final Future<?> deadline;
@@ -113,15 +123,17 @@ public final class Handshakes implements Executor, AutoCloseable {
       this.channel = channel;
       this.protocol = protocol;
       this.plainRefusal = plainRefusal;
-      this.desk = requireNonNull(desks.get(channel.eventLoop()));
+      this.thread = channel.eventLoop();
+      this.desk = requireNonNull(desks.get(thread));
       this.deadline =
-          channel
-              .eventLoop()
-              .schedule(() -> drop(Drop.SLOW_HANDSHAKE), patience.toMillis(), MILLISECONDS);
+          thread.schedule(() -> drop(Drop.SLOW_HANDSHAKE), patience.toMillis(), MILLISECONDS);
     }
 
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
+      Seats.Seat seat = Seats.of(channel);
+      seat.closeWith(() -> executeOn(thread, this::giveWay));
+      seat.setStranger(true);
       desk.inProgress.add(this);
       if (desk.inProgress.size() > maxPerThread) {
         desk.inProgress.getFirst().drop(Drop.SLOW_HANDSHAKE);
@@ -173,7 +185,7 @@ public final class Handshakes implements Executor, AutoCloseable {
     private void begin() {
       if (channel.isActive()) {
         List<Object> hello = takeEarly();
-        channel.pipeline().addFirst(tls.acceptClient(channel.alloc()));
+        channel.pipeline().addFirst(new TlsRecords(), tls.acceptClient(channel.alloc()));
         hello.forEach(channel.pipeline()::fireChannelRead);
         channel.pipeline().fireChannelReadComplete();
         // Where cores are short, the other threads go first. A low priority would not do: a thread
@@ -217,6 +229,13 @@ public final class Handshakes implements Executor, AutoCloseable {
         connections.admit(channel, protocol);
         requests.forEach(decrypted::fireChannelRead);
         decrypted.fireChannelReadComplete();
+      }
+    }
+
+    /** A connection that is on its way to another thread is closed there. */
+    private void giveWay() {
+      if (!isOver) {
+        drop(Drop.NO_TOKEN_WHEN_FULL);
       }
     }
 

@@ -7,14 +7,17 @@ import io.netty.util.concurrent.EventExecutor;
 import io.viewq.server.loop.Budget;
 import io.viewq.server.loop.ReplyBacklog;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +30,9 @@ public final class Loop {
 
   private static final long DISMISSAL_GAP_NANOS = 250_000;
 
+  /** With more than this in answered exchanges, their replies are sent before the next request. */
+  private static final long MAX_POSTED_BYTES = 1 << 20;
+
   private final EventExecutor thread;
   private final PortLimits limits;
   private final Budget buffers;
@@ -38,13 +44,15 @@ public final class Loop {
   /** Those that may have a deadline. A sweep of all would hold the loop up for milliseconds. */
   private final Set<Connection> watched = new HashSet<>();
 
-  private final List<Connection> answered = new ArrayList<>();
+  private final Queue<Connection> answered = new ArrayDeque<>();
   private final Future<?> sweeps;
   private final CompletableFuture<@Nullable Void> emptied = new CompletableFuture<>();
   private boolean closing;
 
-  /** A stack linked through the exchanges themselves, so bounded by the requests in flight. */
+  /** A stack linked through the exchanges themselves. See {@link #catchUp} for its bound. */
   private final AtomicReference<@Nullable Exchange> newestReply = new AtomicReference<>();
+
+  private final AtomicLong postedBytes = new AtomicLong();
 
   Loop(
       EventExecutor thread,
@@ -106,6 +114,7 @@ public final class Loop {
 
   /** Any thread may call this. Only the first reply of a batch wakes the loop. */
   void post(Exchange exchange) {
+    postedBytes.addAndGet(exchange.heapBytes());
     Exchange older;
     do {
       older = newestReply.get();
@@ -113,6 +122,20 @@ public final class Loop {
     } while (!newestReply.compareAndSet(older, exchange));
     if (older == null) {
       execute(this::deliverReplies);
+    }
+  }
+
+  /**
+   * Call it after each request that is taken. An exchange that has been answered is in no share any
+   * more, yet holds its request until its reply is written. One pass over the sockets may take
+   * millions of requests, mostly to be refused, and the task that writes replies runs only after
+   * it.
+   */
+  void catchUp() {
+    if (postedBytes.get() > MAX_POSTED_BYTES) {
+      Set<Connection> written = new HashSet<>();
+      writeReplies(written::add);
+      written.forEach(Connection::send);
     }
   }
 
@@ -163,18 +186,27 @@ public final class Loop {
   }
 
   private void deliverReplies() {
+    writeReplies(_ -> {});
+    while (!answered.isEmpty()) {
+      answered.remove().proceed();
+    }
+  }
+
+  private void writeReplies(Consumer<Connection> written) {
     Exchange exchange = reversed(newestReply.getAndSet(null));
+    long bytes = 0;
     while (exchange != null) {
+      bytes += exchange.heapBytes();
       Connection connection = exchange.connection();
       if (connection.deliver(exchange)) {
         answered.add(connection);
       }
+      written.accept(connection);
       Exchange next = exchange.link;
       exchange.link = null;
       exchange = next;
     }
-    answered.forEach(Connection::proceed);
-    answered.clear();
+    postedBytes.addAndGet(-bytes);
   }
 
   private static @Nullable Exchange reversed(@Nullable Exchange newest) {

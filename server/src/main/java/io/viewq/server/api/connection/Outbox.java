@@ -2,11 +2,18 @@ package io.viewq.server.api.connection;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** One connection's replies, from their encoding until the kernel has taken them. */
 final class Outbox {
+  /** What a batch that waits takes beside its bytes, roughly. A batch may be one small reply. */
+  private static final int BATCH_OVERHEAD_BYTES = 512;
+
   private final Channel channel;
   private final Runnable onProgress;
   private @Nullable ByteBuf batch;
@@ -30,9 +37,23 @@ final class Outbox {
     return batch == null ? 0 : batch.readableBytes();
   }
 
-  /** Returns the size of the batches that wait for the client to read. */
+  /** Returns the memory of the batches that wait for the client to read. */
   long blockedBytes() {
     return blockedBytes;
+  }
+
+  /**
+   * Whether the client has made room for new data lately. Only the kernel knows: a batch may have
+   * megabytes, and the kernel asks for more of it only once it has sent a third of what it holds.
+   */
+  boolean hasMovedWithin(Duration time) {
+    try {
+      EpollTcpInfo tcp = ((EpollSocketChannel) channel).tcpInfo();
+      // What is sent again and again to a client that has vanished counts as sent data too.
+      return tcp.lastDataSent() < time.toMillis() && tcp.lastAckRecv() < time.toMillis();
+    } catch (ChannelException _) {
+      return false; // It has been closed.
+    }
   }
 
   void send() {
@@ -40,7 +61,7 @@ final class Outbox {
       return;
     }
     ByteBuf bytes = batch;
-    int size = bytes.readableBytes();
+    int size = bytes.readableBytes() + BATCH_OVERHEAD_BYTES;
     batch = null;
     ChannelFuture sent = channel.writeAndFlush(bytes);
     if (!sent.isDone()) {

@@ -8,11 +8,11 @@ import java.time.Duration;
 /**
  * What clients may take up on one node.
  *
- * @param connections on both ports together; one more is closed as soon as it is accepted
+ * @param connections on both ports together; see {@link Seats} for one more
  * @param bufferedBytes of unfinished requests and unsent replies, over all connections; beyond it,
  *     the largest are refused
  * @param replyBytes of replies that wait to be encoded; beyond it, an error takes their place
- * @param patience how long one request may take to arrive, and a reply to be read
+ * @param patience how long one request may take to arrive, and a client to read on
  * @param handshakes TLS handshakes in progress; beyond it, the oldest is closed
  * @param handshakePatience how long one may take
  * @param requestsInFlight on one native connection; beyond it, the node stops reading
@@ -38,6 +38,13 @@ public record PortLimits(
   private static final Duration HANDSHAKE_PATIENCE = Duration.ofSeconds(10);
   private static final int REQUESTS_IN_FLIGHT = 16_384;
   private static final int WAITING_CLAIMS = 65_536;
+
+  /**
+   * Returns how long the node may take over one request of a backup: less than the command waits.
+   */
+  public Duration backupPatience() {
+    return patience.dividedBy(5);
+  }
 
   /** Returns limits that leave files and memory for the log, the store and the peers. */
   public static PortLimits standard() {

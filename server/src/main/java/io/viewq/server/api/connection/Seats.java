@@ -1,18 +1,23 @@
 package io.viewq.server.api.connection;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.util.AttributeKey;
 import io.viewq.server.loop.Budget;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Counts each client connection from its accept to its close, and turns away those that do not fit.
- * It runs on the one thread that accepts for all ports.
+ * Counts each client connection from its accept to its close. When all seats are taken, a newcomer
+ * gets that of the oldest <em>stranger</em>, a connection that has shown no good token. If there is
+ * none it is turned away. This runs on the one thread that accepts for all ports.
  *
  * <p>Accepting never pauses. A herd is larger than the kernel's backlog, and a client that finds
  * that full tries again only after a second. So connections wait in {@link Arrivals} instead.
@@ -20,38 +25,118 @@ import org.slf4j.LoggerFactory;
 @ChannelHandler.Sharable
 final class Seats extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(Seats.class);
+  private static final AttributeKey<Seat> SEAT = AttributeKey.valueOf(Seats.class, "seat");
   private static final long WARNING_GAP_NANOS = SECONDS.toNanos(30);
+  private static final long REVIEW_GAP_NANOS = SECONDS.toNanos(1);
+
+  /** A newcomer is let in before the stranger's own thread has closed that, and both are files. */
+  private static final int MAX_LEAVING = 128;
 
   private final Budget seats;
   private final PortMetrics metrics;
+  private final Runnable reviewTokens;
   private long nextWarningNanos = System.nanoTime();
+  private long nextReviewNanos = System.nanoTime();
 
-  Seats(Budget seats, PortMetrics metrics) {
+  // These, and all that is in a seat, are guarded by this object.
+  private final SequencedSet<Seat> strangers = new LinkedHashSet<>();
+  private int leaving;
+
+  /** {@code reviewTokens} finds the connections whose tokens have expired while they were idle. */
+  Seats(Budget seats, PortMetrics metrics, Runnable reviewTokens) {
     this.seats = seats;
     this.metrics = metrics;
+    this.reviewTokens = reviewTokens;
+  }
+
+  static Seat of(Channel channel) {
+    return requireNonNull(channel.attr(SEAT).get());
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object accepted) {
     Channel channel = (Channel) accepted;
-    if (!seats.isUsedUp()) {
-      seats.take(1);
-      var _ = channel.closeFuture().addListener(_ -> seats.giveBack(1));
+    if (takeSeat()) {
+      Seat seat = new Seat();
+      channel.attr(SEAT).set(seat);
+      var _ = channel.closeFuture().addListener(_ -> seat.vacate());
       context.fireChannelRead(channel);
     } else {
       channel.unsafe().closeForcibly(); // It has no event loop yet.
       metrics.dropped(Drop.TOO_MANY_CONNECTIONS);
-      warn();
+      noteFull();
     }
   }
 
-  private void warn() {
-    if (System.nanoTime() - nextWarningNanos >= 0) {
-      nextWarningNanos = System.nanoTime() + WARNING_GAP_NANOS;
+  private synchronized boolean takeSeat() {
+    if (seats.isUsedUp()) {
+      if (strangers.isEmpty() || leaving >= MAX_LEAVING) {
+        return false;
+      }
+      strangers.removeFirst().evict();
+    }
+    seats.take(1);
+    return true;
+  }
+
+  private void noteFull() {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - nextReviewNanos >= 0) {
+      nextReviewNanos = nowNanos + REVIEW_GAP_NANOS;
+      reviewTokens.run();
+    }
+    if (nowNanos - nextWarningNanos >= 0) {
+      nextWarningNanos = nowNanos + WARNING_GAP_NANOS;
       LOG.warn(
           "turning clients away, with {} connected: raise the limit on open files (ulimit -Hn) or"
               + " the heap (-Xmx), or add nodes",
           seats.used());
+    }
+  }
+
+  /** One connection's place. For any thread. */
+  final class Seat {
+    private Runnable closer = () -> {};
+    private boolean isEvicted;
+    private boolean isVacated;
+
+    /** Says how to have the connection closed, which changes when that moves to another thread. */
+    void closeWith(Runnable closer) {
+      synchronized (Seats.this) {
+        this.closer = closer;
+        if (isEvicted) {
+          closer.run();
+        }
+      }
+    }
+
+    void setStranger(boolean isStranger) {
+      synchronized (Seats.this) {
+        if (isStranger && !isEvicted && !isVacated) {
+          strangers.add(this);
+        } else {
+          strangers.remove(this);
+        }
+      }
+    }
+
+    private void evict() {
+      isEvicted = true;
+      leaving++;
+      seats.giveBack(1);
+      closer.run();
+    }
+
+    private void vacate() {
+      synchronized (Seats.this) {
+        isVacated = true;
+        strangers.remove(this);
+        if (isEvicted) {
+          leaving--;
+        } else {
+          seats.giveBack(1);
+        }
+      }
     }
   }
 }

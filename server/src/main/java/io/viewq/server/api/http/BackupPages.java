@@ -2,6 +2,7 @@ package io.viewq.server.api.http;
 
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -10,12 +11,15 @@ import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.server.api.Backend;
 import io.viewq.server.backup.Frozen;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 
 /** Hands out frozen groups, a chunk for each request, so that the reader sets the pace. */
 final class BackupPages {
@@ -26,13 +30,16 @@ final class BackupPages {
   private static final String BYTES = "Content-Type: application/octet-stream\r\n";
 
   private final Backend backend;
+  private final Duration patience;
   private final Semaphore room = new Semaphore(MAX_OPEN);
   private final SecureRandom random = new SecureRandom();
 
   /** A snapshot is here between reads, so two requests never read one at once. */
   private final Map<String, Snapshot> waiting = new ConcurrentHashMap<>();
 
-  BackupPages(Backend backend) {
+  /** {@code patience} is for a replica's thread or the store, either of which may be stuck. */
+  BackupPages(Backend backend, Duration patience) {
+    this.patience = patience;
     this.backend = backend;
   }
 
@@ -45,8 +52,7 @@ final class BackupPages {
           Errors.of(ErrorCode.OVERLOADED, "This node has too many backups under way."));
     }
     int number = Integer.parseInt(group);
-    return backend
-        .backUp(number)
+    return inTime(backend.backUp(number), Snapshot::close)
         .handle((snapshot, failure) -> failure == null ? begun(number, snapshot) : failed(failure));
   }
 
@@ -57,8 +63,7 @@ final class BackupPages {
       return completedFuture(
           Errors.notFound("That cursor was used, or is too old. Begin the group's backup again."));
     }
-    return snapshot
-        .next()
+    return inTime(snapshot.next(), _ -> {})
         .handle(
             (chunk, failure) -> {
               if (failure != null) {
@@ -72,6 +77,17 @@ final class BackupPages {
               return new Response(HttpResponseStatus.OK, BYTES, chunk.get())
                   .with("Viewq-Next", park(snapshot));
             });
+  }
+
+  /** Fails if the work takes too long, and then gives its result to {@code late}. */
+  private <T> CompletableFuture<T> inTime(CompletableFuture<T> work, Consumer<T> late) {
+    CompletableFuture<T> timely = work.copy().orTimeout(patience.toMillis(), MILLISECONDS);
+    return timely.whenComplete(
+        (_, failure) -> {
+          if (failure != null) {
+            var _ = work.thenAccept(late);
+          }
+        });
   }
 
   private Response begun(int group, Snapshot snapshot) {
@@ -110,6 +126,8 @@ final class BackupPages {
   private Response failed(Throwable failure) {
     room.release();
     Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
-    return Errors.notReady(String.valueOf(requireNonNullElse(cause, failure).getMessage()));
+    return cause instanceof TimeoutException
+        ? Errors.notReady("Its replica of the group, or its disk, did not answer in time.")
+        : Errors.notReady(String.valueOf(requireNonNullElse(cause, failure).getMessage()));
   }
 }

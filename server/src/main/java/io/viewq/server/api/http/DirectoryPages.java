@@ -43,11 +43,11 @@ final class DirectoryPages {
                 : Errors.notReady("This node has been removed from the cluster. Ask another."));
   }
 
-  Route change(Received received, Target target) throws InvalidRequestException {
+  CompletableFuture<Response> change(Received received, Target target)
+      throws InvalidRequestException {
     target.allowOnly(List.of());
-    return new Route.Pending(
-        NodePages.inTime(
-            backend.administration().propose(read(received.body())), this::responseTo));
+    return NodePages.inTime(
+        backend.administration().propose(read(received.body())), this::responseTo);
   }
 
   CompletableFuture<Response> replica() {

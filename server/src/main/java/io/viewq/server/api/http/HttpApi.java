@@ -2,6 +2,8 @@ package io.viewq.server.api.http;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.util.AsciiString;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.viewq.dispatch.validation.InvalidRequestException;
@@ -13,6 +15,7 @@ import io.viewq.server.security.Gate;
 import io.viewq.server.security.Grant;
 import io.viewq.server.security.Permission;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -35,16 +38,26 @@ public final class HttpApi {
   private final BackupPages backups;
   private final DirectoryPages directory;
 
+  // Apart, so that no flood of reads keeps an operator from acting.
+  private final PagesUnderWay reads = new PagesUnderWay();
+  private final PagesUnderWay actions = new PagesUnderWay();
+
+  /** {@code backupPatience} is how long one request of a backup may take. */
   public HttpApi(
-      InetSocketAddress address, Backend backend, PrometheusRegistry registry, Surveyor surveyor) {
+      InetSocketAddress address,
+      Backend backend,
+      PrometheusRegistry registry,
+      Surveyor surveyor,
+      Duration backupPatience) {
     this.clusterId = backend.clusterMap().getClusterId();
     this.guard = new BrowserGuard(address);
-    this.backups = new BackupPages(backend);
+    this.backups = new BackupPages(backend, backupPatience);
     this.pages = new NodePages(backend, registry, surveyor);
     this.directory = new DirectoryPages(backend);
   }
 
   Route route(Received received, Gate gate) throws InvalidRequestException {
+    checkHost(received.head());
     String objection = guard.objectionTo(received.head().headers());
     if (objection != null) {
       return new Route.Done(Errors.of(ErrorCode.FORBIDDEN, objection));
@@ -71,6 +84,15 @@ public final class HttpApi {
     return endpoint.route(received, target);
   }
 
+  /** A proxy might go by another {@code Host} than the guard does (RFC 9112, 3.2). */
+  private static void checkHost(HttpRequest request) throws InvalidRequestException {
+    int hosts = request.headers().getAll(HttpHeaderNames.HOST).size();
+    if (hosts > 1 || (hosts == 0 && !request.protocolVersion().equals(HttpVersion.HTTP_1_0))) {
+      throw InvalidRequestException.invalid(
+          "The request has %d Host headers. Send exactly one.".formatted(hosts));
+    }
+  }
+
   /** Finds the paths that need no token, since load balancers and new browsers have none. */
   private @Nullable Endpoint findPublic(List<String> path) {
     return switch (path.size() == 1 ? path.getFirst() : "") {
@@ -92,7 +114,11 @@ public final class HttpApi {
           : ZoneRoutes.find(zone, rest);
     }
     if (isBelow(GROUPS, path) && path.size() == GROUPS.size() + 1) {
-      return monitoring(grant, () -> pages.group(path.getLast()));
+      grant.require(Permission.MONITOR);
+      return new Endpoint(
+          HttpMethod.GET,
+          (received, _) ->
+              new Route.Pending(reads.bounded(received, () -> pages.group(path.getLast()))));
     }
     if (isBelow(BACKUP, path) && path.size() == BACKUP.size() + 1) {
       gate.requireRevocations();
@@ -101,24 +127,29 @@ public final class HttpApi {
     if (isBelow(CHUNKS, path) && path.size() == CHUNKS.size() + 1) {
       return action(grant, Permission.BACK_UP, () -> backups.read(path.getLast()));
     }
-    return switch (String.join("/", path)) {
-      case "metrics" -> monitoring(grant, pages::metrics);
+    String name = String.join("/", path);
+    return switch (name) {
+      case "metrics" -> monitoring(grant, name, pages::metrics);
       case "v1/queues" -> ZoneRoutes.allQueues();
       case "v1/tasks" -> ZoneRoutes.allTasks();
       case "v1/cluster" -> page(pages::cluster);
       case "v1/whoami" -> page(() -> NodePages.bearer(grant));
-      case "v1/overview" -> monitoring(grant, () -> pages.overview(token));
-      case "v1/node/report" -> monitoring(grant, pages::report);
-      case "v1/node" -> monitoring(grant, pages::node);
+      case "v1/overview" -> monitoring(grant, name, () -> pages.overview(token));
+      case "v1/node/report" -> monitoring(grant, name, pages::report);
+      case "v1/node" -> monitoring(grant, name, pages::node);
       case "v1/node/recover" -> action(grant, Permission.ADMINISTER, pages::recover);
 
-      case "v1/node/directory" -> monitoring(grant, directory::replica);
+      case "v1/node/directory" -> monitoring(grant, name, directory::replica);
       case "v1/node/directory/recover" -> action(grant, Permission.ADMINISTER, directory::recover);
-      case "v1/cluster/map" -> monitoring(grant, directory::map);
+      case "v1/cluster/map" -> monitoring(grant, name, directory::map);
       case "v1/cluster/changes" -> {
         grant.require(Permission.ADMINISTER);
         gate.requireRevocations();
-        yield new Endpoint(HttpMethod.POST, directory::change);
+        yield new Endpoint(
+            HttpMethod.POST,
+            (received, target) ->
+                new Route.Pending(
+                    actions.bounded(received, () -> directory.change(received, target))));
       }
       default -> null;
     };
@@ -134,7 +165,7 @@ public final class HttpApi {
         (received, target) -> {
           target.allowOnly(List.of());
           JsonBody.read(received.body(), Shape.empty(), this);
-          return new Route.Pending(action.get());
+          return new Route.Pending(actions.bounded(received, action::get));
         });
   }
 
@@ -142,10 +173,10 @@ public final class HttpApi {
     return new Endpoint(HttpMethod.GET, (_, _) -> new Route.Done(page.get()));
   }
 
-  private static Endpoint monitoring(Grant grant, Supplier<CompletableFuture<Response>> page)
+  private Endpoint monitoring(Grant grant, String name, Supplier<CompletableFuture<Response>> page)
       throws InvalidRequestException {
     grant.require(Permission.MONITOR);
-    return new Endpoint(HttpMethod.GET, (_, _) -> new Route.Pending(page.get()));
+    return new Endpoint(HttpMethod.GET, (_, _) -> new Route.Pending(reads.shared(name, page)));
   }
 
   static String tokenOf(Received received) {

@@ -1,6 +1,7 @@
 package io.viewq.server.api.http;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -9,6 +10,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.util.ByteProcessor;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.protocol.wire.ErrorCode;
@@ -29,7 +31,10 @@ import org.jspecify.annotations.Nullable;
 /** One HTTP connection. It serves one request at a time, so pipelined ones keep their order. */
 public final class HttpConnection extends Connection {
   private static final byte[] CONTINUE = "HTTP/1.1 100 Continue\r\n\r\n".getBytes(US_ASCII);
-  private static final int USUAL_HEAD_BYTES = 4 << 10;
+
+  /** By default nginx gives up on a request after 60 s, and then takes its node for dead. */
+  private static final int LONGEST_WAIT_MILLIS = 55_000;
+
   private static final Response NO_MEMORY =
       Errors.of(
           ErrorCode.OVERLOADED,
@@ -37,10 +42,14 @@ public final class HttpConnection extends Connection {
 
   private final Backend backend;
   private final HttpApi api;
-  private RequestReader reader;
+
+  /** Null between requests. */
+  private @Nullable RequestReader reader;
 
   /** The request that is being served. */
   private @Nullable HttpRequest current;
+
+  private int currentHeadBytes;
 
   /** That request, if it is a claim that may wait. */
   private @Nullable Exchange waiting;
@@ -48,7 +57,8 @@ public final class HttpConnection extends Connection {
   /** Where the first request's token is checked; null from then on, and if there are no tokens. */
   private @Nullable Executor tokenChecks;
 
-  private int bytesAwaitingCheck;
+  /** It waits here and not in the executor's queue, which would keep it after a close. */
+  private @Nullable Received awaitingCheck;
 
   public HttpConnection(
       SocketChannel channel,
@@ -61,7 +71,6 @@ public final class HttpConnection extends Connection {
     this.tokenChecks = tokenChecks;
     this.backend = backend;
     this.api = api;
-    this.reader = newReader();
   }
 
   /** Returns all that a client without TLS gets from a port that has it. */
@@ -80,13 +89,25 @@ public final class HttpConnection extends Connection {
 
   @Override
   protected boolean takeRequest(ByteBuf input) {
+    if (reader == null) {
+      // Some clients end a body with a line end, which is no part of a request (RFC 9112, 2.2).
+      int start = input.forEachByte(ByteProcessor.FIND_NON_CRLF);
+      input.readerIndex(start < 0 ? input.writerIndex() : start);
+      if (start < 0) {
+        return false;
+      }
+      reader = newReader();
+    }
     try {
       Received received = reader.read(input);
       if (received != null) {
+        currentHeadBytes = reader.headBytes();
+        reader = null;
         serve(received);
       }
       return received != null;
     } catch (InvalidRequestException e) {
+      reader = null;
       // Where the next request begins is unknown, or behind a body that is not worth reading.
       finish(Drop.BROKEN_FRAMING);
       refuse(e);
@@ -96,7 +117,9 @@ public final class HttpConnection extends Connection {
 
   @Override
   protected int partialRequestBytes() {
-    return reader.heldBytes() + bytesAwaitingCheck + (current == null ? 0 : reader.headBytes());
+    return (reader == null ? 0 : reader.heldBytes())
+        + (current == null ? 0 : currentHeadBytes)
+        + (awaitingCheck == null ? 0 : awaitingCheck.body().length);
   }
 
   @Override
@@ -116,13 +139,18 @@ public final class HttpConnection extends Connection {
 
   @Override
   protected void explain(Drop reason) {
-    reader.forget();
+    forgetUnfinished();
     respond(reason == Drop.SLOW_REQUEST ? Errors.requestTimeout() : NO_MEMORY);
   }
 
   @Override
   protected void forgetUnfinished() {
-    reader.forget();
+    if (reader != null) {
+      reader.forget();
+    }
+    reader = null;
+    awaitingCheck = null;
+    current = null;
   }
 
   private RequestReader newReader() {
@@ -143,14 +171,15 @@ public final class HttpConnection extends Connection {
       return;
     }
     // A signature costs more than a request, and a stampede brings thousands.
-    bytesAwaitingCheck = received.body().length;
+    awaitingCheck = received;
+    String token = HttpApi.tokenOf(received);
     var _ =
-        CompletableFuture.runAsync(() -> gate().expect(HttpApi.tokenOf(received)), elsewhere)
-            .whenComplete((_, _) -> later(() -> route(received)));
+        CompletableFuture.runAsync(() -> gate().expect(token), elsewhere)
+            .whenComplete((_, _) -> later(() -> route(requireNonNull(awaitingCheck))));
   }
 
   private void route(Received received) {
-    bytesAwaitingCheck = 0;
+    awaitingCheck = null;
     try {
       switch (api.route(received, gate())) {
         case Route.Call(Request request) -> submit(request);
@@ -165,7 +194,7 @@ public final class HttpConnection extends Connection {
   }
 
   private void submit(Request request) throws InvalidRequestException {
-    ValidRequest valid = gate().permit(ValidRequest.of(request));
+    ValidRequest valid = gate().permit(ValidRequest.of(request).waitingAtMost(LONGEST_WAIT_MILLIS));
     Exchange exchange = new Exchange(this, request);
     waiting = exchange.waits() ? exchange : null;
     backend.submit(valid, exchange);
@@ -181,9 +210,6 @@ public final class HttpConnection extends Connection {
     HttpRequest request = current;
     current = null;
     waiting = null;
-    if (reader.headBytes() > USUAL_HEAD_BYTES) {
-      reader = newReader(); // A decoder keeps a buffer as long as the longest line that it has met.
-    }
     if (request != null && !HttpUtil.isKeepAlive(request)) {
       finish();
     }

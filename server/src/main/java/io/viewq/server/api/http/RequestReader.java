@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Assembles whole requests with Netty's decoder. It is called rather than put in the pipeline,
  * where it would decode all that has arrived, whether or not there is room for it.
+ *
+ * <p>The decoder keeps a buffer of up to twice the longest line that it has met, be that a header,
+ * a trailer or a chunk's size. So a connection keeps no reader between requests.
  */
 final class RequestReader extends HttpRequestDecoder {
   private static final int LINE_BYTES = 8 << 10;
@@ -53,9 +56,10 @@ final class RequestReader extends HttpRequestDecoder {
 
   private int heldBytes;
   private int headBytes;
+  private int headerCount;
 
   /**
-   * Makes a reader for one connection.
+   * Makes a reader.
    *
    * @param inviteBody runs when a client waits for leave to send an acceptable body
    * @param isWanted says whether a body of that size, which has just arrived, should be kept
@@ -93,7 +97,8 @@ final class RequestReader extends HttpRequestDecoder {
 
   /** Returns about how much memory the unfinished request takes; 0 only if there is none. */
   int heldBytes() {
-    return heldBytes + body.writableBytes();
+    int lineBytes = heldBytes - body.readableBytes() - headerCount * BYTES_PER_HEADER;
+    return heldBytes + body.writableBytes() + 2 * Math.min(lineBytes, HEADER_BYTES);
   }
 
   /** Returns about how much memory the last request's line and headers take. */
@@ -106,11 +111,13 @@ final class RequestReader extends HttpRequestDecoder {
     body.release();
     body = Unpooled.EMPTY_BUFFER;
     heldBytes = 0;
+    headerCount = 0;
   }
 
   @Override
   protected AsciiString splitHeaderName(byte[] line, int start, int length) {
     heldBytes += BYTES_PER_HEADER;
+    headerCount++;
     return super.splitHeaderName(line, start, length);
   }
 

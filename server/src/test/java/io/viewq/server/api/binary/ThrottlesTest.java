@@ -6,11 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
+import io.viewq.server.api.binary.Throttles.Sender;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 final class ThrottlesTest {
-  private static final String FLOOD = "flood";
+  private static final Sender FLOOD = new Sender(1, "flood");
   private static final int OFFERED = 1_000;
 
   private final Throttles throttles = new Throttles();
@@ -24,7 +25,8 @@ final class ThrottlesTest {
   @Test
   void onlyTheRefusedSessionIsThrottled() {
     assertThat(roundTrip(FLOOD, 1)).isEqualTo(Throttles.FIRST_LIMIT);
-    assertThat(roundTrip("device", 1)).isEqualTo(OFFERED);
+    assertThat(roundTrip(new Sender(1, "device"), 1)).isEqualTo(OFFERED);
+    assertThat(roundTrip(new Sender(2, "flood"), 1)).isEqualTo(OFFERED);
   }
 
   @Test
@@ -54,7 +56,7 @@ final class ThrottlesTest {
   }
 
   /** Offers many writes, answers those admitted after that time, and returns their number. */
-  private int roundTrip(String session, long millis) {
+  private int roundTrip(Sender session, long millis) {
     long sentNanos = nowNanos;
     int admitted = 0;
     for (int i = 0; i < OFFERED; i++) {
