@@ -750,10 +750,31 @@ paths:
       tags: [Inspection]
       operationId: recover
       summary: Vouch for the disks of the groups that are waiting here, which can lose data
-      requestBody: { $ref: "#/components/requestBodies/Empty" }
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                groups:
+                  description: By default all, and the directory, whose number follows the last group's.
+                  type: [array, "null"]
+                  items:
+                    type: object
+                    additionalProperties: false
+                    required: [group]
+                    properties:
+                      group: { type: integer }
+                      log_end:
+                        description: A replica's. The group goes on from no log that ends before it.
+                        type: [string, "null"]
+                start_empty:
+                  description: Whether a group of which no replica has any data may lose all its tasks.
+                  type: [boolean, "null"]
       responses:
         "200":
-          description: The groups that were waiting.
+          description: The groups that this node is recovering.
           content:
             application/json:
               schema:
@@ -1181,6 +1202,7 @@ components:
         digest: { type: string, description: A running hash of all that was delivered. }
         ready: { type: boolean }
         waiting_for: { type: string }
+        log_end: { type: string, description: Absent if it holds nothing of the group. }
 
     History:
       allOf: [$ref: "#/components/schemas/Replica"]

@@ -14,24 +14,16 @@ import io.viewq.server.api.Backend.SeenView;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class AdminCommandsTest extends CommandTest {
-  private final AtomicInteger recoveries = new AtomicInteger();
-
   @BeforeEach
   void start() throws IOException {
     startNodes(3);
     for (ScriptedNode node : nodes) {
       node.status = new Status(Role.JOINING, null, false, false, 0, "more disks");
-      node.onRecover =
-          () -> {
-            recoveries.incrementAndGet();
-            serve();
-          };
     }
   }
 
@@ -159,23 +151,6 @@ class AdminCommandsTest extends CommandTest {
     Outcome outcome = viewq("status");
     assertThat(outcome.exitCode()).isEqualTo(4);
     assertThat(outcome.out()).contains("n1,n2,n3: waiting for more disks");
-  }
-
-  @Test
-  void recoverChangesNothingWithoutConfirmation() {
-    type("");
-    Outcome outcome = viewq("recover");
-    assertThat(outcome.exitCode()).isEqualTo(2);
-    assertThat(outcome.out()).contains("lost for good");
-    assertThat(recoveries).hasValue(0);
-  }
-
-  @Test
-  void recoverStopsOnceNoGroupWaits() {
-    type("recover\n");
-    assertThat(viewq("recover").exitCode()).isZero();
-    assertThat(viewq("recover --yes").out()).contains("nothing to recover");
-    assertThat(recoveries).hasValue(1);
   }
 
   private static SeenView failover(String reason) {

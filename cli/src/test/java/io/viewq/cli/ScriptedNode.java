@@ -10,6 +10,7 @@ import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Snapshot;
 import io.viewq.group.Status;
+import io.viewq.group.log.Mark;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
@@ -18,6 +19,7 @@ import io.viewq.server.api.Administration;
 import io.viewq.server.api.Backend;
 import io.viewq.server.api.Backend.ReplicaState;
 import io.viewq.server.api.ClientPorts;
+import io.viewq.server.api.RecoveryOrder;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.Protection;
@@ -35,6 +37,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 
 /** A node's real client ports, in front of answers that a test sets. */
 final class ScriptedNode implements Backend, AutoCloseable {
@@ -48,7 +51,8 @@ final class ScriptedNode implements Backend, AutoCloseable {
   volatile ClusterMap map = ClusterMap.newBuilder().setClusterId(CLUSTER_ID).build();
   volatile Status status = Status.STARTING;
   volatile boolean isDirectoryBehind;
-  volatile Runnable onRecover = () -> {};
+  volatile Optional<Mark> logEnd = Optional.empty();
+  volatile Function<RecoveryOrder, List<Integer>> onRecover = _ -> List.of();
   volatile Runnable onReadingMap = () -> {};
   volatile List<SeenView> recentViews = List.of();
   volatile Request lastRequest;
@@ -99,7 +103,7 @@ final class ScriptedNode implements Backend, AutoCloseable {
   @Override
   public CompletableFuture<List<ReplicaState>> replicas() {
     return CompletableFuture.completedFuture(
-        List.of(new ReplicaState(0, status, Checkpoint.ORIGIN, recentViews)));
+        List.of(new ReplicaState(0, status, Checkpoint.ORIGIN, logEnd, recentViews)));
   }
 
   @Override
@@ -113,9 +117,8 @@ final class ScriptedNode implements Backend, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<List<Integer>> recover() {
-    onRecover.run();
-    return CompletableFuture.completedFuture(List.of(0));
+  public CompletableFuture<List<Integer>> recover(RecoveryOrder order) {
+    return CompletableFuture.completedFuture(onRecover.apply(order));
   }
 
   @Override
@@ -152,7 +155,11 @@ final class ScriptedNode implements Backend, AutoCloseable {
       return CompletableFuture.completedFuture(
           Optional.of(
               new ReplicaState(
-                  1, isDirectoryBehind ? Status.STARTING : status, Checkpoint.ORIGIN, List.of())));
+                  1,
+                  isDirectoryBehind ? Status.STARTING : status,
+                  Checkpoint.ORIGIN,
+                  logEnd,
+                  List.of())));
     }
 
     @Override

@@ -82,6 +82,11 @@ public record Lineup(long generation, List<NodeId> replicas, @Nullable NodeId re
     return new Lineup(Math.max(generation + 1, epoch.counter()), replicas, recruit, wish);
   }
 
+  /** Returns the {@link Epoch#era} of the last recovery that renewed this lineup, or 0. */
+  public long era() {
+    return new Epoch(generation, 0).era();
+  }
+
   private Lineup next(Stream<NodeId> seated, @Nullable NodeId nextRecruit, Wish nextWish) {
     Comparator<NodeId> preference =
         Comparator.comparingInt(

@@ -7,6 +7,7 @@ import io.viewq.protocol.Zones;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.server.api.Administration;
 import io.viewq.server.api.Backend;
+import io.viewq.server.api.RecoveryOrder;
 import io.viewq.server.config.NodeConfig;
 import io.viewq.server.directory.Directory;
 import io.viewq.server.host.CurrentSnapshot;
@@ -77,8 +78,8 @@ final class NodeBackend implements Backend {
   }
 
   @Override
-  public CompletableFuture<List<Integer>> recover() {
-    return host.recover();
+  public CompletableFuture<List<Integer>> recover(RecoveryOrder order) {
+    return host.recover(order);
   }
 
   @Override

@@ -57,7 +57,8 @@ final class NodeMetrics {
   static void addSetAside(PrometheusRegistry registry, SetAsideWatch setAside) {
     GaugeWithCallback.builder()
         .name("viewq_data_set_aside")
-        .help("1 while set-aside/ holds data that the node did not trust when it started.")
+        .help(
+            "1 while set-aside/ holds data that the node did not trust, or that a recovery outranked.")
         .callback(sample -> sample.call(flag(setAside.isPresent())))
         .register(registry);
   }

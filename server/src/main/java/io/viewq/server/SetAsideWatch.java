@@ -6,7 +6,7 @@ import java.nio.file.Path;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Tells the operator of data that start-up has set aside, until it is gone. */
+/** Tells the operator of data that has been set aside, until it is gone. */
 final class SetAsideWatch {
   /** How often to call {@link #check}. */
   static final int PERIOD_MILLIS = 2_000;
@@ -21,7 +21,7 @@ final class SetAsideWatch {
     check();
     if (isPresent) {
       LOG.error(
-          "{} holds data that this node did not trust and has set aside. It may be the only copy,"
+          "{} holds data that this node has set aside. It may be the only copy,"
               + " so the node never deletes it. Do that once 'viewq status' shows every group"
               + " ready and the tasks are as you expect",
           data.resolve("set-aside"));

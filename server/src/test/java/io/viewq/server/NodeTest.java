@@ -20,6 +20,7 @@ import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
 import io.viewq.server.api.Administration;
+import io.viewq.server.api.RecoveryOrder;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.MemoryPlan;
@@ -43,6 +44,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
@@ -121,7 +123,7 @@ class NodeTest {
     start(1, "second");
     start(2, "second");
 
-    await("the operator's word", () -> nodes.get(1).backend().recover().join().contains(0));
+    await("the operator's word", () -> recover(1, true).contains(0));
     assertThat(decide(1, enqueue(openSession(1), 1)).hasEnqueued()).isTrue();
     start(3, "first");
     awaitReady();
@@ -132,6 +134,34 @@ class NodeTest {
     assertThat(decide(3, countTasks()).getQueue().getReady()).isOne();
     assertThat(decide(3, enqueue(lost, 1)).getFailure().getCode())
         .isEqualTo(ErrorCode.SESSION_EXPIRED);
+  }
+
+  @Test
+  void whatARecoveryOutranksIsSetAsideAndCanBePutBack() throws Exception {
+    cluster = TestClusters.cluster(3, 1, 3);
+    restartAllOn("first");
+    awaitReady();
+    String session = openSession(3);
+    for (int seq = 1; seq <= 20; seq++) {
+      decide(3, enqueue(session, seq));
+    }
+    restartAllOn("second");
+    nodes.remove(3).close();
+    await("the operator's word", () -> recover(1, true).contains(0));
+    assertThat(decide(1, countTasks()).getQueue().getReady()).isZero();
+
+    MappedWitness.delete(new Owner(cluster.name(), new NodeId(3)));
+    start(3, "first");
+    awaitReady();
+    assertThat(decide(3, countTasks()).getQueue().getReady()).isZero();
+
+    nodes.values().forEach(Node::close);
+    Files.move(disks.resolve("first3/set-aside/1"), disks.resolve("third3"));
+    MappedWitness.delete(new Owner(cluster.name(), new NodeId(3)));
+    nodes.clear();
+    restartAllOn("third");
+    await("the operator's word", () -> recover(3, false).contains(0));
+    assertThat(decide(1, countTasks()).getQueue().getReady()).isEqualTo(20);
   }
 
   @Test
@@ -257,9 +287,10 @@ class NodeTest {
     restartAllOn("first");
     decide(1, enqueue(openSession(1), 1));
     restartAllOn("second");
-    await("n1 to wait", () -> waitsFor(1, "viewq recover"));
+    await("n1 to wait", () -> waitsFor(1, "viewq recover --start-empty"));
 
-    assertThat(nodes.get(1).backend().recover().join()).containsExactly(0);
+    assertThat(recover(1, false)).isEmpty();
+    assertThat(recover(1, true)).containsExactly(0, cluster.directory());
 
     assertThat(decide(1, countTasks()).getQueue().getReady()).isZero();
     await("a map", () -> map(1).groups().stream().allMatch(Placement::founded));
@@ -372,6 +403,11 @@ class NodeTest {
         number,
         Node.start(
             config, seed, data, new Sizing(2, 1, 1, new MemoryPlan(32 << 20)), failures::add));
+  }
+
+  private List<Integer> recover(int node, boolean mayStartEmpty) {
+    RecoveryOrder order = new RecoveryOrder(Optional.empty(), mayStartEmpty);
+    return nodes.get(node).backend().recover(order).join();
   }
 
   private String metrics() throws IOException {

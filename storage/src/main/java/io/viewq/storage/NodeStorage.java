@@ -39,6 +39,7 @@ public final class NodeStorage implements AutoCloseable {
   private final DataDirectory directory;
   private final SpaceWatch space;
   private final WholeFile mapFile;
+  private final OutrankedCopies outranked;
   private final WholeFile addressFile;
   private final RealDisk disk;
 
@@ -86,6 +87,8 @@ public final class NodeStorage implements AutoCloseable {
     }
     space = own(new SpaceWatch(disk, directory.log(), state.stores()));
     threads.start("space-watch", 1).execute(space::run);
+    outranked =
+        own(new OutrankedCopies(config, disk, clock, space::isLow, threads.start("set-aside", 1)));
   }
 
   /**
@@ -130,6 +133,10 @@ public final class NodeStorage implements AutoCloseable {
   /** Whether contents that some start did not trust are still in the directory. It blocks. */
   public boolean hasSetAside() throws IOException {
     return SetAside.holdsAnything(disk);
+  }
+
+  public OutrankedCopies outranked() {
+    return outranked;
   }
 
   public WholeFile mapFile() {

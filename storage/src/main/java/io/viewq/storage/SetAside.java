@@ -6,8 +6,9 @@ import java.util.Collections;
 import java.util.List;
 
 /**
- * The contents that start-up did not trust, in one numbered directory for each time. They may be
- * the only copy of something, so nothing here is ever replaced or deleted.
+ * The contents that start-up did not trust, or that a recovery outranked, in one numbered directory
+ * for each time. They may be the only copy of something, so nothing here is ever replaced or
+ * deleted.
  */
 final class SetAside {
   static final String DIRECTORY = "set-aside";
@@ -17,14 +18,20 @@ final class SetAside {
   /** Moves the data directory's contents, and returns where to. After a crash it finishes that. */
   static String moveContents(Disk disk) throws IOException {
     List<String> names = Layout.CONTENTS.stream().filter(disk::exists).toList();
-    createIfMissing(disk, DIRECTORY, Disk.ROOT);
-    String place = placeFor(disk, names);
-    createIfMissing(disk, place, DIRECTORY);
+    String place = createPlace(disk, names);
     for (String name : names) {
       disk.rename(name, place + "/" + name);
       disk.syncDirectory(place);
       disk.syncDirectory(Disk.ROOT);
     }
+    return place;
+  }
+
+  /** Returns a directory that has none of the names. */
+  static String createPlace(Disk disk, List<String> names) throws IOException {
+    createIfMissing(disk, DIRECTORY, Disk.ROOT);
+    String place = placeFor(disk, names);
+    createIfMissing(disk, place, DIRECTORY);
     return place;
   }
 

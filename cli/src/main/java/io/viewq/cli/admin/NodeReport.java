@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  */
 record NodeReport(NodeAddress address, String problem, List<Replica> replicas) {
   /** One entry of {@code GET /v1/node}. */
-  record Replica(int group, String role, boolean ready, @Nullable String waitingFor) {
+  record Replica(
+      int group, String role, boolean ready, @Nullable String waitingFor, @Nullable String logEnd) {
     boolean sequences() {
       return ready && role.equals("sequencer");
     }

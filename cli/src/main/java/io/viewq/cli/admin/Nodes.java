@@ -8,8 +8,10 @@ import io.viewq.cli.ExitCode;
 import io.viewq.cli.text.Json;
 import io.viewq.fleet.link.Credentials;
 import io.viewq.group.NodeId;
+import io.viewq.group.log.Mark;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.NodeAddress;
+import io.viewq.server.api.LogEnds;
 import io.viewq.server.config.Address;
 import io.viewq.server.topology.MapPage;
 import io.viewq.server.topology.TopologyJson;
@@ -23,6 +25,7 @@ import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
@@ -39,6 +42,10 @@ final class Nodes implements AutoCloseable {
   private static final int TURN_MILLIS = 500;
 
   private record NodePage(List<NodeReport.Replica> groups) {}
+
+  private record RecoverBody(List<RecoverBody.Group> groups, boolean startEmpty) {
+    record Group(int group, String logEnd) {}
+  }
 
   private record RecoverPage(List<Integer> groups) {}
 
@@ -68,8 +75,11 @@ final class Nodes implements AutoCloseable {
     return Health.of(map, await(reports), await(directory));
   }
 
-  List<NodeReport> reports() {
-    return await(askAll());
+  /** Like {@link #survey}, with what a recovery would go on from. */
+  RecoveryPlan planRecovery() {
+    List<CompletableFuture<NodeReport>> reports = askAll();
+    List<CompletableFuture<NodeReport>> directory = askDirectory();
+    return RecoveryPlan.of(map, await(reports), await(directory));
   }
 
   private List<CompletableFuture<NodeReport>> askAll() {
@@ -120,12 +130,20 @@ final class Nodes implements AutoCloseable {
     return answers;
   }
 
-  /** Vouches for the disks of the groups that wait at a node, and returns those groups. */
-  CompletableFuture<List<Integer>> recover(NodeAddress node) {
+  /**
+   * Vouches at a node for those groups, each from a log that reaches that end. Returns the ones
+   * that it is recovering.
+   */
+  CompletableFuture<List<Integer>> recover(
+      NodeAddress node, Map<Integer, Mark> leastEnds, boolean mayStartEmpty) {
+    List<RecoverBody.Group> groups = new ArrayList<>();
+    leastEnds.forEach(
+        (group, end) -> groups.add(new RecoverBody.Group(group, LogEnds.format(end))));
+    String body = Json.MAPPER.writeValueAsString(new RecoverBody(groups, mayStartEmpty));
     HttpRequest.Builder post =
         request(node, "/v1/node/recover")
             .header("Content-Type", "application/json")
-            .POST(BodyPublishers.ofString("{}"));
+            .POST(BodyPublishers.ofString(body));
     return fetch(post, RecoverPage.class).thenApply(RecoverPage::groups);
   }
 

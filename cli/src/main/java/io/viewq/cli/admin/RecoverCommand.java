@@ -7,15 +7,11 @@ import io.viewq.cli.ClusterOptions;
 import io.viewq.cli.CommandException;
 import io.viewq.cli.ExitCode;
 import io.viewq.cli.text.Output;
-import io.viewq.cli.text.Terminal;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.PrintWriter;
-import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletionException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -33,13 +29,18 @@ public final class RecoverCommand implements Callable<Integer> {
       Bringing the missing nodes back, with their disks, ends the wait with nothing lost.
       So does restarting any node that has a wrong --data, or whose disk is not mounted.
 
-      Recovering makes them go on from the newest log that they can reach. If a newer one is on a
-      missing node, its operations are lost for good: completed tasks can come back, and a task
-      that a device is carrying out can be given to a second one. Make sure first that the
-      missing nodes are stopped, and not just cut off.
+      Recovering makes them go on from the newest log that they can reach, and from none older than
+      is listed. If a newer one is on a missing node, its operations are lost for good: completed
+      tasks can come back, and a task that a device is carrying out can be given to a second one.
+      Make sure first that the missing nodes are stopped, and not just cut off.
       """;
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
-  private static final Duration TIME_TO_RESUME = Duration.ofSeconds(10);
+  private static final String NO_MAJORITY =
+      "recovery needs a majority of each group's nodes to be running, if only with empty disks."
+          + " Start more of them, and run this again.";
+  private static final String STUCK =
+      "the recovery has got no further. A group goes on only from the log that was listed or a"
+          + " newer one, and only while most of its nodes reach each other. Check those nodes, and"
+          + " run this again.";
 
   @Mixin private ClusterOptions cluster;
   @Mixin private Output output;
@@ -47,11 +48,18 @@ public final class RecoverCommand implements Callable<Integer> {
   @Option(names = "--yes", description = "Accept the risk without being asked.")
   private boolean confirmed;
 
+  @Option(
+      names = "--start-empty",
+      description =
+          "Also restart the groups of which no node that answers has any data. All their tasks are lost.")
+  private boolean mayStartEmpty;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     PrintWriter out = output.progress();
     try (Nodes nodes = Nodes.of(cluster.reach(output))) {
-      Health health = nodes.survey();
+      RecoveryPlan plan = nodes.planRecovery();
+      Health health = plan.health();
       if (health.waiting().isEmpty()) {
         String hint =
             health.directory().serves()
@@ -64,19 +72,39 @@ public final class RecoverCommand implements Callable<Integer> {
         return ExitCode.OK.number();
       }
       HealthText.likeGroups(out, health.waiting());
+      if (plan.steps().isEmpty()) {
+        throw new CommandException(ExitCode.UNAVAILABLE, NO_MAJORITY);
+      }
+      out.println();
+      plan.print(out);
       out.println(RISK);
+      requireConsentToStartEmpty(plan, out);
       confirm(out);
-      Health recovered = recover(nodes, out);
+      Health recovered = new Recovery(nodes, plan, out).run();
       output.print(recovered, words -> HealthText.summary(words, recovered));
-      if (recovered.waiting().isEmpty()) {
+      if (recovered.waiting().isEmpty() && plan.isDone(recovered)) {
         return ExitCode.OK.number();
       }
-      HealthText.likeGroups(out, recovered.waiting());
+      HealthText.likeGroups(out, recovered.waiting(), recovered.directory());
       throw new CommandException(
-          ExitCode.UNAVAILABLE,
-          "recovery needs a majority of each group's nodes to be running, if only with empty"
-              + " disks. Start more of them, and run this again.");
+          ExitCode.UNAVAILABLE, plan.isDone(recovered) ? NO_MAJORITY : STUCK);
     }
+  }
+
+  private void requireConsentToStartEmpty(RecoveryPlan plan, PrintWriter out) {
+    if (plan.withoutData().isEmpty()) {
+      return;
+    }
+    String groups = plan.describe(plan.withoutData());
+    if (!mayStartEmpty) {
+      throw usage(
+          "no node that answers has any data of "
+              + groups
+              + ", so nothing was changed. Check each node's --data and its mount, bring back the"
+              + " missing nodes, or restore a backup. Only to give up every task that was there,"
+              + " add --start-empty.");
+    }
+    out.printf("All that was in %s will be given up.%n%n", groups);
   }
 
   private void confirm(PrintWriter out) throws IOException {
@@ -86,47 +114,6 @@ public final class RecoverCommand implements Callable<Integer> {
       String answer = new BufferedReader(new InputStreamReader(System.in, UTF_8)).readLine();
       if (answer == null || !answer.strip().equals("recover")) {
         throw usage("not confirmed, so nothing was changed");
-      }
-    }
-  }
-
-  // One node at a time, since two that were vouched for at once would compete to lead the flush.
-  private static Health recover(Nodes nodes, PrintWriter out) throws InterruptedException {
-    for (NodeReport node : nodes.reports()) {
-      List<Integer> vouched = node.answered() ? vouchAt(nodes, node, out) : List.of();
-      if (!vouched.isEmpty()) {
-        Health health = awaitServing(nodes, vouched);
-        if (health.waiting().isEmpty()) {
-          return health;
-        }
-      }
-    }
-    return nodes.survey();
-  }
-
-  private static List<Integer> vouchAt(Nodes nodes, NodeReport node, PrintWriter out) {
-    try {
-      List<Integer> groups = nodes.recover(node.address()).join();
-      if (!groups.isEmpty()) {
-        out.println(node.name() + " is recovering groups " + Terminal.ranges(groups) + ".");
-      }
-      return groups;
-    } catch (CompletionException e) {
-      Nodes.rethrowDenial(e);
-      out.println(Terminal.escape(node.name() + " did not answer: " + Nodes.describe(e)));
-      return List.of();
-    }
-  }
-
-  private static Health awaitServing(Nodes nodes, List<Integer> groups)
-      throws InterruptedException {
-    long deadlineNanos = System.nanoTime() + TIME_TO_RESUME.toNanos();
-    while (true) {
-      Thread.sleep(POLL_INTERVAL);
-      Health health = nodes.survey();
-      if (health.waiting().stream().noneMatch(group -> groups.contains(group.group()))
-          || System.nanoTime() - deadlineNanos > 0) {
-        return health;
       }
     }
   }

@@ -41,8 +41,10 @@ public final class Flush {
    *
    * @param cause the kind of flush that it expects to need
    * @param expected the replicas that were heard in step 1, and that a wider flush waits for
+   * @param consent the operator's, if it is a recovery
    */
-  public record Intent(Cause cause, String reason, Set<NodeId> expected) {
+  public record Intent(
+      Cause cause, String reason, Set<NodeId> expected, @Nullable Consent consent) {
     boolean isWide() {
       return cause != Cause.FAILOVER && cause != Cause.HANDOVER;
     }
@@ -135,8 +137,7 @@ public final class Flush {
 
   private @Nullable Cut decide() {
     NavigableMap<NodeId, Report> reports = reports();
-    boolean vouched = intent.cause == Cause.RECOVERED;
-    if (!(FlushRules.judge(local, reports, vouched) instanceof Cut possible)
+    if (!(FlushRules.judge(local, reports, intent.consent) instanceof Cut possible)
         || !possible.counted().contains(local.self())) {
       return null;
     }
@@ -175,6 +176,7 @@ public final class Flush {
     Mark endBefore = log.outline().end();
     if (cut != null
         && fetched.epoch().equals(epoch)
+        && local.outranked().mayMerge(fetched.previous(), fetched.entries())
         && log.merge(fetched.previous(), fetched.entries())) {
       long copied = fetched.previous().index() + fetched.entries().size();
       log.stabilize(Math.min(cut.log().stable(), copied));

@@ -19,6 +19,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether the replicas that answered may form a view, and on whose log. These are the
@@ -53,7 +54,7 @@ public final class FlushRules {
 
   private static final String LOST_DATA =
       "a replica that has its data, since the group is not new: check each node's --data and its"
-          + " mount; or, to begin again without that data, run 'viewq recover'";
+          + " mount; or, to give up all that the group held, run 'viewq recover --start-empty'";
 
   private final NodeId self;
   private final NavigableMap<NodeId, Report> answers;
@@ -72,11 +73,12 @@ public final class FlushRules {
             .reduce(local.whereabouts().assignment().lineup(), Lineup::orNewer);
   }
 
-  /** Judges the answers. {@code vouched} says that an operator accepts any majority of disks. */
-  static Verdict judge(Local local, NavigableMap<NodeId, Report> answers, boolean vouched) {
+  /** Judges the answers. With an operator's consent, any majority of disks will do. */
+  static Verdict judge(
+      Local local, NavigableMap<NodeId, Report> answers, @Nullable Consent consent) {
     FlushRules rules = new FlushRules(local, answers);
     Verdict verdict = rules.amongAdmittedDisks();
-    return verdict instanceof Cut ? verdict : rules.amongAllDisks(vouched).orElse(verdict);
+    return verdict instanceof Cut ? verdict : rules.amongAllDisks(consent).orElse(verdict);
   }
 
   /** The usual flush and the cold start, which pass over blank replicas' logs. */
@@ -127,11 +129,11 @@ public final class FlushRules {
   }
 
   /** The full-roster flush, which also begins a new group, and the operator's recovery. */
-  private Optional<Verdict> amongAllDisks(boolean vouched) {
-    return highestLog(_ -> true).flatMap(holder -> amongAllDisks(holder, vouched));
+  private Optional<Verdict> amongAllDisks(@Nullable Consent consent) {
+    return highestLog(_ -> true).flatMap(holder -> amongAllDisks(holder, consent));
   }
 
-  private Optional<Verdict> amongAllDisks(NodeId holder, boolean vouched) {
+  private Optional<Verdict> amongAllDisks(NodeId holder, @Nullable Consent consent) {
     LogOutline log = logOf(holder);
     Lineup lineup = lineupOf(log);
     List<NodeId> present = presentIn(lineup);
@@ -143,7 +145,13 @@ public final class FlushRules {
         && (hasServed ? hasMostDisks : mayBeNew(log))) {
       return Optional.of(new Cut(Cause.FULL_ROSTER, holder, log, lineup, present));
     }
-    return vouched && present.size() >= lineup.majority()
+    if (consent == null || present.size() < lineup.majority()) {
+      return Optional.empty();
+    }
+    if (consent.leastEnd().isAfter(log.end())) {
+      return Optional.of(new Wait(lineup, "the replica whose log the recovery is to go on from"));
+    }
+    return log.holdsData() || consent.mayStartEmpty()
         ? Optional.of(new Cut(Cause.RECOVERED, holder, log, lineup, present))
         : Optional.empty();
   }

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * the candidate only if a majority has none either and their reports show that a flush would work.
  * So one bad link disturbs nobody, and a group that must wait uses up no epochs.
  *
- * <p>Safety rests on nothing here: the {@link Flush} judges the promises afresh.
+ * <p>The {@link Flush} judges the promises afresh, so only a recovery's safety rests on anything
+ * here.
  */
 public final class Search {
   private static final long FIRST_PROBE_GAP_MILLIS = 40;
@@ -42,15 +43,19 @@ public final class Search {
   private static final long COLD_START_WAIT_MILLIS = 3_000;
 
   private static final long LONGEST_BACKOFF_MILLIS = 2_000;
-  private static final long VOUCHED_MILLIS = 10_000;
   private static final long NOT_YET = Long.MAX_VALUE;
 
-  /** This replica's turn has come, and these replicas are expected to answer. */
-  public record Candidacy(Cut cut, Set<NodeId> expected) {}
+  /**
+   * This replica's turn has come, and these replicas are expected to answer.
+   *
+   * @param consent the operator's, if the cut is a recovery
+   */
+  public record Candidacy(Cut cut, Set<NodeId> expected, @Nullable Consent consent) {}
 
   private record Heard(Probe probe, long at) {}
 
   private final Local local;
+  private final OperatorsWord word;
   private final NavigableMap<NodeId, Heard> heard = new TreeMap<>();
 
   private Epoch newestEpoch = Epoch.NONE;
@@ -59,11 +64,11 @@ public final class Search {
   private long feasibleSince = NOT_YET;
   private long backoffMillis;
   private int failures;
-  private long vouchedUntil;
   private String waitingFor = "";
 
   public Search(Local local) {
     this.local = local;
+    word = new OperatorsWord(local.awake());
   }
 
   public String waitingFor() {
@@ -72,6 +77,7 @@ public final class Search {
 
   public void onProbe(NodeId from, Probe probe) {
     noteEpoch(probe.report().promised());
+    word.sawLog(from, probe.report().log().end());
     if (!mayBeOutdated(probe)) {
       heard.put(from, new Heard(probe, local.awake().now()));
     }
@@ -122,17 +128,27 @@ public final class Search {
   public void succeeded() {
     failures = 0;
     backoffMillis = 0;
-    vouchedUntil = 0;
+    word.end();
   }
 
-  /** Lets the next flush accept any majority of disks, if only that would end the wait. */
-  public boolean vouch() {
-    Verdict verdict = FlushRules.judge(local, reports(true), false);
-    if (beganAt == NOT_YET || verdict instanceof Cut || !mostHaveNoSequencer(verdict.lineup())) {
-      return false;
+  /** Notes that this replica is the candidate or the sequencer, so that its recovery goes on. */
+  public void leads() {
+    word.prolong();
+  }
+
+  /**
+   * Lets this replica's flushes accept any majority of disks, if only that would end the wait.
+   * Returns whether a recovery is under way here, begun by this call or by an earlier one.
+   */
+  public boolean vouch(Consent given) {
+    Consent consent = word.narrowed(given);
+    if (beganAt != NOT_YET
+        && judge(reports(true), consent) instanceof Cut cut
+        && cut.cause() == Cause.RECOVERED
+        && cut.counted().contains(local.self())) {
+      word.give(consent);
     }
-    vouchedUntil = local.awake().now() + VOUCHED_MILLIS;
-    return true;
+    return word.insistOn(consent.leastEnd());
   }
 
   /** Probes when that is due, and returns a candidacy if this replica should flush now. */
@@ -144,7 +160,8 @@ public final class Search {
       local.sendToPeers(new Probe(local.report(willing), true, true));
     }
     NavigableMap<NodeId, Report> reports = reports(willing);
-    return switch (judge(reports)) {
+    Consent consent = word.consent();
+    return switch (judge(reports, consent)) {
       case Wait wait -> {
         waitingFor = wait.forWhat();
         feasibleSince = NOT_YET;
@@ -153,16 +170,20 @@ public final class Search {
       case Cut cut -> {
         waitingFor = "a flush";
         feasibleSince = Math.min(feasibleSince, now);
+        word.prolong();
         boolean eligible = willing && cut.counted().contains(local.self());
         yield eligible && now - feasibleSince >= delayMillis(cut, reports)
-            ? new Candidacy(cut, seatedAmong(reports, cut.lineup()))
+            ? new Candidacy(
+                cut,
+                seatedAmong(reports, cut.lineup()),
+                cut.cause() == Cause.RECOVERED ? consent : null)
             : null;
       }
     };
   }
 
-  private Verdict judge(NavigableMap<NodeId, Report> reports) {
-    Verdict verdict = FlushRules.judge(local, reports, local.awake().now() < vouchedUntil);
+  private Verdict judge(NavigableMap<NodeId, Report> reports, @Nullable Consent consent) {
+    Verdict verdict = FlushRules.judge(local, reports, consent);
     Lineup lineup = verdict.lineup();
     return seatedAmong(reports, lineup).size() >= lineup.majority() && !mostHaveNoSequencer(lineup)
         ? new Wait(lineup, "contact with the sequencer, which other replicas still follow")

@@ -6,7 +6,9 @@ import io.viewq.group.Incarnation;
 import io.viewq.group.Journal;
 import io.viewq.group.TransferSlots;
 import io.viewq.group.message.Transport;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
@@ -26,4 +28,14 @@ public record Environment(
     Transport transport,
     Executor thread,
     TransferSlots transferSlots,
-    EntryMemory memory) {}
+    EntryMemory memory) {
+
+  /** Brings a future's outcome back to the replica's thread. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The stage only hands a task over.
+  <T> void await(CompletableFuture<T> future, Consumer<T> done, Consumer<Throwable> failed) {
+    future.whenComplete(
+        (value, failure) ->
+            thread.execute(
+                failure == null ? () -> done.accept(value) : () -> failed.accept(failure)));
+  }
+}

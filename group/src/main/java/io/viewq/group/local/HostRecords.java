@@ -1,10 +1,12 @@
 package io.viewq.group.local;
 
+import io.viewq.group.Snapshot;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * What a replica tells its host to remember outside the replica's disk. The replica calls these
- * methods on its own thread, and may repeat a call.
+ * methods on its own thread, unless they say otherwise, and may repeat a call.
  */
 public interface HostRecords {
   /** For a host that has nothing but its disk. */
@@ -15,6 +17,11 @@ public interface HostRecords {
 
         @Override
         public CompletableFuture<Void> founded() {
+          return CompletableFuture.completedFuture(null);
+        }
+
+        @Override
+        public CompletableFuture<Void> setAside(Snapshot state, List<byte[]> undelivered) {
           return CompletableFuture.completedFuture(null);
         }
       };
@@ -30,4 +37,12 @@ public interface HostRecords {
    * complete, so that no client gets an answer from a group that empty disks could found again.
    */
   CompletableFuture<Void> founded();
+
+  /**
+   * Keeps a durable copy of a history that a recovery has outranked. The replica discards nothing
+   * until that has succeeded, and closes the snapshot. Any thread may call it.
+   *
+   * @param undelivered the log's entries after the snapshot's checkpoint
+   */
+  CompletableFuture<Void> setAside(Snapshot state, List<byte[]> undelivered);
 }

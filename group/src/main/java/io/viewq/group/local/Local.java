@@ -23,7 +23,8 @@ public record Local(
     DurableState state,
     GroupClock groupClock,
     AwakeClock awake,
-    Suspicions suspicions) {
+    Suspicions suspicions,
+    Outranked outranked) {
 
   public static Local recover(GroupConfig config, Environment environment, Checkpoint saved) {
     MemoryAccounts memory = MemoryAccounts.open(environment);
@@ -35,6 +36,7 @@ public record Local(
     }
     state.promise(log.outline().end().epoch());
     Clock clock = environment.clock();
+    AwakeClock awake = new AwakeClock(clock);
     return new Local(
         config.self(),
         config.tuning(),
@@ -44,8 +46,9 @@ public record Local(
         new Whereabouts(config.self(), log, config.assignment()),
         state,
         new GroupClock(clock, state),
-        new AwakeClock(clock),
-        new Suspicions(config.self()));
+        awake,
+        new Suspicions(config.self()),
+        new Outranked(environment, log, state, awake));
   }
 
   /** Returns how many of the replicas with a seat this one trusts, itself included. */
@@ -75,14 +78,8 @@ public record Local(
         groupClock.servedAtMillis());
   }
 
-  /** Brings a future's outcome back to the replica's thread. */
-  @SuppressWarnings("FutureReturnValueIgnored") // The stage only hands a task over.
+  /** See {@link Environment#await}. */
   public <T> void await(CompletableFuture<T> future, Consumer<T> done, Consumer<Throwable> failed) {
-    future.whenComplete(
-        (value, failure) ->
-            environment
-                .thread()
-                .execute(
-                    failure == null ? () -> done.accept(value) : () -> failed.accept(failure)));
+    environment.await(future, done, failed);
   }
 }

@@ -225,26 +225,42 @@ public final class GroupLog {
     if (!before.holds(previous)) {
       return false;
     }
+    long conflict = firstConflict(previous, entries);
+    if (conflict <= stable) {
+      // Only an operator's recovery can have dropped a stable entry. A snapshot repairs that.
+      Epoch epoch = entries.get((int) (conflict - previous.index() - 1)).stamp().epoch();
+      Invariant.check(
+          epoch.era() != before.markAt(stable).epoch().era(),
+          "epoch %s contradicts entry %s, but the log is stable up to %s",
+          epoch,
+          conflict,
+          stable);
+      return false;
+    }
+    if (conflict <= last()) {
+      truncateFrom(conflict);
+    }
     long index = previous.index() + 1;
     for (Entry entry : entries) {
-      if (index <= last() && !before.holds(new Mark(entry.stamp().epoch(), index))) {
-        if (index <= stable) {
-          // Only an operator's recovery can have dropped a stable entry. A snapshot repairs that.
-          Invariant.check(
-              entry.stamp().epoch().era() != before.markAt(stable).epoch().era(),
-              "epoch %s contradicts entry %s, but the log is stable up to %s",
-              entry.stamp().epoch(),
-              index,
-              stable);
-          return false;
-        }
-        truncateFrom(index);
-      }
       if (index++ > last()) {
         append(entry);
       }
     }
     return true;
+  }
+
+  /** Returns the index from which {@link #merge} would discard entries, or the largest long. */
+  public long firstConflict(Mark previous, List<Entry> entries) {
+    LogOutline outline = outline();
+    if (outline.holds(previous)) {
+      long index = previous.index();
+      for (Entry entry : entries) {
+        if (++index <= last() && !outline.holds(new Mark(entry.stamp().epoch(), index))) {
+          return index;
+        }
+      }
+    }
+    return Long.MAX_VALUE;
   }
 
   private void truncateFrom(long index) {

@@ -1,5 +1,7 @@
 package io.viewq.group.log;
 
+import io.viewq.group.Checkpoint;
+import io.viewq.group.Checkpoint.DeliveredView;
 import io.viewq.group.Epoch;
 import io.viewq.group.View;
 import java.util.List;
@@ -15,12 +17,42 @@ public record LogOutline(long floor, long stable, long last, List<View> views) {
   /** Stands for an index that cannot be told from the views at hand. */
   public static final long UNKNOWN = -1;
 
+  /** Returns the shape of the log that led to a checkpoint. */
+  public static LogOutline of(Checkpoint checkpoint) {
+    long index = checkpoint.index();
+    return new LogOutline(
+        index, index, index, checkpoint.views().stream().map(DeliveredView::view).toList());
+  }
+
   public @Nullable View lastView() {
     return views.isEmpty() ? null : views.getLast();
   }
 
   public Mark end() {
     return markAt(last);
+  }
+
+  /** Whether the group had been founded or restored by the log's end, and so may have a state. */
+  public boolean holdsData() {
+    View view = lastView();
+    return view != null && (view.founded() || view.epoch().era() > 0);
+  }
+
+  /**
+   * Returns the last entry that may have changed the state, or {@link Mark#ORIGIN} if none has. The
+   * oldest view at hand stands for all that went before it.
+   */
+  public Mark lastOperation() {
+    long index = last;
+    for (View view : views.reversed()) {
+      boolean standsForMore =
+          view.cause() == View.Cause.RESTORED || (view.id() > 1 && view.equals(views.getFirst()));
+      if (view.index() != index || standsForMore) {
+        break;
+      }
+      index--;
+    }
+    return markAt(index);
   }
 
   /** Returns the mark at an index that the views cover. */

@@ -51,7 +51,7 @@ public final class Follower {
 
   /** Whether the sequencer's latest word is that the group can do without this log and vote. */
   public boolean isSpared() {
-    return sequencer.loss() == null && sparedIndex > log.synced();
+    return sequencer.loss() == null && sparedIndex > log.synced() && !local.outranked().isAtRisk();
   }
 
   /** Takes an append. While {@code frozen}, the log is about to be replaced and must not change. */
@@ -65,6 +65,12 @@ public final class Follower {
       sparedIndex = append.sparedIndex();
     }
     sequencerStable = Math.max(sequencerStable, append.stableIndex());
+    if (!local.outranked().mayMerge(append.previous(), append.entries())
+        || local.outranked().awaitsCopy()) {
+      // A mismatch would only have the entries sent again and again. A later append will cause one.
+      owesMismatch = false;
+      return;
+    }
     owesMismatch = frozen || !log.merge(append.previous(), append.entries());
     if (!owesMismatch) {
       match = Math.max(match, append.previous().index() + append.entries().size());

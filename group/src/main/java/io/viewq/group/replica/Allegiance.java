@@ -98,7 +98,7 @@ final class Allegiance {
     if (phase instanceof Following(Follower follower)
         && follower.leader().epoch().equals(handover.epoch())
         && isWilling()) {
-      flush(new Flush.Intent(Cause.HANDOVER, handover.reason(), Set.of()));
+      flush(new Flush.Intent(Cause.HANDOVER, handover.reason(), Set.of(), null));
     }
   }
 
@@ -147,6 +147,9 @@ final class Allegiance {
     if (phase instanceof Flushing(Flush flush)) {
       advance(flush);
     }
+    if (phase instanceof Flushing || phase instanceof Sequencing) {
+      search.leads();
+    }
   }
 
   private void seekSequencer() {
@@ -164,7 +167,7 @@ final class Allegiance {
       // Others take their turns meanwhile, but this may be the only replica that reaches them all.
       receiver.start(List.of(cut.holder()), cut.log().floor());
     } else {
-      flush(new Flush.Intent(cut.cause(), loss, candidacy.expected()));
+      flush(new Flush.Intent(cut.cause(), loss, candidacy.expected(), candidacy.consent()));
     }
   }
 

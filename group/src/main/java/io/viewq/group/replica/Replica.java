@@ -10,6 +10,7 @@ import io.viewq.group.NodeId;
 import io.viewq.group.RosterStatus;
 import io.viewq.group.Status;
 import io.viewq.group.View;
+import io.viewq.group.flush.Consent;
 import io.viewq.group.flush.Flush;
 import io.viewq.group.flush.Participant;
 import io.viewq.group.flush.Search;
@@ -17,6 +18,7 @@ import io.viewq.group.local.Environment;
 import io.viewq.group.local.Leader;
 import io.viewq.group.local.Local;
 import io.viewq.group.log.Entry;
+import io.viewq.group.log.LogOutline;
 import io.viewq.group.log.Mark;
 import io.viewq.group.member.Barriers;
 import io.viewq.group.member.CrossCheck;
@@ -173,7 +175,9 @@ public final class Replica implements Group {
       search.succeeded();
     }
     local.environment().journal().release(deliverer.savedIndex(), wantedIndex());
-    if (local.whereabouts().hasLeft() && !receiver.isCommitting()) {
+    if (local.whereabouts().hasLeft()
+        && !receiver.isCommitting()
+        && local.outranked().mayDrop(local.whereabouts().stable())) {
       depart();
     }
   }
@@ -213,6 +217,7 @@ public final class Replica implements Group {
       }
     } while (barriers.pass(deliverer.delivered().index()) || outbox.canSendMore());
     receiver.step();
+    local.outranked().step(application, deliverer.delivered());
     local.memory().endTurns();
     local.log().evict(Math.min(wantedIndex(), deliverer.delivered().index()));
     reporter.update(phase);
@@ -395,10 +400,16 @@ public final class Replica implements Group {
    * Vouches for the disks of the replicas that can be reached, so that a majority of them may form
    * a view even though the rules cannot show that they hold everything. Data may be lost.
    *
-   * @return false, with nothing changed, unless the group is waiting and a majority can be reached
+   * @return whether this replica is recovering the group. It begins only if the group is waiting,
+   *     and it has a seat and reaches a majority and a log that the consent covers
    */
-  public boolean recover() {
-    return search.vouch();
+  public boolean recover(Consent consent) {
+    return search.vouch(consent);
+  }
+
+  /** Returns where the log ends, unless it holds nothing of the group. */
+  public Optional<Mark> logEnd() {
+    return Optional.of(local.log().outline()).filter(LogOutline::holdsData).map(LogOutline::end);
   }
 
   public Status status() {

@@ -87,6 +87,9 @@ final class StatusReporter {
 
   /** Says what keeps the replica from serving; null if nothing does. */
   private @Nullable String obstacle(Phase phase) {
+    if (local.outranked().awaitsCopy()) {
+      return "its history, which a recovery has outranked, to be set aside";
+    }
     if (phase.loss() != null) {
       return search.waitingFor();
     }

@@ -105,6 +105,7 @@ public final class SnapshotReceiver {
             .toList();
     if (transfer == null
         && local.awake().now() >= restingUntil
+        && !local.outranked().awaitsCopy()
         && !trusted.isEmpty()
         && local.environment().transferSlots().tryTake(logLength)) {
       // A donor that has just failed to help is asked again only if there is no other.
@@ -191,7 +192,8 @@ public final class SnapshotReceiver {
     if (current == null || current.step == Step.COMMITTING) {
       return;
     }
-    if (current.restore != null && !isAhead(current.checkpoint)) {
+    if (current.restore != null
+        && !(isAhead(current.checkpoint) && local.outranked().mayInstall(current.checkpoint))) {
       abandon();
     } else if (current.step == Step.AWAITING_APPLICATION && deliverer.pause()) {
       commit(current);

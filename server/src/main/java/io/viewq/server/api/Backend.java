@@ -6,14 +6,25 @@ import io.viewq.group.Checkpoint;
 import io.viewq.group.Snapshot;
 import io.viewq.group.Status;
 import io.viewq.group.View;
+import io.viewq.group.log.Mark;
 import io.viewq.protocol.wire.ClusterMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The node as its client ports see it. Any thread may call it, and no call blocks. */
 public interface Backend {
-  /** One of this node's replicas, with the last few views that it has seen as they happened. */
-  record ReplicaState(int group, Status status, Checkpoint delivered, List<SeenView> recent) {}
+  /**
+   * One of this node's replicas, with the last few views that it has seen as they happened.
+   *
+   * @param logEnd absent if it holds nothing of the group
+   */
+  record ReplicaState(
+      int group,
+      Status status,
+      Checkpoint delivered,
+      Optional<Mark> logEnd,
+      List<SeenView> recent) {}
 
   /** A view, and when it was installed by this node's wall clock. */
   record SeenView(View view, long wallMillis) {}
@@ -45,8 +56,11 @@ public interface Backend {
   /** Whether every replica here is ready, and the node is not shutting down. */
   boolean isReady();
 
-  /** Vouches for the disks of the groups that are waiting here, and returns those groups. */
-  CompletableFuture<List<Integer>> recover();
+  /**
+   * Vouches for the disks of groups that are waiting here. Returns those of the order that this
+   * node is recovering, the directory among them.
+   */
+  CompletableFuture<List<Integer>> recover(RecoveryOrder order);
 
   /**
    * Freezes this node's replica of a group, with all that was acknowledged before this call. It

@@ -129,7 +129,7 @@ public final class FoundingRecord {
     return """
       version = %s
       # The node writes this file. These groups have been founded, so they never start empty again
-      # unless an operator runs 'viewq recover'.
+      # unless an operator gives up their tasks with 'viewq recover --start-empty'.
       cluster_id = "%s"
       groups = %s
       """

@@ -2,6 +2,7 @@ package io.viewq.server.directory;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.viewq.dispatch.store.Store;
 import io.viewq.group.Application;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Decoder;
@@ -82,6 +83,13 @@ public final class Register implements Application {
     this.checkpoint = saved;
     this.content = content;
     this.savedIndex = saved.index();
+  }
+
+  /**
+   * Writes a register's snapshot to a store, as a node that starts would look for it. It blocks.
+   */
+  public static void copy(Snapshot snapshot, Store store) {
+    StoredRegister.write(store, snapshot.checkpoint(), snapshot.next().join().orElseThrow());
   }
 
   /** Saves the state if it has changed, so that the log can be trimmed. */

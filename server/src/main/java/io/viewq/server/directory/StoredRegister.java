@@ -1,5 +1,6 @@
 package io.viewq.server.directory;
 
+import io.viewq.dispatch.store.Store;
 import io.viewq.dispatch.store.Table;
 import io.viewq.group.Checkpoint;
 import io.viewq.storage.NodeStorage;
@@ -20,15 +21,17 @@ record StoredRegister(NodeStorage storage, int group, Executor thread) implement
     return row == null ? Register.Content.NONE : Register.Content.decode(ByteBuffer.wrap(row));
   }
 
+  static void write(Store store, Checkpoint checkpoint, byte[] content) {
+    store.write(checkpoint, changes -> changes.put(Table.ROWS, KEY, content));
+  }
+
   @Override
   public CompletableFuture<Void> save(Checkpoint checkpoint, Register.Content content) {
     CompletableFuture<Void> written = new CompletableFuture<>();
     // Not runAsync, which would hide a failure that must stop the node.
     thread.execute(
         () -> {
-          storage
-              .store(group)
-              .write(checkpoint, changes -> changes.put(Table.ROWS, KEY, content.encode()));
+          write(storage.store(group), checkpoint, content.encode());
           written.complete(null);
         });
     return written.thenCompose(_ -> storage.flushStores());

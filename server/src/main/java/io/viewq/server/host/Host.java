@@ -5,8 +5,10 @@ import io.viewq.dispatch.Dispatcher;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Status;
 import io.viewq.group.detector.StallWatch;
+import io.viewq.group.flush.Consent;
 import io.viewq.group.replica.Replica;
 import io.viewq.server.api.Backend.ReplicaState;
+import io.viewq.server.api.RecoveryOrder;
 import io.viewq.server.config.Sizing;
 import io.viewq.server.loop.IoLoop;
 import io.viewq.server.loop.Workers;
@@ -157,21 +159,24 @@ public final class Host implements AutoCloseable {
   /** Calls {@link Replica#recover} in the directory, and returns whether it took effect. */
   public CompletableFuture<Boolean> recoverDirectory() {
     return ask(
-        () -> tenants.directory().filter(hosted -> hosted.replica().touch().recover()).isPresent());
+        () ->
+            tenants
+                .directory()
+                .filter(hosted -> hosted.replica().touch().recover(Consent.TO_ANY_LOG))
+                .isPresent());
   }
 
-  /** Does so in every group, and returns the data groups in which it took effect. */
-  public CompletableFuture<List<Integer>> recover() {
+  /** Does so in the groups that the order is for, and returns those that are recovering. */
+  public CompletableFuture<List<Integer>> recover(RecoveryOrder order) {
     return ask(
         () -> {
-          tenants.directory().ifPresent(hosted -> hosted.replica().touch().recover());
-          List<Integer> recovered = new ArrayList<>();
-          for (HostedGroup group : groups) {
-            if (group.replica().touch().recover()) {
-              recovered.add(group.number());
+          List<Integer> recovering = new ArrayList<>();
+          for (ReplicaHost replica : ordering.replicas()) {
+            if (order.consentFor(replica.group()).filter(replica.touch()::recover).isPresent()) {
+              recovering.add(replica.group());
             }
           }
-          return recovered;
+          return recovering.stream().sorted().toList();
         });
   }
 
@@ -229,8 +234,6 @@ public final class Host implements AutoCloseable {
   }
 
   private static ReplicaState stateOf(HostedGroup group) {
-    Replica replica = group.replica().peek();
-    return new ReplicaState(
-        group.number(), replica.status(), replica.delivered(), group.views().recent());
+    return group.replica().state(group.views().recent());
   }
 }

@@ -21,8 +21,7 @@ final class HostedDirectory implements Register.Seat {
   }
 
   ReplicaState state() {
-    return new ReplicaState(
-        replica.group(), replica.peek().status(), replica.peek().delivered(), List.of());
+    return replica.state(List.of());
   }
 
   void save() {

@@ -7,30 +7,18 @@ import io.viewq.group.GroupConfig;
 import io.viewq.group.NodeId;
 import io.viewq.group.Tuning;
 import io.viewq.group.local.Environment;
-import io.viewq.group.local.HostRecords;
 import io.viewq.group.replica.Replica;
+import io.viewq.server.api.Backend.ReplicaState;
+import io.viewq.server.api.Backend.SeenView;
 import io.viewq.server.loop.Agenda;
 import io.viewq.server.loop.IoLoop;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** One group's replica, on the ordering thread. */
 final class ReplicaHost {
-  private record Records(Surroundings node, int group) implements HostRecords {
-    @Override
-    public void admitted() {
-      node.storage().directory().admissions().add(group);
-    }
-
-    @Override
-    public CompletableFuture<Void> founded() {
-      return node.founded().add(group);
-    }
-  }
-
   private final int group;
   private final NodeId self;
   private final IoLoop loop;
@@ -55,7 +43,7 @@ final class ReplicaHost {
             node.clock(),
             new SplittableRandom(new SecureRandom().nextLong()),
             new WatchedJournal(node.log().journal(group), drain),
-            new Records(node, group),
+            new NodeRecords(node, group),
             thread.transport(group),
             task -> execute(_ -> task.run()),
             thread.transferSlots(group),
@@ -81,6 +69,11 @@ final class ReplicaHost {
   void assign(Assignment newest) {
     assignment = newest;
     touch().assign(newest);
+  }
+
+  /** Returns the replica's state, with those views as its recent ones. */
+  ReplicaState state(List<SeenView> recent) {
+    return new ReplicaState(group, replica.status(), replica.delivered(), replica.logEnd(), recent);
   }
 
   /** Returns the replica, to be given an event. It is drained at the end of this pass. */

@@ -38,6 +38,7 @@ final class FakeBackend implements Backend {
 
   final BlockingQueue<Call> calls = new LinkedBlockingQueue<>();
   volatile boolean ready = true;
+  volatile RecoveryOrder lastOrder;
   volatile int mostRequestBytes = Integer.MAX_VALUE;
 
   /** Runs on the connection's thread after each request, and so holds up its replies. */
@@ -93,7 +94,8 @@ final class FakeBackend implements Backend {
   }
 
   @Override
-  public CompletableFuture<List<Integer>> recover() {
+  public CompletableFuture<List<Integer>> recover(RecoveryOrder order) {
+    lastOrder = order;
     return CompletableFuture.completedFuture(List.of(3, 5));
   }
 

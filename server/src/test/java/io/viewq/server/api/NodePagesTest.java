@@ -11,12 +11,15 @@ import io.viewq.group.NodeId;
 import io.viewq.group.Roster;
 import io.viewq.group.Status;
 import io.viewq.group.View;
+import io.viewq.group.flush.Consent;
+import io.viewq.group.log.Mark;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.server.api.Backend.ReplicaState;
 import io.viewq.server.api.Backend.SeenView;
 import io.viewq.server.api.HttpSocket.Answer;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -57,12 +60,16 @@ class NodePagesTest {
   @Test
   void replicasShowTheirViewsAndWhatTheyWaitFor() throws Exception {
     node.backend.replicas.complete(
-        List.of(new ReplicaState(0, Status.STARTING, Checkpoint.ORIGIN, List.of()), follower(4)));
+        List.of(
+            new ReplicaState(0, Status.STARTING, Checkpoint.ORIGIN, Optional.empty(), List.of()),
+            follower(4)));
     HttpSocket client = node.http();
     String follower =
         """
         "group":4,"role":"follower","view":{"id":2,"members":["n1","n2"],"sequencer":"n2",
-        "cause":"founded"},"delivered":9,"digest":"ffffffffffffffff","ready":true""";
+        "cause":"founded"},"delivered":9,"digest":"ffffffffffffffff","ready":true,
+        "log_end":"0000000000000002ffffffffffffffff0000000000000009"\
+        """;
 
     assertThat(client.get("/v1/node").body())
         .isEqualToIgnoringWhitespace(
@@ -96,6 +103,25 @@ class NodePagesTest {
         .isEqualTo(400);
     assertThat(client.send(head("POST /v1/node/recover")).receive().body())
         .isEqualTo("{\"node\":\"n1\",\"groups\":[3,5]}\n");
+    assertThat(node.backend.lastOrder.consentFor(3)).contains(Consent.TO_NEWEST_LOG);
+  }
+
+  @Test
+  void recoveryCoversOnlyWhatItsBodyNames() throws Exception {
+    Mark end = new Mark(new Epoch(2, -1), 9);
+    String body = "{\"groups\":[{\"group\":3,\"log_end\":\"%s\"}],\"start_empty\":true}";
+
+    assertThat(recover(body.formatted(LogEnds.format(end))).status()).isEqualTo(200);
+    assertThat(node.backend.lastOrder.consentFor(3)).contains(new Consent(end, true));
+    assertThat(node.backend.lastOrder.consentFor(5)).isEmpty();
+
+    assertThat(recover(body.formatted("9")).error()).isEqualTo("400 invalid_request");
+    assertThat(recover("{\"groups\":[{\"group\":3},{\"group\":3}]}").status()).isEqualTo(400);
+  }
+
+  private Answer recover(String body) throws Exception {
+    String head = head("POST /v1/node/recover", "Content-Length: " + body.length());
+    return node.http().send(head + body).receive();
   }
 
   @Test
@@ -143,6 +169,7 @@ class NodePagesTest {
         group,
         new Status(Status.Role.FOLLOWER, members.getLast(), true, true, 0, ""),
         new Checkpoint(9, 9, 0, -1, List.of(new DeliveredView(view, 7, 0xab))),
+        Optional.of(new Mark(new Epoch(2, -1), 9)),
         List.of(new SeenView(view, 1_000)));
   }
 }

@@ -9,6 +9,8 @@ import io.viewq.group.NodeId;
 import io.viewq.group.RosterStatus;
 import io.viewq.group.Status;
 import io.viewq.group.View;
+import io.viewq.group.flush.Consent;
+import io.viewq.group.log.Mark;
 import io.viewq.simulator.core.Dice;
 import io.viewq.simulator.core.World;
 import io.viewq.simulator.disk.SimulatedDisk;
@@ -61,6 +63,7 @@ public final class Node {
   private boolean unreliable;
   private boolean swapped;
   private boolean cutFromRegistry;
+  boolean canSetAside = true;
 
   Node(Cluster cluster, NodeId id) {
     this.cluster = cluster;
@@ -116,8 +119,18 @@ public final class Node {
   }
 
   /** Gives the operator's word, as {@code viewq recover} does, and returns whether it was taken. */
-  public boolean recover(int group) {
-    return host(group).map(host -> host.replica().recover()).orElse(false);
+  public boolean recover(int group, Consent consent) {
+    return host(group).map(host -> host.replica().recover(consent)).orElse(false);
+  }
+
+  /** Returns where the replica's log ends, as {@code viewq recover} is told. */
+  public Optional<Mark> logEnd(int group) {
+    return host(group).flatMap(host -> host.replica().logEnd());
+  }
+
+  /** Sets whether there is room for a copy of what a recovery outranks. */
+  public void allowSettingAside(boolean isAllowed) {
+    canSetAside = isAllowed;
   }
 
   /** Has a replica give up its data if it may, which for its group is like a wiped disk. */

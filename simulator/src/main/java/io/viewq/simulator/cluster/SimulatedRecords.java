@@ -1,6 +1,11 @@
 package io.viewq.simulator.cluster;
 
+import io.viewq.group.Snapshot;
 import io.viewq.group.local.HostRecords;
+import io.viewq.simulator.observe.Observation.SetAside;
+import io.viewq.simulator.observe.ReplicaId;
+import io.viewq.storage.disk.DiskFullException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** What a node keeps of one group outside its data directory. Recording a founding takes a sync. */
@@ -30,5 +35,21 @@ final class SimulatedRecords implements HostRecords {
           recorded.complete(null);
         });
     return recorded;
+  }
+
+  @Override
+  public CompletableFuture<Void> setAside(Snapshot state, List<byte[]> undelivered) {
+    CompletableFuture<Void> copied = new CompletableFuture<>();
+    process.storing.execute(
+        () -> {
+          if (process.node.canSetAside) {
+            long index = state.checkpoint().index() + undelivered.size();
+            process.node.world.report(new SetAside(new ReplicaId(process.node.id(), group), index));
+            copied.complete(null);
+          } else {
+            copied.completeExceptionally(new DiskFullException("the copy"));
+          }
+        });
+    return copied;
   }
 }

@@ -58,6 +58,9 @@ public sealed interface Observation {
   /** A replica has heard that the snapshot is in place, and may have given up its multicasts. */
   record Installed(ReplicaId replica) implements Observation {}
 
+  /** A host has a copy of a replica's history up to that index, which a recovery has outranked. */
+  record SetAside(ReplicaId replica, long index) implements Observation {}
+
   record BarrierAsked(ReplicaId replica, long barrier) implements Observation {}
 
   record BarrierPassed(ReplicaId replica, long barrier) implements Observation {}

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewq.group.Incarnation;
 import io.viewq.group.NodeId;
 import io.viewq.group.View;
+import io.viewq.group.flush.Consent;
 import io.viewq.group.message.Message;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.simulator.cluster.Interception;
@@ -151,7 +152,7 @@ final class ForgetfulDiskScenariosTest extends DeviceStory {
     // Two disks cannot show that they hold everything, so only an operator ends the wait.
     story.mend();
     assertNoViewForms(ALL);
-    assertThat(story.node(C).recover(0)).isTrue();
+    assertThat(story.node(C).recover(0, Consent.TO_NEWEST_LOG)).isTrue();
     story.awaitView(ALL);
     assertThat(story.stateOf("x", C)).isEqualTo(TaskState.READY);
     story.finish();

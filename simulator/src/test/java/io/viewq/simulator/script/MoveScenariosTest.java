@@ -17,6 +17,7 @@ import io.viewq.group.Incarnation;
 import io.viewq.group.NodeId;
 import io.viewq.group.View;
 import io.viewq.group.View.Cause;
+import io.viewq.group.flush.Consent;
 import io.viewq.group.message.Message;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.simulator.clients.Queues;
@@ -202,7 +203,7 @@ final class MoveScenariosTest extends MoveStory {
     story.reboot(F, G, H);
     story.start(F, G, H);
     story.runFor(ofSeconds(5));
-    assertThat(story.node(F).recover(0)).isTrue();
+    assertThat(story.node(F).recover(0, Consent.TO_NEWEST_LOG)).isTrue();
     story.awaitView(F, G, H);
 
     moveTo(C, D, F, G, H);

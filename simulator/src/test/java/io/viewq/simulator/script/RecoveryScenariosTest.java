@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.group.NodeId;
 import io.viewq.group.View;
+import io.viewq.group.flush.Consent;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.TaskState;
@@ -45,12 +46,12 @@ final class RecoveryScenariosTest extends DeviceStory {
 
   @Test
   void isRefusedWhereItIsNotNeededOrCannotHelp() {
-    assertThat(story.node(A).recover(0)).isFalse();
-    assertThat(story.node(B).recover(0)).isFalse();
+    assertThat(story.node(A).recover(0, Consent.TO_ANY_LOG)).isFalse();
+    assertThat(story.node(B).recover(0, Consent.TO_ANY_LOG)).isFalse();
 
     story.partition(D, E);
     story.runFor(Duration.ofSeconds(2));
-    assertThat(story.node(D).recover(0)).isFalse();
+    assertThat(story.node(D).recover(0, Consent.TO_ANY_LOG)).isFalse();
     story.finish();
     assertThat(causes()).doesNotContain(View.Cause.RECOVERED);
   }
@@ -165,7 +166,7 @@ final class RecoveryScenariosTest extends DeviceStory {
     story.start(A, B, C);
     assertNoViewForms(ALL);
 
-    assertThat(story.node(A).recover(0)).isTrue();
+    assertThat(story.node(A).recover(0, Consent.TO_ANY_LOG)).isTrue();
     story.runUntil("A, B and C serve", () -> Stream.of(A, B, C).allMatch(story::isReady));
     assertThat(story.node(A).delivered(0).views())
         .anyMatch(it -> it.view().cause() == View.Cause.RECOVERED);

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.group.NodeId;
 import io.viewq.group.View;
+import io.viewq.group.flush.Consent;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.simulator.cluster.Interception;
 import io.viewq.simulator.cluster.Setup;
@@ -134,7 +135,7 @@ final class WrongPathScenariosTest {
     switchPaths(story, false, first(3));
     story.runFor(ofSeconds(5));
 
-    assertThat(story.node(A).recover(0)).isTrue();
+    assertThat(story.node(A).recover(0, Consent.TO_ANY_LOG)).isTrue();
 
     story.awaitView(first(3));
     assertThat(story.stateOf("x", A)).isEqualTo(TaskState.TASK_STATE_UNSPECIFIED);

@@ -137,7 +137,10 @@ public final class HttpApi {
       case "v1/overview" -> monitoring(grant, name, () -> pages.overview(token));
       case "v1/node/report" -> monitoring(grant, name, pages::report);
       case "v1/node" -> monitoring(grant, name, pages::node);
-      case "v1/node/recover" -> action(grant, Permission.ADMINISTER, pages::recover);
+      case "v1/node/recover" -> {
+        grant.require(Permission.ADMINISTER);
+        yield new Endpoint(HttpMethod.POST, pages::recover);
+      }
 
       case "v1/node/directory" -> monitoring(grant, name, directory::replica);
       case "v1/node/directory/recover" -> action(grant, Permission.ADMINISTER, directory::recover);

@@ -16,6 +16,7 @@ import io.viewq.protocol.wire.GroupPlacement;
 import io.viewq.protocol.wire.NodeAddress;
 import io.viewq.server.api.Backend;
 import io.viewq.server.api.Backend.ReplicaState;
+import io.viewq.server.api.LogEnds;
 import io.viewq.server.api.survey.Surveyor;
 import io.viewq.server.security.Grant;
 import io.viewq.server.security.Permission;
@@ -144,9 +145,12 @@ final class NodePages {
                 .strings("may", allowed));
   }
 
-  CompletableFuture<Response> recover() {
-    return inTime(
-        backend.recover(), groups -> Response.ok(json -> ownName(json).numbers("groups", groups)));
+  Route recover(Received received, Target target) throws InvalidRequestException {
+    target.allowOnly(List.of());
+    return new Route.Pending(
+        inTime(
+            backend.recover(RecoveryBody.read(received.body())),
+            groups -> Response.ok(json -> ownName(json).numbers("groups", groups))));
   }
 
   /** Renders on the common pool, so that a long page delays neither messages nor clients. */
@@ -191,6 +195,7 @@ final class NodePages {
         .put("digest", hex(replica.delivered().digest()))
         .put("ready", replica.status().ready())
         .putIf(!replica.status().ready(), "waiting_for", replica.status().waitingFor());
+    replica.logEnd().ifPresent(end -> json.put("log_end", LogEnds.format(end)));
   }
 
   static void replicaWithViews(JsonWriter json, ReplicaState replica) {

@@ -1,0 +1,112 @@
+package io.viewq.cli.admin;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toMap;
+
+import io.viewq.cli.admin.RecoveryPlan.Step;
+import io.viewq.group.NodeId;
+import io.viewq.group.log.Mark;
+import io.viewq.protocol.wire.NodeAddress;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+
+/**
+ * Carries out a {@link RecoveryPlan}. Copying a deep backlog may take hours, so it goes on for as
+ * long as some node says that it is recovering a group.
+ */
+final class Recovery {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+  private static final Duration REPORT_INTERVAL = Duration.ofSeconds(30);
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+  private final Nodes nodes;
+  private final RecoveryPlan plan;
+  private final PrintWriter out;
+
+  /** A group that has served leaves this for good: a later failure needs a new word. */
+  private final List<Step> pending;
+
+  private final Set<Integer> announced = new HashSet<>();
+
+  Recovery(Nodes nodes, RecoveryPlan plan, PrintWriter out) {
+    this.nodes = nodes;
+    this.plan = plan;
+    this.out = out;
+    pending = new ArrayList<>(plan.steps());
+  }
+
+  /** Returns the cluster's condition once all that was planned serves, or can get no further. */
+  Health run() throws InterruptedException {
+    long underWayAt = System.nanoTime();
+    long reportedAt = underWayAt;
+    while (true) {
+      if (vouch()) {
+        underWayAt = System.nanoTime();
+      }
+      Thread.sleep(POLL_INTERVAL);
+      Health health = nodes.survey();
+      pending.removeIf(step -> step.servesIn(health));
+      if (plan.isDone(health) || hasPassed(PATIENCE, underWayAt)) {
+        return health;
+      }
+      if (hasPassed(REPORT_INTERVAL, reportedAt) && !pending.isEmpty()) {
+        reportedAt = System.nanoTime();
+        out.println(
+            "Still copying " + plan.describe(pending.stream().map(Step::group).toList()) + ".");
+      }
+    }
+  }
+
+  /**
+   * Gives each group's word to one node, since two would compete to lead the flush. The one with
+   * the newest log comes first: it has nothing to fetch. Returns whether any node took the word.
+   */
+  private boolean vouch() {
+    List<Step> untaken = new ArrayList<>(pending);
+    int mostSources = pending.stream().mapToInt(step -> step.sources().size()).max().orElse(0);
+    for (int rank = 0; rank < mostSources; rank++) {
+      byNodeOfRank(untaken, rank)
+          .forEach(
+              (node, steps) -> {
+                List<Integer> taken = vouchAt(node, steps);
+                untaken.removeIf(step -> taken.contains(step.group()));
+              });
+    }
+    return untaken.size() < pending.size();
+  }
+
+  private static Map<NodeAddress, List<Step>> byNodeOfRank(List<Step> steps, int rank) {
+    return steps.stream()
+        .filter(step -> rank < step.sources().size())
+        .collect(
+            groupingBy(
+                step -> step.sources().get(rank).node().address(), LinkedHashMap::new, toList()));
+  }
+
+  private List<Integer> vouchAt(NodeAddress node, List<Step> steps) {
+    Map<Integer, Mark> shown = steps.stream().collect(toMap(Step::group, it -> it.newest().end()));
+    try {
+      List<Integer> taken = nodes.recover(node, shown, !plan.withoutData().isEmpty()).join();
+      List<Integer> news = taken.stream().filter(group -> !announced.contains(group)).toList();
+      if (announced.addAll(news)) {
+        out.println(new NodeId(node.getNumber()) + " is recovering " + plan.describe(news) + ".");
+      }
+      return taken;
+    } catch (CompletionException e) {
+      Nodes.rethrowDenial(e);
+      return List.of();
+    }
+  }
+
+  private static boolean hasPassed(Duration time, long sinceNanos) {
+    return System.nanoTime() - sinceNanos > time.toNanos();
+  }
+}

@@ -1,0 +1,129 @@
+package io.viewq.cli.admin;
+
+import static java.util.Comparator.comparing;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+
+import io.viewq.cli.text.Table;
+import io.viewq.cli.text.Terminal;
+import io.viewq.group.log.Mark;
+import io.viewq.protocol.wire.ClusterMap;
+import io.viewq.server.api.LogEnds;
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * What an operator is shown before a recovery, and all that the nodes may then do.
+ *
+ * @param steps one for each waiting group of which a majority has answered
+ */
+record RecoveryPlan(Health health, List<Step> steps) {
+  /** A replica that has answered, and where its log ends: at the origin, if it has no data. */
+  record Source(NodeReport node, Mark end) {
+    boolean hasData() {
+      return !end.equals(Mark.ORIGIN);
+    }
+  }
+
+  /**
+   * One group.
+   *
+   * @param sources the newest log first
+   * @param absent its other replicas
+   */
+  record Step(int group, List<Source> sources, List<String> absent) {
+    Source newest() {
+      return sources.getFirst();
+    }
+
+    boolean servesIn(Health health) {
+      boolean isDirectory = group == health.directory().group();
+      return (isDirectory ? health.directory() : health.groups().get(group)).serves();
+    }
+
+    private List<String> cells() {
+      return List.of(
+          newest().hasData() ? newest().node().name() : "nothing",
+          names(sources.stream().skip(1).filter(Source::hasData)),
+          names(sources.stream().filter(source -> !source.hasData())),
+          String.join(",", absent));
+    }
+
+    private static String names(Stream<Source> sources) {
+      return sources.map(source -> source.node().name()).sorted().collect(joining(","));
+    }
+  }
+
+  static RecoveryPlan of(ClusterMap map, List<NodeReport> reports, List<NodeReport> directory) {
+    Health health = Health.of(map, reports, directory);
+    List<Step> steps = new ArrayList<>();
+    health.waiting().forEach(group -> steps.add(step(group, reports)));
+    if (!health.directory().serves()) {
+      steps.add(step(health.directory(), directory));
+    }
+    steps.removeIf(step -> step.sources().size() <= step.absent().size());
+    return new RecoveryPlan(health, steps);
+  }
+
+  private static Step step(Health.Group group, List<NodeReport> reports) {
+    List<Source> sources =
+        reports.stream()
+            .flatMap(node -> node.replicaOf(group.group()).map(it -> source(node, it)).stream())
+            .sorted(comparing(Source::end).reversed())
+            .toList();
+    List<String> absent =
+        group.notReady().stream()
+            .map(Health.Unready::node)
+            .filter(name -> sources.stream().noneMatch(it -> it.node().name().equals(name)))
+            .toList();
+    return new Step(group.group(), sources, absent);
+  }
+
+  private static Source source(NodeReport node, NodeReport.Replica replica) {
+    String end = replica.logEnd();
+    return new Source(node, end == null ? Mark.ORIGIN : LogEnds.parse(end));
+  }
+
+  /** Returns the number of the directory group. */
+  int directory() {
+    return health.directory().group();
+  }
+
+  boolean isDone(Health now) {
+    return steps.stream().allMatch(step -> step.servesIn(now));
+  }
+
+  /** Returns the groups that would start empty. */
+  List<Integer> withoutData() {
+    return steps.stream().filter(step -> !step.newest().hasData()).map(Step::group).toList();
+  }
+
+  /** Prints one row for all the groups that are in the same condition. */
+  void print(PrintWriter out) {
+    Table table = new Table("TO-RECOVER", "GOES-ON-FROM", "OTHER-COPIES", "NO-DATA", "ABSENT");
+    steps.stream()
+        .collect(groupingBy(Step::cells, LinkedHashMap::new, mapping(Step::group, toList())))
+        .forEach(
+            (cells, groups) ->
+                table.row(Stream.concat(Stream.of(describe(groups)), cells.stream()).toArray()));
+    table.print(out);
+  }
+
+  /** Names groups for people, as in "groups 0-15 and the directory". */
+  String describe(List<Integer> groups) {
+    List<Integer> ofZones = groups.stream().filter(group -> group != directory()).sorted().toList();
+    List<String> parts = new ArrayList<>();
+    if (!ofZones.isEmpty()) {
+      parts.add((ofZones.size() == 1 ? "group " : "groups ") + Terminal.ranges(ofZones));
+    }
+    if (groups.contains(directory())) {
+      parts.add("the directory");
+    }
+    return String.join(" and ", parts);
+  }
+}

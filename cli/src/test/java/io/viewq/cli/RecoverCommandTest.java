@@ -1,0 +1,136 @@
+package io.viewq.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.group.Epoch;
+import io.viewq.group.Status;
+import io.viewq.group.Status.Role;
+import io.viewq.group.flush.Consent;
+import io.viewq.group.log.Mark;
+import io.viewq.server.api.RecoveryOrder;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Group 0 and the directory wait on three nodes. n1 is empty, n2 lags, and n3 has everything. */
+class RecoverCommandTest extends CommandTest {
+  private static final Mark NEWEST = new Mark(new Epoch(3, -7), 80);
+  private static final int DIRECTORY = 1;
+
+  private record Word(int node, RecoveryOrder order) {}
+
+  private final List<Word> words = new CopyOnWriteArrayList<>();
+  private volatile int wordsNeeded = 1;
+
+  @BeforeEach
+  void start() throws IOException {
+    startNodes(3);
+    nodes.get(1).logEnd = Optional.of(new Mark(new Epoch(2, 5), 90));
+    nodes.get(2).logEnd = Optional.of(NEWEST);
+    for (ScriptedNode node : nodes) {
+      node.status = new Status(Role.JOINING, null, false, false, 0, "more disks");
+      node.onRecover =
+          order -> {
+            words.add(new Word(nodes.indexOf(node) + 1, order));
+            if (words.size() >= wordsNeeded) {
+              serve();
+            }
+            return List.of(0, DIRECTORY);
+          };
+    }
+  }
+
+  @Test
+  void changesNothingWithoutConfirmation() {
+    type("");
+    Outcome outcome = viewq("recover");
+    assertThat(outcome.exitCode()).isEqualTo(2);
+    assertThat(outcome.out()).contains("lost for good");
+    assertThat(words).isEmpty();
+  }
+
+  @Test
+  void stopsOnceNoGroupWaits() {
+    type("recover\n");
+    assertThat(viewq("recover").exitCode()).isZero();
+    assertThat(viewq("recover --yes").out()).contains("nothing to recover");
+    assertThat(words).hasSize(1);
+  }
+
+  @Test
+  void holdsTheNodesToTheLogThatItLists() {
+    Outcome outcome = viewq("recover --yes");
+
+    assertThat(outcome.out()).containsPattern("group 0 and the directory +n3 +n2 +n1");
+    assertThat(words).extracting(Word::node).containsExactly(3);
+    assertThat(words.getFirst().order().consentFor(0)).contains(new Consent(NEWEST, false));
+    assertThat(words.getFirst().order().consentFor(DIRECTORY)).contains(new Consent(NEWEST, false));
+  }
+
+  @Test
+  void asksAnotherNodeIfTheOneWithTheNewestLogCannotLead() {
+    nodes.getLast().onRecover = _ -> List.of();
+
+    assertThat(viewq("recover --yes").exitCode()).isZero();
+
+    assertThat(words).extracting(Word::node).containsExactly(2);
+    assertThat(words.getFirst().order().consentFor(0)).contains(new Consent(NEWEST, false));
+  }
+
+  @Test
+  void startsAGroupEmptyOnlyIfThatIsAskedFor() {
+    nodes.forEach(node -> node.logEnd = Optional.empty());
+
+    Outcome refused = viewq("recover --yes");
+    assertThat(refused.exitCode()).isEqualTo(2);
+    assertThat(refused.err()).contains("any data of group 0", "--data", "--start-empty");
+    assertThat(words).isEmpty();
+
+    assertThat(viewq("recover --yes --start-empty").exitCode()).isZero();
+    assertThat(words.getFirst().order().consentFor(0)).contains(Consent.TO_ANY_LOG);
+  }
+
+  @Test
+  void doesNotSuggestStartingEmptyWhileMostNodesAreMissing() {
+    nodes.get(1).close();
+    nodes.get(2).close();
+
+    Outcome outcome = viewq("recover --yes");
+
+    assertThat(outcome.exitCode()).isEqualTo(4);
+    assertThat(outcome.err()).contains("majority").doesNotContain("--start-empty");
+    assertThat(words).isEmpty();
+  }
+
+  @Test
+  @Tag("slow")
+  void waitsForAsLongAsTheNodesAreCopying() {
+    wordsNeeded = 25;
+
+    assertThat(viewq("recover --yes").exitCode()).isZero();
+
+    assertThat(words).extracting(Word::node).containsOnly(3);
+  }
+
+  @Test
+  @Tag("slow")
+  void givesUpIfNoNodeCanGoOnFromThatLog() {
+    nodes.forEach(node -> node.onRecover = _ -> List.of());
+
+    Outcome outcome = viewq("recover --yes");
+
+    assertThat(outcome.exitCode()).isEqualTo(4);
+    assertThat(outcome.err()).contains("the log that was listed");
+  }
+
+  private void serve() {
+    for (ScriptedNode node : nodes) {
+      Role role = node.equals(nodes.getFirst()) ? Role.SEQUENCER : Role.FOLLOWER;
+      node.status = new Status(role, null, true, true, 0, "");
+    }
+  }
+}

@@ -1,0 +1,22 @@
+package io.viewq.server.api;
+
+import io.viewq.group.flush.Consent;
+import io.viewq.group.log.Mark;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * An operator's word for the groups that wait at a node.
+ *
+ * @param leastEnds the groups that it is for, each with the end of the log that the operator was
+ *     shown. If it is absent, the word is for all groups and the directory
+ * @param mayStartEmpty see {@link Consent#mayStartEmpty}
+ */
+public record RecoveryOrder(Optional<Map<Integer, Mark>> leastEnds, boolean mayStartEmpty) {
+  public Optional<Consent> consentFor(int group) {
+    return leastEnds
+        .map(ends -> Optional.ofNullable(ends.get(group)))
+        .orElse(Optional.of(Mark.ORIGIN))
+        .map(leastEnd -> new Consent(leastEnd, mayStartEmpty));
+  }
+}

@@ -1,0 +1,74 @@
+package io.viewq.server.host;
+
+import io.viewq.dispatch.store.Store;
+import io.viewq.group.Restore;
+import io.viewq.group.Snapshot;
+import io.viewq.group.local.HostRecords;
+import io.viewq.server.directory.Register;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What a node keeps of one group outside the replica's own log and store. */
+record NodeRecords(Surroundings node, int group) implements HostRecords {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeRecords.class);
+
+  @Override
+  public void admitted() {
+    node.storage().directory().admissions().add(group);
+  }
+
+  @Override
+  public CompletableFuture<Void> founded() {
+    return node.founded().add(group);
+  }
+
+  @Override
+  public CompletableFuture<Void> setAside(Snapshot state, List<byte[]> undelivered) {
+    return node.storage()
+        .outranked()
+        .add(group, store -> copy(state, store), undelivered)
+        .whenComplete(this::report)
+        .thenAccept(_ -> {});
+  }
+
+  private void copy(Snapshot state, Store store) {
+    if (group == node.cluster().directory()) {
+      Register.copy(state, store);
+      return;
+    }
+    Restore copy = store.restore(state.checkpoint());
+    try {
+      for (Optional<byte[]> chunk = state.next().join();
+          chunk.isPresent();
+          chunk = state.next().join()) {
+        copy.write(chunk.get()).join();
+      }
+    } catch (RuntimeException e) {
+      copy.abandon();
+      throw e;
+    }
+    copy.commit().join();
+  }
+
+  private void report(@Nullable Path place, @Nullable Throwable failure) {
+    if (failure == null) {
+      LOG.error(
+          "group {} was recovered without operations that this node holds. They may have been"
+              + " acknowledged, and be nowhere else, so its history is set aside in {}",
+          group,
+          place);
+    } else {
+      LOG.error(
+          "group {} was recovered without operations that this node holds, and cannot set them"
+              + " aside: {}. The replica keeps them, stays out of the group and tries again",
+          group,
+          Objects.requireNonNullElse(failure.getCause(), failure).getMessage());
+    }
+  }
+}

@@ -1,0 +1,161 @@
+package io.viewq.storage;
+
+import io.viewq.dispatch.store.Store;
+import io.viewq.group.Clock;
+import io.viewq.group.Journal;
+import io.viewq.storage.disk.DiskFullException;
+import io.viewq.storage.disk.RealDisk;
+import io.viewq.storage.identity.Witness;
+import io.viewq.storage.log.LogHost;
+import io.viewq.storage.log.LogLimits;
+import io.viewq.storage.log.SharedLog;
+import io.viewq.storage.store.RocksStores;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies the groups whose history a recovery has outranked into {@link SetAside}, one at a time.
+ * They share a data directory there, so it is put back like any other.
+ */
+public final class OutrankedCopies implements Closeable {
+  private static final long MEMORY_BYTES = 32L << 20;
+
+  /** Writes a group's state to a store. */
+  public interface Filler {
+    /** Blocks until the store has it, and throws if it does not. */
+    void fill(Store store);
+  }
+
+  /** No process has run on a copy, so nothing vouches for it. */
+  private static final class NoWitness implements Witness {
+    @Override
+    public Optional<Testimony> testimony() {
+      return Optional.empty();
+    }
+
+    @Override
+    public void swear(Testimony testimony) {}
+
+    @Override
+    public void advance(long syncs) {}
+  }
+
+  private final StorageConfig config;
+  private final RealDisk home;
+  private final Clock clock;
+  private final BooleanSupplier isDiskLow;
+  private final Executor thread;
+
+  private final Set<Integer> groupsInPlace = new HashSet<>();
+  private @Nullable String place;
+  private volatile boolean isClosed;
+
+  OutrankedCopies(
+      StorageConfig config,
+      RealDisk home,
+      Clock clock,
+      BooleanSupplier isDiskLow,
+      Executor thread) {
+    this.config = config;
+    this.home = home;
+    this.clock = clock;
+    this.isDiskLow = isDiskLow;
+    this.thread = thread;
+  }
+
+  /**
+   * Makes a durable copy of a group, and returns where it is. It fails rather than fill the disk.
+   *
+   * @param undelivered the log's entries that follow the state
+   */
+  public CompletableFuture<Path> add(int group, Filler state, List<byte[]> undelivered) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return copy(group, state, undelivered);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e.getMessage(), e);
+          }
+        },
+        thread);
+  }
+
+  private Path copy(int group, Filler state, List<byte[]> undelivered) throws IOException {
+    if (isDiskLow.getAsBoolean()) {
+      throw new DiskFullException(SetAside.DIRECTORY);
+    }
+    if (place == null || !home.exists(place) || groupsInPlace.contains(group)) {
+      place = SetAside.createPlace(home, Layout.CONTENTS);
+      groupsInPlace.clear();
+    }
+    Path directory = config.directory().resolve(place);
+    Queue<Runnable> logTasks = new ArrayDeque<>();
+    CompletableFuture<Void> done = new CompletableFuture<>();
+    Consumer<Throwable> failed = done::completeExceptionally;
+    try (RealDisk disk = new RealDisk(directory);
+        RocksState stores =
+            new RocksState(
+                new RocksStores.Setup(
+                    directory.resolve(Layout.STORE),
+                    MEMORY_BYTES,
+                    config.transferBytesPerSecond(),
+                    failed))) {
+      LogHost host =
+          new LogHost(logTasks::add, logTasks::add, logTasks::add, logTasks::add, clock, failed);
+      SharedLog log =
+          DataDirectory.open(
+                  new DataDirectory.Setup(
+                      config.owner(),
+                      disk,
+                      new NoWitness(),
+                      stores,
+                      new SecureRandom(),
+                      LogLimits.forDisk(disk.totalBytes()),
+                      host))
+              .log();
+      // Without ample room all goes straight to files, which a failure frees at once.
+      stores.stores().takeSnapshotsWhile(_ -> !isClosed && !isDiskLow.getAsBoolean(), () -> false);
+      Store store = stores.stores().store(group);
+      state.fill(store);
+      stores.stores().flush().join();
+      write(log.journal(group), store.checkpoint().index() + 1, undelivered, done);
+      while (!done.isDone()) {
+        log.commit();
+        if (log.isOutOfSpace()) {
+          throw new DiskFullException(place);
+        }
+        Optional.ofNullable(logTasks.poll()).ifPresent(Runnable::run);
+      }
+      done.join();
+    }
+    groupsInPlace.add(group);
+    return directory;
+  }
+
+  /** Has the copy that is under way fail soon, so that it does not hold up the node's end. */
+  @Override
+  public void close() {
+    isClosed = true;
+  }
+
+  private static void write(
+      Journal journal, long firstIndex, List<byte[]> entries, CompletableFuture<Void> synced) {
+    journal.restartAt(firstIndex);
+    entries.forEach(entry -> journal.append(journal.lastIndex() + 1, entry));
+    journal.sync(() -> synced.complete(null));
+  }
+}
