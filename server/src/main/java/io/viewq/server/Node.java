@@ -109,7 +109,10 @@ public final class Node implements AutoCloseable {
     Owner owner = new Owner(config.cluster().name(), config.self());
     NodeStorage storage =
         NodeStorage.open(
-            new StorageConfig(data, owner, Sizing.logBytes()), clock, ordering, failed);
+            new StorageConfig(data, owner, Sizing.logBytes()).withHome(seed.home()),
+            clock,
+            ordering,
+            failed);
     closers.push(storage::close);
     LOG.info(
         "{} has its data in {} ({}: {})",

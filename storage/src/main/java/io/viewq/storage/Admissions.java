@@ -26,7 +26,7 @@ public final class Admissions {
       setup.host().janitor().execute(this::deleteMark);
     }
     groups.add(group);
-    witness.admit(groups.containsAll(log.groups()));
+    witness.admit(groups.containsAll(log.groups()), setup.host().clock().wallMillis());
   }
 
   /**

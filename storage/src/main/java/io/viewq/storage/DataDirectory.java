@@ -5,11 +5,13 @@ import io.viewq.storage.disk.Disk;
 import io.viewq.storage.identity.Owner;
 import io.viewq.storage.identity.RefusedException;
 import io.viewq.storage.identity.Standing;
+import io.viewq.storage.identity.SyncMark;
 import io.viewq.storage.identity.Witness;
 import io.viewq.storage.log.LogHost;
 import io.viewq.storage.log.LogLimits;
 import io.viewq.storage.log.SharedLog;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 
@@ -17,13 +19,15 @@ import java.util.random.RandomGenerator;
  * A node's disk once start-up has judged it.
  *
  * @param reason why the node has this standing, for people
+ * @param mark is written after each batch. Whoever wants that to outlast a power cut syncs it
  */
 public record DataDirectory(
     Incarnation incarnation,
     Standing standing,
     String reason,
     SharedLog log,
-    Admissions admissions) {
+    Admissions admissions,
+    SyncMark mark) {
   /** All that start-up uses of the world outside. */
   public record Setup(
       Owner owner,
@@ -34,18 +38,20 @@ public record DataDirectory(
       LogLimits limits,
       LogHost host) {}
 
-  /** Like {@link #open(Setup, Executor)}, on the caller's thread alone. */
+  /** Like {@link #open(Setup, Executor, Optional)}, on the caller's thread alone. */
   public static DataDirectory open(Setup setup) throws IOException {
-    return open(setup, Runnable::run);
+    return open(setup, Runnable::run, Optional.empty());
   }
 
   /**
    * Recovers the log and opens the state, blocking.
    *
    * @param readers reads the log's segments, several at once if it can
+   * @param markCopy what the node last noted of its log outside the data directory
    * @throws RefusedException if the directory is another node's, or in an unknown format
    */
-  public static DataDirectory open(Setup setup, Executor readers) throws IOException {
-    return new Startup(setup, readers).run();
+  public static DataDirectory open(Setup setup, Executor readers, Optional<SyncMark.Note> markCopy)
+      throws IOException {
+    return new Startup(setup, readers, markCopy).run();
   }
 }

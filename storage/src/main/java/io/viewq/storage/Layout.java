@@ -5,6 +5,7 @@ import io.viewq.storage.disk.Disk;
 import io.viewq.storage.identity.Identity;
 import io.viewq.storage.identity.Owner;
 import io.viewq.storage.identity.RefusedException;
+import io.viewq.storage.identity.SyncMark;
 import io.viewq.storage.log.SharedLog;
 import java.io.IOException;
 import java.util.List;
@@ -33,6 +34,7 @@ final class Layout {
           SetAside.DIRECTORY,
           DAMAGE_MARK,
           UNADMITTED_MARK,
+          SyncMark.FILE,
           Identity.DRAFT_FILE,
           WholeFile.MAP,
           WholeFile.MAP + WholeFile.DRAFT_SUFFIX,

@@ -83,8 +83,17 @@ public final class NodeStorage implements AutoCloseable {
     try (IoThreads recovery = new IoThreads(failed)) {
       recovery.start("load-store", 1).execute(NativeLibrary::loadAhead);
       int readers = Math.min(Runtime.getRuntime().availableProcessors(), MOST_SCANNERS);
-      directory = DataDirectory.open(setup, recovery.start("log-scanner", readers));
+      directory =
+          DataDirectory.open(
+              setup,
+              recovery.start("log-scanner", readers),
+              config.home().flatMap(MarkKeeper::readCopy));
     }
+    MarkKeeper marks = own(new MarkKeeper(directory.mark()));
+    threads.start("mark-sync", 1).execute(marks::keepSynced);
+    config
+        .home()
+        .ifPresent(home -> threads.start("mark-copy", 1).execute(() -> marks.keepCopied(home)));
     space = own(new SpaceWatch(disk, directory.log(), state.stores()));
     threads.start("space-watch", 1).execute(space::run);
     outranked =

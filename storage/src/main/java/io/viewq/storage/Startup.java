@@ -7,6 +7,7 @@ import io.viewq.storage.identity.DeferredWitness;
 import io.viewq.storage.identity.Identity;
 import io.viewq.storage.identity.Owner;
 import io.viewq.storage.identity.Standing;
+import io.viewq.storage.identity.SyncMark;
 import io.viewq.storage.identity.Witness.Admission;
 import io.viewq.storage.identity.Witness.Testimony;
 import io.viewq.storage.log.LogHost;
@@ -26,21 +27,25 @@ final class Startup {
   private final Owner owner;
   private final Disk disk;
   private final DeferredWitness witness;
+  private final SyncMark mark;
+  private final Optional<SyncMark.Note> markCopy;
   private final SavedState state;
   private final LogSetup logSetup;
   private final Executor readers;
 
-  Startup(DataDirectory.Setup setup, Executor readers) {
+  Startup(DataDirectory.Setup setup, Executor readers, Optional<SyncMark.Note> markCopy) {
     this.readers = readers;
+    this.markCopy = markCopy;
     owner = setup.owner();
     disk = setup.disk();
     witness = new DeferredWitness(setup.witness());
+    mark = new SyncMark(disk);
     state = setup.state();
     LogHost host = setup.host();
     logSetup =
         new LogSetup(
             disk,
-            witness,
+            this::noteSynced,
             setup.random(),
             setup.limits(),
             new LogHost(
@@ -79,10 +84,8 @@ final class Startup {
       throw new DamageException("the last run found damage");
     }
     recovery.scan(readers);
-    Optional<Testimony> seen = witness.testimony();
-    if (seen.isPresent()) {
-      compare(seen.get(), incarnation, recovery);
-    }
+    new Evidence(witness.testimony(), mark.read(), markCopy)
+        .check(incarnation, recovery.lastBatch(), !disk.exists(Layout.UNADMITTED_MARK));
     state.open();
     for (Map.Entry<Integer, Long> first : recovery.firstIndexes().entrySet()) {
       long savedIndex = state.savedIndex(first.getKey());
@@ -91,22 +94,6 @@ final class Startup {
             "the store is old: it has group %d up to entry %d, but the log begins at %d"
                 .formatted(first.getKey(), savedIndex, first.getValue()));
       }
-    }
-  }
-
-  private void compare(Testimony seen, Incarnation found, LogRecovery recovery)
-      throws DamageException {
-    if (seen.incarnation().equals(found)) {
-      if (seen.syncs() > recovery.lastBatch()) {
-        throw new DamageException(
-            "the disk is old or damaged: its log ends at batch %d, but batch %d was synced"
-                .formatted(recovery.lastBatch(), seen.syncs()));
-      }
-    } else if (seen.incarnation().disk() == found.disk()) {
-      throw new DamageException("the disk is old: the node has since run as another incarnation");
-    } else if (seen.admission() != Admission.PARTIAL && !disk.exists(Layout.UNADMITTED_MARK)) {
-      throw new DamageException(
-          "the disk is old: the node's groups have since admitted another data directory");
     }
   }
 
@@ -120,13 +107,13 @@ final class Startup {
     }
     SharedLog log = recovery.resume();
     Admission admission = proof.map(Testimony::admission).orElse(Admission.PARTIAL);
-    witness.swear(new Testimony(incarnation, log.syncs(), admission));
+    swear(incarnation, log, admission);
     if (proven) {
       return judged(incarnation, Standing.PROVEN, "the witness vouches for the disk", log);
     }
     String lack =
         seen.isPresent()
-            ? "the witness speaks for another data directory"
+            ? "the witness speaks for another start or data directory"
             : "there is no witness, as after a reboot";
     return judged(incarnation, Standing.UNPROVEN, "the disk is intact, but " + lack, log);
   }
@@ -144,15 +131,30 @@ final class Startup {
     disk.create(Layout.UNADMITTED_MARK).close();
     disk.syncDirectory(Disk.ROOT);
     Incarnation incarnation = new Incarnation(newId(), newId());
-    witness.swear(new Testimony(incarnation, log.syncs(), Admission.PARTIAL));
+    swear(incarnation, log, Admission.PARTIAL);
     new Identity(owner, incarnation).write(disk);
     return judged(incarnation, Standing.BLANK, reason, log);
+  }
+
+  private void swear(Incarnation incarnation, SharedLog log, Admission admission)
+      throws IOException {
+    mark.write(new SyncMark.Note(incarnation.disk(), log.syncs(), wallMillis()));
+    witness.swear(new Testimony(incarnation, log.syncs(), admission, wallMillis()));
+  }
+
+  private void noteSynced(long batch) throws IOException {
+    witness.advance(batch);
+    mark.write(new SyncMark.Note(mark.latest().orElseThrow().disk(), batch, wallMillis()));
+  }
+
+  private long wallMillis() {
+    return logSetup.host().clock().wallMillis();
   }
 
   private DataDirectory judged(
       Incarnation incarnation, Standing standing, String reason, SharedLog log) {
     return new DataDirectory(
-        incarnation, standing, reason, log, new Admissions(witness, log, logSetup));
+        incarnation, standing, reason, log, new Admissions(witness, log, logSetup), mark);
   }
 
   private long newId() {

@@ -8,6 +8,7 @@ import io.viewq.group.Journal;
 import io.viewq.storage.identity.Owner;
 import io.viewq.storage.identity.Standing;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -16,6 +17,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /** A node's real storage, with the test's own thread as the ordering thread. */
 final class RealNode implements AutoCloseable {
@@ -27,8 +29,19 @@ final class RealNode implements AutoCloseable {
   private final BlockingQueue<Runnable> ordering = new LinkedBlockingQueue<>();
 
   RealNode(Path directory, Owner owner) throws IOException {
-    storage =
-        NodeStorage.open(new StorageConfig(directory, owner), CLOCK, ordering::add, failures::add);
+    this(new StorageConfig(directory, owner));
+  }
+
+  RealNode(StorageConfig config) throws IOException {
+    storage = NodeStorage.open(config, CLOCK, ordering::add, failures::add);
+  }
+
+  static void copyTree(Path from, Path to) throws IOException {
+    try (Stream<Path> paths = Files.walk(from)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, to.resolve(from.relativize(path)));
+      }
+    }
   }
 
   static Checkpoint checkpointAt(long index) {

@@ -11,9 +11,7 @@ import io.viewq.storage.identity.Standing;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
-import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -173,14 +171,7 @@ class TornManifestTest {
   private Path copyWith(byte[] manifest) throws IOException {
     MappedWitness.delete(owner);
     Path copy = root.resolve("copy" + ++copies);
-    List<Path> paths;
-    try (Stream<Path> walk = Files.walk(original())) {
-      paths = walk.toList();
-    }
-    for (Path path : paths) {
-      Files.copy(
-          path, copy.resolve(original().relativize(path)), StandardCopyOption.COPY_ATTRIBUTES);
-    }
+    RealNode.copyTree(original(), copy);
     Files.write(manifestOf(copy), manifest);
     return copy;
   }

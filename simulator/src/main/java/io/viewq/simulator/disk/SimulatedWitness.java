@@ -23,7 +23,6 @@ public final class SimulatedWitness implements Witness {
 
   @Override
   public void advance(long syncs) {
-    Testimony last = testimony.orElseThrow();
-    swear(new Testimony(last.incarnation(), syncs, last.admission()));
+    swear(testimony.orElseThrow().withSyncs(syncs));
   }
 }

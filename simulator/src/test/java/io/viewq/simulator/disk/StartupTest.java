@@ -13,11 +13,18 @@ import io.viewq.storage.disk.DiskFile;
 import io.viewq.storage.identity.Owner;
 import io.viewq.storage.identity.RefusedException;
 import io.viewq.storage.identity.Standing;
+import io.viewq.storage.identity.SyncMark;
+import io.viewq.storage.identity.Witness.Testimony;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StartupTest {
   /** Lies within the entry that each test begins with. */
@@ -96,7 +103,134 @@ class StartupTest {
     machine.start();
     machine.disk.restore(image);
 
-    assertStartsBlank("another incarnation");
+    assertStartsBlank("was synced");
+  }
+
+  @Test
+  void aWitnessThatHasMissedARunIsOnlyStale() throws IOException {
+    Testimony stale = machine.witness.testimony().orElseThrow();
+    machine.witness.reboot();
+    machine.start();
+    machine.witness.swear(stale);
+
+    assertStartsUnprovenWithItsLog();
+  }
+
+  @Test
+  void aWitnessThatHasMissedTheChangeOfADiskIsOnlyStale() throws IOException {
+    Testimony stale = machine.witness.testimony().orElseThrow();
+    machine.witness.reboot();
+    machine.disk.wipe();
+    first = machine.start().incarnation();
+    machine.append(0, 1);
+    machine.admit(0);
+    machine.witness.swear(stale);
+
+    assertStartsUnprovenWithItsLog();
+  }
+
+  @Test
+  void aLogThatIsCutShortIsDamageEvenWithNoOtherEvidence() throws IOException {
+    cutFirstSegment(IN_FIRST_ENTRY);
+
+    assertStartsBlank("cut short");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {IN_FIRST_ENTRY, 61})
+  void aLogOfAnEarlierReleaseThatIsCutShortIsDamage(int sizeBytes) throws IOException {
+    giveSegmentsTheFormerHeader();
+    cutFirstSegment(sizeBytes);
+
+    assertStartsBlank("cut short");
+  }
+
+  @Test
+  void aLogOfAnEarlierReleaseMayEndInsideABatchThatWasMakingItGrow() throws IOException {
+    String segment = machine.segments().getFirst();
+    int preparedBytes = machine.contents(segment).length;
+    machine.disk.delete(machine.segments().getLast());
+    machine.disk.setFull(true); // So that no further segment is prepared.
+    machine.start();
+    machine.settle();
+    machine.disk.setFull(false);
+    machine.log().journal(0).append(2, new byte[2 * preparedBytes]);
+    machine.settle();
+    for (String later : machine.segments().subList(1, machine.segments().size())) {
+      machine.disk.delete(later);
+    }
+    assertThat(machine.contents(segment).length).isGreaterThan(2 * preparedBytes);
+    giveSegmentsTheFormerHeader();
+    cutFirstSegment(preparedBytes);
+
+    assertStartsUnprovenWithItsLog();
+  }
+
+  private void giveSegmentsTheFormerHeader() throws IOException {
+    for (String segment : machine.segments()) {
+      ByteBuffer bytes = ByteBuffer.wrap(machine.contents(segment)).putInt(8, 1).putInt(12, 0);
+      replace(segment, bytes.putInt(28, Checksums.crc(bytes.array(), 0, 28)).array());
+    }
+  }
+
+  private void cutFirstSegment(int sizeBytes) throws IOException {
+    String segment = machine.segments().getFirst();
+    replace(segment, Arrays.copyOf(machine.contents(segment), sizeBytes));
+    machine.disk.delete(SyncMark.FILE);
+    machine.witness.reboot();
+  }
+
+  private void replace(String path, byte[] contents) throws IOException {
+    try (DiskFile file = machine.disk.create(path)) {
+      file.write(ByteBuffer.wrap(contents), 0);
+    }
+  }
+
+  @Test
+  void theMarkShowsAfterARebootThatABadLastBatchIsNotTorn() throws IOException {
+    machine.flipBit(machine.segments().getFirst(), IN_FIRST_ENTRY);
+    machine.witness.reboot();
+
+    assertStartsBlank("was synced");
+  }
+
+  @Test
+  void theMarkShowsAfterARebootThatTheNewestSegmentsAreMissing() throws IOException {
+    for (int i = 0; i < 4; i++) {
+      machine.append(0, 10_000);
+    }
+    for (String segment : machine.segments().subList(1, machine.segments().size())) {
+      machine.disk.delete(segment);
+    }
+    machine.witness.reboot();
+
+    assertStartsBlank("was synced");
+  }
+
+  @Test
+  void theMarkShowsAfterARebootThatTheLogsEndHasBeenZeroed() throws IOException {
+    machine.append(0, 1);
+    String segment = machine.segments().getFirst();
+    byte[] bytes = machine.contents(segment);
+    Arrays.fill(bytes, IN_FIRST_ENTRY, bytes.length, (byte) 0);
+    replace(segment, bytes);
+    machine.witness.reboot();
+
+    assertStartsBlank("was synced");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "until its mark is durable, a damaged last batch is bit for bit a torn one",
+      withExceptions = AssertionError.class)
+  void damageToABatchThatWasSyncedJustBeforeAPowerCutIsNoticed() throws IOException {
+    byte[] durableMark = machine.contents(SyncMark.FILE);
+    machine.append(0, 2000);
+    replace(SyncMark.FILE, durableMark);
+    machine.witness.reboot();
+    machine.flipBit(machine.segments().getFirst(), IN_FIRST_ENTRY + 2000);
+
+    assertStartsBlank("was synced");
   }
 
   @Test

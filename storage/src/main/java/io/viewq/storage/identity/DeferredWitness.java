@@ -34,19 +34,20 @@ public final class DeferredWitness implements Witness {
 
   @Override
   public synchronized void advance(long syncs) {
-    own = own.map(last -> new Testimony(last.incarnation(), syncs, last.admission()));
+    own = own.map(last -> last.withSyncs(syncs));
     if (!isDeferred) {
       witness.advance(syncs);
     }
   }
 
   /** Makes the witness speak for this disk, which a group has admitted. */
-  public synchronized void admit(boolean byEveryGroup) {
+  public synchronized void admit(boolean byEveryGroup, long wallMillis) {
     Testimony last = own.orElseThrow();
-    Testimony next =
+    Admission admission =
         byEveryGroup && last.admission() == Admission.PARTIAL
-            ? new Testimony(last.incarnation(), last.syncs(), Admission.COMPLETE)
-            : last;
+            ? Admission.COMPLETE
+            : last.admission();
+    Testimony next = new Testimony(last.incarnation(), last.syncs(), admission, wallMillis);
     own = Optional.of(next);
     isDeferred = false;
     witness.swear(next);

@@ -31,8 +31,8 @@ public final class MappedWitness implements Witness, Closeable {
   private static final long VERSION = 1;
 
   // The file is an array of words. A testimony is written to the idle one of two slots, and then
-  // one store makes that slot the current one. The slots' admissions come last, because the files
-  // of version 0.1.0 end before them.
+  // one store makes that slot the current one. The slots' admissions and times come last, because
+  // the files of earlier releases end before them.
   private static final int VERSION_WORD = 0;
   private static final int BOOT_HIGH_WORD = 1;
   private static final int BOOT_LOW_WORD = 2;
@@ -41,7 +41,9 @@ public final class MappedWitness implements Witness, Closeable {
   private static final int SLOT_B = 7;
   private static final int ADMISSION_A = 10;
   private static final int ADMISSION_B = 11;
-  private static final int SIZE_BYTES = 12 * Long.BYTES;
+  private static final int SWORN_A = 12;
+  private static final int SWORN_B = 13;
+  private static final int SIZE_BYTES = 14 * Long.BYTES;
 
   /** An admission is stored as its place in this list. */
   private static final List<Admission> ADMISSIONS =
@@ -123,7 +125,8 @@ public final class MappedWitness implements Witness, Closeable {
         new Testimony(
             new Incarnation(get(slot + DISK), get(slot + START)),
             get(slot + SYNCS),
-            ADMISSIONS.get((int) get(admissionWord(slot)))));
+            ADMISSIONS.get((int) get(admissionWord(slot))),
+            get(swornWord(slot))));
   }
 
   @Override
@@ -133,6 +136,7 @@ public final class MappedWitness implements Witness, Closeable {
     set(slot + START, testimony.incarnation().start());
     set(slot + SYNCS, testimony.syncs());
     set(admissionWord(slot), ADMISSIONS.indexOf(testimony.admission()));
+    set(swornWord(slot), testimony.swornMillis());
     set(CURRENT_SLOT_WORD, slot);
     set(BOOT_HIGH_WORD, bootId.getMostSignificantBits());
     set(BOOT_LOW_WORD, bootId.getLeastSignificantBits());
@@ -146,6 +150,10 @@ public final class MappedWitness implements Witness, Closeable {
 
   private static int admissionWord(int slot) {
     return slot == SLOT_A ? ADMISSION_A : ADMISSION_B;
+  }
+
+  private static int swornWord(int slot) {
+    return slot == SLOT_A ? SWORN_A : SWORN_B;
   }
 
   private int currentSlot() {

@@ -12,8 +12,13 @@ public interface Witness {
    * What the witness last saw.
    *
    * @param syncs counts the log's synced batches
+   * @param swornMillis the wall clock's time at the last {@link #swear}, or 0 if that is not known
    */
-  record Testimony(Incarnation incarnation, long syncs, Admission admission) {}
+  record Testimony(Incarnation incarnation, long syncs, Admission admission, long swornMillis) {
+    public Testimony withSyncs(long newSyncs) {
+      return new Testimony(incarnation, newSyncs, admission, swornMillis);
+    }
+  }
 
   /** How far the node's groups have taken up the incarnation. */
   enum Admission {

@@ -20,7 +20,7 @@ import java.util.concurrent.Executor;
  *
  * <p>A batch is written only after the one before it has been synced. So the only batch that a
  * crash can tear is the last, and a bad batch with any later header behind it is damage. A bad last
- * batch is taken for torn; the caller's witness knows whether it had been synced.
+ * batch is taken for torn; the caller may know that it had been synced.
  */
 public final class LogRecovery {
   /** So a block is 1 MiB by default, and a simulation's batches cross their edges too. */
@@ -82,9 +82,34 @@ public final class LogRecovery {
         lastBatchExtent = scan.lastBatchExtent();
       }
     }
+    for (int i = 0; i < segments.size(); i++) {
+      if (!segments.get(i).isSizeChecked() && seemsCutShort(i, scans.get(i))) {
+        throw segments.get(i).cutShort();
+      }
+    }
     if (segments.isEmpty() || segments.getFirst().isEmpty()) {
       throw new DamageException("the log's first batch is missing");
     }
+  }
+
+  /**
+   * Judges a segment of an earlier release by the sizes that those gave their files. One that a
+   * batch was making grow as the power failed ends inside that batch too, but is no smaller than it
+   * was prepared. The sizes follow settings that may have changed, so smallness alone proves
+   * nothing.
+   */
+  private boolean seemsCutShort(int place, SegmentScan scan) {
+    long leastBytes = setup.limits().firstSegmentBytes();
+    if (place > 0) {
+      long before = Long.highestOneBit(segments.get(place - 1).sizeBytes());
+      leastBytes = Math.max(leastBytes, Math.min(before, setup.limits().segmentBytes()));
+    }
+    if (place + 1 < segments.size()) {
+      leastBytes = Math.max(leastBytes, segments.get(place + 1).sizeBytes() / 2);
+    }
+    long sizeBytes = segments.get(place).sizeBytes();
+    return sizeBytes % BatchHeader.ALIGNMENT != 0
+        || (scan.endsInsideBatch() && sizeBytes < leastBytes);
   }
 
   private static long firstBatchOf(Segment segment) throws IOException {

@@ -1,7 +1,7 @@
 package io.viewq.storage.log;
 
 import io.viewq.storage.disk.Disk;
-import io.viewq.storage.identity.Witness;
+import java.io.IOException;
 import java.util.random.RandomGenerator;
 
 /**
@@ -10,4 +10,9 @@ import java.util.random.RandomGenerator;
  * @param random draws the segments' salts, which users must not be able to guess
  */
 public record LogSetup(
-    Disk disk, Witness witness, RandomGenerator random, LogLimits limits, LogHost host) {}
+    Disk disk, SyncListener listener, RandomGenerator random, LogLimits limits, LogHost host) {
+  /** Told of each batch once it is durable, on the writer and before anything is acknowledged. */
+  public interface SyncListener {
+    void synced(long batch) throws IOException;
+  }
+}

@@ -12,7 +12,11 @@ final class Segment {
   static final int HEADER_BYTES = 32;
 
   private static final long MAGIC = 0x76_69_65_77_71_6c_6f_67L; // "viewqlog"
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
+
+  /** Its header does not hold the file's size. */
+  private static final int FORMER_VERSION = 1;
+
   private static final int CRC_OFFSET = HEADER_BYTES - Integer.BYTES;
 
   /**
@@ -24,28 +28,34 @@ final class Segment {
   private final long number;
   private final long salt;
   private final DiskFile file;
+  private final boolean isSizeChecked;
   private long sizeBytes;
   private int end = HEADER_BYTES;
   private boolean trimmed;
 
-  private Segment(long number, long salt, DiskFile file) throws IOException {
+  private Segment(long number, long salt, DiskFile file, boolean isSizeChecked) throws IOException {
     this.number = number;
     this.salt = salt;
     this.file = file;
+    this.isSizeChecked = isSizeChecked;
     this.sizeBytes = file.size();
   }
 
   /** Makes an empty segment of a file, whatever it holds. */
   static Segment format(long number, long salt, DiskFile file) throws IOException {
     ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
-    header.putLong(MAGIC).putInt(VERSION).putLong(number).putLong(salt);
+    header.putLong(MAGIC).putInt(VERSION);
+    header.putInt(Math.toIntExact(file.size())).putInt((int) number).putLong(salt);
     header.putInt(Checksums.crc(header.array(), 0, CRC_OFFSET));
     file.write(header.flip(), 0);
     file.sync();
-    return new Segment(number, salt, file);
+    return new Segment(number, salt, file, true);
   }
 
-  /** Checks the header of a file that {@link #format} made. */
+  /**
+   * Checks the header of a file that {@link #format} made. Its size was durable before it got its
+   * name, so no crash leaves it shorter.
+   */
   static Segment recover(long number, DiskFile file) throws IOException {
     ByteBuffer header =
         ByteBuffer.allocate(Math.clamp(file.size(), HEADER_BYTES, FIRST_READ_BYTES));
@@ -57,13 +67,28 @@ final class Segment {
       throw new DamageException("the header of log segment " + number + " is damaged");
     }
     int version = header.getInt();
-    if (version != VERSION) {
+    if (version != VERSION && version != FORMER_VERSION) {
       throw RefusedException.unknownFormat("log segment " + number, version, VERSION);
     }
-    if (header.getLong() != number) {
+    // The former version has the number's upper half here, which is 0.
+    int preparedBytes = header.getInt();
+    if (header.getInt() != (int) number) {
       throw new DamageException("log segment " + number + " was written under another name");
     }
-    return new Segment(number, header.getLong(), file);
+    Segment segment = new Segment(number, header.getLong(), file, version == VERSION);
+    if (segment.sizeBytes < preparedBytes) {
+      throw segment.cutShort();
+    }
+    return segment;
+  }
+
+  DamageException cutShort() {
+    return new DamageException("log segment " + number + " has been cut short");
+  }
+
+  /** Whether its header has shown that the file is not cut short. */
+  boolean isSizeChecked() {
+    return isSizeChecked;
   }
 
   long number() {

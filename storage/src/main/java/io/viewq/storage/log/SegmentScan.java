@@ -36,6 +36,8 @@ final class SegmentScan {
   /** The highest number of any header behind the last intact batch. */
   private long highestStray = NO_BATCH;
 
+  private boolean endsInsideBatch;
+
   /**
    * A batch that found the disk full may be tried again in the next segment. The first attempt then
    * counts for nothing, though it looks whole if all that it could not write was zeros.
@@ -73,6 +75,7 @@ final class SegmentScan {
     }
     ByteBuffer body = reader.bodyAt(segment.end(), header);
     if (body == null) {
+      endsInsideBatch = !header.fitsIn(segment.sizeBytes() - segment.end());
       return false;
     }
     if (firstBatch == NO_BATCH) {
@@ -128,6 +131,11 @@ final class SegmentScan {
     }
     changes.forEach(change -> change.accept(index));
     return last;
+  }
+
+  /** Whether the file ends before the batch that follows the last intact one does. */
+  boolean endsInsideBatch() {
+    return endsInsideBatch;
   }
 
   Extent lastBatchExtent() {

@@ -2,7 +2,6 @@ package io.viewq.storage.log;
 
 import io.viewq.group.Journal;
 import io.viewq.storage.disk.DiskFullException;
-import io.viewq.storage.identity.Witness;
 import java.io.IOException;
 import java.util.List;
 import java.util.NavigableMap;
@@ -28,7 +27,7 @@ public final class SharedLog {
   private static final long NOT_WAITING = Long.MAX_VALUE;
 
   private final LogHost host;
-  private final Witness witness;
+  private final LogSetup.SyncListener listener;
   private final LogLimits limits;
   private final SegmentChain chain;
   private final LogIndex index;
@@ -64,7 +63,7 @@ public final class SharedLog {
 
   SharedLog(LogSetup setup, SegmentChain chain, LogIndex index, long syncs) {
     this.host = setup.host();
-    this.witness = setup.witness();
+    this.listener = setup.listener();
     this.limits = setup.limits();
     this.chain = chain;
     this.index = index;
@@ -169,7 +168,7 @@ public final class SharedLog {
   private void sync(Batch batch, List<PlacedRecord> placed) {
     try {
       batch.segment().file().sync();
-      witness.advance(batch.number());
+      listener.synced(batch.number());
       host.ordering().execute(() -> synced(batch, placed));
     } catch (IOException e) {
       host.failed().accept(e);
