@@ -113,10 +113,16 @@ public final class HashIndex {
     int repeats = recent.add(hashOf(key), block);
     highestBlock = Math.max(highestBlock, block);
     long most = cache.capacityBytes() / CACHE_BYTES_PER_RECENT_ENTRY;
-    if (repeats >= MOST_RECENT_REPEATS
-        || recent.entries.size() >= Math.clamp(most, Segment.PAGE_ENTRIES, MOST_RECENT_ENTRIES)) {
+    if (recent.entries.size() >= Math.clamp(most, Segment.PAGE_ENTRIES, MOST_RECENT_ENTRIES)) {
       flush();
-    } else if (++additionsSinceStep >= ADDITIONS_PER_STEP) {
+      return;
+    }
+    if (repeats >= MOST_RECENT_REPEATS) {
+      // One key can cause this at every fourth addition, so it must not drive the large merges.
+      writeRecent();
+      advanceMerges(/* mostParts= */ 1);
+    }
+    if (++additionsSinceStep >= ADDITIONS_PER_STEP) {
       step();
     }
   }
@@ -142,21 +148,17 @@ public final class HashIndex {
         rows.drop(segments.remove(i));
       }
     }
-    Entries entries = recent.entries;
+
     // A segment is only ever rewritten by merging it with another, if need be an empty one.
     boolean needsPartner = segments.size() == 1 && segments.getFirst().isWhole() && isMostlyDead();
-    if (needsPartner || (entries.size() > 0 && !blocks.areDeadUpTo(highestBlock))) {
-      Segment segment =
-          Segment.forEntries(++lastSegmentNumber, entries.size(), highestBlock, clock.getAsLong());
-      rows.writeAll(segment, entries.sorted());
-      segments.addFirst(segment);
+    if (needsPartner || (recent.entries.size() > 0 && !blocks.areDeadUpTo(highestBlock))) {
+      writeRecent();
       step();
     }
     for (int steps = 0; steps < STEPS_WHILE_MOSTLY_DEAD && isMostlyDead(); steps++) {
       step();
     }
-    recent = new RecentEntries();
-    highestBlock = 0;
+    forgetRecent();
   }
 
   /** Must follow each write-back of the cache. */
@@ -169,19 +171,37 @@ public final class HashIndex {
     }
   }
 
-  /**
-   * Takes each merge one part further, and begins those that are due. Going from the newest, the
-   * small ones follow each other at once, and so never reach the store.
-   */
+  private void writeRecent() {
+    Entries entries = recent.entries;
+    Segment segment =
+        Segment.forEntries(++lastSegmentNumber, entries.size(), highestBlock, clock.getAsLong());
+    rows.writeAll(segment, entries.sorted());
+    segments.addFirst(segment);
+    forgetRecent();
+  }
+
+  private void forgetRecent() {
+    recent = new RecentEntries();
+    highestBlock = 0;
+  }
+
   private void step() {
     additionsSinceStep = 0;
+    advanceMerges(Integer.MAX_VALUE);
+  }
+
+  /**
+   * Takes each merge of up to that many parts one part further, and begins those that are due.
+   * Going from the newest, the small ones follow each other at once, and so never reach the store.
+   */
+  private void advanceMerges(int mostParts) {
     for (int i = 0; i < segments.size(); ) {
       if (segments.get(i).isWhole() && isDueForMerge(i)) {
         Segment older = segments.remove(i + 1);
         segments.set(i, Segment.mergedFrom(++lastSegmentNumber, segments.get(i), older));
       }
       Segment segment = segments.get(i);
-      if (!segment.isWhole()) {
+      if (!segment.isWhole() && segment.parts() <= mostParts) {
         rows.mergePart(segment);
         if (segment.isWhole()) {
           continue; // It may now be due for its next merge.

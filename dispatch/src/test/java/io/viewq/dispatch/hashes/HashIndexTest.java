@@ -31,6 +31,7 @@ class HashIndexTest implements HashIndex.Blocks {
   private HashIndex index;
   private long clock;
   private int highestBlock;
+  private long blocksRead;
 
   @Override
   public boolean isLive(long block) {
@@ -51,6 +52,7 @@ class HashIndexTest implements HashIndex.Blocks {
 
   @Override
   public List<Key> keysIn(long block) {
+    blocksRead++;
     return keys.get(block);
   }
 
@@ -124,6 +126,31 @@ class HashIndexTest implements HashIndex.Blocks {
       }
     }
     assertThat(mostBytes).isBetween(1L, storedBytes() / 10);
+  }
+
+  @Test
+  void oneKeyThatIsAddedAgainAndAgainDoesNotHurryALargeMergeThatPrunes() {
+    int ids = 20_000;
+    int block = 0;
+    long mostBlocksRead = 0;
+    for (int i = 0; i < 12 * ids; i++) {
+      clock++;
+      block = i / KEYS_PER_BLOCK;
+      add(key(i % ids), block);
+      if (i % 1_000 == 999) {
+        writeBack();
+      }
+      if (i % 10_000 == 9_999) {
+        blocksRead = 0;
+        for (int again = 0; again < 400; again++) {
+          add(key(-1), block);
+        }
+        mostBlocksRead = Math.max(mostBlocksRead, blocksRead);
+      }
+    }
+
+    assertThat(mostBlocksRead).isLessThan(2 * Segment.PART_ENTRIES);
+    assertThat(index.find(key(-1), 0)).contains(block).hasSizeLessThan(20);
   }
 
   @Test
