@@ -248,11 +248,10 @@ public final class Dispatcher implements Application {
     if (standing.hasDeparted()) {
       return CompletableFuture.failedFuture(new IllegalStateException("The group has moved away."));
     }
-    return restored.thenApply(
-        _ -> {
-          state.writeBack();
-          return frozen.get();
-        });
+    // A future would hide a failure of this, which must stop the node. After a restore, nothing is
+    // unwritten.
+    writeBack();
+    return restored.thenApply(_ -> frozen.get());
   }
 
   @Override

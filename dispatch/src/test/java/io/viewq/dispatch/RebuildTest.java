@@ -1,6 +1,7 @@
 package io.viewq.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Request;
@@ -91,5 +92,17 @@ class RebuildTest extends GroupScenario {
     assertThat(c.rebuildFrom(a)).isCompletedExceptionally();
     group.pass(2_000);
     assertThat(c.send(robot.claim()).error()).isEqualTo(ErrorCode.NO_QUORUM);
+  }
+
+  @Test
+  void aFailureToWriteBackForASnapshotReachesTheThreadWhichStopsTheNode() {
+    a.send(manager.enqueue("x"));
+    a.store.onWrite =
+        () -> {
+          throw new IllegalStateException("a broken invariant");
+        };
+
+    assertThatIllegalStateException().isThrownBy(() -> a.dispatcher.snapshot().isDone());
+    assertThatIllegalStateException().isThrownBy(() -> a.dispatcher.backup().isDone());
   }
 }
