@@ -85,7 +85,12 @@ class OpenApiTest(unittest.TestCase):
         self.call("requeue", {**held, "delay_ms": 0, "priority": 1, "reason": "blocked"})
         self.call("update", {"task": "c", "priority": 2, "queue": "q"})
         self.call("claim", {"task": "d"})
-        seen = {"state": "claimed", "holder": "robot", "attempt": 1}
+        (d,) = self.call("searchTasks", name="d", zone_prefix=self.zone)["tasks"]
+        facts = ("state", "holder", "attempt", "cancel_requested", "episode")
+        seen = {fact: d[fact] for fact in facts}
+        for stale in ({"cancel_requested": True}, {"episode": d["episode"] - 1}):
+            refusal = self.call("release", {"task": "d", "expect": {**seen, **stale}})
+            self.assertEqual(refusal["error"]["code"], "task_unavailable")
         self.call("release", {"task": "d", "reason": "towed", "expect": seen})
         self.call("cancel", {"task": "e"})
         a = self.call("getWorker", worker="robot")["held"][0]

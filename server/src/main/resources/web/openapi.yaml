@@ -309,13 +309,15 @@ paths:
                 expect:
                   description: >-
                     What was seen of the task. If it differs now, the release is refused. A task whose
-                    lease is running is taken only if this has its holder, its attempt or the state claimed.
+                    lease is running is taken only if this has its holder, its attempt, its episode or the state claimed.
                   type: object
                   additionalProperties: false
                   properties:
                     state: { enum: [claimed, overdue, dead] }
                     holder: { $ref: "#/components/schemas/Name" }
                     attempt: { type: integer, minimum: 1, maximum: 2147483647 }
+                    cancel_requested: { type: boolean }
+                    episode: { type: integer, minimum: 1, maximum: 9007199254740991, description: As a search gave it. }
             example: { task: order-1, reason: robot towed away, expect: { holder: robot-12 } }
       responses:
         "200": { $ref: "#/components/responses/Changed" }
@@ -1112,6 +1114,7 @@ components:
         holder: { type: string }
         result: { $ref: "#/components/schemas/Payload" }
         reason: { type: string, description: That of the last `requeue` or `release`. }
+        episode: { type: integer, minimum: 1, description: "Only in a search, for a held or dead task. Each claim, and each death, has another." }
     Settings:
       type: object
       required: [queue, paused, lease_ms, max_attempts, on_overdue]

@@ -66,6 +66,10 @@ final class Call {
     }
   }
 
+  ValidRequest valid() {
+    return valid;
+  }
+
   Request request() {
     return valid.request();
   }

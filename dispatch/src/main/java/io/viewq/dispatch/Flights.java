@@ -85,7 +85,8 @@ final class Flights {
     inOrder.add(flight);
     window.take(flight.work());
     diskBytes += flight.diskBytes();
-    LogMessage message = new LogMessage(kind, ++sentTag, call.fingerprint(), call.request());
+    LogMessage message =
+        new LogMessage(kind, ++sentTag, state.fingerprintOf(call.valid()), call.request());
     group.multicast(message.encode(state.checkNovelty(call.request()), encoder));
   }
 

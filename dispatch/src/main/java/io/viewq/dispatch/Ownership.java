@@ -3,7 +3,6 @@ package io.viewq.dispatch;
 import io.viewq.dispatch.sessions.SessionTable;
 import io.viewq.dispatch.tasks.Instruction;
 import io.viewq.dispatch.tasks.TaskBoard;
-import io.viewq.protocol.wire.Write;
 import org.jspecify.annotations.Nullable;
 
 /** Which workers a request may act as. */
@@ -27,21 +26,10 @@ public final class Ownership {
 
   /** So can a claim's token. One that is merely stale is left to get its usual answer. */
   static boolean usesForeignClaim(Ordered.Operation operation, TaskBoard board) {
-    return !operation.actingAs().isEmpty()
+    Instruction.Hold hold = operation.actingAs().isEmpty() ? null : operation.instruction().hold();
+    return hold != null
         && isForeign(
-            operation.actingAs(), holderNamedBy(operation.instruction(), operation.zone(), board));
-  }
-
-  private static @Nullable String holderNamedBy(
-      Instruction instruction, String zone, TaskBoard board) {
-    return switch (instruction) {
-      case Instruction.Finish finish -> board.holderWith(zone, finish.task(), finish.token());
-      case Instruction.Other(Write write) when write.hasRequeue() ->
-          board.holderWith(zone, write.getRequeue().getTask(), write.getRequeue().getToken());
-      case Instruction.Other(Write write) when write.hasExtend() ->
-          board.holderWith(zone, write.getExtend().getTask(), write.getExtend().getToken());
-      default -> null;
-    };
+            operation.actingAs(), board.holderWith(operation.zone(), hold.task(), hold.token()));
   }
 
   private static boolean isForeign(String actingAs, @Nullable String worker) {

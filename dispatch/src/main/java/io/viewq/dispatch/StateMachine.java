@@ -12,6 +12,7 @@ import io.viewq.dispatch.tasks.StoredResult;
 import io.viewq.dispatch.tasks.Stranded;
 import io.viewq.dispatch.tasks.TaskBoard;
 import io.viewq.dispatch.tasks.Wording;
+import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Invariant;
 import io.viewq.group.View;
@@ -86,6 +87,7 @@ final class StateMachine {
     Invariant.check(next.position() > checkpoint.position(), "a position was delivered twice");
     Invariant.check(next.elapsedMillis() >= checkpoint.elapsedMillis(), "group time went back");
     checkpoint = next;
+    board.noteDowntime(next.elapsedMillis() - next.timeMillis());
     board.beginEntry();
   }
 
@@ -150,6 +152,21 @@ final class StateMachine {
   /** Whether a write's ID has a result to replay. */
   boolean isDone(String zone, Write write) {
     return check(zone, write.getSession(), write.getSeq()) instanceof Verdict.Done;
+  }
+
+  /**
+   * Returns the fingerprint to log, which is the former one for a retry from before the upgrade.
+   */
+  long fingerprintOf(ValidRequest valid) {
+    Request request = valid.request();
+    Write write = request.getWrite();
+    return request.hasWrite()
+            && check(request.getZone(), write.getSession(), write.getSeq())
+                instanceof Verdict.Done done
+            && done.fingerprint() != valid.fingerprint()
+            && done.fingerprint() == valid.formerFingerprint()
+        ? done.fingerprint()
+        : valid.fingerprint();
   }
 
   /** See {@link TaskBoard#checkNovelty}. It knows nothing of any request but an enqueue. */

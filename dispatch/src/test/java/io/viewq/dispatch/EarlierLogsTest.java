@@ -2,99 +2,155 @@ package io.viewq.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.viewq.dispatch.store.MemoryStore;
+import io.viewq.dispatch.tasks.EntryLimits;
+import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Checkpoint;
+import io.viewq.group.Epoch;
+import io.viewq.group.NodeId;
+import io.viewq.group.Roster;
+import io.viewq.group.View;
+import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /**
- * Replays what release 0.1.0 logged, among it releases of running leases without {@code expect} and
- * repeated ids, which later versions treat differently.
+ * Replays what earlier releases logged, among it all that later versions treat differently.
+ * Replicas compare the digests, so each message must still give the very result that it gave.
  */
 class EarlierLogsTest {
-  private record Entry(long millis, Ordered message, Reply reply, long digest) {
-    static Entry parse(String line) throws IOException {
+  private static final DispatchConfig OF_FIRST_RELEASE =
+      new DispatchConfig(42, 7, FakeGroup.RETRY_WINDOW_MILLIS, 86_400_000, 1 << 20);
+
+  /** Its limits are small, so that a short log has deferrals. It also spills all the time. */
+  private static final DispatchConfig OF_SECOND_RELEASE =
+      new DispatchConfig(
+          42, 7, FakeGroup.RETRY_WINDOW_MILLIS, 60_000, new EntryLimits(1, 4, 24), 0, 0, 0);
+
+  private record Line(String time, Ordered message, String outcome, long digest) {
+    static Line parse(String line) {
       String[] fields = line.split(" ", -1);
-      HexFormat hex = HexFormat.of();
-      return new Entry(
-          Long.parseLong(fields[0]),
-          LogMessage.decode(ByteBuffer.wrap(hex.parseHex(fields[1]))),
-          fields[2].equals("-") ? null : unworded(Reply.parseFrom(hex.parseHex(fields[2]))),
+      return new Line(
+          fields[0],
+          LogMessage.decode(ByteBuffer.wrap(HexFormat.of().parseHex(fields[1]))),
+          fields[2],
           Long.parseLong(fields[3]));
+    }
+
+    Reply reply() throws IOException {
+      return outcome.equals("-") || outcome.equals("deferred")
+          ? null
+          : unworded(Reply.parseFrom(HexFormat.of().parseHex(outcome)));
     }
   }
 
-  private final StateMachine state =
-      new StateMachine(
-          new DispatchConfig(42, 7, FakeGroup.RETRY_WINDOW_MILLIS, 86_400_000, 1 << 20),
-          new MemoryStore(),
-          new StateMachine.Listener() {
-            @Override
-            public void decided(String session, long seq) {}
-
-            @Override
-            public void superseded(String session) {}
-
-            @Override
-            public void mayHaveWork(String zone, String queue) {}
-          });
+  private StateMachine state;
+  private long position;
 
   @Test
-  void eachEntryGivesItsOriginalResultAndDigest() throws IOException {
-    List<Entry> log = log();
-    assertThat(log).hasSize(23);
-    for (Entry entry : log) {
-      assertThat(deliver(entry.message(), entry.millis())).isEqualTo(entry.reply());
-      assertThat(state.resultDigest().hash()).as("after %s", entry).isEqualTo(entry.digest());
-    }
+  void eachEntryOfTheFirstReleaseGivesItsOriginalResultAndDigest() throws IOException {
+    assertThat(replay("0.1.0", OF_FIRST_RELEASE)).hasSize(23);
+  }
+
+  @Test
+  void soDoesEachOfTheSecondWhichDefersTheSameOperations() throws IOException {
+    assertThat(replay("6ff92d9", OF_SECOND_RELEASE))
+        .hasSize(73)
+        .filteredOn(line -> line.outcome().equals("deferred"))
+        .hasSize(4);
   }
 
   @Test
   void anEnqueueThatIsRetriedAfterTheUpgradeGetsItsOriginalResult() throws Exception {
-    List<Entry> log = log();
-    log.forEach(entry -> deliver(entry.message(), entry.millis()));
-    state.writeBack();
-    state.reload();
-    Entry original = log.get(3);
+    List<Line> log = replay("0.1.0", OF_FIRST_RELEASE);
     Request retry =
         Device.edit(new Device("16-7-1").enqueue("x", "y", "z", "x"), write -> write.setSeq(2));
-    byte[] message =
-        new LogMessage(LogMessage.Kind.REQUEST, 1, ValidRequest.of(retry).fingerprint(), retry)
-            .encode();
 
-    assertThat(deliver(LogMessage.decode(ByteBuffer.wrap(message)), log.getLast().millis()))
-        .isEqualTo(original.reply().toBuilder().setReplayed(true).build());
+    assertThat(sendAfterUpgrade(retry, log))
+        .isEqualTo(log.get(3).reply().toBuilder().setReplayed(true).build());
   }
 
-  private Reply deliver(Ordered message, long millis) {
-    long position = state.checkpoint().position() + 1;
-    state.advanceTo(new Checkpoint(position, position, millis, 0, List.of()));
-    Reply reply = state.apply(message, position).reply();
-    return reply == null ? null : unworded(reply);
+  @Test
+  void soDoesOneWhosePayloadRepeatsANameThoughItsFingerprintHasChanged() throws Exception {
+    List<Line> log = replay("6ff92d9", OF_SECOND_RELEASE);
+    NewTask.Builder task =
+        Device.task("twice").setPayload(ByteString.copyFromUtf8("{\"a\":1,\"a\":2}"));
+    Request retry = new Device("16-7-1").enqueue("q", task).toBuilder().setZone("z").build();
+
+    assertThat(ValidRequest.of(retry).fingerprint())
+        .isNotEqualTo(((Ordered.Operation) log.get(1).message()).fingerprint());
+    assertThat(sendAfterUpgrade(retry, log))
+        .isEqualTo(log.get(1).reply().toBuilder().setReplayed(true).build());
+  }
+
+  private List<Line> replay(String release, DispatchConfig config) throws IOException {
+    state = new StateMachine(config, new MemoryStore(), new Waiters());
+    List<Line> log =
+        Files.readAllLines(Path.of("src/test/resources/logs/" + release + ".txt")).stream()
+            .filter(line -> !line.startsWith("#"))
+            .map(Line::parse)
+            .toList();
+    for (Line line : log) {
+      Outcome outcome = deliver(line.message(), line.time());
+      assertThat(outcome instanceof Outcome.Deferred)
+          .as("%s", line)
+          .isEqualTo(line.outcome().equals("deferred"));
+      assertThat(unworded(outcome.reply())).as("%s", line).isEqualTo(line.reply());
+      assertThat(state.resultDigest().hash()).as("after %s", line).isEqualTo(line.digest());
+    }
+    return log;
+  }
+
+  private Reply sendAfterUpgrade(Request request, List<Line> log) throws InvalidRequestException {
+    state.writeBack();
+    state.reload();
+    long fingerprint = state.fingerprintOf(ValidRequest.of(request));
+    byte[] message = new LogMessage(LogMessage.Kind.REQUEST, 1, fingerprint, request).encode();
+    return deliver(LogMessage.decode(ByteBuffer.wrap(message)), log.getLast().time()).reply();
+  }
+
+  private Outcome deliver(Ordered message, String time) {
+    position++;
+    if (!time.equals("+")) {
+      String[] millis = time.split("/", -1);
+      long downtimeMillis = millis.length > 1 ? Long.parseLong(millis[1]) : 0;
+      List<NodeId> members = List.of(new NodeId(1));
+      View view =
+          new View(
+              1,
+              1,
+              Epoch.NONE,
+              members.getFirst(),
+              members,
+              Roster.vacant(members),
+              View.Cause.RESUMED,
+              "a test",
+              true,
+              0,
+              downtimeMillis);
+      state.advanceTo(
+          new Checkpoint(
+              position,
+              position,
+              Long.parseLong(millis[0]),
+              0,
+              List.of(new Checkpoint.DeliveredView(view, 0, 0))));
+    }
+    return state.apply(message, position);
   }
 
   private static Reply unworded(Reply reply) {
-    return reply.hasFailure()
+    return reply != null && reply.hasFailure()
         ? reply.toBuilder().setFailure(reply.getFailure().toBuilder().clearMessage()).build()
         : reply;
-  }
-
-  private static List<Entry> log() throws IOException {
-    List<Entry> log = new ArrayList<>();
-    for (String line : Files.readAllLines(Path.of("src/test/resources/logs/0.1.0.txt"))) {
-      if (!line.startsWith("#")) {
-        log.add(Entry.parse(line));
-      }
-    }
-    return log;
   }
 }

@@ -80,4 +80,19 @@ class TimerMessagesTest extends GroupScenario {
   private void claimFor(long leaseMillis) {
     a.send(robot.claim(0, Claim.newBuilder().addQueues("pick").setLeaseMs(leaseMillis)));
   }
+
+  @Test
+  void anIdIsFreeAgainAfterADayInWhichTheGroupWasDown() {
+    a.send(manager.enqueue("x"));
+    a.send(robot.completeAndClaim(a.send(robot.claim()).tasks().getFirst()));
+    group.resume(86_400_001, 86_400_001);
+
+    assertThat(
+            b.send(group.open("manager").enqueue("x"))
+                .result()
+                .getEnqueued()
+                .getTasks(0)
+                .getCreated())
+        .isTrue();
+  }
 }

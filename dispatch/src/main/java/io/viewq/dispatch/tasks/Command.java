@@ -9,6 +9,7 @@ import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.Configured;
 import io.viewq.protocol.wire.Expected;
 import io.viewq.protocol.wire.Extend;
+import io.viewq.protocol.wire.OnOverdue;
 import io.viewq.protocol.wire.QueueSettings;
 import io.viewq.protocol.wire.Release;
 import io.viewq.protocol.wire.Reply;
@@ -33,6 +34,9 @@ record Command(
   /** An enqueue of this many tasks is taken for a load, which devices will not keep up with. */
   private static final int BULK_TASKS = 500;
 
+  /** Twice what a node spends on a request, so it lasts until the client's retry has arrived. */
+  static final long DEFERRED_LEASE_MILLIS = 10_000;
+
   /** Returns null, having changed no task, if a claim has run out of budget. */
   @Nullable Result apply(Instruction instruction) throws Refusal {
     return switch (instruction) {
@@ -41,6 +45,24 @@ record Command(
       case Instruction.Finish finish -> complete(finish);
       case Instruction.Other(Write write) -> apply(write);
     };
+  }
+
+  /**
+   * A holder whose command is deferred has asked in time, so its task must not go to another device
+   * before the next copy is ordered.
+   */
+  void keepLeaseOfDeferred(Instruction instruction) {
+    Instruction.Hold hold = version.isAtLeast(LogVersion.V5) ? instruction.hold() : null;
+    if (hold == null) {
+      return;
+    }
+    Task task = tables.live().find(Keys.task(zone, hold.task()));
+    if (task != null
+        && task.isHeldWith(hold.token())
+        && Deadlines.remainingMillis(task.dueMillis, nowMillis) < DEFERRED_LEASE_MILLIS
+        && tables.queues().of(task).settings.getOnOverdue() == OnOverdue.REQUEUE) {
+      lifecycle.extend(task, DEFERRED_LEASE_MILLIS, nowMillis);
+    }
   }
 
   private Result apply(Write write) throws Refusal {
@@ -90,10 +112,10 @@ record Command(
     long sinceTicket = tables.recentKeys().trusted(enqueue.freeAtTicket());
     Task live = tables.peek(key, sinceTicket);
     if (live != null) {
-      tables.budget().spendOnBytes(LiveTasks.mostBytesLike(given.payload()));
+      tables.budget().spendOnBytes(Likeness.usualBytes(given.payload()));
       boolean isAlike =
           Objects.equals(live.lock, given.lock())
-              && tables.live().hasPayloadLike(live, given.payload());
+              && new Likeness(tables, version).isLike(live, given.payload());
       return new Result.Added.Entry(id, false, tables.states().of(live), !isAlike);
     }
     TaskState end = tables.finished().stateOf(key, sinceTicket, nowMillis);
@@ -109,6 +131,7 @@ record Command(
     task.priority = given.priority();
     task.lock = given.lock();
     task.replyTo = given.replyTo();
+    task.payloadHash = Likeness.hashToStore(given.payload(), version);
     Lifecycle.Arrival arrival =
         new Lifecycle.Arrival(
             given.payload(),
@@ -168,6 +191,7 @@ record Command(
     lifecycle.claim(task, worker, leaseMillis, nowMillis);
     Grant grant = tables.live().asGrant(task, nowMillis);
     tables.budget().spendOnBytes(grant.payload().size());
+    tables.budget().spendOnPagesOf(task.key);
     return grant;
   }
 
@@ -221,6 +245,7 @@ record Command(
               expected.hasState()
                   || expected.hasHolder()
                   || expected.hasAttempt()
+                  || expected.hasEpisode()
                   || !version.isAtLeast(LogVersion.V4);
           default -> false;
         };
@@ -234,7 +259,9 @@ record Command(
   private boolean meets(Task task, Expected expected) {
     return (!expected.hasState() || expected.getState() == tables.states().of(task))
         && (!expected.hasHolder() || expected.getHolder().equals(task.holder))
-        && (!expected.hasAttempt() || expected.getAttempt() == task.attempt);
+        && (!expected.hasAttempt() || expected.getAttempt() == task.attempt)
+        && (!expected.hasCancelRequested() || expected.getCancelRequested() == task.cancelRequested)
+        && (!expected.hasEpisode() || expected.getEpisode() == task.episode());
   }
 
   private Changed.Builder update(Update update) throws Refusal {

@@ -1,5 +1,6 @@
 package io.viewq.dispatch.tasks;
 
+import io.viewq.dispatch.store.Key;
 import io.viewq.group.Invariant;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -12,6 +13,9 @@ import java.util.Set;
  */
 final class EntryBudget {
   private static final int BYTES_PER_WORK = 1 << 10;
+
+  /** A zone and an id of ordinary length are shorter together. */
+  private static final int KEY_BYTES_PER_WORK = 96;
 
   /** So one zone cannot use up an entry and keep the others out. */
   private static final int ZONES_PER_ENTRY = 2;
@@ -31,7 +35,7 @@ final class EntryBudget {
 
   // The rest is about the present operation.
   private Work workOfZone = new Work();
-  private boolean isUnbounded;
+  private LogVersion version = LogVersion.CURRENT;
 
   /** The lanes that it may still take from those of the entry. */
   private long sharedLanes;
@@ -58,25 +62,34 @@ final class EntryBudget {
    */
   void beginOperation(String zone, LogVersion version) {
     workOfZone = workOfZones.computeIfAbsent(zone, _ -> new Work());
-    isUnbounded = !version.isAtLeast(LogVersion.V4);
+    this.version = version;
     sharedLanes = Math.max(1, lanesOfEntry / 2);
     earnedLanes = 0;
   }
 
   /** Whether the operation was logged by a release without limits, and must do all it did then. */
   boolean isUnbounded() {
-    return isUnbounded;
+    return !version.isAtLeast(LogVersion.V4);
+  }
+
+  LogVersion version() {
+    return version;
   }
 
   /** Whether an operation may begin. */
   boolean hasRoom() {
-    return isUnbounded
+    return isUnbounded()
         || (workOfZone.done < limits.workPerZone()
             && workOfEntry < (long) ZONES_PER_ENTRY * limits.workPerZone());
   }
 
   void spendOnTask() {
     spend(1);
+  }
+
+  /** Taking a task rewrites index pages, which are as large as their keys are long. */
+  void spendOnPagesOf(Key task) {
+    spend(version.isAtLeast(LogVersion.V5) ? task.length() / KEY_BYTES_PER_WORK : 0);
   }
 
   void spendOnBytes(int bytes) {
@@ -89,7 +102,7 @@ final class EntryBudget {
 
   /** Returns how many lanes have been allowed for a lock that is being taken or freed. */
   int earnLanesOfLock() {
-    earnedLanes = isUnbounded || lanesOfLocks > 0 ? limits.lanesPerLock() : 0;
+    earnedLanes = isUnbounded() || lanesOfLocks > 0 ? limits.lanesPerLock() : 0;
     return earnedLanes;
   }
 
@@ -99,7 +112,7 @@ final class EntryBudget {
   }
 
   boolean hasLane() {
-    return isUnbounded || earnedLanes + sharedLanes > 0;
+    return isUnbounded() || earnedLanes + sharedLanes > 0;
   }
 
   /**

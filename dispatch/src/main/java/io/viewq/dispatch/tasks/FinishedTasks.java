@@ -20,7 +20,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>They are in the {@link Archive}. Two things have rows instead: the tasks that release 0.1.0
  * finished, and large results, which a refusal or a repeated id should not have to read. Those rows
- * are keyed first by generation, a span of group time, so that one range deletion drops them.
+ * are keyed first by generation, a span of time, so that one range deletion drops them.
+ *
+ * <p>Callers give group time, which stands still while the group is down. All stored times are on a
+ * clock that adds the downtime since the first operation of {@link LogVersion#V5}. Until then the
+ * two agree, so older entries keep their meaning and older tasks their deadlines.
  */
 final class FinishedTasks {
   /** With n, a miss among the rows costs up to n + 1 look-ups. */
@@ -39,8 +43,17 @@ final class FinishedTasks {
     this.generationMillis = ledger.keepFinishedMillis / GENERATIONS_PER_WINDOW + 1;
   }
 
+  /** Takes the group's whole downtime, which begins anew in a cluster that has been restored. */
+  void noteDowntime(long millis) {
+    if (ledger.countsDowntime) {
+      ledger.countedDowntimeMillis += Math.max(0, millis - ledger.downtimeMillis);
+    }
+    ledger.downtimeMillis = millis;
+  }
+
   /** Remembers a task that has reached its last state. */
-  void add(Task task, @Nullable ByteString result, long nowMillis) {
+  void add(Task task, @Nullable ByteString result, long groupMillis) {
+    long nowMillis = clockAt(groupMillis);
     long generation = nowMillis / generationMillis;
     if (isEmpty()) {
       ledger.oldestGeneration = generation;
@@ -57,21 +70,22 @@ final class FinishedTasks {
   }
 
   /** Leaves out a large result. */
-  @Nullable TaskInfo find(Key task, long nowMillis) {
-    FinishedTask finished = lookUp(task, 0, nowMillis);
+  @Nullable TaskInfo find(Key task, long groupMillis) {
+    FinishedTask finished = lookUp(task, 0, groupMillis);
     return finished == null ? null : describe(finished, false);
   }
 
   /** May miss a task that had finished by the time of that ticket. */
-  @Nullable TaskState stateOf(Key task, long sinceTicket, long nowMillis) {
-    FinishedTask finished = lookUp(task, sinceTicket, nowMillis);
+  @Nullable TaskState stateOf(Key task, long sinceTicket, long groupMillis) {
+    FinishedTask finished = lookUp(task, sinceTicket, groupMillis);
     return finished == null ? null : finished.task().state;
   }
 
   /**
    * Whether it is sure that none is remembered. One that has only just been forgotten may count.
    */
-  boolean lacksAll(List<Key> tasks, long nowMillis) {
+  boolean lacksAll(List<Key> tasks, long groupMillis) {
+    long nowMillis = clockAt(groupMillis);
     for (long generation = ledger.newestFormerGeneration;
         generation >= oldestKept(nowMillis);
         generation--) {
@@ -86,23 +100,27 @@ final class FinishedTasks {
     return tasks.stream().allMatch(task -> archive.find(task, 0) == null);
   }
 
-  TaskInfo require(String zone, String id, long nowMillis, boolean needsResult) throws Refusal {
-    FinishedTask finished = lookUp(Keys.task(zone, id), 0, nowMillis);
+  TaskInfo require(String zone, String id, long groupMillis, boolean needsResult) throws Refusal {
+    FinishedTask finished = lookUp(Keys.task(zone, id), 0, groupMillis);
     if (finished == null) {
       throw Refusal.notFound();
     }
     return describe(finished, needsResult);
   }
 
+  /** Returns a group time. */
   long nextDropMillis() {
     return isEmpty()
         ? Long.MAX_VALUE
-        : (ledger.oldestGeneration + 1) * generationMillis + ledger.keepFinishedMillis;
+        : (ledger.oldestGeneration + 1) * generationMillis
+            + ledger.keepFinishedMillis
+            - ledger.countedDowntimeMillis;
   }
 
-  void dropExpired(long nowMillis) {
+  void dropExpired(long groupMillis) {
+    long nowMillis = clockAt(groupMillis);
     archive.advanceTo(nowMillis);
-    if (nextDropMillis() <= nowMillis) {
+    if (nextDropMillis() <= groupMillis) {
       ledger.oldestGeneration = oldestNeeded(nowMillis);
       dropUnwritten = true;
     }
@@ -125,6 +143,10 @@ final class FinishedTasks {
     }
   }
 
+  private long clockAt(long groupMillis) {
+    return groupMillis + ledger.countedDowntimeMillis;
+  }
+
   private boolean isEmpty() {
     return ledger.oldestGeneration > ledger.newestGeneration;
   }
@@ -137,7 +159,8 @@ final class FinishedTasks {
     return Math.floorDiv(nowMillis - ledger.keepFinishedMillis, generationMillis);
   }
 
-  private @Nullable FinishedTask lookUp(Key task, long sinceTicket, long nowMillis) {
+  private @Nullable FinishedTask lookUp(Key task, long sinceTicket, long groupMillis) {
+    long nowMillis = clockAt(groupMillis);
     FinishedTask found = archive.find(task, sinceTicket);
     found = found != null ? found : newestFormer(task, nowMillis);
     return found != null && nowMillis < found.deadlineMillis() ? found : null;

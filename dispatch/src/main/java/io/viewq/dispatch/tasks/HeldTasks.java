@@ -4,7 +4,10 @@ import io.viewq.dispatch.store.Key;
 import io.viewq.group.Invariant;
 import io.viewq.protocol.wire.TaskState;
 
-/** Keeps each held task in the indexes of its queue's leases and of its worker's tasks. */
+/**
+ * Keeps each held task in the indexes of its queue's leases and of its worker's tasks, and for
+ * {@link NameSearch} in that of the shortened leases.
+ */
 final class HeldTasks {
   final FreshClaims fresh = new FreshClaims(this::index);
 
@@ -27,6 +30,9 @@ final class HeldTasks {
       leases.remove(queue, task);
       indexes.remove(heldBy(task), Rank.ofTicket(task.ticket));
       countIfOverdue(queue, task, -1);
+      if (task.wasLeaseShortened) {
+        indexes.remove(Keys.shortened(queue.number), Rank.ofTicket(task.ticket));
+      }
     }
   }
 
@@ -35,6 +41,9 @@ final class HeldTasks {
     leases.add(queue, task);
     indexes.add(heldBy(task), Rank.ofTicket(task.ticket), task.key);
     countIfOverdue(queue, task, 1);
+    if (task.wasLeaseShortened) {
+      indexes.add(Keys.shortened(queue.number), Rank.ofTicket(task.ticket), task.key);
+    }
   }
 
   private void countIfOverdue(TaskQueue queue, Task task, int change) {

@@ -13,6 +13,21 @@ public sealed interface Instruction {
   /** The lease of a claim that names none. */
   long QUEUES_LEASE = 0;
 
+  /** A task, and the token with which the sender believes that it holds it. */
+  record Hold(String task, long token) {}
+
+  /** Returns the hold that it acts on, if it is one of a holder's verbs. */
+  default @Nullable Hold hold() {
+    return switch (this) {
+      case Finish finish -> new Hold(finish.task(), finish.token());
+      case Other(Write write) when write.hasRequeue() ->
+          new Hold(write.getRequeue().getTask(), write.getRequeue().getToken());
+      case Other(Write write) when write.hasExtend() ->
+          new Hold(write.getExtend().getTask(), write.getExtend().getToken());
+      default -> null;
+    };
+  }
+
   /**
    * An {@code enqueue}.
    *

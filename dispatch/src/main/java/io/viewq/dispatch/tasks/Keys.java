@@ -127,6 +127,11 @@ final class Keys {
     return Key.tagged(0x26).number(queue).build();
   }
 
+  /** The index of a queue's held tasks whose leases have been shortened, by token. */
+  static Key shortened(long queue) {
+    return Key.tagged(0x27).number(queue).build();
+  }
+
   /** The index of a worker's tasks, by token. */
   static Key heldBy(String zone, String worker) {
     return Key.of(0x30, zone, worker);

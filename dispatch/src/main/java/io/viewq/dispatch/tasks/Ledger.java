@@ -38,6 +38,14 @@ final class Ledger {
   /** The newest in which release 0.1.0 finished a task. */
   long newestFormerGeneration = -1;
 
+  /** The group's downtime as of the last entry. */
+  long downtimeMillis;
+
+  /** Whether downtime counts towards forgetting finished tasks, and how much of it has. */
+  boolean countsDowntime;
+
+  long countedDowntimeMillis;
+
   long lastRunNumber;
   long liveRuns;
   long tasksInRuns;
@@ -112,7 +120,10 @@ final class Ledger {
     if (conversion != null) {
       conversion.write(out);
     }
-    return out.finish();
+    return out.unsigned(downtimeMillis)
+        .flag(countsDowntime)
+        .unsigned(countedDowntimeMillis)
+        .finish();
   }
 
   private void decode(RowReader in) {
@@ -140,6 +151,11 @@ final class Ledger {
       liveRuns = in.unsigned();
       tasksInRuns = in.unsigned();
       conversion = in.flag() ? Conversion.Progress.read(in) : null;
+    }
+    if (format == FORMAT) {
+      downtimeMillis = in.unsigned();
+      countsDowntime = in.flag();
+      countedDowntimeMillis = in.unsigned();
     }
   }
 

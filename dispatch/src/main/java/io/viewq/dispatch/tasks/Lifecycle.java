@@ -47,7 +47,9 @@ final class Lifecycle {
 
   void extend(Task task, long leaseMillis, long nowMillis) {
     filing.unfile(task);
-    enter(task, TaskState.CLAIMED, Deadlines.after(nowMillis, leaseMillis), nowMillis);
+    long dueMillis = Deadlines.after(nowMillis, leaseMillis);
+    task.wasLeaseShortened |= dueMillis < task.dueMillis;
+    enter(task, TaskState.CLAIMED, dueMillis, nowMillis);
   }
 
   /** A ready task stays as old as it was, and a delayed one keeps its time. */

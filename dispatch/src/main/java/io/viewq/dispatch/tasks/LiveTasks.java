@@ -8,7 +8,6 @@ import io.viewq.dispatch.store.RowReader;
 import io.viewq.dispatch.store.RowWriter;
 import io.viewq.dispatch.store.Rows;
 import io.viewq.dispatch.store.Table;
-import io.viewq.dispatch.validation.JsonText;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,13 +15,6 @@ import org.jspecify.annotations.Nullable;
 final class LiveTasks {
   /** Up to this size, rewriting a payload with its task costs less than a second row would. */
   static final int INLINE_PAYLOAD_BYTES = 1 << 10;
-
-  /**
-   * Indentation and escapes are taken to swell a payload by at most this factor, plus the slack.
-   */
-  private static final int RESPELLING_FACTOR = 4;
-
-  private static final int RESPELLING_SLACK_BYTES = 4 << 10;
 
   private final Rows<Task> tasks;
   private final Rows<ByteString> payloads;
@@ -124,25 +116,6 @@ final class LiveTasks {
     }
     Key key = keyOfPayload(task);
     return Linked.row(rowsOfPayload(task).peek(key), key);
-  }
-
-  /**
-   * Whether the task's payload means the same as the given one. One that is far larger counts as
-   * different unread, or a small enqueue could have every replica read and parse 256 MiB.
-   */
-  boolean hasPayloadLike(Task task, ByteString given) {
-    int mostBytes = mostBytesLike(given);
-    if (task.separatePayloadBytes > mostBytes) {
-      return false;
-    }
-    // Not every replica need know the size of an old task's payload, and all must answer alike.
-    ByteString stored = payload(task);
-    return stored.size() <= mostBytes && JsonText.meanTheSame(stored, given);
-  }
-
-  /** Returns the most that {@link #hasPayloadLike} parses. */
-  static int mostBytesLike(ByteString given) {
-    return RESPELLING_FACTOR * given.size() + RESPELLING_SLACK_BYTES;
   }
 
   /** Returns a held task as its holder sees it. */

@@ -26,7 +26,10 @@ import org.jspecify.annotations.Nullable;
  * Timer messages reopen the rest, and until then each claim reopens those of its own queues.
  */
 final class Locks {
-  /** Knowing that no lane is parked spares the store a look-up when the lock is freed. */
+  /**
+   * Knowing that no lane is parked spares the store a look-up when the lock is freed. Replicas may
+   * differ in whether they know it, as the rows of release 0.1.0 do not say.
+   */
   private record Holder(String worker, String task, boolean mayHaveParked) {}
 
   private final Rows<Holder> holders;
@@ -182,6 +185,9 @@ final class Locks {
         holders.forgetAbsence(holder);
         indexes.forgetIfEmpty(lanes);
         return;
+      }
+      if (budget.version().isAtLeast(LogVersion.V5) && indexes.isEmpty(parkedLanes)) {
+        return; // It must earn no lanes, or the budget would depend on what this replica knew.
       }
       budget.earnLanesOfLock();
       if (!reopenParked()) {

@@ -16,7 +16,11 @@ public enum LogVersion {
    */
   V4(4),
 
-  /** That of release 0.2.0. */
+  /**
+   * That of release 0.2.0. Downtime counts towards forgetting finished tasks. A holder's command
+   * that is deferred keeps its lease. Payloads are compared exactly. Freeing a lock without parked
+   * lanes earns no lanes, and claiming a task with long names costs more.
+   */
   V5(5);
 
   /** The one that this program writes. */

@@ -16,12 +16,18 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Every held task is compared with the name, by its id, its holder and its lock. Other tasks are
  * too many for that, so each zone is asked for a few spellings of the id. It is also asked for the
- * exact lock and worker, because a lease that is shortened between two pages moves behind the
- * cursor.
+ * exact lock and worker, so that those are on its first page.
+ *
+ * <p>A queue's held tasks come by the ends of their leases, and a lease that is shortened between
+ * two pages can move behind the cursor. So those that have been shortened then come again, in the
+ * order of their tokens, which do not move.
  */
 final class NameSearch {
   /** A page ends after this many look-ups and comparisons, however little they have found. */
   static final int STEPS_PER_PAGE = 1_000;
+
+  /** In a cursor, the {@link Rank#queue} of the ranks among the shortened leases. */
+  private static final long AMONG_SHORTENED = 1;
 
   private final Tables tables;
   private final TypedName name;
@@ -51,6 +57,9 @@ final class NameSearch {
     if (isFull()) {
       return from;
     }
+    if (from.queue() == AMONG_SHORTENED) {
+      return searchShortened(queue, from.inQueue(0));
+    }
     if (from.value() == 0 && isFirstOfZone(queue)) {
       for (long next = from.ticket(); next < lookUps.size(); next++) {
         if (isFull()) {
@@ -60,8 +69,18 @@ final class NameSearch {
         add(queue.zone, lookUps.get((int) next).apply(queue.zone));
       }
     }
-    for (IndexEntry entry :
-        tables.indexes().list(queue.indexOf(TaskState.CLAIMED), from, stepsLeft + 1)) {
+    Rank rest = compare(queue, queue.indexOf(TaskState.CLAIMED), from);
+    return rest != null ? rest : searchShortened(queue, Rank.ofTicket(0));
+  }
+
+  private @Nullable Rank searchShortened(TaskQueue queue, Rank from) {
+    Rank rest = compare(queue, Keys.shortened(queue.number), from);
+    return rest == null ? null : rest.inQueue(AMONG_SHORTENED);
+  }
+
+  /** Compares the held tasks of an index, and returns the rank of the first that found no room. */
+  private @Nullable Rank compare(TaskQueue queue, Key index, Rank from) {
+    for (IndexEntry entry : tables.indexes().list(index, from, Math.max(stepsLeft, 0) + 1)) {
       if (isFull()) {
         return entry.rank();
       }
@@ -98,7 +117,7 @@ final class NameSearch {
   }
 
   private TaskInfo describe(Task task) {
-    return tables.states().describe(task).build();
+    return tables.states().describeAsFound(task).build();
   }
 
   private void add(String zone, @Nullable TaskInfo task) {

@@ -76,7 +76,7 @@ final class Searches {
         return task.rank();
       }
       room--;
-      page.addTasks(tables.states().describe(tables.live().peek(task)).setZone(zone));
+      page.addTasks(tables.states().describeAsFound(tables.live().peek(task)));
     }
     return null;
   }

@@ -31,6 +31,12 @@ record States(Tables tables) {
     return task.describe().setState(of(task));
   }
 
+  /** The same for a search, whose finds a supervisor may release. */
+  TaskInfo.Builder describeAsFound(Task task) {
+    TaskInfo.Builder info = describe(task).setZone(task.zone);
+    return task.episode() == 0 ? info : info.setEpisode(task.episode());
+  }
+
   QueueInfo.Builder describe(TaskQueue queue) {
     long ripe = tables.delays().countDueBy(queue, delaysEndedMillis());
     return queue

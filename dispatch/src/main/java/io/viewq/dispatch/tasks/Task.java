@@ -42,6 +42,12 @@ final class Task {
 
   int separatePayloadBytes;
 
+  /** The hash of a large payload's meaning, or 0 if it was stored without: see {@link Likeness}. */
+  long payloadHash;
+
+  /** Whether its holder has made its lease shorter in this claim. */
+  boolean wasLeaseShortened;
+
   /** Not stored, and null once the claim is in the indexes. */
   FreshClaims.@Nullable Entry freshClaim;
 
@@ -105,6 +111,7 @@ final class Task {
     inlinePayload = null;
     payloadNumber = 0;
     separatePayloadBytes = 0;
+    payloadHash = 0;
     replyTo = null;
   }
 
@@ -114,6 +121,11 @@ final class Task {
 
   boolean isHeldWith(long token) {
     return isHeld() && ticket == token;
+  }
+
+  /** Returns what tells this claim, or this death, from all others of its id. Otherwise 0. */
+  long episode() {
+    return isWaiting() ? 0 : ticket;
   }
 
   /** Returns the row as users see tasks, without its payload. */

@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The tasks, queues, locks and holders of one group's zones. What it answers depends only on the
- * calls of {@link #beginEntry}, {@link #apply}, {@link #runTimers} and {@link #holdLeasesUntil},
- * never on what is cached or when it was written back. Its keys in the store start with a byte
- * below 0x80.
+ * calls of {@link #beginEntry}, {@link #apply}, {@link #runTimers}, {@link #noteDowntime} and
+ * {@link #holdLeasesUntil}, never on what is cached or when it was written back. Its keys in the
+ * store start with a byte below 0x80.
  *
  * <p>Each call that may add to the cache trims it first, while no row is in use. The board may also
  * write to the store by itself, under the store's checkpoint: see {@link HeapRoom}.
@@ -73,16 +73,18 @@ public final class TaskBoard {
    * no task, and leaves {@link #claimable} at 0 for its queues.
    *
    * @return null if the command has more to do than this entry has room for. No task has changed
-   *     then, and a later copy of the command has no more to do.
+   *     then, but that a lease may last longer, and a later copy of the command has no more to do.
    */
   public @Nullable Result apply(
       String zone, String worker, Instruction instruction, LogVersion version, long nowMillis) {
     beginOperation(zone, version);
-    if (!tables.budget().hasRoom()) {
-      return null;
-    }
+    Command command = new Command(tables, lifecycle, zone, worker, version, nowMillis);
     try {
-      return new Command(tables, lifecycle, zone, worker, version, nowMillis).apply(instruction);
+      Result result = tables.budget().hasRoom() ? command.apply(instruction) : null;
+      if (result == null) {
+        command.keepLeaseOfDeferred(instruction);
+      }
+      return result;
     } catch (Refusal refusal) {
       return new Result.Other(refusal.reply().build());
     }
@@ -147,6 +149,11 @@ public final class TaskBoard {
   public void runTimers(LogVersion version, long nowMillis) {
     beginOperation("", version); // Timers belong to no zone.
     timers.run(nowMillis);
+  }
+
+  /** Takes the time that group time has missed in all. Must come before each entry. */
+  public void noteDowntime(long millis) {
+    tables.finished().noteDowntime(millis);
   }
 
   /** Lets no lease end before that group time. */
@@ -229,5 +236,6 @@ public final class TaskBoard {
   private void beginOperation(String zone, LogVersion version) {
     tables.room().make();
     tables.budget().beginOperation(zone, version);
+    tables.ledger().countsDowntime |= version.isAtLeast(LogVersion.V5);
   }
 }

@@ -20,7 +20,9 @@ final class TaskCodec implements RowCodec<Task> {
   private static final int HAS_REPLY_TO = 1 << 4;
   private static final int HAS_REASON = 1 << 5;
   private static final int IS_CANCEL_REQUESTED = 1 << 6;
-  private static final int ALL_BITS = (1 << 7) - 1;
+  private static final int HAS_PAYLOAD_HASH = 1 << 7;
+  private static final int WAS_LEASE_SHORTENED = 1 << 8;
+  private static final int ALL_BITS = (1 << 9) - 1;
 
   @Override
   public void write(Task task, RowWriter out) {
@@ -65,7 +67,9 @@ final class TaskCodec implements RowCodec<Task> {
             | (task.holder != null ? HAS_HOLDER : 0)
             | (task.replyTo != null ? HAS_REPLY_TO : 0)
             | (task.reason != null ? HAS_REASON : 0)
-            | (task.cancelRequested ? IS_CANCEL_REQUESTED : 0));
+            | (task.cancelRequested ? IS_CANCEL_REQUESTED : 0)
+            | (task.payloadHash != 0 ? HAS_PAYLOAD_HASH : 0)
+            | (task.wasLeaseShortened ? WAS_LEASE_SHORTENED : 0));
     if (task.inlinePayload != null) {
       out.bytes(task.inlinePayload);
     }
@@ -75,6 +79,9 @@ final class TaskCodec implements RowCodec<Task> {
     writeIfPresent(task.holder, out);
     writeIfPresent(task.replyTo, out);
     writeIfPresent(task.reason, out);
+    if (task.payloadHash != 0) {
+      out.fixed(task.payloadHash);
+    }
   }
 
   static void readDetails(Task task, RowReader in) {
@@ -87,6 +94,8 @@ final class TaskCodec implements RowCodec<Task> {
     task.replyTo = (bits & HAS_REPLY_TO) == 0 ? null : in.text();
     task.reason = (bits & HAS_REASON) == 0 ? null : in.text();
     task.cancelRequested = (bits & IS_CANCEL_REQUESTED) != 0;
+    task.payloadHash = (bits & HAS_PAYLOAD_HASH) == 0 ? 0 : in.fixed();
+    task.wasLeaseShortened = (bits & WAS_LEASE_SHORTENED) != 0;
   }
 
   @Override

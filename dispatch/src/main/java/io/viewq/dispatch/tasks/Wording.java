@@ -44,7 +44,7 @@ public final class Wording {
       case DELAYED -> "Until its delay ends, it can only be updated or cancelled.";
       case CLAIMED ->
           "Its lease is running, so it cannot be claimed or updated, and its holder may be at work on"
-              + " it. Only a release whose `expect` has the right `holder` or `attempt`, or the"
+              + " it. Only a release whose `expect` has the right `holder`, `attempt` or `episode`, or the"
               + " state claimed, takes it away.";
       case OVERDUE ->
           "To claim or update it, release it from its holder first." + UNLESS_UNEXPECTED;

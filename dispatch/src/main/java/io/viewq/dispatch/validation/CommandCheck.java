@@ -3,6 +3,7 @@ package io.viewq.dispatch.validation;
 import static io.viewq.dispatch.validation.InvalidRequestException.invalid;
 import static io.viewq.dispatch.validation.InvalidRequestException.tooLarge;
 
+import io.viewq.dispatch.validation.JsonText.RepeatedNames;
 import io.viewq.protocol.Limits;
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Claim;
@@ -28,10 +29,14 @@ import io.viewq.protocol.wire.Write;
 final class CommandCheck {
   private final Fingerprint fingerprint = new Fingerprint();
 
-  private CommandCheck() {}
+  private final RepeatedNames repeats;
 
-  static long fingerprintOf(Write write) throws InvalidRequestException {
-    CommandCheck check = new CommandCheck();
+  private CommandCheck(RepeatedNames repeats) {
+    this.repeats = repeats;
+  }
+
+  static long fingerprintOf(Write write, RepeatedNames repeats) throws InvalidRequestException {
+    CommandCheck check = new CommandCheck(repeats);
     check.fingerprint.add(write.getCommandCase().getNumber());
     switch (write.getCommandCase()) {
       case ENQUEUE -> check.enqueue(write.getEnqueue());
@@ -50,7 +55,7 @@ final class CommandCheck {
   }
 
   static void check(NewTask task) throws InvalidRequestException {
-    new CommandCheck().newTask(task);
+    new CommandCheck(RepeatedNames.ORDERED).newTask(task);
   }
 
   private void enqueue(Enqueue enqueue) throws InvalidRequestException {
@@ -76,7 +81,7 @@ final class CommandCheck {
   private void newTask(NewTask task) throws InvalidRequestException {
     Fields.allKnown(task);
     optionalName("id", task.hasId(), task.getId());
-    fingerprint.add(JsonText.hashOf("payload", task.getPayload()));
+    fingerprint.add(JsonText.hashOf("payload", task.getPayload(), repeats));
     priority(task.getPriority());
     delay(task.getDelayMs());
     optionalName("lock", task.hasLock(), task.getLock());
@@ -105,7 +110,7 @@ final class CommandCheck {
     task(complete.getTask());
     fingerprint.add(complete.getToken());
     if (fingerprint.flag(complete.hasResult())) {
-      fingerprint.add(JsonText.hashOf("result", complete.getResult()));
+      fingerprint.add(JsonText.hashOf("result", complete.getResult(), repeats));
     }
     if (fingerprint.flag(complete.hasNext())) {
       try {
@@ -164,6 +169,14 @@ final class CommandCheck {
     optionalName("holder", expected.hasHolder(), expected.getHolder());
     if (fingerprint.flag(expected.hasAttempt())) {
       fingerprint.add(Fields.range("attempt", expected.getAttempt(), 1, Integer.MAX_VALUE));
+    }
+    if (expected.hasCancelRequested()) {
+      fingerprint.add(Expected.CANCEL_REQUESTED_FIELD_NUMBER).flag(expected.getCancelRequested());
+    }
+    if (expected.hasEpisode()) {
+      fingerprint
+          .add(Expected.EPISODE_FIELD_NUMBER)
+          .add(Fields.range("episode", expected.getEpisode(), 1, Limits.EXACT_INTEGER));
     }
   }
 

@@ -15,8 +15,11 @@ public final class Fields {
   /** Bounds free text: a reason, a session's key, a cursor. */
   static final int TEXT_BYTES = 4 << 10;
 
-  /** A reply task's id has a control character, so that no client can take it first. */
-  private static final Pattern REPLY_ID = Pattern.compile("reply\\x01[0-9a-z]{1,13}");
+  /**
+   * Some ids that the server makes up have a control character, so that no client can take them.
+   */
+  private static final Pattern RESERVED_ID =
+      Pattern.compile("reply\\x01[0-9a-z]{1,13}|vq-[0-9a-z]{1,7}-[0-9a-z]{1,13}\\x01");
 
   // Protobuf Lite keeps the fields that it does not know, but only in a protected member.
   private static final VarHandle UNKNOWN_FIELDS = findUnknownFields();
@@ -41,7 +44,7 @@ public final class Fields {
 
   /** Checks an id that refers to a task, which a client or the server may have named. */
   static String taskReference(String field, String id) throws InvalidRequestException {
-    return id.indexOf('\1') >= 0 && REPLY_ID.matcher(id).matches() ? id : name(field, id);
+    return id.indexOf('\1') >= 0 && RESERVED_ID.matcher(id).matches() ? id : name(field, id);
   }
 
   static String text(String field, String text) throws InvalidRequestException {

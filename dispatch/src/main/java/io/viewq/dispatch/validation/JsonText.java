@@ -4,7 +4,10 @@ import static io.viewq.dispatch.validation.InvalidRequestException.invalid;
 import static io.viewq.dispatch.validation.InvalidRequestException.tooLarge;
 
 import com.google.protobuf.ByteString;
+import io.viewq.group.Invariant;
 import io.viewq.protocol.Limits;
+import java.util.HashMap;
+import java.util.Map;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -18,6 +21,13 @@ import tools.jackson.core.util.JsonRecyclerPools;
 /** Checks payloads and results, and hashes their meaning in the same pass. */
 public final class JsonText {
   private static final JsonFactory PAYLOADS = parsersFor(Limits.JSON_DEPTH);
+
+  /** Whether the order counts among members with one name. Most parsers keep only the last. */
+  enum RepeatedNames {
+    ORDERED,
+    /** As in the releases before 0.2.0. It gives the same hash wherever no name is repeated. */
+    UNORDERED
+  }
 
   private JsonText() {}
 
@@ -48,12 +58,21 @@ public final class JsonText {
     return invalid(subject + " is not valid JSON" + place + ": " + why);
   }
 
-  /** Whether two payloads are the same but for spacing, escapes and the order of members. */
-  public static boolean meanTheSame(ByteString one, ByteString other) {
+  /** Returns a valid payload's {@linkplain #hashOf hash}. It is stored, so it can never change. */
+  public static long meaningOf(ByteString payload) {
+    return meaningOf(payload, RepeatedNames.ORDERED);
+  }
+
+  /** The same, as the releases before 0.2.0 computed it. */
+  public static long formerMeaningOf(ByteString payload) {
+    return meaningOf(payload, RepeatedNames.UNORDERED);
+  }
+
+  private static long meaningOf(ByteString payload, RepeatedNames repeats) {
     try {
-      return one.equals(other) || hashOf("payload", one) == hashOf("payload", other);
-    } catch (InvalidRequestException _) {
-      return false;
+      return hashOf("payload", payload, repeats);
+    } catch (InvalidRequestException e) {
+      throw new Invariant.Violation("a payload that was accepted is invalid: " + e.getMessage());
     }
   }
 
@@ -61,7 +80,8 @@ public final class JsonText {
    * Checks that the bytes are one JSON value. The hash ignores spacing, escapes and the order of
    * members, but not how a number is written, since its digits are kept.
    */
-  static long hashOf(String field, ByteString json) throws InvalidRequestException {
+  static long hashOf(String field, ByteString json, RepeatedNames repeats)
+      throws InvalidRequestException {
     if (json.size() > Limits.PAYLOAD_BYTES) {
       throw tooLarge(
           "`%s` takes %s bytes, and the limit is %s. Store it elsewhere and send a reference."
@@ -76,7 +96,7 @@ public final class JsonText {
         throw invalid("`" + field + "` is missing. Give any JSON value, such as null.");
       }
       Fingerprint hash = new Fingerprint();
-      addValue(parser, hash);
+      addValue(parser, hash, repeats);
       if (parser.nextToken() != null) {
         throw invalid("`" + field + "` has several JSON values. Put them in an array.");
       }
@@ -86,13 +106,13 @@ public final class JsonText {
     }
   }
 
-  private static void addValue(JsonParser parser, Fingerprint hash) {
+  private static void addValue(JsonParser parser, Fingerprint hash, RepeatedNames repeats) {
     switch (parser.currentToken()) {
-      case START_OBJECT -> hash.add('{').add(sumOfMembers(parser));
+      case START_OBJECT -> hash.add('{').add(sumOfMembers(parser, repeats));
       case START_ARRAY -> {
         hash.add('[');
         while (parser.nextToken() != JsonToken.END_ARRAY) {
-          addValue(parser, hash);
+          addValue(parser, hash, repeats);
         }
         hash.add(']');
       }
@@ -102,13 +122,15 @@ public final class JsonText {
   }
 
   /** A sum does not depend on order, so the members need no sorting. */
-  private static long sumOfMembers(JsonParser parser) {
+  private static long sumOfMembers(JsonParser parser, RepeatedNames repeats) {
+    Map<String, Integer> uses = new HashMap<>();
     long sum = 0;
     for (String name = parser.nextName(); name != null; name = parser.nextName()) {
       Fingerprint member = new Fingerprint().add(name);
       parser.nextToken();
-      addValue(parser, member);
-      sum += member.value();
+      addValue(parser, member, repeats);
+      int use = uses.merge(name, 1, Integer::sum);
+      sum += (use > 1 && repeats == RepeatedNames.ORDERED ? member.add(use) : member).value();
     }
     return sum;
   }

@@ -2,6 +2,8 @@ package io.viewq.dispatch.validation;
 
 import static io.viewq.dispatch.validation.InvalidRequestException.invalid;
 
+import io.viewq.dispatch.validation.JsonText.RepeatedNames;
+import io.viewq.group.Invariant;
 import io.viewq.protocol.Limits;
 import io.viewq.protocol.wire.GetOperation;
 import io.viewq.protocol.wire.ListTasks;
@@ -24,7 +26,7 @@ public record ValidRequest(Request request, long fingerprint) {
     switch (request.getKindCase()) {
       case WRITE -> {
         checkEnvelope(request.getWrite());
-        fingerprint = CommandCheck.fingerprintOf(request.getWrite());
+        fingerprint = CommandCheck.fingerprintOf(request.getWrite(), RepeatedNames.ORDERED);
       }
       case OPEN_SESSION -> checkOpening(request.getOpenSession());
       case RESOLVE -> {
@@ -73,6 +75,15 @@ public record ValidRequest(Request request, long fingerprint) {
       Fields.name("acting_as", request.getActingAs());
     }
     return new ValidRequest(request, fingerprint);
+  }
+
+  /** Returns the fingerprint that the releases before 0.2.0 gave this write. It is slow. */
+  public long formerFingerprint() {
+    try {
+      return CommandCheck.fingerprintOf(request.getWrite(), RepeatedNames.UNORDERED);
+    } catch (InvalidRequestException e) {
+      throw new Invariant.Violation("a request that was accepted is invalid: " + e.getMessage());
+    }
   }
 
   /** Checks one task as an enqueue would. */

@@ -167,6 +167,9 @@ class ContractTest {
 
   @Test
   void anEmptyClaimCreatesNoQueue() {
+    board.runTimers(); // A group's first operation marks its ledger.
+    board.writeBack();
+    board.store.resetCounts();
     assertThat(board.claim(1, "unused")).isEmpty();
     assertThat(board.queue("unused").getSettings().getMaxAttempts()).isEqualTo(25);
     board.writeBack();

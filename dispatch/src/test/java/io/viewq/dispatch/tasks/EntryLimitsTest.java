@@ -6,16 +6,28 @@ import static io.viewq.dispatch.tasks.TestBoard.ids;
 import static io.viewq.dispatch.tasks.TestBoard.jsonOfBytes;
 import static io.viewq.dispatch.tasks.TestBoard.task;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.MessageLite;
+import io.viewq.dispatch.store.RowWriter;
+import io.viewq.dispatch.store.Table;
+import io.viewq.dispatch.validation.InvalidRequestException;
+import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.group.Checkpoint;
 import io.viewq.protocol.wire.ClaimTask;
 import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.Complete;
 import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.Enqueue;
+import io.viewq.protocol.wire.Extend;
+import io.viewq.protocol.wire.GetTask;
 import io.viewq.protocol.wire.OnOverdue;
 import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.TaskState;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -128,6 +140,80 @@ class EntryLimitsTest {
   }
 
   @Test
+  void aHolderWhoseCommandIsDeferredKeepsItsLeaseUntilTheNextCopy() {
+    List<Function<ClaimedTask, MessageLite.Builder>> verbs =
+        List.of(
+            TestBoard::completion,
+            TestBoard::requeueOf,
+            held -> completion(held).setNext(claimOf("pick")),
+            held -> Extend.newBuilder().setTask(held.getId()).setToken(held.getToken()));
+    for (Function<ClaimedTask, MessageLite.Builder> verb : verbs) {
+      TestBoard board = newBoard();
+      holdLocksAheadOfTheLastTask(board, 50);
+      board.apply(
+          Configure.newBuilder().setQueue("job").setOnOverdue(OnOverdue.REQUEUE).setLeaseMs(5));
+      board.enqueue("job", task("job"), task("silent"));
+      board.enqueue("heavy", task().setPayload(jsonOfBytes(64 << 10)));
+      List<ClaimedTask> held = board.claim(2, "job");
+      MessageLite.Builder command = verb.apply(held.getFirst());
+      if (!(command instanceof Complete.Builder complete && complete.hasNext())) {
+        board.take("heavy"); // This uses up the entry.
+      }
+
+      assertThat(board.applyInThisEntry(board.send(command))).isNull();
+      assertThat(board.applyInThisEntry(board.send(completion(held.getLast()).setToken(1))))
+          .matches(reply -> reply == null || reply.hasFailure());
+      board.pass(Command.DEFERRED_LEASE_MILLIS);
+
+      assertThat(board.state("silent")).isEqualTo(TaskState.READY);
+      assertThat(board.apply(command).hasFailure()).isFalse();
+    }
+  }
+
+  @Test
+  void tasksWithLongNamesUseUpAnEntrySooner() {
+    TestBoard board = newBoard();
+    board.zone = "z".repeat(200);
+    IntStream.range(10, 40).forEach(i -> board.enqueue("pick", task(i + "x".repeat(198))));
+
+    assertThat(board.claim(13, "pick")).hasSize(13);
+    assertThat(board.applyInThisEntry(board.send(claimOf("pick")))).isNull();
+  }
+
+  /** A replica that has such a row from 0.1.0 must do the same as one that replayed the claim. */
+  @Test
+  void theBudgetDoesNotDependOnWhetherAHoldersRowSaysThatNoLaneIsParked() {
+    assertThat(lanesReopenedAfterALapse(LogVersion.CURRENT, true))
+        .isEqualTo(lanesReopenedAfterALapse(LogVersion.CURRENT, false));
+    assertThat(lanesReopenedAfterALapse(LogVersion.V4, true))
+        .as("as it was logged")
+        .isGreaterThan(lanesReopenedAfterALapse(LogVersion.V4, false));
+  }
+
+  private static long lanesReopenedAfterALapse(LogVersion version, boolean hasFormerRow) {
+    TestBoard board = newBoard();
+    board.apply(
+        Configure.newBuilder().setQueue("job").setOnOverdue(OnOverdue.REQUEUE).setLeaseMs(5));
+    board.enqueue("job", task("job").setLock("bay"));
+    board.take("job");
+    board.apply(completion(parkOneLockEverywhere(board, 50)));
+    board.writeBack();
+    if (hasFormerRow) {
+      byte[] row = new RowWriter().text(board.worker).text("job").finish();
+      board.store.write(
+          Checkpoint.ORIGIN,
+          changes -> changes.put(Table.ROWS, Keys.lockHolder(board.zone, "bay").bytes(), row));
+    }
+    board.open();
+    board.version = version;
+    board.nowMillis += 10;
+    board.runTimers();
+    return IntStream.range(0, 50)
+        .mapToLong(i -> board.board.claimable(board.zone, "queue-" + i))
+        .sum();
+  }
+
+  @Test
   void claimsThatCannotFinishLeaveRoomForTheRestOfTheirEntry() {
     TestBoard board = newBoard();
     holdLocksAheadOfTheLastTask(board, 100);
@@ -234,6 +320,14 @@ class EntryLimitsTest {
 
     assertThat(ids(board.claim(9, "pick"))).containsExactly(coming, coming + "-0", made);
     assertThat(made).isNotIn(coming, coming + "-0");
+    Request lookUp =
+        Request.newBuilder()
+            .setZone(board.zone)
+            .setGetTask(GetTask.newBuilder().setTask(made))
+            .build();
+    assertThatCode(() -> ValidRequest.of(lookUp)).doesNotThrowAnyException();
+    assertThatThrownBy(() -> ValidRequest.check(task(made).build()))
+        .isInstanceOf(InvalidRequestException.class);
   }
 
   private record Cost(Reply reply, long accesses) {}

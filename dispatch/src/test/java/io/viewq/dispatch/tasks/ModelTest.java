@@ -135,6 +135,7 @@ class ModelTest {
     Reply reply = calm.applyInThisEntry(sent);
     assertThat(harried.applyInThisEntry(sent)).isEqualTo(reply);
     if (reply == null) {
+      reference.defer(command.build());
       return commands.chance(80) && apply(command, sent);
     }
     Reply expected = reference.apply(calm.worker, command.build());

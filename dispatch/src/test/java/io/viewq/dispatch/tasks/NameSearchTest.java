@@ -14,6 +14,9 @@ import io.viewq.protocol.wire.TaskInfo;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NameSearchTest {
   private final TestBoard board = new TestBoard(60_000, 256 << 20);
@@ -83,24 +86,42 @@ class NameSearchTest {
     assertThat(found).extracting(TaskInfo::getId).containsExactly("order-5999");
   }
 
-  @Test
-  void aLeaseThatMovesBehindTheCursorHidesNoExactLockOrWorker() {
-    for (int i = 0; i < NameSearch.STEPS_PER_PAGE; i++) {
-      hold("order-" + i, "forklift", "crate-" + i);
+  @ParameterizedTest
+  @ValueSource(strings = {"robot", "pallet", "ROBOT", "Pallet", "LaSt"})
+  void aLeaseThatMovesBehindTheCursorHidesNothing(String name) {
+    for (int i = 0; i < 2 * NameSearch.STEPS_PER_PAGE; i++) {
+      ClaimedTask other = hold("order-" + i, "forklift", "crate-" + i);
+      board.apply(extension(other).setLeaseMs(200_000));
     }
-    ClaimedTask last = hold("last", "robot", "pallet");
-
-    for (String name : List.of("robot", "pallet")) {
-      Extend.Builder extend = Extend.newBuilder().setTask("last").setToken(last.getToken());
-      board.apply(extend.setLeaseMs(900_000));
-      Found first = board.read(search(name)).getFound();
-      board.apply(extend.setLeaseMs(1_000));
-      Found second = board.read(search(name).setAfter(first.getNext())).getFound();
-
-      assertThat(first.toBuilder().mergeFrom(second).getTasksList())
-          .extracting(TaskInfo::getId)
-          .containsExactly("last");
+    ClaimedTask last = hold("lasT", "robot", "pallet");
+    Found page = board.read(search(name)).getFound();
+    List<TaskInfo> found = new ArrayList<>(page.getTasksList());
+    for (int leaseMillis = 1_000; page.hasNext(); leaseMillis--) {
+      board.apply(extension(last).setLeaseMs(leaseMillis));
+      board.restart();
+      page = board.read(search(name).setAfter(page.getNext())).getFound();
+      found.addAll(page.getTasksList());
     }
+
+    assertThat(found).extracting(TaskInfo::getId).containsOnly("lasT");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "İZMİR-7, İzmir-7", "İZMİR-7, izmir-7", "ışık, IŞIK", "STRAẞE, strasse",
+        "pallet-7, pallet-7\ufe0f", "pallet-7\u3164, pallet-7",
+    "palé, pale\u034f\u0301", "pallet-7, pallet\u22127", "pallet-7, pallet\u30fc7",
+        "pallet-7, pallet 7", "pallet7, pallet-7", "A-1-12, a 1 12"
+  })
+  void aLockIsFoundInAnyAlphabetsCaseAndWithAnyDash(String lock, String typed) {
+    hold("wanted", "robot", lock);
+    hold("other", "robot", "A-11-2");
+
+    assertThat(find(typed, 100)).containsExactly("wanted");
+  }
+
+  private static Extend.Builder extension(ClaimedTask claim) {
+    return Extend.newBuilder().setTask(claim.getId()).setToken(claim.getToken());
   }
 
   private ClaimedTask hold(String id, String worker, String lock) {

@@ -146,6 +146,27 @@ final class ReferenceZone {
     return reply.build();
   }
 
+  /** Takes a command that was deferred. */
+  void defer(MessageLite command) {
+    switch (command) {
+      case Complete it -> keepLease(it.getTask(), it.getToken());
+      case Requeue it -> keepLease(it.getTask(), it.getToken());
+      case Extend it -> keepLease(it.getTask(), it.getToken());
+      default -> {}
+    }
+  }
+
+  private void keepLease(String id, long token) {
+    Item item = items.get(id);
+    if (item != null
+        && item.info.hasHolder()
+        && item.ticket == token
+        && settings(item).getOnOverdue() == OnOverdue.REQUEUE
+        && item.dueMillis <= nowMillis + 10_000) {
+      lease(item, 10_000);
+    }
+  }
+
   private static final class Refused extends RuntimeException {
     private static final long serialVersionUID = 1;
 

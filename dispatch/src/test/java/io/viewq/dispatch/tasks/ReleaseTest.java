@@ -4,16 +4,20 @@ import static io.viewq.dispatch.tasks.TestBoard.claimOf;
 import static io.viewq.dispatch.tasks.TestBoard.completion;
 import static io.viewq.dispatch.tasks.TestBoard.task;
 import static io.viewq.protocol.wire.ErrorCode.TASK_UNAVAILABLE;
+import static io.viewq.protocol.wire.TaskState.CANCELLED;
 import static io.viewq.protocol.wire.TaskState.CLAIMED;
 import static io.viewq.protocol.wire.TaskState.OVERDUE;
 import static io.viewq.protocol.wire.TaskState.READY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.Expected;
 import io.viewq.protocol.wire.Extend;
 import io.viewq.protocol.wire.Failure;
 import io.viewq.protocol.wire.Release;
+import io.viewq.protocol.wire.Search;
+import io.viewq.protocol.wire.Sought;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -65,6 +69,46 @@ class ReleaseTest {
     assertRefused(release);
     board.pass(2 * LEASE_MILLIS);
     assertThat(board.apply(release).getChanged().getState()).isEqualTo(READY);
+  }
+
+  @Test
+  void aReleaseThatExpectsNoCancellationCancelsNothing() {
+    Expected.Builder sight = Expected.newBuilder().setHolder("robot").setCancelRequested(false);
+    board.cancel("a");
+
+    assertRefused(release.setExpect(sight));
+    assertRefused(release.setExpect(Expected.newBuilder().setCancelRequested(true)));
+    assertThat(
+            board.apply(release.setExpect(sight.setCancelRequested(true))).getChanged().getState())
+        .isEqualTo(CANCELLED);
+  }
+
+  @Test
+  void anEpisodeOutlastsAnExtensionButNotARevival() {
+    board.apply(Configure.newBuilder().setQueue("pick").setMaxAttempts(1));
+    Expected.Builder firstClaim = sight();
+    board.apply(Extend.newBuilder().setTask("a").setToken(claim.getToken()));
+    assertThat(sight().build()).isEqualTo(firstClaim.build());
+    board.apply(TestBoard.requeueOf(claim));
+    Expected.Builder firstDeath = sight();
+    assertThat(board.apply(release.setExpect(firstDeath)).hasChanged()).isTrue();
+    ClaimedTask again = board.take("pick");
+
+    assertThat(again.getAttempt()).isEqualTo(claim.getAttempt());
+    assertRefused(release.setExpect(firstClaim));
+    board.apply(TestBoard.requeueOf(again));
+    assertThat(board.apply(release.setExpect(firstDeath)).getFailure().getCode())
+        .isEqualTo(TASK_UNAVAILABLE);
+    assertThat(board.search(Sought.DEAD_TASKS, "", 1).getFirst().getTasks(0).getEpisode())
+        .isEqualTo(sight().getEpisode());
+    board.apply(release.clearExpect());
+    board.take("pick");
+    assertThat(board.apply(release.setExpect(sight())).getChanged().getState()).isEqualTo(READY);
+  }
+
+  private Expected.Builder sight() {
+    Search.Builder search = Search.newBuilder().setSought(Sought.NAMED_TASKS).setName("a");
+    return Expected.newBuilder().setEpisode(board.read(search).getFound().getTasks(0).getEpisode());
   }
 
   private void assertRefused(Release.Builder refused) {

@@ -16,7 +16,10 @@ import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.EnqueuedTask;
 import io.viewq.protocol.wire.NewTask;
 import java.util.List;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class RepeatedIdTest {
   private final TestBoard board = new TestBoard(60_000, 1 << 20);
@@ -59,6 +62,32 @@ class RepeatedIdTest {
       assertThat(enqueue(false, task.setPayload(json(respelled.replace("1.0", "1.00")))))
           .containsExactly("READY conflict");
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aStoredPayloadIsTheSameHoweverMuchOfItIsSpacing(LogVersion storedBy) {
+    board.version = storedBy;
+    board.enqueue("pick", task("a").setPayload(json("[" + " ".repeat(100_000) + "1]")));
+    board.restart();
+    board.version = LogVersion.CURRENT;
+
+    assertThat(enqueue(false, task("a").setPayload(json("[1]")), task("a").setPayload(json("[2]"))))
+        .containsExactly("READY", "READY conflict");
+  }
+
+  @Test
+  void theOrderCountsAmongMembersWithOneNameAndOnlyThere() {
+    Function<String, NewTask.Builder> with =
+        text -> task("a").setPayload(json(text.replace('\'', '"')));
+
+    assertThat(
+            enqueue(
+                false,
+                with.apply("{'n':1,'m':0,'n':2}"),
+                with.apply("{'m':0,'n':1,'n':2}"),
+                with.apply("{'n':2,'m':0,'n':1}")))
+        .containsExactly("created", "READY", "READY conflict");
   }
 
   @Test

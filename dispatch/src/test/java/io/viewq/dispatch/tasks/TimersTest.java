@@ -73,6 +73,47 @@ class TimersTest {
   }
 
   @Test
+  void aTaskThatIsAlreadyOverdueStaysWithItsHolderWhenItsQueueBeginsToRequeue() {
+    board.enqueue("pick", task("a"), task("b"));
+    takeFor(10);
+    takeFor(20);
+    board.pass(11);
+    board.apply(Configure.newBuilder().setQueue("pick").setOnOverdue(OnOverdue.REQUEUE));
+    board.pass(10);
+
+    assertThat(board.state("a")).isEqualTo(OVERDUE);
+    assertThat(board.state("b")).isEqualTo(READY);
+  }
+
+  @Test
+  void downtimeCountsTowardsForgettingFromTheFirstOperationOfThisRelease() {
+    TestBoard kept = new TestBoard(1_000, 1 << 20);
+    kept.version = LogVersion.V4;
+    kept.enqueue("pick", task("old"), task("new"));
+    kept.cancel("old");
+    kept.board.noteDowntime(5_000);
+    kept.version = LogVersion.CURRENT;
+    kept.pass(400);
+    kept.apply(TestBoard.completion(kept.take("pick")).setResult(TestBoard.jsonOfBytes(2_000)));
+    kept.restart();
+
+    kept.board.noteDowntime(5_600);
+    assertThat(kept.lookUp("old").hasTask()).isTrue();
+    kept.board.noteDowntime(5_601);
+    assertThat(kept.lookUp("old").hasTask()).isFalse();
+    kept.restart();
+    kept.board.noteDowntime(0); // As after a restore.
+    kept.board.noteDowntime(399);
+    assertThat(kept.lookUp("new").getTask().getResult()).hasSize(2_000);
+    kept.board.noteDowntime(2_000);
+    assertThat(kept.lookUp("new").hasTask()).isFalse();
+    kept.pass(0);
+    kept.writeBack();
+    assertThat(kept.store.contents(Table.ARCHIVE)).isEmpty();
+    assertThat(kept.store.contents(Table.FINISHED)).isEmpty();
+  }
+
+  @Test
   void graceHoldsLeasesButNotDelaysAndSurvivesARestart() {
     board.enqueue("pick", task("held"), task("delayed").setDelayMs(20));
     takeFor(10);

@@ -106,6 +106,10 @@ class FingerprintTest {
             write().setRelease(Release.newBuilder().setTask("a")),
             release(Expected.newBuilder().setHolder("a")),
             release(Expected.newBuilder().setAttempt(1)),
+            release(Expected.newBuilder().setEpisode(1)),
+            release(Expected.newBuilder().setEpisode(2)),
+            release(Expected.newBuilder().setCancelRequested(true)),
+            release(Expected.newBuilder().setCancelRequested(false)),
             release(Expected.newBuilder().setState(TaskState.DEAD)),
             release(Expected.newBuilder().setState(TaskState.OVERDUE)),
             write().setClaimTask(ClaimTask.newBuilder().setTask("a")),
@@ -126,6 +130,7 @@ class FingerprintTest {
         payloads.addAll(List.of("[%s]".formatted(first), "{\"a\":%s}".formatted(first)));
         for (String second : parts) {
           payloads.add("[%s,%s]".formatted(first, second));
+          payloads.add("{\"a\":%s,\"a\":%s}".formatted(first, second));
           payloads.add("{\"a\":%s,\"b\":%s}".formatted(first, second));
         }
       }

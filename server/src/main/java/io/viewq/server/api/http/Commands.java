@@ -94,7 +94,9 @@ final class Commands {
       Shape.<Expected.Builder>empty()
           .optional("state", (to, json) -> to.setState(ZoneRoutes.state(json.string())))
           .optional("holder", (to, json) -> to.setHolder(json.string()))
-          .optional("attempt", (to, json) -> to.setAttempt(json.int32()));
+          .optional("attempt", (to, json) -> to.setAttempt(json.int32()))
+          .optional("cancel_requested", (to, json) -> to.setCancelRequested(json.bool()))
+          .optional("episode", (to, json) -> to.setEpisode(json.int64()));
 
   private static final Shape<Release.Builder> RELEASE =
       Shape.<Release.Builder>empty()

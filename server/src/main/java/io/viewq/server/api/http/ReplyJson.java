@@ -195,6 +195,9 @@ public final class ReplyJson {
         .putIf(task.hasLock(), "lock", task.getLock())
         .putIf(task.hasHolder(), "holder", task.getHolder())
         .putIf(task.hasReason(), "reason", task.getReason());
+    if (task.hasEpisode()) {
+      json.put("episode", task.getEpisode());
+    }
     if (task.hasPayload()) {
       json.verbatim("payload", task.getPayload());
     }
