@@ -83,5 +83,5 @@ itself, since the request bounds their number. But that bound is 32,000, and eac
 
 The reviewer's worst claim now takes 2.0 s in one entry, with 2.6 million tasks and a load average of 25, and its group waits that long. No node dies and no view changes.
 
-One finding is left. A completion with `next` is deferred whole, so in a queue that requeues, its lease can lapse meanwhile. Any other delay does the
+One finding was left, and is [mended since](deferred-holder-loses-its-lease.md). A completion with `next` is deferred whole, so in a queue that requeues, its lease can lapse meanwhile. Any other delay does the
 same, and extending the lease would be an effect of an operation that may yet be aborted.

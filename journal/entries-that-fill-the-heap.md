@@ -25,6 +25,15 @@ bound either. [Two earlier fixes](bounded-entries.md) had each improved the gues
 Every loop that can touch many rows calls `HeapRoom.make`, which spills through the `UndoLog`. The deletion of a large payload is not spilled, as its record would be a copy of the payload.
 A task's weight now includes its names, and listing a worker's tasks or searching trims the cache as it goes.
 
+The budget still decides how long an entry takes, so from version 5 on it charges a claimed task for long names. The five claims then take five entries.
+
+Each earlier build was made to log its killer entry and die of it, on three nodes. This one then started on that data with the same heap, and had the right counts. Each is one run, on 32 cores with a load average near 100.
+
+| logged by | entry | heap, MiB | served after, s |
+|---|---|---|---|
+| 0.1.0 | One claim behind 384,000 lanes | 600 | 42 |
+| The build 6ff92d9 | The five claims | 720 | 20 |
+
 ## Cost
 
 A spilled row is read once more and written twice, and its record takes disk until the next compaction. Only entries that overrun the cache by 6 MiB pay that.

@@ -1005,7 +1005,7 @@ components:
       minLength: 1
       maxLength: 200
     TaskId:
-      description: A name, or the id of a `reply_to` task, which has a control character.
+      description: A name, or an id that the server made up. That of a `reply_to` task has a control character.
       type: string
       minLength: 1
     QueueNames:
