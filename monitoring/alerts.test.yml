@@ -141,6 +141,31 @@ tests:
             exp_annotations:
               summary: "n1 is short of disk space, and refuses enqueues."
 
+  - name: all nodes of one cluster stay down, and all of one group in another
+    interval: 1m
+    input_series:
+      - series: 'up{job="viewq-a", instance="n1"}'
+        values: 1x4 0x480
+      - series: 'viewq_group_ready{job="viewq-a", instance="n1", group="0"}'
+        values: 1x4 stale
+      - series: 'viewq_groups{job="viewq-b", instance="n1"}'
+        values: 2x485
+      - series: 'viewq_group_ready{job="viewq-b", instance="n1", group="0"}'
+        values: 1x485
+      - series: 'viewq_group_ready{job="viewq-b", instance="n2", group="1"}'
+        values: 1x4 stale
+    alert_rule_test:
+      - { alertname: ViewqGroupsNotServing, eval_time: 4m }
+      - alertname: ViewqGroupsNotServing
+        eval_time: 8h
+        exp_alerts:
+          - exp_labels: { job: viewq-a, severity: critical }
+            exp_annotations:
+              summary: "No node can be scraped, so all zones may be at a standstill."
+          - exp_labels: { job: viewq-b, severity: critical }
+            exp_annotations:
+              summary: "1 group(s) do not serve, so their zones are at a standstill."
+
   - name: a node sets its data aside, and an operator deletes that later
     interval: 1m
     input_series:

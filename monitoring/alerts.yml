@@ -4,16 +4,23 @@ groups:
   - name: viewq
     rules:
       - alert: ViewqGroupsNotServing
-        # The look back keeps a group in sight when all its nodes are down and export nothing.
+        # A group whose nodes are all down exports nothing. It is known from the recent past, or
+        # else is missing from the number that any node gives. With no node at all, the value is 0.
         expr: |
           count by (job) (
             count by (job, group) (last_over_time(viewq_group_ready[6h]))
             unless max by (job, group) (viewq_group_ready) == 1
           )
+          or max by (job) (viewq_groups) - (
+            sum by (job) (max by (job, group) (viewq_group_ready)) or 0 * max by (job) (viewq_groups)
+          ) > 0
+          or max by (job) (up{job=~"viewq.*"}) == 0
         for: 30s
         labels: { severity: critical }
         annotations:
-          summary: "{{ $value }} group(s) do not serve, so their zones are at a standstill."
+          summary: >-
+            {{ if $value }}{{ $value }} group(s) do not serve, so their zones are at a standstill.
+            {{- else }}No node can be scraped, so all zones may be at a standstill.{{ end }}
 
       - alert: ViewqGroupsAtRisk
         expr: |

@@ -148,7 +148,7 @@ public final class Node implements AutoCloseable {
     closers.push(router::close);
     host.passWaitsTo(router::submit);
     BooleanSupplier takesTokens = security == null ? () -> true : security.tokens()::isCurrent;
-    backend = new NodeBackend(config, host, router, directory, takesTokens);
+    backend = new NodeBackend(config, host, router, directory, sizing.memory(), takesTokens);
 
     closers.push(PeerPort.open(identity, this::acceptorFor, failed)::close);
     EventLoopGroup loops = clientLoops(sizing);

@@ -8,11 +8,13 @@ import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.server.api.Administration;
 import io.viewq.server.api.Backend;
 import io.viewq.server.api.RecoveryOrder;
+import io.viewq.server.config.MemoryPlan;
 import io.viewq.server.config.NodeConfig;
 import io.viewq.server.directory.Directory;
 import io.viewq.server.host.CurrentSnapshot;
 import io.viewq.server.host.Host;
 import io.viewq.server.host.HostedGroup;
+import io.viewq.server.loop.Budget;
 import io.viewq.server.relay.Router;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +24,7 @@ import java.util.function.BooleanSupplier;
 final class NodeBackend implements Backend {
   private final Host host;
   private final Router router;
+  private final Budget searches;
   private final BooleanSupplier takesTokens;
 
   private final int groups;
@@ -33,7 +36,9 @@ final class NodeBackend implements Backend {
       Host host,
       Router router,
       Directory directory,
+      MemoryPlan memory,
       BooleanSupplier takesTokens) {
+    this.searches = new Budget(memory.searchBytes());
     this.takesTokens = takesTokens;
     this.host = host;
     this.router = router;
@@ -46,7 +51,8 @@ final class NodeBackend implements Backend {
   @Override
   public void submit(ValidRequest request, Caller caller) {
     if (request.request().hasSearch()) {
-      new Sweep(request.request(), caller, groups, router::submit, new SystemClock()).begin();
+      new Sweep(request.request(), caller, groups, router::submit, searches, new SystemClock())
+          .begin();
     } else {
       router.submit(request, caller);
     }

@@ -49,7 +49,7 @@ final class NodeMetrics {
   static void addCertificate(PrometheusRegistry registry, Renewal renewal) {
     GaugeWithCallback.builder()
         .name("viewq_certificate_expiry_seconds")
-        .help("When the node's certificate ends, since 1970.")
+        .help("When the node's certificate, or one that it rests on, ends, since 1970.")
         .callback(sample -> sample.call((double) renewal.expiry().getEpochSecond()))
         .register(registry);
   }
@@ -68,6 +68,10 @@ final class NodeMetrics {
         "viewq_map_version",
         "The version of the cluster's map here.",
         () -> directory.map().version());
+    gauge(
+        "viewq_groups",
+        "The cluster's groups, without the directory. It is 0 until a new node has the map.",
+        () -> Math.max(0, directory.map().groups().size() - 1));
     gauge(
         "viewq_moves_left",
         "Replicas that have yet to move, in the whole cluster.",

@@ -10,6 +10,7 @@ import io.viewq.protocol.wire.Found;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Search;
+import io.viewq.server.loop.Budget;
 import java.util.function.BiConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -27,27 +28,38 @@ final class Sweep implements Caller {
   /** A group's number, and that group's own cursor unless it is to be listed from its start. */
   private static final Pattern CURSOR = Pattern.compile("([0-9]{1,9})(?:[.](.+))?");
 
+  /** What the objects of one queue or task take of the heap, beside their text. */
+  private static final int ENTRY_BYTES = 512;
+
   private final Request request;
   private final Caller caller;
   private final int groups;
   private final BiConsumer<ValidRequest, Caller> router;
+  private final Budget memory;
   private final Clock clock;
   private final long endMillis;
   private final int limit;
   private final Found.Builder page;
   private int group;
+  private long foundBytes;
 
+  /** The part of that which is taken from the memory. */
+  private volatile long heldBytes;
+
+  /** {@code memory} is for all pages that wait for another group. Without room, one ends early. */
   Sweep(
       Request request,
       Caller caller,
       int groups,
       BiConsumer<ValidRequest, Caller> router,
+      Budget memory,
       Clock clock) {
     Search search = request.getSearch();
     this.request = request;
     this.caller = caller;
     this.groups = groups;
     this.router = router;
+    this.memory = memory;
     this.clock = clock;
     this.endMillis = clock.monotonicMillis() + PAGE_MILLIS;
     this.limit = search.hasLimit() ? search.getLimit() : Limits.DEFAULT_PAGE_SIZE;
@@ -77,19 +89,23 @@ final class Sweep implements Caller {
       page.addUnavailableGroups(group);
       moveOn();
     } else if (reply.hasFailure()) {
-      caller.reply(reply);
+      end(reply);
     } else {
       take(reply.getFound());
     }
   }
 
+  /** A request whose caller has gone may get no reply, and the memory would never be freed. */
   @Override
   public boolean isGone() {
-    return caller.isGone();
+    return heldBytes == 0 && caller.isGone();
   }
 
   private void take(Found part) {
     page.addAllQueues(part.getQueuesList()).addAllTasks(part.getTasksList());
+    foundBytes +=
+        part.getSerializedSize()
+            + (long) ENTRY_BYTES * (part.getQueuesCount() + part.getTasksCount());
     if (part.hasNext()) {
       finish(page.setNext(group + "." + part.getNext()));
     } else {
@@ -100,11 +116,19 @@ final class Sweep implements Caller {
   private void moveOn() {
     if (++group == groups) {
       finish(page);
-    } else if (room() == 0 || clock.monotonicMillis() >= endMillis) {
+    } else if (room() == 0 || clock.monotonicMillis() >= endMillis || !holdFound()) {
       finish(page.setNext(Integer.toString(group)));
     } else {
       ask(fromStart());
     }
+  }
+
+  private boolean holdFound() {
+    if (foundBytes > heldBytes && (caller.isGone() || !memory.tryTake(foundBytes - heldBytes))) {
+      return false;
+    }
+    heldBytes = foundBytes;
+    return true;
   }
 
   private Search.Builder fromStart() {
@@ -120,6 +144,11 @@ final class Sweep implements Caller {
   }
 
   private void finish(Found.Builder found) {
-    caller.reply(Reply.newBuilder().setFound(found).build());
+    end(Reply.newBuilder().setFound(found).build());
+  }
+
+  private void end(Reply reply) {
+    memory.giveBack(heldBytes);
+    caller.reply(reply);
   }
 }

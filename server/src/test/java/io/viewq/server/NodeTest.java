@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.viewq.dispatch.Caller;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.NodeId;
 import io.viewq.group.detector.Health;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.Zones;
+import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.GetQueue;
@@ -20,6 +22,7 @@ import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
 import io.viewq.server.api.Administration;
+import io.viewq.server.api.Backend;
 import io.viewq.server.api.RecoveryOrder;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterConfig;
@@ -46,8 +49,10 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -380,6 +385,52 @@ class NodeTest {
           .hasMessageContaining("17400");
     }
     start(1, "first");
+  }
+
+  @Test
+  @Tag("slow")
+  void requestsAreAnsweredWhileTheirApplyThreadIsBlocked() throws Exception {
+    cluster = TestClusters.cluster(1, 1, 1);
+    start(1, "first");
+    awaitReady();
+    String session = openSession(1);
+    Backend backend = nodes.get(1).backend();
+    Request.Builder claim = enqueue(session, 1).setZone(ZONE);
+    claim.setWrite(
+        claim.getWrite().toBuilder()
+            .setWaitMs(1_000)
+            .setClaim(Claim.newBuilder().addQueues("empty")));
+    RecordingCaller waiting = new RecordingCaller();
+    CompletableFuture<Void> blocked = new CompletableFuture<>();
+    CompletableFuture<Void> released = new CompletableFuture<>();
+    Caller blocker =
+        new Caller() {
+          @Override
+          public void reply(Reply reply) {
+            blocked.complete(null);
+            released.join();
+          }
+
+          @Override
+          public boolean isGone() {
+            return false;
+          }
+        };
+
+    try {
+      backend.submit(ValidRequest.of(claim.build()), waiting);
+      backend.submit(ValidRequest.of(countTasks().setZone(ZONE).build()), blocker);
+      blocked.join();
+
+      assertThat(send(1, enqueue(session, 2)).getFailure().getCode())
+          .isEqualTo(ErrorCode.OVERLOADED);
+      assertThat(waiting.await().getFailure().getCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    } finally {
+      released.complete(null);
+    }
+
+    assertThat(decide(1, enqueue(session, 3)).hasEnqueued()).isTrue();
+    assertThat(decide(1, countTasks()).getQueue().getReady()).isEqualTo(1);
   }
 
   /** Another disk is a host that is installed afresh: nothing is left of its directory either. */

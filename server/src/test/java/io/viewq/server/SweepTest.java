@@ -15,6 +15,7 @@ import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Search;
 import io.viewq.protocol.wire.Sought;
 import io.viewq.protocol.wire.TaskInfo;
+import io.viewq.server.loop.Budget;
 import io.viewq.server.security.Grant;
 import io.viewq.server.security.Role;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.Test;
 class SweepTest {
   private static final int[] TASKS_BY_GROUP = {2, 0, 3, 1};
 
+  private Budget memory = new Budget(1 << 20);
   private int groupWithoutQuorum = -1;
   private long millisPerGroup;
   private long nowMillis;
@@ -62,6 +64,16 @@ class SweepTest {
   }
 
   @Test
+  void aPageThatCannotBeHeldWhileAnotherGroupIsAskedEndsEarly() throws Exception {
+    memory = new Budget(0);
+
+    Found page = sweep(search()).getFound();
+
+    assertThat(page.getTasksList()).extracting(TaskInfo::getId).containsExactly("0/0", "0/1");
+    assertThat(page.getNext()).isEqualTo("1");
+  }
+
+  @Test
   void aMadeUpCursorIsRefused() throws Exception {
     for (String cursor : List.of("", "4", "-1", "1.", "x")) {
       assertThat(sweep(search().setAfter(cursor)).getFailure().getCode())
@@ -94,8 +106,14 @@ class SweepTest {
     RecordingCaller caller = new RecordingCaller();
     Request request = Request.newBuilder().setSearch(search).build();
     new Sweep(
-            request, caller, TASKS_BY_GROUP.length, this::answer, Clock.following(() -> nowMillis))
+            request,
+            caller,
+            TASKS_BY_GROUP.length,
+            this::answer,
+            memory,
+            Clock.following(() -> nowMillis))
         .begin();
+    assertThat(memory.used()).as("memory that is still held").isZero();
     return caller.await();
   }
 

@@ -49,9 +49,17 @@ public record MemoryPlan(long heapBytes, long storeBytes) {
     return sixtyFourths(1) / 3;
   }
 
-  /** Requests that are being passed to other nodes. Replies to other nodes have as much again. */
+  /**
+   * Requests that are being passed to other nodes. Waiting claims that are, and replies to other
+   * nodes, each have as much again.
+   */
   public long relayedBytes() {
     return sixtyFourths(2);
+  }
+
+  /** What searches have found in some groups, while they ask the next. */
+  public long searchBytes() {
+    return sixtyFourths(1) / 2;
   }
 
   /** Replies that wait for the thread that sends them to a client. */

@@ -209,6 +209,7 @@ public final class Host implements AutoCloseable {
     detector.close();
     ordering.loop().close();
     applying.workers().close();
+    var _ = applying.deadlines().stop();
   }
 
   private List<StallWatch> stallWatches(NodeStorage storage, SharedLog log) {

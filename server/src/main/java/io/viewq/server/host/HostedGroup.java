@@ -1,5 +1,6 @@
 package io.viewq.server.host;
 
+import io.netty.util.Timer;
 import io.viewq.dispatch.Caller;
 import io.viewq.dispatch.DispatchConfig;
 import io.viewq.dispatch.Dispatcher;
@@ -9,9 +10,11 @@ import io.viewq.group.Assignment;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Clock;
 import io.viewq.group.Status;
+import io.viewq.protocol.Requests;
 import io.viewq.server.loop.Budget;
 import io.viewq.server.loop.Strand;
 import io.viewq.server.loop.Workers.Haste;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -19,10 +22,12 @@ import java.util.function.Consumer;
  * threads, and the ways between them.
  */
 public final class HostedGroup {
-  /** What a queued request takes of the heap beyond its encoded size, roughly. */
+  /** What a queued request takes of the heap beyond its contents, roughly. */
   private static final int REQUEST_OVERHEAD_BYTES = 1 << 10;
 
   private final Budget waiting;
+  private final Timer deadlines;
+  private final Clock clock;
   private final Strand strand;
   private final ToReplica toReplica;
   private final ToDispatcher toDispatcher;
@@ -42,7 +47,8 @@ public final class HostedGroup {
       OrderingThread thread,
       Applying applying) {
     int group = config.group();
-    Clock clock = node.clock();
+    this.clock = node.clock();
+    this.deadlines = applying.deadlines();
     this.waiting = applying.waiting();
     this.strand = new Strand(applying.workers(), this::endTurn);
     this.toReplica = new ToReplica(thread.loop());
@@ -101,17 +107,34 @@ public final class HostedGroup {
 
   /** Queues a request, or returns false if the apply threads are too far behind. For any thread. */
   public boolean offer(ValidRequest request, Caller caller) {
-    int bytes = request.request().getSerializedSize() + REQUEST_OVERHEAD_BYTES;
+    int bytes = Requests.decodedBytes(request.request()) + REQUEST_OVERHEAD_BYTES;
     if (!waiting.tryTake(bytes)) {
       return false;
     }
+    WatchedRequest watched =
+        WatchedRequest.begin(request.request(), caller, deadlines, clock.monotonicMillis());
     strand.addRequest(
         () -> {
           waiting.giveBack(bytes);
-          dispatcher.submit(request, caller);
+          if (watched.submit(clock.monotonicMillis())) {
+            dispatcher.submit(request, watched);
+          }
         });
     strand.askForTurn(Haste.URGENT);
     return true;
+  }
+
+  /** Has the dispatcher give its waiting claims to the router, with their own callers. */
+  void passWaitsTo(BiConsumer<ValidRequest, Caller> router) {
+    execute(
+        dispatcher ->
+            dispatcher.passWaitsTo(
+                (request, watched) -> {
+                  Caller caller = ((WatchedRequest) watched).release();
+                  if (caller != null) {
+                    router.accept(request, caller);
+                  }
+                }));
   }
 
   ReplicaHost replica() {

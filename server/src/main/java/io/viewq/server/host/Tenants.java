@@ -97,7 +97,7 @@ final class Tenants {
   void passWaitsTo(BiConsumer<ValidRequest, Caller> router) {
     groups.stream()
         .filter(group -> group.isLeaving() && group.replica().roster().size() > 1)
-        .forEach(group -> group.execute(dispatcher -> dispatcher.passWaitsTo(router)));
+        .forEach(group -> group.passWaitsTo(router));
   }
 
   void shareCache() {

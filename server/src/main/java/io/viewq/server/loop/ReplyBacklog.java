@@ -47,10 +47,8 @@ public final class ReplyBacklog {
   }
 
   /** Returns what to send: the reply, or its substitute if there is no room for it. */
-  public Reply add(Request request, Reply reply) {
-    return !isLarge(reply) || budget.tryTake(reply.getSerializedSize())
-        ? reply
-        : substituteFor(request);
+  public Reply add(Reply reply, Reply substitute) {
+    return !isLarge(reply) || budget.tryTake(reply.getSerializedSize()) ? reply : substitute;
   }
 
   /** Takes what {@link #add} returned, once the sending thread has encoded or dropped it. */

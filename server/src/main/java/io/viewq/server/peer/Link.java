@@ -68,6 +68,7 @@ public final class Link {
   private final Agenda.Item flush;
   private Future<?> checks;
   private boolean isResting;
+  private boolean isAmidFrame;
 
   private @Nullable ByteBuf chunk;
   private boolean sentSinceCheck;
@@ -98,6 +99,11 @@ public final class Link {
   /** Whether the link is open and can take more bulk data. */
   public boolean hasRoom() {
     return channel.isWritable();
+  }
+
+  /** Whether a frame from the peer has begun to arrive, and is not yet whole. */
+  public boolean isAmidFrame() {
+    return isAmidFrame;
   }
 
   /**
@@ -149,10 +155,11 @@ public final class Link {
   }
 
   private void check() {
-    if (listener.mayRest()) {
+    if (listener.mayRest() && !isAmidFrame) {
       isResting = true;
       checks.cancel(false);
-      checks = loop.repeat(MAX_REST_MILLIS, this::close);
+      silentMillis = MAX_REST_MILLIS;
+      checks = loop.repeat(MAX_REST_MILLIS, this::checkRest);
       return;
     }
     silentMillis += channel.config().isAutoRead() ? CHECK_MILLIS : 0;
@@ -162,6 +169,14 @@ public final class Link {
       send(0);
     }
     sentSinceCheck = false;
+  }
+
+  /** A peer that still shows signs of life is waiting for what was sent before the rest began. */
+  private void checkRest() {
+    if (silentMillis > 0) {
+      close();
+    }
+    silentMillis = MAX_REST_MILLIS;
   }
 
   private void endRest() {
@@ -194,7 +209,9 @@ public final class Link {
           throw new BadFrameException("it sent a frame of " + bytes + " bytes");
         }
         int start = in.readerIndex() + Integer.BYTES;
-        if (in.writerIndex() - start < bytes) {
+        isAmidFrame = in.writerIndex() - start < bytes;
+        if (isAmidFrame) {
+          endRest(); // The peer expects signs of life from the moment that it began to send.
           return;
         }
         in.readerIndex(start + bytes);

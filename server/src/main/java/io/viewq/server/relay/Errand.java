@@ -3,11 +3,9 @@ package io.viewq.server.relay;
 import io.viewq.dispatch.Caller;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.NodeId;
-import io.viewq.protocol.Replies;
 import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
-import io.viewq.server.loop.Budget;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -24,28 +22,32 @@ final class Errand implements Caller {
 
   private static final int OVERHEAD_BYTES = 1 << 10;
 
+  /** A larger request may be long on its way, and keeps those behind it waiting too. */
+  private static final int BULKY_BYTES = 16 << 10;
+
   private final int group;
   private final ValidRequest request;
   private final Caller caller;
-  private final Budget budget;
+  private final Runnable freeRoom;
   private final long begunMillis;
   private final AtomicBoolean isOver = new AtomicBoolean();
   private List<NodeId> candidates = List.of();
+  private long heldUpMillis;
   private int tried;
   private boolean insists;
   private volatile boolean mayBeApplied;
 
-  /** Gives {@link #bytesOf} back to the budget when it is over. */
-  Errand(int group, ValidRequest request, Caller caller, Budget budget, long nowMillis) {
+  /** Runs {@code freeRoom} when it is over. */
+  Errand(int group, ValidRequest request, Caller caller, Runnable freeRoom, long nowMillis) {
     this.group = group;
     this.request = request;
     this.caller = caller;
-    this.budget = budget;
+    this.freeRoom = freeRoom;
     this.begunMillis = nowMillis;
   }
 
   static int bytesOf(ValidRequest request) {
-    return request.request().getSerializedSize() + OVERHEAD_BYTES;
+    return Requests.decodedBytes(request.request()) + OVERHEAD_BYTES;
   }
 
   int group() {
@@ -85,12 +87,21 @@ final class Errand implements Caller {
     return request.request().getSerializedSize() <= OVERHEAD_BYTES;
   }
 
+  boolean isBulky() {
+    return request.request().getSerializedSize() > BULKY_BYTES;
+  }
+
+  /** Notes time in which its link was carrying bulk, and which does not count against it. */
+  void heldUp(long millis) {
+    heldUpMillis += millis;
+  }
+
   boolean isWaitingClaim() {
     return waitMillis() > 0;
   }
 
   boolean isOverdue(long nowMillis) {
-    return nowMillis - begunMillis > waitMillis() + PATIENCE_MILLIS;
+    return nowMillis - begunMillis - heldUpMillis > waitMillis() + PATIENCE_MILLIS;
   }
 
   /**
@@ -106,12 +117,13 @@ final class Errand implements Caller {
 
   /**
    * Answers the caller, unless that has been done. A refusal speaks only for the copy that it
-   * answers, so after a copy was lost it must not tell the caller that nothing was applied.
+   * answers, so after a copy was lost it must not tell the caller that nothing was applied. Only a
+   * failure that is the operation's result has a position, and speaks for all copies.
    */
   @Override
   public void reply(Reply reply) {
     if (end()) {
-      boolean isRefusal = reply.hasFailure() && Replies.asksForRetry(reply.getFailure().getCode());
+      boolean isRefusal = reply.hasFailure() && reply.getPosition() == 0;
       caller.reply(isRefusal && mayBeApplied ? Refusals.OUTCOME_UNKNOWN : reply);
     }
   }
@@ -125,7 +137,7 @@ final class Errand implements Caller {
   boolean end() {
     boolean isFirst = isOver.compareAndSet(false, true);
     if (isFirst) {
-      budget.giveBack(bytesOf(request));
+      freeRoom.run();
     }
     return isFirst;
   }

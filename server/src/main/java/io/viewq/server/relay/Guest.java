@@ -102,13 +102,16 @@ final class Guest implements Link.Listener {
   private final class RemoteCaller implements Caller {
     private final Link link;
     private final long id;
-    private final Request request;
+
+    /** The request itself is not kept: once it is answered, no share counts it. */
+    private final Reply substitute;
+
     private final int group;
     private final boolean waits;
     volatile boolean isCancelled;
 
     RemoteCaller(Link link, long id, Request request, int group, boolean waits) {
-      this.request = request;
+      this.substitute = ReplyBacklog.substituteFor(request);
       this.link = link;
       this.id = id;
       this.group = group;
@@ -117,7 +120,7 @@ final class Guest implements Link.Listener {
 
     @Override
     public void reply(Reply reply) {
-      Reply queued = backlog.add(request, reply);
+      Reply queued = backlog.add(reply, substitute);
       loop.execute(
           () -> {
             if (waits) {

@@ -40,6 +40,7 @@ final class Route implements Dialer.Outcome, Link.Listener {
   private long lastId;
   private long usedMillis;
   private long failedMillis;
+  private long sweptMillis;
   // While this is set, errands go elsewhere at once, and redials find out when to clear it.
   private boolean isDown;
 
@@ -48,6 +49,7 @@ final class Route implements Dialer.Outcome, Link.Listener {
     this.dialer = dialer;
     this.clock = clock;
     this.owner = owner;
+    this.sweptMillis = clock.monotonicMillis();
   }
 
   NodeId peer() {
@@ -84,6 +86,8 @@ final class Route implements Dialer.Outcome, Link.Listener {
    */
   boolean sweep(boolean isSuspected) {
     long nowMillis = clock.monotonicMillis();
+    excuseBulk(nowMillis - sweptMillis);
+    sweptMillis = nowMillis;
     errands.entrySet().removeIf(entry -> dropIfOver(entry.getKey(), entry.getValue(), nowMillis));
     boolean isIdle = errands.isEmpty() && !isDialling && nowMillis - usedMillis > IDLE_MILLIS;
     if (link != null && (isSuspected || isIdle)) {
@@ -155,6 +159,23 @@ final class Route implements Dialer.Outcome, Link.Listener {
 
   private void send(Link to, long id, Errand errand) {
     new RelayFrame.Ask(id, errand.insists(), errand.request(clock.monotonicMillis())).sendOn(to);
+  }
+
+  /**
+   * Stops the clocks of the errands that are, or are behind, megabytes on what may be a slow link.
+   * They are still answered: a silent link is closed, and the peer answers in time what it has got.
+   */
+  private void excuseBulk(long millis) {
+    if (link == null) {
+      return;
+    }
+    boolean isHeldUp = link.isAmidFrame();
+    for (Errand errand : errands.values()) {
+      isHeldUp |= errand.isBulky();
+      if (isHeldUp) {
+        errand.heldUp(millis);
+      }
+    }
   }
 
   private boolean dropIfOver(long id, Errand errand, long nowMillis) {

@@ -3,6 +3,7 @@ package io.viewq.server.relay;
 import static java.util.Comparator.comparing;
 
 import io.viewq.dispatch.Caller;
+import io.viewq.dispatch.WaitingRoom;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Clock;
 import io.viewq.group.NodeId;
@@ -26,6 +27,7 @@ import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives each request to this node's replica if that is serving, and otherwise passes it, in one
@@ -47,6 +49,10 @@ public final class Router implements AutoCloseable {
   private final IoLoop loop;
   private final Dialer dialer;
   private final Budget budget;
+
+  /** Apart from the budget, or they would keep out the very enqueue that would end their wait. */
+  private final WaitingRoom waitingRoom;
+
   private final ReplyBacklog backlog;
   private final AtomicIntegerArray sequencersSeen;
   private final LongAdder passedOn = new LongAdder();
@@ -65,6 +71,7 @@ public final class Router implements AutoCloseable {
     this.map = identity.map();
     this.replicas = replicas;
     this.budget = new Budget(memory.relayedBytes());
+    this.waitingRoom = new WaitingRoom(Integer.MAX_VALUE, memory.relayedBytes());
     this.backlog = new ReplyBacklog(memory.relayedBytes());
     this.clock = clock;
     this.loop = new IoLoop("relay", failed);
@@ -89,11 +96,8 @@ public final class Router implements AutoCloseable {
       replicas.submit(group, request, caller);
     } else if (caller instanceof Errand returned) {
       loop.execute(() -> beginAgain(returned));
-    } else if (budget.tryTake(Errand.bytesOf(request))) {
-      Errand errand = new Errand(group, request, caller, budget, clock.monotonicMillis());
-      loop.execute(() -> begin(errand));
     } else {
-      caller.reply(Refusals.OVERLOADED);
+      passOn(group, request, caller);
     }
   }
 
@@ -110,6 +114,30 @@ public final class Router implements AutoCloseable {
   @Override
   public void close() {
     loop.close();
+  }
+
+  private void passOn(int group, ValidRequest request, Caller caller) {
+    Runnable freeRoom = takeRoomFor(request);
+    if (freeRoom == null) {
+      caller.reply(Refusals.OVERLOADED);
+    } else {
+      Errand errand = new Errand(group, request, caller, freeRoom, clock.monotonicMillis());
+      loop.execute(() -> begin(errand));
+    }
+  }
+
+  /** Returns what gives the room back, or null if there is none. */
+  private @Nullable Runnable takeRoomFor(ValidRequest request) {
+    int bytes = Errand.bytesOf(request);
+    if (request.request().getWrite().getWaitMs() == 0) {
+      return budget.tryTake(bytes) ? () -> budget.giveBack(bytes) : null;
+    }
+    String zone = request.request().getZone();
+    if (!waitingRoom.hasRoomFor(zone)) {
+      return null;
+    }
+    waitingRoom.take(zone, bytes);
+    return () -> waitingRoom.giveBack(zone, bytes);
   }
 
   private void begin(Errand errand) {

@@ -66,7 +66,7 @@ public final class Renewal {
     return tls;
   }
 
-  /** Returns when the certificate in use ends. For any thread. */
+  /** Returns when the certificate in use ends, or one that it rests on. For any thread. */
   public Instant expiry() {
     return expiry;
   }
@@ -98,7 +98,7 @@ public final class Renewal {
   }
 
   private Instant readExpiry() throws IOException {
-    return Pem.readCertificate(chain).getNotAfter().toInstant();
+    return ChainEnd.of(Pem.readCertificates(chain), Pem.readCertificates(authority));
   }
 
   private List<String> digests() {

@@ -11,8 +11,10 @@ import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.NodeId;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.wire.Claim;
+import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.ListQueues;
+import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.OpenSession;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
@@ -21,12 +23,15 @@ import io.viewq.protocol.wire.Write;
 import io.viewq.server.RecordingCaller;
 import io.viewq.server.SystemClock;
 import io.viewq.server.TestClusters;
+import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.MemoryPlan;
+import io.viewq.server.config.Protection;
 import io.viewq.server.peer.Identity;
 import io.viewq.server.peer.PeerPort;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
@@ -36,6 +41,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** One group, on n1, n2 and n3, whose replicas the test plays. n4 has none. */
@@ -59,10 +65,13 @@ class RouterTest {
     volatile boolean isServing = true;
 
     FakeNode(int number) throws IOException {
-      Identity identity = TestClusters.identity(cluster, number);
+      this(number, cluster, new MemoryPlan(2L << 30));
+    }
+
+    FakeNode(int number, ClusterConfig known, MemoryPlan memory) throws IOException {
+      Identity identity = TestClusters.identity(known, number);
       this.number = number;
-      router =
-          new Router(identity, this, new MemoryPlan(2L << 30), new SystemClock(), failures::add);
+      router = new Router(identity, this, memory, new SystemClock(), failures::add);
       port = PeerPort.open(identity, _ -> router.acceptor(), failures::add);
       router.start();
     }
@@ -281,6 +290,101 @@ class RouterTest {
     }
   }
 
+  @Test
+  void afterALostCopyOnlyAResultIsFinal() throws Exception {
+    RecordingCaller barred = node(4).ask(claim(0));
+    RecordingCaller decided = node(4).ask(claim(0));
+    arrivalAt(1);
+    arrivalAt(1);
+    node(1).close();
+
+    arrivalAt(2).caller.reply(Replies.failure(ErrorCode.SESSION_EXPIRED, "gone"));
+    arrivalAt(2)
+        .caller
+        .reply(Replies.failure(ErrorCode.TASK_NOT_FOUND, "no").toBuilder().setPosition(9).build());
+
+    assertThat(codeOf(barred)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    assertThat(codeOf(decided)).isEqualTo(ErrorCode.TASK_NOT_FOUND);
+  }
+
+  @Test
+  void oneZonesWaitingClaimsKeepOutNeitherOtherRequestsNorAnotherZones() throws Exception {
+    node(4).close();
+    nodes.set(3, new FakeNode(4, cluster, new MemoryPlan(4 << 20)));
+    RecordingCaller last = null;
+    for (int i = 0; i < 500; i++) {
+      last = node(4).ask(claim(60_000));
+    }
+    assertThat(codeOf(last)).isEqualTo(ErrorCode.OVERLOADED);
+
+    List<RecordingCaller> others =
+        List.of(node(4).ask(claim(0)), node(4).ask(claim(60_000).setZone("other")));
+
+    Arrival arrival;
+    do {
+      arrival = arrivalAt(1);
+      arrival.caller.reply(RESULT);
+    } while (!arrival.request.request().getZone().equals("other"));
+    for (RecordingCaller caller : others) {
+      assertThat(caller.await()).isEqualTo(RESULT);
+    }
+  }
+
+  @Test
+  void aBatchOfSmallTasksCountsAsWhatItTakesDecoded() throws Exception {
+    node(4).close();
+    nodes.set(3, new FakeNode(4, cluster, new MemoryPlan(8 << 20)));
+
+    node(4).ask(enqueue(1_000, 1));
+    arrivalAt(1);
+
+    assertThat(codeOf(node(4).ask(enqueue(1_000, 1)))).isEqualTo(ErrorCode.OVERLOADED);
+  }
+
+  @Test
+  @Tag("slow")
+  void aLargeRequestAndItsLargeReplyGetThroughASlowLink() throws Exception {
+    Address real = cluster.nodes().getFirst();
+    List<Address> known = new ArrayList<>(cluster.nodes());
+    known.set(0, new Address(real.host(), real.port() + 10));
+    node(4).close();
+    ClusterConfig detour =
+        new ClusterConfig(
+            cluster.id(),
+            known,
+            1,
+            3,
+            cluster.retryWindow(),
+            cluster.keepFinished(),
+            Protection.LOOPBACK);
+    nodes.set(3, new FakeNode(4, detour, new MemoryPlan(2L << 30)));
+    int seconds = 6;
+    ByteString payload = ByteString.copyFrom(new byte[seconds * SlowWire.BYTES_PER_SECOND]);
+
+    try (SlowWire _ = new SlowWire(known.getFirst(), real)) {
+      RecordingCaller writer = node(4).ask(enqueue(seconds, SlowWire.BYTES_PER_SECOND));
+      RecordingCaller reader = node(4).ask(claim(0));
+      arrivalAt(1).caller.reply(RESULT);
+      arrivalAt(1)
+          .caller
+          .reply(RESULT.toBuilder().setTask(TaskInfo.newBuilder().setPayload(payload)).build());
+
+      assertThat(writer.await()).isEqualTo(RESULT);
+      assertThat(reader.await().hasTask()).isTrue();
+    }
+  }
+
+  private static Request.Builder enqueue(int tasks, int payloadBytes) {
+    NewTask task =
+        NewTask.newBuilder()
+            .setPayload(ByteString.copyFromUtf8('"' + "a".repeat(payloadBytes) + '"'))
+            .build();
+    Enqueue.Builder enqueue =
+        Enqueue.newBuilder().setQueue("pick").addAllTasks(Collections.nCopies(tasks, task));
+    Request.Builder request = claim(0);
+    return request.setWrite(request.getWrite().toBuilder().setEnqueue(enqueue));
+  }
+
   private FakeNode node(int number) {
     return nodes.get(number - 1);
   }
@@ -297,7 +401,8 @@ class RouterTest {
 
   private static ValidRequest valid(Request.Builder request) {
     try {
-      return ValidRequest.of(request.setZone("z").build());
+      return ValidRequest.of(
+          request.setZone(request.getZone().isEmpty() ? "z" : request.getZone()).build());
     } catch (InvalidRequestException e) {
       throw new AssertionError(e);
     }

@@ -1,6 +1,7 @@
 package io.viewq.server.security;
 
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static java.nio.file.StandardOpenOption.APPEND;
 import static java.time.temporal.ChronoUnit.DAYS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -16,8 +17,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.PrivateKey;
+import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Date;
+import java.util.List;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
@@ -107,14 +110,40 @@ class RenewalTest {
     renewal.tls().close();
   }
 
+  @Test
+  void theExpiryIsThatOfTheFirstToEndInTheChain() throws Exception {
+    Path authority = home.resolve("ca.pem");
+    String lasting = Files.readString(authority);
+    Instant end = now.plus(2, DAYS).truncatedTo(DAYS);
+    reissue(authority, now.minus(1, DAYS), end);
+    assertThat(expiry()).isEqualTo(end);
+
+    // The same certificate counts as an intermediate one, too.
+    List<X509Certificate> chain =
+        List.of(Pem.readCertificate(home.resolve("node.pem")), Pem.readCertificate(authority));
+    assertThat(ChainEnd.of(chain, List.of())).isEqualTo(end);
+
+    Files.writeString(authority, lasting, APPEND);
+    assertThat(expiry()).as("with the authority's successor beside it").isAfter(end);
+  }
+
+  private Instant expiry() throws IOException {
+    Renewal renewal = new Renewal(home, node, () -> {});
+    renewal.tls().close();
+    return renewal.expiry();
+  }
+
   private ConfigException refusal() {
     return catchThrowableOfType(ConfigException.class, () -> new Renewal(home, node, () -> {}));
   }
 
-  /** Gives the node's certificate other dates, and changes nothing else. */
-  @SuppressWarnings("JavaUtilDate") // The library takes nothing else.
   private void reissue(Instant start, Instant end) throws Exception {
-    Path file = home.resolve("node.pem");
+    reissue(home.resolve("node.pem"), start, end);
+  }
+
+  /** Gives a certificate other dates, and changes nothing else. */
+  @SuppressWarnings("JavaUtilDate") // The library takes nothing else.
+  private void reissue(Path file, Instant start, Instant end) throws Exception {
     X509CertificateHolder old = new JcaX509CertificateHolder(Pem.readCertificate(file));
     X509v3CertificateBuilder builder =
         new X509v3CertificateBuilder(

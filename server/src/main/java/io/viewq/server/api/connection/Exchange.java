@@ -7,6 +7,7 @@ import io.viewq.group.Invariant;
 import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import io.viewq.server.loop.ReplyBacklog;
 import org.jspecify.annotations.Nullable;
 
 /** One request in flight, which carries its reply back to its connection's thread. */
@@ -37,7 +38,7 @@ public final class Exchange implements Caller {
   @Override
   public void reply(Reply reply) {
     Invariant.check(this.reply == null, "A request got a second reply");
-    this.reply = connection.loop().backlog().add(request, reply);
+    this.reply = connection.loop().backlog().add(reply, ReplyBacklog.substituteFor(request));
     connection.loop().post(this);
   }
 
