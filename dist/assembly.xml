@@ -16,6 +16,10 @@
       <directory>systemd</directory>
     </fileSet>
     <fileSet>
+      <directory>../cli/target/lib/native</directory>
+      <outputDirectory>lib/native</outputDirectory>
+    </fileSet>
+    <fileSet>
       <directory>../scripts</directory>
       <outputDirectory>libexec</outputDirectory>
       <includes>

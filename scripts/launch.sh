@@ -17,7 +17,8 @@ launch() {
   export LC_ALL=C.UTF-8
   unset LANGUAGE
   home=$(find_jdk java)
-  read -ra options <<<"${VIEWQ_JAVA_OPTS:-}"
+  # Before bash 5.1, a here-string would need room in the temporary directory.
+  read -ra options < <(printf '%s\n' "${VIEWQ_JAVA_OPTS:-}")
 
   local cache=$lib/viewq.aot
   local lasting=(-XX:+UseCompactObjectHeaders -Dio.netty.leakDetection.level=disabled)
@@ -75,7 +76,7 @@ launch() {
   # The JVM writes its warnings to standard output unless told otherwise, and that is for results.
   local warnings=(-XX:+DisplayVMOutputToStderr -Xlog:all=off:stdout -Xlog:all=warning:stderr)
   local java=("$home/bin/java" "${warnings[@]}" --enable-native-access=ALL-UNNAMED
-    --sun-misc-unsafe-memory-access=allow "${tuning[@]}" "${options[@]}"
+    --sun-misc-unsafe-memory-access=allow -Djava.library.path="$lib/native" "${tuning[@]}" "${options[@]}"
     -Dpicocli.disable.closures=true -Dviewq.launcher="$launcher" -Dviewq.typed="$0"
     -cp "${path#:}" io.viewq.cli.Viewq "$@")
   if [[ $* == warm-up ]]; then

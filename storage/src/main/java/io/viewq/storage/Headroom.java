@@ -3,46 +3,115 @@ package io.viewq.storage;
 import io.viewq.storage.disk.Disk;
 import io.viewq.storage.disk.DiskFile;
 import io.viewq.storage.disk.DiskFullException;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 
 /**
  * A file that holds the little space that starting takes, as RocksDB writes a new manifest when it
  * opens. Without it, a node on a full disk could not start, and so could not free anything.
+ *
+ * <p>A start needs that space only until the old files are gone. So it is taken back at once,
+ * before whatever has filled the disk takes it, and serves for the next start too.
  */
-final class Headroom {
+final class Headroom implements Closeable {
   private static final String FILE = Layout.STORE + "/headroom";
-  private static final int BYTES = 2 << 20;
 
-  /** The file is made only while this much is free, so that making it never causes a shortage. */
-  private static final long LEAST_FREE_BYTES = 4L * BYTES;
+  /** A larger disk can have a larger manifest. */
+  private static final int DISK_BYTES_PER_BYTE = 512;
+
+  private static final int LEAST_BYTES = 2 << 20;
+  private static final int MOST_BYTES = 64 << 20;
+
+  /** What a start takes besides a copy of the manifest: small files, and room for that to grow. */
+  private static final int START_BYTES = 768 << 10;
+
+  /** It is left to the running node, whose groups must log a view before they answer reads. */
+  private static final int WORKING_BYTES = 128 << 10;
+
+  private static final int STEP_BYTES = 16 << 10;
+
+  /** The file grows only while so many times its size are free, lest it cause a shortage. */
+  private static final int LEAST_FREE_FACTOR = 4;
 
   private final Disk disk;
-  private boolean isKept;
+  private final long fullBytes;
 
-  Headroom(Disk disk) {
+  private boolean isShort;
+  private boolean isFull;
+
+  Headroom(Disk disk) throws IOException {
     this.disk = disk;
+    this.fullBytes = Math.clamp(disk.totalBytes() / DISK_BYTES_PER_BYTE, LEAST_BYTES, MOST_BYTES);
   }
 
-  /** Gives the space back if the disk has next to none. Call it before the store is opened. */
-  void releaseIfNeeded() throws IOException {
-    if (disk.freeBytes() < BYTES) {
-      disk.delete(FILE);
-    }
+  /** Whether a start lacks space that the file cannot give, as on a disk of release 0.1.0. */
+  static boolean isExhausted(Disk disk) throws IOException {
+    return disk.freeBytes() < START_BYTES && sizeOf(disk, FILE) == 0;
   }
 
-  /** Makes the file, unless that has been done or there is too little space. */
-  void keep() throws IOException {
-    if (isKept || disk.freeBytes() < LEAST_FREE_BYTES) {
+  /** Frees as much as the start lacks. Call it before the store is opened. */
+  void lend() throws IOException {
+    if (!disk.exists(Layout.STORE + "/CURRENT")) {
       return;
     }
-    try (DiskFile file = disk.exists(FILE) ? disk.open(FILE) : disk.create(FILE)) {
-      if (file.size() < BYTES) {
-        file.write(ByteBuffer.allocate(BYTES), 0);
+    long lackingBytes = START_BYTES - disk.freeBytes();
+    for (String name : disk.list(Layout.STORE)) {
+      lackingBytes += name.startsWith("MANIFEST-") ? sizeOf(disk, Layout.STORE + "/" + name) : 0;
+    }
+    isShort = lackingBytes > 0;
+    free(lackingBytes);
+  }
+
+  /** Call it once the store is open. */
+  void takeBack() throws IOException {
+    if (isShort) {
+      growTo(fullBytes);
+      free(WORKING_BYTES - disk.freeBytes());
+    }
+  }
+
+  private void free(long bytes) throws IOException {
+    if (bytes > 0 && disk.exists(FILE)) {
+      try (DiskFile file = disk.open(FILE)) {
+        file.truncate(Math.max(0, file.size() - bytes));
       }
-      isKept = true;
+    }
+  }
+
+  /** Gives the file its full size, unless that has been done or there is too little space. */
+  void keep() throws IOException {
+    if (!isFull && disk.freeBytes() >= LEAST_FREE_FACTOR * fullBytes) {
+      isFull = growTo(fullBytes);
+    }
+  }
+
+  /** Takes what the node has left over. Call it once the store is closed. */
+  @Override
+  public void close() throws IOException {
+    if (isShort && disk.exists(Layout.STORE)) {
+      growTo(fullBytes);
+    }
+  }
+
+  /** Returns false if the disk was full first. */
+  private boolean growTo(long bytes) throws IOException {
+    try (DiskFile file = disk.exists(FILE) ? disk.open(FILE) : disk.create(FILE)) {
+      for (long size = file.size(); size < bytes; size += STEP_BYTES) {
+        file.write(ByteBuffer.allocate((int) Math.min(STEP_BYTES, bytes - size)), size);
+      }
+      return true;
     } catch (DiskFullException _) {
-      disk.delete(FILE);
+      return false;
+    }
+  }
+
+  private static long sizeOf(Disk disk, String path) throws IOException {
+    if (!disk.exists(path)) {
+      return 0;
+    }
+    try (DiskFile file = disk.open(path)) {
+      return file.size();
     }
   }
 }

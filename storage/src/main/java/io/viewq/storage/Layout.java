@@ -19,7 +19,7 @@ final class Layout {
   static final String STORE = "store";
   static final String RESTORING = "restoring";
 
-  /** An empty file, left when damage is found while the node runs. */
+  /** An empty file, left when damage to the log is found while the node runs. */
   static final String DAMAGE_MARK = "damaged";
 
   /** An empty file, kept from a blank start until some group admits the disk. */

@@ -51,6 +51,7 @@ public final class NodeStorage implements AutoCloseable {
       Deque<Closeable> resources)
       throws IOException {
     this.resources = resources;
+    RocksStores.requireUsablePath(config.directory());
     disk = new RealDisk(config.directory());
     Layout.identify(disk, config.owner()); // Before the lock file is made in someone else's.
     own(
@@ -58,10 +59,11 @@ public final class NodeStorage implements AutoCloseable {
             config.directory(), Layout.LOCK, disk + " is in use by another process"));
     Witness witness = own(MappedWitness.open(config.owner()));
     own(disk);
-    new Headroom(disk).releaseIfNeeded();
+    Headroom headroom = own(new Headroom(disk));
+    headroom.lend();
     mapFile = WholeFile.map(disk);
     addressFile = WholeFile.addresses(disk);
-    state = own(new RocksState(storeSetup(config, disk, Layout.markingDamage(disk, failed))));
+    state = own(new RocksState(storeSetup(config, disk, failed)));
     IoThreads threads = own(new IoThreads(failed));
     LogHost host =
         new LogHost(
@@ -89,12 +91,13 @@ public final class NodeStorage implements AutoCloseable {
               recovery.start("log-scanner", readers),
               config.home().flatMap(MarkKeeper::readCopy));
     }
+    headroom.takeBack();
     MarkKeeper marks = own(new MarkKeeper(directory.mark()));
     threads.start("mark-sync", 1).execute(marks::keepSynced);
     config
         .home()
         .ifPresent(home -> threads.start("mark-copy", 1).execute(() -> marks.keepCopied(home)));
-    space = own(new SpaceWatch(disk, directory.log(), state.stores()));
+    space = own(new SpaceWatch(disk, directory.log(), state.stores(), headroom));
     threads.start("space-watch", 1).execute(space::run);
     outranked =
         own(new OutrankedCopies(config, disk, clock, space::isLow, threads.start("set-aside", 1)));

@@ -54,11 +54,11 @@ public final class SpaceWatch implements Closeable {
   private volatile long rationedMillis;
   private volatile boolean closed;
 
-  SpaceWatch(Disk disk, SharedLog log, RocksStores stores) throws IOException {
+  SpaceWatch(Disk disk, SharedLog log, RocksStores stores, Headroom headroom) throws IOException {
     this.disk = disk;
     this.log = log;
     this.stores = stores;
-    this.headroom = new Headroom(disk);
+    this.headroom = headroom;
     this.reserve = Reserve.ofDisk(disk.totalBytes());
     this.last = measure();
     stores.takeSnapshotsWhile(this::hasRoomForSnapshot, () -> roomBytes() > 2 * reserve.bytes());

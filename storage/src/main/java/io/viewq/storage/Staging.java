@@ -32,6 +32,7 @@ public final class Staging {
    * @throws RefusedException otherwise
    */
   public static void requireUnused(Path directory) throws IOException {
+    RocksStores.requireUsablePath(directory);
     if (Files.notExists(directory)) {
       return;
     }

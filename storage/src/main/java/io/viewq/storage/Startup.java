@@ -86,6 +86,9 @@ final class Startup {
     recovery.scan(readers);
     new Evidence(witness.testimony(), mark.read(), markCopy)
         .check(incarnation, recovery.lastBatch(), !disk.exists(Layout.UNADMITTED_MARK));
+    if (Headroom.isExhausted(disk)) {
+      recovery.freeUnusedSpace();
+    }
     state.open();
     for (Map.Entry<Integer, Long> first : recovery.firstIndexes().entrySet()) {
       long savedIndex = state.savedIndex(first.getKey());

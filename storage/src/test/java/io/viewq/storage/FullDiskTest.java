@@ -151,6 +151,57 @@ class FullDiskTest {
     }
   }
 
+  /** Starts again and again, while another program takes all that is freed. Fails by throwing. */
+  static final class Restarted {
+    private Restarted() {}
+
+    public static void main(String[] args) throws Exception {
+      Path data = Path.of(args[0], "data");
+      Owner owner = new Owner(args[1], new NodeId(1));
+      Path headroom = data.resolve("store/headroom");
+      try (RealNode node = new RealNode(data, owner)) {
+        node.runUntil(() -> headroom.toFile().length() >= 2 << 20 && segments(data) == 2);
+      }
+      for (int start = 1; start <= 20; start++) {
+        startOnFullDisk(data, owner, start);
+      }
+    }
+
+    static int segments(Path data) {
+      return data.resolve("log").toFile().list((_, name) -> name.endsWith(".segment")).length;
+    }
+
+    static void startOnFullDisk(Path data, Owner owner, int start) throws Exception {
+      assertThatThrownBy(
+              () -> Files.write(data.resolveSibling("ballast" + start), new byte[DISK_BYTES]))
+          .isInstanceOf(IOException.class);
+      MappedWitness.delete(owner); // A reboot makes the start write more.
+      try (RealNode node = new RealNode(data, owner)) {
+        assertThat(node.standing()).isEqualTo(Standing.UNPROVEN);
+        node.journal(0).append(start, new byte[1]);
+        node.sync();
+      }
+    }
+  }
+
+  /** Starts without the files that release 0.1.0 did not keep. Fails by throwing. */
+  static final class WithoutHeadroom {
+    private WithoutHeadroom() {}
+
+    public static void main(String[] args) throws Exception {
+      Path data = Path.of(args[0], "data");
+      Owner owner = new Owner(args[1], new NodeId(1));
+      try (RealNode node = new RealNode(data, owner)) {
+        node.runUntil(() -> Restarted.segments(data) == 2);
+      }
+      Files.deleteIfExists(data.resolve("store/headroom"));
+      Files.delete(data.resolve("synced"));
+      for (int start = 1; start <= 3; start++) {
+        Restarted.startOnFullDisk(data, owner, start);
+      }
+    }
+  }
+
   private static final int DISK_BYTES = 64 << 20;
 
   private final Owner owner = new Owner("test-" + UUID.randomUUID(), new NodeId(1));
@@ -170,6 +221,16 @@ class FullDiskTest {
   @Test
   void writesAndSnapshotsStopInTimeDeletedRowsComeBackAndAFullDiskStarts() throws Exception {
     runOnSmallDisk(Outgrown.class);
+  }
+
+  @Test
+  void aNodeStartsAnyNumberOfTimesOnADiskThatStaysFull() throws Exception {
+    runOnSmallDisk(Restarted.class);
+  }
+
+  @Test
+  void aNodeThatHasKeptNoHeadroomStartsOnAFullDisk() throws Exception {
+    runOnSmallDisk(WithoutHeadroom.class);
   }
 
   private void runOnSmallDisk(Class<?> main) throws Exception {

@@ -2,6 +2,7 @@ package io.viewq.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.viewq.dispatch.store.Table;
 import io.viewq.group.Checkpoint;
@@ -183,9 +184,7 @@ class NodeStorageTest {
     try (RealNode node = start()) {
       save(node, randomBytes(100_000));
     }
-    byte[] file = Files.readAllBytes(largestTableFile());
-    file[50_000] ^= 1;
-    Files.write(largestTableFile(), file);
+    flipBit(largestTableFile());
 
     try (RealNode node = start();
         Snapshot snapshot = node.storage.store(0).snapshot()) {
@@ -199,6 +198,86 @@ class NodeStorageTest {
       assertThat(node.standing()).isEqualTo(Standing.BLANK);
       assertThat(node.storage.store(0).checkpoint()).isEqualTo(Checkpoint.ORIGIN);
     }
+  }
+
+  @Test
+  void corruptionThatASecondReadingDoesNotConfirmSetsNothingAside() throws IOException {
+    byte[] value = randomBytes(100_000);
+    try (RealNode node = start()) {
+      save(node, value);
+    }
+    Path table = largestTableFile();
+    flipBit(table);
+    try (RealNode node = start()) {
+      assertThatThrownBy(() -> node.storage.store(0).get(Table.ROWS, KEY))
+          .hasCauseInstanceOf(DamageException.class);
+    }
+    flipBit(table);
+
+    try (RealNode node = start()) {
+      assertThat(node.standing()).isEqualTo(Standing.PROVEN);
+      assertThat(node.storage.store(0).get(Table.ROWS, KEY)).isEqualTo(value);
+    }
+  }
+
+  @Test
+  void aFlippedBitInABlobMakesTheNextStartBlank() throws IOException {
+    flipBit(saveBlob());
+    try (RealNode node = start()) {
+      assertThatThrownBy(() -> node.storage.store(0).get(Table.PAYLOADS, KEY))
+          .hasCauseInstanceOf(DamageException.class);
+    }
+
+    try (RealNode node = start()) {
+      assertThat(node.standing()).isEqualTo(Standing.BLANK);
+    }
+  }
+
+  @Test
+  void aFileThatCannotBeFoundIsDamageOnlyIfItIsStillMissingAtTheNextStart() throws IOException {
+    Path blob = saveBlob();
+    try (RealNode node = start()) {
+      Files.move(blob, root.resolve("away"));
+      assertThatThrownBy(() -> node.storage.store(0).get(Table.PAYLOADS, KEY))
+          .hasMessageContaining(blob.getFileName().toString());
+      Files.move(root.resolve("away"), blob);
+    }
+    try (RealNode node = start()) {
+      assertThat(node.standing()).isEqualTo(Standing.PROVEN);
+    }
+
+    Files.delete(blob);
+    try (RealNode node = start()) {
+      assertThat(node.standing()).isEqualTo(Standing.BLANK);
+    }
+  }
+
+  @Test
+  void aPathThatRocksDbWouldMisreadIsRefusedAndNothingIsMade() {
+    assumeThat(System.getProperty("sun.jnu.encoding")).isEqualTo("UTF-8");
+
+    assertThatThrownBy(() -> new RealNode(root.resolve("\uD83D\uDE80/data"), owner))
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContaining("emoji");
+    assertThat(root).isEmptyDirectory();
+  }
+
+  private Path saveBlob() throws IOException {
+    try (RealNode node = start()) {
+      node.storage
+          .store(0)
+          .write(RealNode.checkpointAt(1), it -> it.put(Table.PAYLOADS, KEY, randomBytes(100_000)));
+      node.storage.flushStores().join();
+    }
+    try (Stream<Path> files = Files.list(data().resolve("store"))) {
+      return files.filter(path -> path.toString().endsWith(".blob")).findAny().orElseThrow();
+    }
+  }
+
+  private static void flipBit(Path file) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[50_000] ^= 1;
+    Files.write(file, bytes);
   }
 
   private Path largestTableFile() throws IOException {

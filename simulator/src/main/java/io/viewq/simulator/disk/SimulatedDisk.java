@@ -288,6 +288,11 @@ public final class SimulatedDisk implements Disk {
     }
 
     @Override
+    public void truncate(long sizeBytes) {
+      throw new UnsupportedOperationException("only the store's files are ever shortened");
+    }
+
+    @Override
     public void sync() throws IOException {
       checkOpen();
       maybeCrash();

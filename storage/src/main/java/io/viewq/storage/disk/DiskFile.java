@@ -24,6 +24,9 @@ public interface DiskFile extends Closeable {
   /** Writes all that remains of the buffer. If it throws, any part may have been written. */
   void write(ByteBuffer from, long offset) throws IOException;
 
+  /** Shortens the file, unless it is no longer than that. */
+  void truncate(long sizeBytes) throws IOException;
+
   /** Makes the file's contents and size durable, but not its name. */
   void sync() throws IOException;
 }

@@ -138,11 +138,8 @@ public final class RealDisk implements Disk, Closeable {
     return root.toString();
   }
 
-  /** The JDK gives no errno, only its text, which a locale may have translated. */
   private IOException classify(IOException failure, String path) throws IOException {
-    String text = String.valueOf(failure.getMessage());
-    boolean full = text.endsWith("No space left on device") || text.endsWith("Disk quota exceeded");
-    return full || freeBytes() == 0
+    return SpaceErrors.isLackOfSpace(failure) || freeBytes() == 0
         ? new DiskFullException(root.resolve(path).toString())
         : failure;
   }
@@ -189,6 +186,11 @@ public final class RealDisk implements Disk, Closeable {
 
     private static ByteBuffer nextPart(ByteBuffer buffer) {
       return buffer.slice(buffer.position(), Math.min(buffer.remaining(), TRANSFER_BYTES));
+    }
+
+    @Override
+    public void truncate(long sizeBytes) throws IOException {
+      channel.truncate(sizeBytes);
     }
 
     /**

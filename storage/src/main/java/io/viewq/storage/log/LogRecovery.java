@@ -15,8 +15,8 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 
 /**
- * Reads the log that an earlier run left. It changes nothing until {@link #resume}, so the caller
- * can first decide whether to trust what was found.
+ * Reads the log that an earlier run left. Scanning changes nothing, so the caller can first decide
+ * whether to trust what was found.
  *
  * <p>A batch is written only after the one before it has been synced. So the only batch that a
  * crash can tear is the last, and a bad batch with any later header behind it is damage. A bad last
@@ -154,9 +154,7 @@ public final class LogRecovery {
   /** Makes what was found durable, and opens the log for writing. */
   public SharedLog resume() throws IOException {
     files.tidy();
-    while (segments.getLast().isEmpty()) {
-      files.retire(segments.removeLast()); // It may hold a torn batch, so it needs a new salt.
-    }
+    retireEmptySegments();
     // After a failed sync the kernel may show pages that it will never write, unless they change.
     DiskFile file = segments.getLast().file();
     ByteBuffer batch = ByteBuffer.allocate(lastBatchExtent.sizeBytes());
@@ -164,6 +162,19 @@ public final class LogRecovery {
     file.write(batch.flip(), lastBatchExtent.offset());
     file.sync();
     return begin();
+  }
+
+  /** Deletes the files that were made ready for later batches. */
+  public void freeUnusedSpace() throws IOException {
+    retireEmptySegments();
+    files.tidy();
+  }
+
+  /** One may hold a torn batch, so it needs a new salt. */
+  private void retireEmptySegments() throws IOException {
+    while (segments.getLast().isEmpty()) {
+      files.retire(segments.removeLast());
+    }
   }
 
   /** Closes the files, instead of resuming. */

@@ -12,12 +12,9 @@ import org.rocksdb.WriteBatch;
 /** Collects changes that the database will apply in one step. Later calls override earlier ones. */
 final class AtomicWrite {
   /**
-   * Sorts after every key space, and goes with each write to a table that has blobs. RocksDB 11.0
-   * to 11.8 fail a compaction that writes blobs if its last file comes out empty, as one does that
-   * begins with a range deletion of nothing. This row is always in the last file.
-   *
-   * <p>It also makes all files of level 0 overlap, so that RocksDB compacts them together. Those of
-   * one group that only appends would otherwise each get a blob file of their own.
+   * Sorts after every key space, and goes with each write to a table that has blobs. It makes all
+   * files of level 0 overlap, so that RocksDB compacts them together. Those of one group that only
+   * appends would otherwise each get a blob file of their own.
    */
   static final byte[] LAST_KEY = {-1};
 

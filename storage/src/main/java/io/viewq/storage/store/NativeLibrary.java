@@ -6,10 +6,11 @@ import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
+import org.rocksdb.util.Environment;
 
 /**
- * Loads RocksDB. Left to itself it unpacks 17 MB into a temporary file that only a clean exit
- * deletes. A loaded library needs no name, so this deletes the file at once.
+ * Loads RocksDB. The launcher has it unpacked on the library path, since a temporary directory may
+ * be full or forbid programs. Without the launcher, as in tests, it comes out of its jar.
  */
 public final class NativeLibrary {
   private static boolean loaded;
@@ -25,10 +26,22 @@ public final class NativeLibrary {
     }
   }
 
+  @SuppressWarnings("restricted")
   static synchronized void load() throws IOException {
     if (loaded) {
       return;
     }
+    try {
+      System.loadLibrary(Environment.getJniLibraryName("rocksdb"));
+    } catch (UnsatisfiedLinkError _) {
+      loadFromJar();
+    }
+    RocksDB.loadLibrary();
+    loaded = true;
+  }
+
+  /** Left to itself, RocksDB unpacks 17 MB into a file that only a clean exit deletes. */
+  private static void loadFromJar() throws IOException {
     Path directory = Files.createTempDirectory("viewq-rocksdb");
     try {
       NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
@@ -40,7 +53,5 @@ public final class NativeLibrary {
       }
       Files.delete(directory);
     }
-    RocksDB.loadLibrary();
-    loaded = true;
   }
 }

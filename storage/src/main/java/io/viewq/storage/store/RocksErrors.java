@@ -33,11 +33,7 @@ final class RocksErrors {
     if (NEWER_FORMAT.matcher(message).find()) {
       return RefusedException.newerFormat("RocksDB cannot read the store (" + message + ")");
     }
-    boolean corrupt = status != null && status.getCode() == Status.Code.Corruption;
-    // RocksDB's Java status has no code for a missing file or table.
-    if (corrupt
-        || message.contains("No such file or directory")
-        || message.contains("Column family not found")) {
+    if (status != null && status.getCode() == Status.Code.Corruption) {
       return new DamageException("the store is damaged: " + message, failure);
     }
     return new IOException("the store failed: " + message, failure);

@@ -27,7 +27,8 @@ public final class RocksStores implements AutoCloseable {
    * What the store is given.
    *
    * @param memoryBytes the budget for memtables, indexes, filters and cached blocks together
-   * @param failed told, on any thread, that the store has failed or is damaged
+   * @param failed told, on any thread, that the store has failed or seems damaged. The next {@link
+   *     #open} then checks all of it
    */
   public record Setup(
       Path directory, long memoryBytes, long transferBytesPerSecond, Consumer<Throwable> failed) {}
@@ -46,6 +47,20 @@ public final class RocksStores implements AutoCloseable {
     this.threads = threads;
     this.reclaimer =
         new Reclaimer(database.files(), pools.start("store-reclaimer", 1), System::nanoTime);
+  }
+
+  /**
+   * RocksDB gets its paths in Java's modified UTF-8, in which some would name another directory.
+   *
+   * @throws RefusedException if a store cannot be kept under that directory
+   */
+  public static void requireUsablePath(Path directory) throws RefusedException {
+    if (!directory.toString().codePoints().allMatch(Character::isBmpCodePoint)) {
+      throw new RefusedException(
+          directory
+              + " has a character beyond U+FFFF, such as an emoji, which RocksDB cannot take in a"
+              + " path. Rename it, or give the path of a symbolic link to it");
+    }
   }
 
   /** Makes an empty store, durably, in a directory that does not exist yet. */
@@ -71,8 +86,8 @@ public final class RocksStores implements AutoCloseable {
   }
 
   private static RocksStores open(Setup setup, boolean create) throws IOException {
-    Database database =
-        new Database(setup.directory(), create, setup.memoryBytes(), setup.failed());
+    Consumer<Throwable> failed = StoreCheck.notingSuspicion(setup.directory(), setup.failed());
+    Database database = new Database(setup.directory(), create, setup.memoryBytes(), failed);
     try {
       if (create || !Catalog.read(database.rocks()).isCurrent()) {
         database.write(Catalog::putFormat);
@@ -81,7 +96,7 @@ public final class RocksStores implements AutoCloseable {
       Catalog catalog = Catalog.read(database.rocks());
       catalog.unfinished().forEach(space -> RocksRestore.discard(database, space));
       database.clearIncoming();
-      IoThreads pools = new IoThreads(setup.failed());
+      IoThreads pools = new IoThreads(failed);
       return new RocksStores(
           database,
           catalog,

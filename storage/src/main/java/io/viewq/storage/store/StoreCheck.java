@@ -11,12 +11,15 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.DBOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,12 +33,33 @@ final class StoreCheck {
   /** Without a limit RocksDB would open every table. */
   private static final int MAX_OPEN_FILES = 64;
 
+  /** An empty file, left when RocksDB reports corruption while the node runs. */
+  private static final String SUSPECT_MARK = "suspect";
+
   private StoreCheck() {}
+
+  /**
+   * Returns a handler that has the next start read the whole store after a report of corruption.
+   * RocksDB says that of its own faults too, and those could strike every replica at once.
+   */
+  static Consumer<Throwable> notingSuspicion(Path directory, Consumer<Throwable> failed) {
+    return failure -> {
+      if (failure instanceof DamageException) {
+        try {
+          Files.write(directory.resolve(SUSPECT_MARK), new byte[0]);
+        } catch (IOException e) {
+          failure.addSuppressed(e); // Any damage will be found again when it is next read.
+        }
+      }
+      failed.accept(failure);
+    };
+  }
 
   /**
    * Returns once the store can be opened. One that fails the check is left as it was.
    *
-   * @throws DamageException if it, or any of its files, is missing, or its manifest is damaged
+   * @throws DamageException if it, or any of its files, is missing, or its manifest is damaged; or
+   *     if it was suspected, and reading it all confirms that
    * @throws RefusedException if a newer version of viewq has written it
    */
   static void run(Path directory) throws IOException {
@@ -59,6 +83,7 @@ final class StoreCheck {
 
   private static void checkContents(Path directory) throws IOException {
     NativeLibrary.load();
+    List<ColumnFamilyHandle> families = new ArrayList<>();
     try (RocksLogger logger = new RocksLogger();
         DBOptions options = new DBOptions().setLogger(logger).setMaxOpenFiles(MAX_OPEN_FILES);
         ColumnFamilyOptions family = new ColumnFamilyOptions();
@@ -67,7 +92,7 @@ final class StoreCheck {
                 options,
                 directory.toString(),
                 knownFamilies(directory, options, family),
-                new ArrayList<>())) {
+                families)) {
       Catalog.read(rocks);
       for (String name : rocks.getLiveFiles(/* flushMemtable= */ false).files) {
         boolean holdsRows = name.endsWith(".sst") || name.endsWith(".blob");
@@ -76,8 +101,29 @@ final class StoreCheck {
               "the store's file " + Path.of(name).getFileName() + " is missing");
         }
       }
+      if (Files.exists(directory.resolve(SUSPECT_MARK))) {
+        LOG.warn("checking the whole store, since RocksDB reported corruption in the last run");
+        readAll(rocks, families);
+        Files.delete(directory.resolve(SUSPECT_MARK));
+        LOG.warn("the store is intact; the fault may be in this machine's hardware, or in RocksDB");
+      }
     } catch (RocksDBException e) {
       throw RocksErrors.translate(e);
+    }
+  }
+
+  /** RocksDB's own check covers the tables. A blob is checked as an iterator comes to its key. */
+  private static void readAll(RocksDB rocks, List<ColumnFamilyHandle> families)
+      throws RocksDBException {
+    rocks.verifyChecksum();
+    for (ColumnFamilyHandle family : families) {
+      try (RocksIterator rows = rocks.newIterator(family)) {
+        rows.seekToFirst();
+        while (rows.isValid()) {
+          rows.next();
+        }
+        rows.status();
+      }
     }
   }
 

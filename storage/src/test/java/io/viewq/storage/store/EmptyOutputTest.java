@@ -6,14 +6,14 @@ import io.viewq.dispatch.store.Table;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactionOptions;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileMetaData;
 
-/** Makes the compaction for whose sake there is {@link AtomicWrite#LAST_KEY}. */
+/** Makes a compaction that RocksDB 11.0 to 11.8 fail, as its last file comes out empty. */
 class EmptyOutputTest {
   private static final Table TABLE = Table.ARCHIVE;
   private static final byte[] VALUE = new byte[1000];
@@ -23,16 +23,15 @@ class EmptyOutputTest {
   @Test
   void aCompactionMayWriteBlobsAndEndWithARangeDeletionOfNothing() throws Exception {
     try (Database database = new Database(root, true, 64 << 20, _ -> {})) {
-      writeAndCompact(database, 6, batch -> batch.put(TABLE, key(2), VALUE));
+      // Not through an AtomicWrite, whose last key would fill the last file.
+      ColumnFamilyHandle family = database.family(TABLE);
+      database.rocks().put(family, key(2), VALUE);
+      flushAndCompact(database, 6);
 
-      writeAndCompact(
-          database,
-          5,
-          batch -> {
-            batch.put(TABLE, key(1), VALUE);
-            batch.put(TABLE, key(3), VALUE);
-            batch.deleteRange(TABLE, key(8), key(9));
-          });
+      database.rocks().put(family, key(1), VALUE);
+      database.rocks().put(family, key(3), VALUE);
+      database.rocks().deleteRange(family, key(8), key(9));
+      flushAndCompact(database, 5);
 
       assertThat(database.get(TABLE, key(3))).isEqualTo(VALUE);
     }
@@ -44,9 +43,8 @@ class EmptyOutputTest {
   }
 
   /** The output is cut after each block, so a range deletion begins a file of its own. */
-  private static void writeAndCompact(Database database, int level, Consumer<AtomicWrite> rows)
-      throws RocksDBException {
-    database.write(rows.andThen(Catalog::putFormat));
+  private static void flushAndCompact(Database database, int level) throws RocksDBException {
+    database.write(Catalog::putFormat);
     database.flush();
     List<String> flushed =
         database.files().levels(TABLE).getFirst().files().stream()
