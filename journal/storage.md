@@ -90,7 +90,7 @@ Installing a snapshot makes such deletions, and so can expiry. RocksDB fixed thi
 
 That covers the compactions that make blob files in the usual way. One between two middle levels also writes blobs while `BlobFiles` moves values, or if it meets
 a file that was ingested on a nearly full disk. It could still fail, if its input ends with a range deletion of nothing. That has not been seen.
-The cure is a RocksDB with the fix.
+The cure is a RocksDB with the fix, which [came later](fault-taken-for-damage.md).
 
 ## Every option, checked
 
