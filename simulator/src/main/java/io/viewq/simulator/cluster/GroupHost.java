@@ -22,7 +22,9 @@ import java.util.function.Consumer;
 /** One group in one process: a replica and a dispatcher, each on its lane, calling each other. */
 final class GroupHost {
   private static final long CLUSTER_ID = 0x5EED;
-  private static final long KEEP_FINISHED_MILLIS = Duration.ofDays(1).toMillis();
+
+  /** The checkers count on no run outlasting this, and one waits for a session to expire. */
+  private static final long KEEP_FINISHED_MILLIS = Duration.ofDays(2).toMillis();
 
   private final NodeProcess process;
   private final ReplicaId id;

@@ -143,8 +143,7 @@ final class RetryWindowScenariosTest extends DeviceStory {
         .isEqualTo(ErrorCode.SESSION_EXPIRED);
     enqueue(A, "z");
     story.openSession("robot");
-    // The day for which "x" is remembered has passed too.
-    assertRefusedEverywhere(ErrorCode.SESSION_EXPIRED, TaskState.TASK_STATE_UNSPECIFIED);
+    assertRefusedEverywhere(ErrorCode.SESSION_EXPIRED);
   }
 
   private void assertTheEdge() {
@@ -162,15 +161,11 @@ final class RetryWindowScenariosTest extends DeviceStory {
   }
 
   private void assertRefusedEverywhere(ErrorCode code) {
-    assertRefusedEverywhere(code, TaskState.COMPLETED);
-  }
-
-  private void assertRefusedEverywhere(ErrorCode code, TaskState stateOfCompleted) {
     for (NodeId node : ALL) {
       assertThat(story.send(claim.operation(), node).awaitError()).isEqualTo(code);
       assertThat(story.resolve(claim.operation(), node).awaitError()).isEqualTo(code);
     }
-    assertThat(story.stateOf("x", A)).isEqualTo(stateOfCompleted);
+    assertThat(story.stateOf("x", A)).isEqualTo(TaskState.COMPLETED);
     assertThat(story.stateOf("y", A)).isEqualTo(TaskState.READY);
     story.finish();
   }
