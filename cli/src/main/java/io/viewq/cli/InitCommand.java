@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import picocli.CommandLine.Command;
@@ -152,7 +153,11 @@ final class InitCommand implements Runnable {
             Durations.parse(retryWindow),
             Durations.parse(keepFinished),
             protection,
-            new Origin.Founding(racks, forRestore));
+            new Origin.Founding(
+                racks,
+                forRestore,
+                forRestore ? Instant.now().getEpochSecond() : 0,
+                /* mayHaveServed= */ false));
     if (replicas.isEmpty() && addresses.size() == 2) {
       throw new ConfigException(
           "two nodes would keep only one copy of each task, since a majority of two copies could"

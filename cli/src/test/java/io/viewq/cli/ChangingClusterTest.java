@@ -24,8 +24,10 @@ import io.viewq.server.config.NodeFile;
 import io.viewq.server.config.Sizing;
 import io.viewq.server.directory.MapSeed;
 import io.viewq.server.topology.Change;
+import io.viewq.server.topology.Placement;
 import io.viewq.server.topology.Proposal;
 import io.viewq.server.topology.Topology;
+import io.viewq.server.topology.TopologyJson;
 import io.viewq.server.topology.Verdict;
 import io.viewq.storage.identity.MappedWitness;
 import io.viewq.storage.identity.Owner;
@@ -222,6 +224,45 @@ class ChangingClusterTest {
     succeed(replaced);
     assertThat(replaced.err()).contains("keep it current yourself");
     assertThat(mapAt(2).revoked()).containsExactly(revoked);
+  }
+
+  @Test
+  void aRecoveredDirectoryKeepsTheRevocationsOfEveryNodeAndUsesNoVersionTwice() throws Exception {
+    found(3, "--groups=1", "--replicas=1");
+    await(() -> mapAt(1).groups().stream().allMatch(Placement::founded));
+    int keeper = mapAt(1).directoryReplicas().getFirst().number();
+    int running = keeper % 3 + 1;
+    int absent = running % 3 + 1;
+    List<String> tokens = List.of("000000000000000a", "000000000000000b", "000000000000000c");
+
+    revokeAt(tokens.get(0), running);
+    nodes.remove(running).close();
+    revokeAt(tokens.get(1), absent);
+    long lostVersion = mapAt(absent).version();
+    nodes.remove(absent).close();
+    nodes.remove(keeper).close();
+    Directories.delete(home(keeper).resolve("data"));
+
+    start(keeper, running);
+    await(() -> cluster("recover").exitCode() == 0);
+    revokeAt(tokens.get(2), running);
+    assertThat(mapAt(running).revoked()).contains(tokens.get(0));
+    assertThat(mapAt(running).version()).isGreaterThan(lostVersion);
+
+    start(absent);
+    await(() -> nodes.keySet().stream().allMatch(node -> mapAt(node).revoked().equals(tokens)));
+  }
+
+  /** Returns once that node has the revocation on its disk. */
+  private void revokeAt(String token, int node) throws Exception {
+    succeed(run("revoke", token, "--force", "--cluster=" + site()));
+    Path saved = home(node).resolve("data/map");
+    while (Files.notExists(saved)
+        || !TopologyJson.unpack(Files.readAllBytes(saved), Topology.class)
+            .revoked()
+            .contains(token)) {
+      Thread.sleep(10);
+    }
   }
 
   @Test

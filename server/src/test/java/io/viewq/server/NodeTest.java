@@ -33,6 +33,7 @@ import io.viewq.server.config.Sizing;
 import io.viewq.server.directory.FoundingRecord;
 import io.viewq.server.directory.MapSeed;
 import io.viewq.server.topology.Change;
+import io.viewq.server.topology.Founders;
 import io.viewq.server.topology.Placement;
 import io.viewq.server.topology.Proposal;
 import io.viewq.server.topology.Topology;
@@ -58,11 +59,15 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whole nodes in one process, mostly four. The zone's group is on n1, n2 and n3. */
 @Timeout(TestClusters.LIMIT_SECONDS * 2)
 class NodeTest {
   private static final String ZONE = "bay";
+
+  /** Well over what a node that is alone needs to found its groups. */
+  private static final int FOUNDING_MILLIS = 5_000;
 
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
   private final NavigableMap<Integer, Node> nodes = new TreeMap<>();
@@ -226,7 +231,8 @@ class NodeTest {
     decide(1, enqueue(openSession(1), 1));
     Address address = new Address("127.0.0.9", cluster.nodes().getFirst().port());
     change(new Change.Add(List.of(new Change.Newcomer(address, ""))));
-    NodeConfig added = nodes.get(1).backend().administration().map().configAt(address);
+    NodeConfig added =
+        nodes.get(1).backend().administration().map().configAt(address, Founders.of(cluster));
     start(added, "first", "first");
     change(new Change.Drain(List.of(new NodeId(1))));
     await("the moves", () -> map(1).groupsOf(new NodeId(1)).isEmpty());
@@ -238,6 +244,55 @@ class NodeTest {
     assertThat(send(1, countTasks()).getFailure().getCode()).isEqualTo(ErrorCode.NO_QUORUM);
     start(added, "first", "first");
     assertThat(decide(1, countTasks()).getQueue().getReady()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @Tag("slow")
+  void firstNodesThatAreInstalledAnewFoundNothingWhileTheClusterRunsElsewhere(boolean isRemoved)
+      throws Exception {
+    moveAwayFromTheOnlyFounder(isRemoved);
+
+    start(1, "second");
+
+    Thread.sleep(FOUNDING_MILLIS);
+
+    assertThat(send(1, countTasks()))
+        .matches(reply -> reply.hasFailure() || reply.getQueue().getReady() == 1);
+    assertThat(decide(2, countTasks()).getQueue().getReady()).isOne();
+  }
+
+  @Test
+  @Tag("slow")
+  @ExpectedToFail(
+      value = "With no call from the cluster, the first files and an empty disk are a first start",
+      withExceptions = AssertionError.class)
+  void firstNodesThatAreInstalledAnewFoundNothingWhileTheClusterIsOutOfReach() throws Exception {
+    moveAwayFromTheOnlyFounder(/* isRemoved= */ true);
+    nodes.remove(2).close();
+
+    start(1, "second");
+
+    await(
+        "n1 to decide", () -> nodes.get(1).backend().isReady() || directoryWaitsFor(1, "not new"));
+    assertThat(nodes.get(1).backend().isReady()).isFalse();
+  }
+
+  private void moveAwayFromTheOnlyFounder(boolean isRemoved) throws Exception {
+    cluster = TestClusters.cluster(1, 1, 1);
+    start(1, "first");
+    decide(1, enqueue(openSession(1), 1));
+    Address first = cluster.nodes().getFirst();
+    Address address = new Address(first.host(), first.port() + 10);
+    change(new Change.Add(List.of(new Change.Newcomer(address, ""))));
+    start(
+        nodes.get(1).backend().administration().map().configAt(address, Founders.of(cluster)),
+        "first",
+        "first");
+    List<NodeId> founder = List.of(new NodeId(1));
+    change(isRemoved ? new Change.Remove(founder) : new Change.Drain(founder));
+    await("the moves", () -> map(2).isSettled() && !map(2).ring().contains(new NodeId(1)));
+    nodes.remove(1).close();
   }
 
   @Test
@@ -313,7 +368,7 @@ class NodeTest {
     Files.delete(disks.resolve("first-home1").resolve(FoundingRecord.NAME));
     cluster =
         TestClusters.withOrigin(
-            cluster, new Origin.Founding(List.of(), restored, /* mayHaveServed= */ true));
+            cluster, new Origin.Founding(List.of(), restored, 0, /* mayHaveServed= */ true));
 
     for (int slip = 0; slip < 2; slip++) {
       MappedWitness.delete(new Owner(cluster.name(), new NodeId(1)));

@@ -7,9 +7,11 @@ import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterDirectory;
 import io.viewq.server.config.NodeConfig;
 import io.viewq.server.config.NodeFile;
+import io.viewq.server.config.Origin;
 import io.viewq.server.security.SecureDirectory;
 import io.viewq.server.security.TokenIssuer;
 import io.viewq.server.topology.Change;
+import io.viewq.server.topology.Founders;
 import io.viewq.server.topology.MapPage;
 import io.viewq.server.topology.TopologyJson;
 import java.io.IOException;
@@ -17,6 +19,7 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -60,15 +63,17 @@ final class ArrivalCommands {
       out.printf(
           "%d replicas will move. Start each new node on its own host:%n", made.map().movesLeft());
       for (Address address : addresses()) {
-        out.printf("  viewq node %s    # %s%n", homeOf(made.configAt(address)), address);
+        out.printf(
+            "  viewq node %s    # %s%n", homeOf(made.configAt(address, Optional.empty())), address);
       }
       out.printf("Then 'viewq cluster wait --cluster %s' shows the progress.%n", files());
     }
 
     /** Running the command again finishes what was interrupted, and overwrites nothing. */
-    private List<NodeConfig> unwritten(MapPage page) {
+    private List<NodeConfig> unwritten(MapPage page) throws IOException {
+      Optional<Origin.Founder> founder = Founders.in(files());
       return addresses().stream()
-          .map(page::configAt)
+          .map(address -> page.configAt(address, founder))
           .filter(node -> Files.notExists(homeOf(node).resolve(NodeFile.NAME)))
           .toList();
     }

@@ -64,7 +64,7 @@ final class MapCommands {
           Topology map = newest(directory);
           conclude(
               map,
-              "It serves again, with version %d of the map. Repeat any change or revocation that was made just before the failure."
+              "It serves again, with version %d of the map. If some nodes are not running, repeat any change or revocation that was made just before the failure."
                   .formatted(map.version()));
           return;
         }

@@ -6,6 +6,7 @@ import io.viewq.server.config.NodeConfig;
 import io.viewq.server.security.Certificates;
 import io.viewq.server.security.SecureDirectory;
 import io.viewq.server.topology.Change;
+import io.viewq.server.topology.Founders;
 import io.viewq.server.topology.MapPage;
 import io.viewq.server.topology.Member;
 import io.viewq.server.topology.Proposal;
@@ -44,7 +45,7 @@ public final class Reshaper {
       map = page.map();
       for (Member member : page.staying()) {
         if (Files.notExists(directory.resolve(member.node().toString()))) {
-          cluster.adopt(write(page.configAt(member.address())));
+          cluster.adopt(write(page.configAt(member.address(), Founders.in(directory))));
         }
       }
     }

@@ -111,6 +111,11 @@ public record ClusterConfig(
     return origin instanceof Origin.Founding founding && founding.restored();
   }
 
+  /** See {@link Origin.Founding#createdSecond}. */
+  public long createdSecond() {
+    return origin instanceof Origin.Founding founding ? founding.createdSecond() : 0;
+  }
+
   /** See {@link Origin.Founding#mayHaveServed}. */
   public boolean mayHaveServed() {
     return origin instanceof Origin.Founding founding && founding.mayHaveServed();
@@ -123,21 +128,21 @@ public record ClusterConfig(
 
   /** Returns the name of each of the {@link #nodes}. */
   public List<NodeId> names() {
-    return origin instanceof Origin.Added(List<NodeId> names)
+    return origin instanceof Origin.Added(List<NodeId> names, _)
         ? names
         : IntStream.rangeClosed(1, nodes.size()).mapToObj(NodeId::new).toList();
   }
 
   public Address addressOf(NodeId node) {
     return nodes.get(
-        origin instanceof Origin.Added(List<NodeId> names)
+        origin instanceof Origin.Added(List<NodeId> names, _)
             ? names.indexOf(node)
             : node.number() - 1);
   }
 
   /** Returns the node's rack, or nothing if it has none or that is not known here. */
   public String rackOf(NodeId node) {
-    return origin instanceof Origin.Founding(List<String> racks, _, _) && !racks.isEmpty()
+    return origin instanceof Origin.Founding(List<String> racks, _, _, _) && !racks.isEmpty()
         ? racks.get(node.number() - 1)
         : "";
   }
@@ -155,14 +160,14 @@ public record ClusterConfig(
 
   private static void checkOrigin(Origin origin, int nodes) {
     switch (origin) {
-      case Origin.Founding(List<String> racks, _, _) -> {
+      case Origin.Founding(List<String> racks, _, _, _) -> {
         if (!racks.isEmpty() && racks.size() != nodes) {
           throw new ConfigException(
               "racks has %d entries, but needs one for each of the %d nodes"
                   .formatted(racks.size(), nodes));
         }
       }
-      case Origin.Added(List<NodeId> names) -> {
+      case Origin.Added(List<NodeId> names, _) -> {
         if (names.size() != nodes || Set.copyOf(names).size() != nodes) {
           throw new ConfigException(
               "numbers needs a different entry for each of the %d nodes".formatted(nodes));

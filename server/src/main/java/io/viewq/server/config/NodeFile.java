@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Reads and writes the {@code node.toml} in a node's directory. */
@@ -18,11 +19,11 @@ public final class NodeFile {
 
   private static final int VERSION = 2;
 
-  /** It has the same settings, but its cluster may have served without a record of the founding. */
+  /**
+   * It lacks only optional settings, but its cluster may have served without a record of the
+   * founding.
+   */
   private static final int EARLIER_VERSION = 1;
-
-  private static final String RESTORED_SETTING =
-      "# The groups begin from a backup. One that no node has restored waits.\nrestored = true\n";
 
   /** Read first, since a file of another version may have any other fields. */
   @JsonIgnoreProperties(ignoreUnknown = true)
@@ -39,17 +40,25 @@ public final class NodeFile {
       boolean secure,
       boolean insecure,
       boolean restored,
+      long created,
       List<String> nodes,
       List<String> racks,
-      List<Integer> numbers) {
+      List<Integer> numbers,
+      int founder,
+      String founderAddress) {
     Origin origin(boolean mayHaveServed) {
       if (!numbers.isEmpty() && !racks.isEmpty()) {
         throw new ConfigException(
             "racks cannot go with numbers: a node that was added learns the racks from the others");
       }
       return numbers.isEmpty()
-          ? new Origin.Founding(racks, restored, mayHaveServed)
-          : new Origin.Added(numbers.stream().map(NodeId::new).toList());
+          ? new Origin.Founding(racks, restored, created, mayHaveServed)
+          : new Origin.Added(
+              numbers.stream().map(NodeId::new).toList(),
+              founder < 1
+                  ? Optional.empty()
+                  : Optional.of(
+                      new Origin.Founder(new NodeId(founder), Address.parse(founderAddress))));
     }
 
     Protection protection() {
@@ -105,7 +114,7 @@ public final class NodeFile {
         # and its peers on the one after that.
         %s"""
             .formatted(
-                cluster.mayHaveServed() ? EARLIER_VERSION : VERSION,
+                versionFor(cluster.origin()),
                 config.self().number(),
                 cluster.name(),
                 cluster.groups(),
@@ -123,14 +132,41 @@ public final class NodeFile {
     return nodes.stream().map("  \"%s\",\n"::formatted).collect(joining("", "nodes = [\n", "]\n"));
   }
 
+  private static int versionFor(Origin origin) {
+    return switch (origin) {
+      case Origin.Founding founding -> founding.mayHaveServed() ? EARLIER_VERSION : VERSION;
+      case Origin.Added added -> added.founder().isEmpty() ? EARLIER_VERSION : VERSION;
+    };
+  }
+
   private static String originSetting(Origin origin) {
     return switch (origin) {
-      case Origin.Founding(List<String> racks, boolean restored, _) ->
-          racksSetting(racks) + (restored ? RESTORED_SETTING : "");
-      case Origin.Added(List<NodeId> names) ->
+      case Origin.Founding(List<String> racks, boolean restored, long created, _) ->
+          racksSetting(racks) + (restored ? restoredSetting(created) : "");
+      case Origin.Added(List<NodeId> names, Optional<Origin.Founder> founder) ->
           "# Their numbers. This node was added later, and asks them for the cluster's map.\nnumbers = %s\n"
-              .formatted(names.stream().map(NodeId::number).toList());
+                  .formatted(names.stream().map(NodeId::number).toList())
+              + founder.map(NodeFile::founderSetting).orElse("");
     };
+  }
+
+  private static String restoredSetting(long created) {
+    return """
+    # The groups begin from a backup. One that no node has restored waits.
+    restored = true
+    # In seconds since 1970. It dates the tokens of held tasks, so all nodes need the same.
+    created = %s
+    """
+        .formatted(created);
+  }
+
+  private static String founderSetting(Origin.Founder founder) {
+    return """
+    # A first node, which this one calls so that it never takes the cluster for a new one.
+    founder = %s
+    founder_address = "%s"
+    """
+        .formatted(founder.node().number(), founder.address());
   }
 
   private static String racksSetting(List<String> racks) {
@@ -147,6 +183,7 @@ public final class NodeFile {
     boolean mayHaveServed = version == EARLIER_VERSION && text.equals(written);
     TomlFile.given(text, Fields.class); // Or a misspelt setting would be called missing.
     ObjectNode defaults = TOML.createObjectNode().put("secure", false).put("restored", false);
+    defaults.put("created", 0).put("founder", 0).put("founder_address", "");
     defaults.putArray("racks");
     defaults.putArray("numbers");
     Fields fields =

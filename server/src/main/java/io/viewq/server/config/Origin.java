@@ -2,6 +2,7 @@ package io.viewq.server.config;
 
 import io.viewq.group.NodeId;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 
 /** How a node came into its cluster, which decides what its list of nodes means. */
@@ -13,16 +14,15 @@ public sealed interface Origin {
    *
    * @param racks of each of them; empty if the cluster has none
    * @param restored whether the groups begin from a backup, so that none may begin empty
+   * @param createdSecond when a cluster was made for a restore, which dates its tokens; else 0
    * @param mayHaveServed whether an earlier release made the cluster, whose nodes may then have
    *     founded its groups and kept no record of that
    */
-  record Founding(List<String> racks, boolean restored, boolean mayHaveServed) implements Origin {
-    public Founding(List<String> racks, boolean restored) {
-      this(racks, restored, /* mayHaveServed= */ false);
-    }
+  record Founding(List<String> racks, boolean restored, long createdSecond, boolean mayHaveServed)
+      implements Origin {
 
     public Founding(List<String> racks) {
-      this(racks, /* restored= */ false);
+      this(racks, /* restored= */ false, 0, /* mayHaveServed= */ false);
     }
 
     public Founding {
@@ -35,12 +35,16 @@ public sealed interface Origin {
    * It was added. The list only says whom to ask for the cluster's map.
    *
    * @param names of each of them
+   * @param founder absent if the cluster's first files found nothing, or were not at hand
    */
-  record Added(List<NodeId> names) implements Origin {
+  record Added(List<NodeId> names, Optional<Founder> founder) implements Origin {
     public Added {
       names = List.copyOf(names);
     }
   }
+
+  /** A first node without which the cluster cannot be founded, and where its files put it. */
+  record Founder(NodeId node, Address address) {}
 
   static void requireRack(String rack) {
     if (!RACK.matcher(rack).matches()) {

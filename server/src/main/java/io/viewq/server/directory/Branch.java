@@ -44,6 +44,7 @@ final class Branch implements Link.Listener {
   private final Map<Long, CompletableFuture<Verdict>> asked = new HashMap<>();
   private long theirVersion = UNKNOWN;
   private long lastId;
+  private boolean isCompared;
 
   Branch(Connection connection, End end) {
     this.end = end;
@@ -53,6 +54,11 @@ final class Branch implements Link.Listener {
 
   NodeId peer() {
     return link.peer();
+  }
+
+  /** Whether the other end has shown that it has no newer map. It would send one that it got. */
+  boolean isCompared() {
+    return isCompared;
   }
 
   /** Sends the newest map if the other end lacks it. A slow link skips versions. */
@@ -82,7 +88,7 @@ final class Branch implements Link.Listener {
         theirVersion = version;
         update();
         if (version > 0 && version <= end.newest().version()) {
-          end.heard(peer());
+          compared();
         }
       }
       case DirectoryFrame.Gives(long version, byte[] map) ->
@@ -115,6 +121,11 @@ final class Branch implements Link.Listener {
     } catch (IOException e) {
       throw new BadFrameException("it sent a malformed map: " + e.getMessage(), e);
     }
+    compared();
+  }
+
+  private void compared() {
+    isCompared = true;
     end.heard(peer());
   }
 }

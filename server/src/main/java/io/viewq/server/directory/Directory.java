@@ -4,6 +4,7 @@ import io.viewq.group.Clock;
 import io.viewq.group.NodeId;
 import io.viewq.group.Status;
 import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.config.Origin;
 import io.viewq.server.loop.IoLoop;
 import io.viewq.server.peer.Connection;
 import io.viewq.server.peer.Identity;
@@ -25,7 +26,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * This node's dealings with the directory group, on a thread of their own: it keeps the map
@@ -43,6 +47,14 @@ public final class Directory implements AutoCloseable {
   /** Twice the height of the largest tree. It ends a proposal that is going round in a circle. */
   private static final int MAX_HOPS = 10;
 
+  /** An era lasts at least a second, in which far fewer versions can be made. */
+  private static final long VERSIONS_PER_ERA = 1_000;
+
+  /** How long after the roll call a {@link Sentry} has to show that the cluster is not new. */
+  private static final int TICKS_FOR_SENTRIES = 1_000 / TICK_MILLIS;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Directory.class);
+
   private final NodeId self;
   private final ClusterConfig cluster;
   private final MapCache cache;
@@ -59,6 +71,9 @@ public final class Directory implements AutoCloseable {
   private @Nullable Office office;
   private Tree tree;
   private int proposals;
+  private boolean isRevokingAgain;
+  private volatile int ticksSinceRollCall;
+  private volatile boolean wasCalledByAddedNode;
   private volatile boolean isInTouch;
   private volatile boolean isReady;
 
@@ -79,12 +94,16 @@ public final class Directory implements AutoCloseable {
     this.visitor = new Visitor(identity, loop, this::open);
     this.rollCall = new RollCall(self, cache.get());
     loop.every(Visitor.PERIOD_MILLIS, () -> visitor.visitAbsent(tree.childrenOf(self), branches));
+    if (cluster.origin() instanceof Origin.Added added && added.founder().isPresent()) {
+      Sentry sentry = new Sentry(identity, loop, added.founder().get(), this::open);
+      loop.every(Sentry.PERIOD_MILLIS, () -> sentry.tick(map(), branches));
+    }
   }
 
   /** Tells the watcher of the map now, and of each newer one at once. Call it before the start. */
   public void watch(Consumer<Topology> watcher) {
     watchers.add(watcher);
-    watcher.accept(map());
+    watcher.accept(mapWithAllRevocations());
   }
 
   /** Runs a chore that may block for a moment, once the directory has started. */
@@ -101,6 +120,7 @@ public final class Directory implements AutoCloseable {
   public void start(Consumer<Topology> saved) {
     loop.every(TICK_MILLIS, () -> tick(saved));
     loop.every(REPORT_MILLIS, this::reportStart);
+    loop.every(REPORT_MILLIS, this::revokeAgain);
     loop.start();
   }
 
@@ -120,6 +140,11 @@ public final class Directory implements AutoCloseable {
   /** Whether this node has a replica of the directory group that is a caught-up voter. */
   public boolean isReady() {
     return isReady;
+  }
+
+  /** Whether a call has shown that the group was founded, though no map here does. */
+  public boolean forbidsFounding(int group) {
+    return wasCalledByAddedNode && group == cluster.directory();
   }
 
   /**
@@ -192,10 +217,22 @@ public final class Directory implements AutoCloseable {
 
   /** A node is ticked off only once its map has been taken, so the map must be read second. */
   private boolean isClusterNew() {
-    return rollCall.absent().isEmpty() && !map().isPublished();
+    return ticksSinceRollCall >= TICKS_FOR_SENTRIES
+        && !wasCalledByAddedNode
+        && !map().isPublished();
   }
 
   private Branch open(Connection connection) {
+    if (!map().isPublished()
+        && !map().groups().isEmpty()
+        && map().find(connection.peer()).isEmpty()
+        && !wasCalledByAddedNode) {
+      wasCalledByAddedNode = true;
+      LOG.warn(
+          "{} has called, which was added to this cluster after this node's files were written. So"
+              + " the cluster is not new, and this node will not found it again",
+          connection.peer());
+    }
     Branch branch = new Branch(connection, end);
     branches.add(branch);
     return branch;
@@ -205,6 +242,9 @@ public final class Directory implements AutoCloseable {
     uplink.tick(tree);
     if (!map().isPublished()) {
       visitor.visitAbsent(rollCall.absent(), branches);
+      if (rollCall.absent().isEmpty()) {
+        ticksSinceRollCall = Math.min(ticksSinceRollCall + 1, TICKS_FOR_SENTRIES);
+      }
     }
     if (office != null) {
       office.step();
@@ -224,6 +264,30 @@ public final class Directory implements AutoCloseable {
     }
   }
 
+  private Topology mapWithAllRevocations() {
+    return map()
+        .withRevoked(
+            Stream.concat(map().revoked().stream(), cache.lostRevocations().stream()).toList());
+  }
+
+  /** A revocation is for good, so one that a recovery has lost comes back from any node. */
+  private void revokeAgain() {
+    List<String> lost = cache.lostRevocations();
+    if (!lost.isEmpty() && !isRevokingAgain) {
+      isRevokingAgain = true;
+      var _ =
+          end.pass(Proposal.of(new Change.Revoke(lost)), 0)
+              .thenAccept(
+                  verdict -> {
+                    isRevokingAgain = false;
+                    if (verdict instanceof Verdict.Refused(String reason)) {
+                      LOG.error("cannot revoke the tokens {} again: {}", lost, reason);
+                      cache.forgetLostRevocations();
+                    }
+                  });
+    }
+  }
+
   private final class ThisEnd implements Branch.End {
     @Override
     public Register.Content newest() {
@@ -234,6 +298,9 @@ public final class Directory implements AutoCloseable {
     public void heard(NodeId peer) {
       isInTouch = true;
       rollCall.heard(peer);
+      if (office != null && office.canvass != null) {
+        office.canvass.heard(peer);
+      }
     }
 
     @Override
@@ -243,7 +310,7 @@ public final class Directory implements AutoCloseable {
         MapLog.changed(self, before, map());
         tree = Tree.of(map(), cluster.directory());
         branches.forEach(Branch::update);
-        watchers.forEach(watcher -> watcher.accept(map()));
+        watchers.forEach(watcher -> watcher.accept(mapWithAllRevocations()));
       }
     }
 
@@ -276,6 +343,8 @@ public final class Directory implements AutoCloseable {
   private final class Office implements Register.Listener {
     private final Steward steward;
     private volatile boolean isServing;
+    private long firstVersionOfEra;
+    private @Nullable Canvass canvass;
 
     Office(Register.Seat seat) {
       steward =
@@ -284,10 +353,41 @@ public final class Directory implements AutoCloseable {
     }
 
     void step() {
+      if (map().version() < firstVersionOfEra && !hasNewestMap()) {
+        return;
+      }
       if (isServing && isClusterNew()) {
         steward.publishFirst(map());
       }
       steward.step(map());
+    }
+
+    /**
+     * After a recovery, the next version outranks all others, so it must be made from the newest.
+     */
+    private boolean hasNewestMap() {
+      if (canvass == null) {
+        Stream<NodeId> compared = branches.stream().filter(Branch::isCompared).map(Branch::peer);
+        canvass = new Canvass(Stream.concat(Stream.of(self), compared).toList(), clock);
+      }
+      if (canvass.isOver(map())) {
+        return true;
+      }
+      visitor.visitAbsent(canvass.nextToCall(map()), branches);
+      return false;
+    }
+
+    /** Absent nodes may hold versions that a recovery has lost, so none of those is used again. */
+    @Override
+    public void inEra(long era) {
+      loop.execute(
+          () -> {
+            if (era * VERSIONS_PER_ERA > firstVersionOfEra) {
+              firstVersionOfEra = era * VERSIONS_PER_ERA;
+              steward.leapTo(firstVersionOfEra);
+              canvass = null;
+            }
+          });
     }
 
     @Override

@@ -1,12 +1,17 @@
 package io.viewq.server.directory;
 
 import io.viewq.group.NodeId;
+import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.config.ConfigException;
 import io.viewq.server.config.NodeConfig;
 import io.viewq.server.topology.Topology;
 import io.viewq.server.topology.TopologyJson;
 import io.viewq.storage.WholeFile;
 import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -22,6 +27,10 @@ public final class MapCache implements Supplier<Topology> {
   private final NodeId self;
   private final MapSeed seed;
   private final WholeFile file;
+
+  /** What an older map had revoked and the newest has not, since a recovery lost it. */
+  private final Set<String> lostRevocations = new HashSet<>();
+
   private Topology seeded;
   private volatile Topology map;
   private Register.Content packed;
@@ -35,7 +44,11 @@ public final class MapCache implements Supplier<Topology> {
     this.file = file;
     Topology implied = Topology.of(node.cluster());
     this.seeded = seed.read().filter(this::isRecentEnough).orElse(implied);
-    this.map = read(file).filter(copy -> copy.version() > seeded.version()).orElse(seeded);
+    Topology copy = read(file).orElse(seeded);
+    this.map = copy.version() > seeded.version() ? copy : seeded;
+    requireSettingsOf(node.cluster());
+    keepRevocationsOf(copy);
+    keepRevocationsOf(seeded);
     this.packed = new Register.Content(map.version(), TopologyJson.pack(map));
     this.savedVersion = isSeedBehind() ? 0 : map.version();
   }
@@ -58,9 +71,21 @@ public final class MapCache implements Supplier<Topology> {
     if (!isRecentEnough(offered)) {
       return false;
     }
+    Topology before = map;
     map = offered;
     packed = content;
+    keepRevocationsOf(before);
     return true;
+  }
+
+  /** Returns the revocations that this node knows of, and that the directory must be told again. */
+  List<String> lostRevocations() {
+    return List.copyOf(lostRevocations);
+  }
+
+  /** Gives them up, since the directory has no room for them. */
+  void forgetLostRevocations() {
+    lostRevocations.clear();
   }
 
   /**
@@ -70,6 +95,9 @@ public final class MapCache implements Supplier<Topology> {
   boolean save() {
     if (savedVersion == map.version()) {
       return false;
+    }
+    if (!lostRevocations.isEmpty() && map.find(self).isPresent()) {
+      return false; // The older map on the disk may be the only record of them.
     }
     if (isSeedBehind() && !renewSeed()) {
       return false;
@@ -84,6 +112,26 @@ public final class MapCache implements Supplier<Topology> {
     hasComplained = false;
     refreshSeed();
     return true;
+  }
+
+  private void keepRevocationsOf(Topology older) {
+    lostRevocations.addAll(older.revoked());
+    map.revoked().forEach(lostRevocations::remove);
+  }
+
+  private void requireSettingsOf(ClusterConfig cluster) {
+    if (map.isPublished()) {
+      requireUnchanged("groups", cluster.groups(), map.groups().size() - 1);
+      requireUnchanged("replicas", cluster.replicas(), map.groups().getFirst().target().size());
+    }
+  }
+
+  private static void requireUnchanged(String setting, int given, int created) {
+    if (given != created) {
+      throw new ConfigException(
+          "%s is %s in node.toml, but the cluster was created with %s; set it back"
+              .formatted(setting, given, created));
+    }
   }
 
   /** From a map from before it was added, the node would take itself for removed. */

@@ -53,6 +53,11 @@ public final class Register implements Application {
   interface Listener {
     void changed(Content content);
 
+    /**
+     * Gives the {@link io.viewq.group.Epoch#era} of a new view, before anything that follows it.
+     */
+    default void inEra(long era) {}
+
     void barrierPassed(long barrier);
 
     void statusChanged(Status status);
@@ -83,6 +88,7 @@ public final class Register implements Application {
     this.checkpoint = saved;
     this.content = content;
     this.savedIndex = saved.index();
+    tellEra();
   }
 
   /**
@@ -139,6 +145,7 @@ public final class Register implements Application {
   @Override
   public void viewChanged(View view, Checkpoint after) {
     reached(after);
+    tellEra();
   }
 
   @Override
@@ -160,6 +167,10 @@ public final class Register implements Application {
   @Override
   public CompletableFuture<Restore> restore(Checkpoint at) {
     return completedFuture(new Incoming(at));
+  }
+
+  private void tellEra() {
+    checkpoint.view().ifPresent(view -> listener.inEra(view.epoch().era()));
   }
 
   private void reached(Checkpoint after) {
@@ -204,6 +215,7 @@ public final class Register implements Application {
       checkpoint = at;
       content = restored;
       savedIndex = at.index();
+      tellEra();
       listener.changed(content);
       return vault.save(at, content);
     }

@@ -38,6 +38,7 @@ final class Steward {
   private final Consumer<Consumer<Group>> group;
   // Bounded by the directory, which gives up on each after a few seconds.
   private final List<Waiting> waiting = new ArrayList<>();
+  private long leastVersion;
   private long lastBarrier;
   private long passedBarrier;
   private long offeredBarrier;
@@ -56,6 +57,11 @@ final class Steward {
     long barrier = ++lastBarrier;
     waiting.add(new Waiting(proposal, barrier, verdict));
     group.accept(to -> to.barrier(barrier));
+  }
+
+  /** Has the next version leap to this one, if the map is below it. */
+  void leapTo(long version) {
+    leastVersion = version;
   }
 
   void barrierPassed(long barrier) {
@@ -127,7 +133,8 @@ final class Steward {
     return edited;
   }
 
-  private void offer(Topology next) {
+  private void offer(Topology published) {
+    Topology next = published.withVersion(Math.max(published.version(), leastVersion));
     offeredBarrier = passedBarrier;
     offeredVersion = next.version();
     offeredMillis = clock.monotonicMillis();

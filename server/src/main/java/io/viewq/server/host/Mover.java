@@ -81,7 +81,9 @@ final class Mover {
   }
 
   private void guardFounding(ReplicaHost host) {
-    if (map.showsFounded(host.group()) || node.founded().forbidsFounding(host.group())) {
+    if (map.showsFounded(host.group())
+        || node.founded().forbidsFounding(host.group())
+        || node.directory().forbidsFounding(host.group())) {
       host.peek().forbidFounding();
     }
     host.peek()

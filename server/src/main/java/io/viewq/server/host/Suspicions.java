@@ -34,7 +34,7 @@ public final class Suspicions {
   private static final class Subject {
     @Nullable String accusation;
     boolean isLinked;
-    boolean isParting;
+    volatile boolean isParting;
     // Tells a timer whether the link that it waits for has come and gone meanwhile.
     long linkChanges;
     volatile boolean isSuspected;
@@ -68,9 +68,13 @@ public final class Suspicions {
     return subject != null && subject.isSuspected;
   }
 
-  /** Whether it is suspected for a reason other than that the two have only just met. */
+  /**
+   * Whether it is suspected for a reason other than that the two have only just met, or are
+   * parting.
+   */
   public boolean hasFailed(NodeId node) {
-    return isSuspected(node) && !subject(node).isUnknown;
+    Subject subject = subject(node);
+    return subject.isSuspected && !subject.isUnknown && !subject.isParting;
   }
 
   /** Counts the times that a trusted node has come under suspicion. */

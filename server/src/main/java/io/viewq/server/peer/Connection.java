@@ -9,8 +9,10 @@ public final class Connection {
   final IoLoop loop;
   final Channel channel;
   final Hello theirs;
+  final Incumbents incumbents;
 
-  Connection(IoLoop loop, Channel channel, Hello theirs) {
+  Connection(IoLoop loop, Channel channel, Hello theirs, Incumbents incumbents) {
+    this.incumbents = incumbents;
     this.loop = loop;
     this.channel = channel;
     this.theirs = theirs;

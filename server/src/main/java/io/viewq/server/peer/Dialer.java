@@ -14,6 +14,7 @@ import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Opens connections to peers for one purpose, from this node's own address, on one loop. */
@@ -32,20 +33,35 @@ public final class Dialer {
   private final Identity identity;
   private final Purpose purpose;
   private final IoLoop loop;
-  private final Complaints complaints = new Complaints();
+  private final Consumer<String> complaints;
 
   public Dialer(Identity identity, Purpose purpose, IoLoop loop) {
+    this(identity, purpose, loop, new Complaints()::log);
+  }
+
+  private Dialer(Identity identity, Purpose purpose, IoLoop loop, Consumer<String> complaints) {
+    this.complaints = complaints;
     this.identity = identity;
     this.purpose = purpose;
     this.loop = loop;
+  }
+
+  /** Returns one that logs nothing, for calls that are expected to fail. */
+  public static Dialer silent(Identity identity, Purpose purpose, IoLoop loop) {
+    return new Dialer(identity, purpose, loop, _ -> {});
   }
 
   public void dial(NodeId peer, Outcome outcome) {
     Address address = identity.addressOf(peer).orElse(null);
     if (address == null) {
       loop.execute(() -> outcome.failed(/* refused= */ false));
-      return;
+    } else {
+      dial(peer, address, outcome);
     }
+  }
+
+  /** Dials at that address, whatever the map says. */
+  public void dial(NodeId peer, Address address, Outcome outcome) {
     var _ =
         identity
             .locator()
@@ -60,7 +76,7 @@ public final class Dialer {
       return;
     }
     if (identity.locator().isUnconfirmed(address)) {
-      complaints.log(
+      complaints.accept(
           "%s does not resolve, so %s is dialled where it was last known to be"
               .formatted(address.host(), peer));
     }
@@ -68,7 +84,7 @@ public final class Dialer {
   }
 
   private void complain(NodeId peer, Address address, String why) {
-    complaints.log("cannot work with %s at %s: %s".formatted(peer, address, why));
+    complaints.accept("cannot work with %s at %s: %s".formatted(peer, address, why));
   }
 
   /**
@@ -138,7 +154,7 @@ public final class Dialer {
       }
       isOver = true;
       identity.locator().reached(address, ip);
-      outcome.connected(new Connection(loop, channel, hello));
+      outcome.connected(new Connection(loop, channel, hello, identity.incumbents()));
     }
 
     private void failed(@Nullable Throwable cause) {

@@ -25,7 +25,17 @@ import org.jspecify.annotations.Nullable;
  * @param locator finds the peers whose hosts are names
  */
 public record Identity(
-    NodeConfig config, long process, @Nullable Tls tls, Supplier<Topology> map, Locator locator) {
+    NodeConfig config,
+    long process,
+    @Nullable Tls tls,
+    Supplier<Topology> map,
+    Locator locator,
+    Incumbents incumbents) {
+  public Identity(
+      NodeConfig config, long process, @Nullable Tls tls, Supplier<Topology> map, Locator locator) {
+    this(config, process, tls, map, locator, new Incumbents());
+  }
+
   public Identity(NodeConfig config, long process, @Nullable Tls tls, Supplier<Topology> map) {
     this(config, process, tls, map, Locator.SHARED);
   }
@@ -71,6 +81,11 @@ public record Identity(
         tls == null ? null : tls.objectionTo(channel, hello.from(), address.orElse(null));
     if (objection != null) {
       throw new BadFrameException(objection);
+    }
+    if (incumbents.isRival(hello)) {
+      throw new BadFrameException(
+          "another process is running as %s; if this one is a copy of it, stop the copy"
+              .formatted(hello.from()));
     }
   }
 
@@ -126,7 +141,7 @@ public record Identity(
   }
 
   private long founders() {
-    return config.cluster().origin() instanceof Origin.Founding(List<String> racks, _, _)
+    return config.cluster().origin() instanceof Origin.Founding(List<String> racks, _, _, _)
         ? hash(config.cluster().nodes().size() + " " + racks)
         : 0;
   }

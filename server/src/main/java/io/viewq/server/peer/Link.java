@@ -64,6 +64,7 @@ public final class Link {
   private final IoLoop loop;
   private final Channel channel;
   private final Hello theirs;
+  private final Incumbents incumbents;
   private final Listener listener;
   private final Agenda.Item flush;
   private Future<?> checks;
@@ -79,6 +80,7 @@ public final class Link {
     this.loop = connection.loop;
     this.channel = connection.channel;
     this.theirs = connection.theirs;
+    this.incumbents = connection.incumbents;
     this.listener = listener;
     flush = loop.output().item(this::flush);
     checks = loop.repeat(CHECK_MILLIS, this::check);
@@ -155,6 +157,10 @@ public final class Link {
   }
 
   private void check() {
+    if (incumbents.isRival(theirs)) {
+      close(); // It was opened while its node had no heartbeat link, or that was another's.
+      return;
+    }
     if (listener.mayRest() && !isAmidFrame) {
       isResting = true;
       checks.cancel(false);

@@ -45,6 +45,10 @@ public final class Mesh {
   private final IoLoop loop;
   private final Dialer dialer;
   private final Listener listener;
+
+  /** Only the heartbeat links decide who the incumbents are. */
+  private final @Nullable Incumbents incumbents;
+
   private final Map<NodeId, Neighbour> neighbours = new HashMap<>();
   private boolean isReading = true;
 
@@ -54,6 +58,7 @@ public final class Mesh {
     this.loop = loop;
     this.dialer = new Dialer(identity, purpose, loop);
     this.listener = listener;
+    this.incumbents = purpose == Purpose.HEARTBEAT ? identity.incumbents() : null;
   }
 
   /** Dials the peers that are new, and hangs up on former ones without a word to the listener. */
@@ -131,7 +136,14 @@ public final class Mesh {
       awaitsRefusal = false;
       if (link != null) {
         link.close();
-        link = null;
+        unlink();
+      }
+    }
+
+    private void unlink() {
+      link = null;
+      if (incumbents != null) {
+        incumbents.unseat(peer);
       }
     }
 
@@ -148,6 +160,9 @@ public final class Mesh {
         link.close();
       }
       link = connection.open(this);
+      if (incumbents != null) {
+        incumbents.seat(peer, link.peerProcess());
+      }
       link.setReading(isReading);
       linkedNanos = System.nanoTime();
       awaitsRefusal = false;
@@ -188,7 +203,7 @@ public final class Mesh {
     @Override
     public void closed(Link ended) {
       if (ended.equals(link)) {
-        link = null;
+        unlink();
         awaitsRefusal = true;
         if (System.nanoTime() - linkedNanos > SETTLED_NANOS) {
           redialMillis = FIRST_REDIAL_MILLIS;

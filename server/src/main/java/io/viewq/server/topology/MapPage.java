@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 
 /** A map as operators get it: with the settings that a node needs in order to join. */
 public record MapPage(Settings settings, Topology map) {
@@ -54,7 +55,7 @@ public record MapPage(Settings settings, Topology map) {
   }
 
   /** Returns the configuration of the node that has been added at that address. */
-  public NodeConfig configAt(Address address) {
+  public NodeConfig configAt(Address address, Optional<Origin.Founder> founder) {
     List<Member> nodes = reachable();
     return new NodeConfig(
         nodes.stream()
@@ -70,6 +71,6 @@ public record MapPage(Settings settings, Topology map) {
             Duration.ofMillis(settings.retryWindowMs()),
             Duration.ofMillis(settings.keepFinishedMs()),
             settings.protection(),
-            new Origin.Added(nodes.stream().map(Member::node).toList())));
+            new Origin.Added(nodes.stream().map(Member::node).toList(), founder)));
   }
 }

@@ -136,7 +136,7 @@ public record Topology(
     return new Ring(ring.stream().map(byName::get).toList(), replicas);
   }
 
-  Topology withVersion(long newVersion) {
+  public Topology withVersion(long newVersion) {
     return new Topology(newVersion, nodes, lastNumber, ring, groups, revoked);
   }
 
@@ -159,7 +159,7 @@ public record Topology(
     return new Topology(version, nodes, lastNumber, ring, newGroups, revoked);
   }
 
-  Topology withRevoked(List<String> ids) {
+  public Topology withRevoked(List<String> ids) {
     return new Topology(version, nodes, lastNumber, ring, groups, ids);
   }
 

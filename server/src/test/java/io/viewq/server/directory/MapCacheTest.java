@@ -24,6 +24,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,7 +40,7 @@ class MapCacheTest {
     Topology before = Topology.of(cluster);
     Topology added = after(before, new Change.Add(List.of(new Change.Newcomer(NEWCOMER, ""))));
     Topology removed = after(added, new Change.Remove(List.of(new NodeId(4))));
-    NodeConfig node = MapPage.of(cluster, added).configAt(NEWCOMER);
+    NodeConfig node = MapPage.of(cluster, added).configAt(NEWCOMER, Optional.empty());
     withCache(
         node,
         new MapSeed(disk, cluster.name()),
@@ -96,7 +97,7 @@ class MapCacheTest {
       @TempDir Path disk, @TempDir Path emptyDisk, @TempDir Path home) throws IOException {
     Topology map = founding(0, founding(1, Topology.of(cluster)));
     map = after(map, new Change.Replace(new NodeId(1), NEWCOMER));
-    NodeConfig node = MapPage.of(cluster, map).configAt(NEWCOMER);
+    NodeConfig node = MapPage.of(cluster, map).configAt(NEWCOMER, Optional.empty());
     map = after(map, new Change.Started(node.self()));
     for (int group = 0; group <= cluster.directory(); group++) {
       Wish wish = map.group(group).assignment().wish();
@@ -115,6 +116,37 @@ class MapCacheTest {
         });
 
     withCache(node, seed, emptyDisk, cache -> assertThat(cache.get()).isEqualTo(settled));
+  }
+
+  @Test
+  void aRevocationThatANewerMapLacksStaysOnTheDiskUntilAMapHasItAgain(
+      @TempDir Path disk, @TempDir Path home) throws IOException {
+    NodeConfig node = new NodeConfig(new NodeId(1), cluster);
+    MapSeed seed = new MapSeed(home, cluster.name());
+    Topology map = Topology.of(cluster);
+    List<String> revoked = List.of("0123456789abcdef");
+
+    withCache(
+        node,
+        seed,
+        disk,
+        cache -> {
+          cache.offer(packed(map.withVersion(5).withRevoked(revoked)));
+          cache.save();
+          cache.offer(packed(map.withVersion(6)));
+          assertThat(cache.save()).isFalse();
+        });
+    withCache(
+        node,
+        seed,
+        disk,
+        cache -> {
+          cache.offer(packed(map.withVersion(7)));
+          assertThat(cache.lostRevocations()).isEqualTo(revoked);
+          cache.offer(packed(map.withVersion(8).withRevoked(revoked)));
+          assertThat(cache.lostRevocations()).isEmpty();
+          assertThat(cache.save()).isTrue();
+        });
   }
 
   private void withCache(NodeConfig node, MapSeed seed, Path disk, ThrowingConsumer<MapCache> use)

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.embedded.EmbeddedChannel;
 import io.viewq.group.NodeId;
 import io.viewq.server.TestClusters;
 import io.viewq.server.config.Address;
@@ -22,12 +24,14 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MeshTest {
@@ -35,7 +39,7 @@ class MeshTest {
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
   private final List<Peer> peers = new ArrayList<>();
 
-  /** A node that has nothing but data links. */
+  /** A node that has links of only one purpose. */
   private final class Peer implements Mesh.Listener {
     final BlockingQueue<String> events = new LinkedBlockingQueue<>();
     final IoLoop loop = new IoLoop("test", failures::add);
@@ -43,9 +47,12 @@ class MeshTest {
     final PeerPort port;
 
     Peer(int number) throws IOException {
-      Identity identity = identity(cluster, number);
+      this(identity(cluster, number), Purpose.DATA);
+    }
+
+    Peer(Identity identity, Purpose purpose) throws IOException {
       List<NodeId> others = identity.map().get().neighboursOf(identity.self());
-      mesh = new Mesh(identity, Purpose.DATA, loop, this);
+      mesh = new Mesh(identity, purpose, loop, this);
       loop.execute(() -> mesh.setPeers(others));
       port = PeerPort.open(identity, _ -> mesh.acceptor(), failures::add);
       loop.start();
@@ -117,6 +124,23 @@ class MeshTest {
     assertThat(next(survivor.events)).isEqualTo("refused n" + victim);
     assertThat(next(new Peer(victim).events)).isEqualTo("connected n2");
     assertThat(next(survivor.events)).isEqualTo("connected n" + victim);
+  }
+
+  @ParameterizedTest
+  @EnumSource(Purpose.class)
+  void aCopyOfANodeIsRefusedForAsLongAsTheOriginalLives(Purpose purpose) throws Exception {
+    Identity identity = identity(cluster, 2);
+    Peer original = new Peer(identity(cluster, 1), Purpose.HEARTBEAT);
+    Peer two = new Peer(identity, Purpose.HEARTBEAT);
+    assertThat(next(two.events)).isEqualTo("connected n1");
+    Hello copy = identity(cluster, 1).hello(new NodeId(2), purpose);
+    Channel channel = new EmbeddedChannel();
+
+    assertThatThrownBy(() -> identity.check(channel, copy)).hasMessageContaining("another process");
+
+    original.close();
+    assertThat(next(two.events)).isEqualTo("disconnected n1");
+    identity.check(channel, copy);
   }
 
   @Test
@@ -217,7 +241,8 @@ class MeshTest {
     ClusterConfig three = TestClusters.cluster(3, 1, 1);
     List<NodeId> listed = List.of(new NodeId(4), new NodeId(5), new NodeId(6));
     Identity newcomer =
-        TestClusters.identity(TestClusters.withOrigin(three, new Origin.Added(listed)), 4);
+        TestClusters.identity(
+            TestClusters.withOrigin(three, new Origin.Added(listed, Optional.empty())), 4);
     Hello visit = TestClusters.identity(three, 1).hello(new NodeId(4), Purpose.DIRECTORY);
 
     assertThat(newcomer.answerTo(visit).to()).isEqualTo(new NodeId(1));

@@ -1,0 +1,29 @@
+package io.viewq.server.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.group.NodeId;
+import io.viewq.server.loop.IoLoop;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class SuspicionsTest {
+  private static final NodeId PEER = new NodeId(2);
+
+  @Test
+  void aFormerNeighbourThatHangsUpStillGetsRequests() {
+    try (IoLoop loop = new IoLoop("test", _ -> {})) {
+      Suspicions suspicions = new Suspicions(new NodeId(1), loop, _ -> {});
+      suspicions.setNeighbours(Set.of(PEER), Set.of(PEER));
+      suspicions.linkOpened(PEER);
+      suspicions.acquit(PEER);
+
+      suspicions.setNeighbours(Set.of(PEER), Set.of());
+      suspicions.accuse(PEER, "its lifeline has closed");
+      assertThat(suspicions.hasFailed(PEER)).isFalse();
+
+      suspicions.setNeighbours(Set.of(PEER), Set.of(PEER));
+      assertThat(suspicions.hasFailed(PEER)).isTrue();
+    }
+  }
+}
