@@ -14,7 +14,7 @@ A request's four seconds began only when its dispatcher saw it, and were watched
 ## Fix
 
 `WatchedRequest` gives each request a deadline on a thread that touches no disk. One that the dispatcher has not seen gets `overloaded`
-and is never submitted. One that it has seen gets `outcome_unknown`, or `no_quorum` if it is a read. A request that has waited 3 s
+and is never submitted. One that it has seen gets `outcome_unknown`, or `overloaded` if it is a read. A request that has waited 3 s
 for a thread that is only slow is refused too.
 
 ## Cost

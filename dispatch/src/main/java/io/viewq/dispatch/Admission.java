@@ -1,24 +1,31 @@
 package io.viewq.dispatch;
 
+import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.Request;
-import io.viewq.protocol.wire.Write;
+import java.util.HashMap;
+import java.util.Map;
 
 /** The bounds on what one replica has under way: its own, and those that it shares with others. */
 final class Admission {
-  /** Of waiting claims, and of all other requests together. */
+  /** Of one zone's waiting claims, and of all other requests together. */
   static final int MAX_REQUESTS = 1 << 16;
 
   private static final long MAX_BYTES = 64 << 20;
 
-  /** A request is held decoded, as a message in a bundle, and as an entry of the log. */
-  private static final int COPIES = 3;
+  /** Beside its decoded form, a request is a message in a bundle, and an entry of the log. */
+  private static final int ENCODED_COPIES = 2;
 
   private static final int CALL_HEAP_BYTES = 768;
-  private static final int PART_HEAP_BYTES = 192;
 
-  private final Budgets own = new Budgets(MAX_REQUESTS, MAX_BYTES, MAX_BYTES);
+  /** A zone with more reads under way leaves the last of their room to other zones. */
+  private static final int FEW_READS = 64;
+
+  private final Budgets own = new Budgets(MAX_REQUESTS, MAX_BYTES);
+  private final WaitingRoom ownWaits = WaitingRoom.givingOneZone(MAX_REQUESTS, MAX_BYTES);
+  private final Map<String, Integer> readsByZone = new HashMap<>();
   private final RequestMemory shared;
   private long heapBytes;
+  private int largeRequests;
 
   Admission(RequestMemory shared) {
     this.shared = shared;
@@ -26,39 +33,86 @@ final class Admission {
 
   boolean hasRoomFor(Request request) {
     int heap = heapBytesOf(request);
+    boolean isAssured = heapBytes + heap <= shared.assuredBytes;
+    if (Call.isWaitingClaim(request)) {
+      return ownWaits.hasRoomFor(request.getZone())
+          && (shared.waits.hasRoomFor(request.getZone()) || isAssured);
+    }
+    if (Call.isRead(request) && readsByZone.getOrDefault(request.getZone(), 0) >= FEW_READS) {
+      return hasRoomToSpareFor(request);
+    }
     return own.of(request).hasRoom()
-        && (shared.budgetFor(request, heap).hasRoom() || heapBytes + heap <= shared.assuredBytes);
+        && (shared.budgetFor(request, heap).hasRoom()
+            || isAssured
+            || (isLarge(request) && largeRequests == 0 && shared.mayOverdraw()));
   }
 
   /** Whether there is room outside the reserves, which are also kept of the assured heap. */
   boolean hasRoomToSpareFor(Request request) {
+    if (Call.isWaitingClaim(request)) {
+      return hasRoomFor(request) && hasRoomToWait();
+    }
     int heap = heapBytesOf(request);
     return own.of(request).hasRoomToSpare()
         && (shared.budgetFor(request, heap).hasRoomToSpare()
             || heapBytes + heap <= shared.assuredBytes / 2);
   }
 
+  /** Whether a waiting claim of any zone would find room. */
   boolean hasRoomToWait() {
-    return own.hasRoomToWait() && shared.small.hasRoomToWait();
+    return !ownWaits.isCrowded() && !shared.waits.isCrowded();
   }
 
   void take(Request request) {
     int heap = heapBytesOf(request);
+    heapBytes += heap;
+    if (Call.isWaitingClaim(request)) {
+      ownWaits.take(request.getZone(), request.getSerializedSize());
+      shared.waits.take(request.getZone(), heap);
+      return;
+    }
     own.of(request).take(request.getSerializedSize());
     shared.budgetFor(request, heap).take(heap);
-    heapBytes += heap;
+    count(request, 1);
+    if (isLarge(request)) {
+      shared.awaitedLarge.incrementAndGet();
+    }
+  }
+
+  /** Notes, once, that nobody waits for the request any more. Its group may still hold it. */
+  void stopAwaiting(Request request) {
+    if (isLarge(request)) {
+      shared.awaitedLarge.decrementAndGet();
+    }
   }
 
   void giveBack(Request request) {
     int heap = heapBytesOf(request);
+    heapBytes -= heap;
+    if (Call.isWaitingClaim(request)) {
+      ownWaits.giveBack(request.getZone(), request.getSerializedSize());
+      shared.waits.giveBack(request.getZone(), heap);
+      return;
+    }
     own.of(request).giveBack(request.getSerializedSize());
     shared.budgetFor(request, heap).giveBack(heap);
-    heapBytes -= heap;
+    count(request, -1);
+  }
+
+  private void count(Request request, int change) {
+    largeRequests += isLarge(request) ? change : 0;
+    if (Call.isRead(request)) {
+      readsByZone.merge(request.getZone(), change, (a, b) -> a + b == 0 ? null : a + b);
+    }
+  }
+
+  private static boolean isLarge(Request request) {
+    return heapBytesOf(request) > RequestMemory.SMALL_BYTES && !Call.isWaitingClaim(request);
   }
 
   private static int heapBytesOf(Request request) {
-    Write write = request.getWrite();
-    int parts = write.getEnqueue().getTasksCount() + write.getClaim().getQueuesCount();
-    return CALL_HEAP_BYTES + PART_HEAP_BYTES * parts + COPIES * request.getSerializedSize();
+    return CALL_HEAP_BYTES
+        + Requests.decodedBytes(request)
+        + ENCODED_COPIES * request.getSerializedSize();
   }
 }

@@ -4,16 +4,20 @@ import io.viewq.dispatch.tasks.Instruction;
 import io.viewq.protocol.Limits;
 import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.ListTasks;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.TaskInfo;
+import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Write;
+import java.util.BitSet;
 import java.util.List;
 
 /**
  * Guesses how large an answer will be, since a small request can cost as much as the largest
- * enqueue. For a claim it goes by the tasks that this replica has seen enter and leave the queues,
- * and for other requests by the last answer to one like it. A guess only steers calls, so subjects
- * may share a cell, and a restart may forget them.
+ * enqueue. For a claim it goes by the tasks that this replica has seen in the queues, and for other
+ * requests by the last answer to one like it. A guess only steers calls, so subjects may share a
+ * cell, and a restart may forget them.
  */
 final class AnswerSizes {
   private static final int CELLS = 1 << 10;
@@ -23,6 +27,13 @@ final class AnswerSizes {
 
   private final StateMachine state;
   private final int[] payloadBytes = new int[CELLS];
+
+  /** The cells for which a task has been looked at. A backlog may be older than this process. */
+  private final BitSet sampled = new BitSet(CELLS);
+
+  /** For retries, whose tasks have left their queues. Any small answer lowers it. */
+  private final int[] claimedBytes = new int[CELLS];
+
   private final int[] lastAnswerBytes = new int[CELLS];
 
   AnswerSizes(StateMachine state) {
@@ -35,8 +46,9 @@ final class AnswerSizes {
         && message instanceof Ordered.Operation operation
         && operation.instruction() instanceof Instruction.Add add) {
       int cell = cellOf(operation.zone(), add.queue());
-      payloadBytes[cell] =
-          Math.max(payloadBytes[cell], messageBytes / Math.max(1, add.tasks().size()));
+      int bytes = messageBytes / Math.max(1, add.tasks().size());
+      payloadBytes[cell] = Math.max(payloadBytes[cell], bytes);
+      claimedBytes[cell] = Math.max(claimedBytes[cell], bytes);
     }
   }
 
@@ -47,11 +59,24 @@ final class AnswerSizes {
       return;
     }
     List<ClaimedTask> tasks = StateMachine.claimedIn(reply);
-    if (!tasks.isEmpty()) {
-      int cell = cellOf(request.getZone(), tasks.getFirst().getQueue());
-      payloadBytes[cell] =
-          Math.max(payloadBytes[cell] / 2, reply.getSerializedSize() / tasks.size());
+    if (tasks.isEmpty()) {
+      return;
     }
+    String zone = request.getZone();
+    String source = tasks.getFirst().getQueue();
+    int bytes = reply.getSerializedSize() / tasks.size();
+    boolean isPassedOver = true;
+    for (String queue : claimOf(request.getWrite()).getQueuesList()) {
+      int cell = cellOf(zone, queue);
+      claimedBytes[cell] = Math.max(claimedBytes[cell] / 2, bytes);
+      isPassedOver &= !queue.equals(source);
+      // Its tasks seem to be on offer and are not, as when they wait for locks.
+      if (isPassedOver && payloadBytes[cell] > bytes && state.claimable(zone, queue) > 0) {
+        payloadBytes[cell] /= 2;
+      }
+    }
+    int cell = cellOf(zone, source);
+    payloadBytes[cell] = Math.max(payloadBytes[cell] / 2, bytes);
   }
 
   int expectedFor(Request request) {
@@ -60,22 +85,54 @@ final class AnswerSizes {
 
   /** Returns about how large the tasks are that a write claims, or gets replayed. */
   private int claimedBy(Request request) {
-    Write write = request.getWrite();
-    Claim claim = write.hasComplete() ? write.getComplete().getNext() : write.getClaim();
-    int largest = 0;
-    for (int i = 0; i < claim.getQueuesCount(); i++) {
-      largest = Math.max(largest, payloadBytes[cellOf(request.getZone(), claim.getQueues(i))]);
+    String zone = request.getZone();
+    Claim claim = claimOf(request.getWrite());
+    int largestReady = 0;
+    int largestClaimed = 0;
+    for (String queue : claim.getQueuesList()) {
+      largestReady = Math.max(largestReady, payloadBytesIn(zone, queue));
+      largestClaimed = Math.max(largestClaimed, claimedBytes[cellOf(zone, queue)]);
     }
-    long taskBytes = (long) TASK_BYTES + largest;
     long tasks = Math.max(1, claim.getMax());
-    if (tasks * taskBytes > RequestMemory.SMALL_BYTES && !state.isDone(request.getZone(), write)) {
-      tasks = Math.min(tasks, claimableBy(request.getZone(), claim));
+    long bytes = tasks * (TASK_BYTES + Math.max(largestReady, largestClaimed));
+    if (bytes > RequestMemory.SMALL_BYTES) {
+      bytes =
+          state.isDone(zone, request.getWrite())
+              ? tasks * (TASK_BYTES + largestClaimed)
+              : onOffer(zone, claim, tasks);
     }
-    return (int) Math.min(tasks * taskBytes, Limits.REQUEST_BYTES);
+    return (int) Math.min(bytes, Limits.REQUEST_BYTES);
   }
 
-  private long claimableBy(String zone, Claim claim) {
-    return claim.getQueuesList().stream().mapToLong(queue -> state.claimable(zone, queue)).sum();
+  /** Takes from the queues in their order, as the claim will. */
+  private long onOffer(String zone, Claim claim, long tasks) {
+    long left = tasks;
+    long bytes = 0;
+    for (String queue : claim.getQueuesList()) {
+      long taken = Math.min(left, state.claimable(zone, queue));
+      bytes += taken * (TASK_BYTES + payloadBytes[cellOf(zone, queue)]);
+      left -= taken;
+    }
+    return bytes;
+  }
+
+  private int payloadBytesIn(String zone, String queue) {
+    int cell = cellOf(zone, queue);
+    if (!sampled.get(cell) && state.claimable(zone, queue) > 0) {
+      sampled.set(cell);
+      ListTasks.Builder first =
+          ListTasks.newBuilder().setQueue(queue).setState(TaskState.READY).setLimit(1);
+      Request listing = Request.newBuilder().setZone(zone).setListTasks(first).build();
+      for (TaskInfo task :
+          state.read(listing, state.checkpoint().timeMillis()).getTasks().getTasksList()) {
+        payloadBytes[cell] = Math.max(payloadBytes[cell], task.getPayload().size());
+      }
+    }
+    return payloadBytes[cell];
+  }
+
+  private static Claim claimOf(Write write) {
+    return write.hasComplete() ? write.getComplete().getNext() : write.getClaim();
   }
 
   private static int cellOf(Request request) {

@@ -39,6 +39,10 @@ final class Budget {
     return isBelow(1 - RESERVE);
   }
 
+  boolean isBelowTwice() {
+    return isBelow(2);
+  }
+
   void take(int requestBytes) {
     add(1, requestBytes);
   }

@@ -4,8 +4,8 @@ import io.viewq.protocol.wire.Request;
 
 /**
  * A budget for each kind of request. Enqueues and reads each get only a part, so that together they
- * cannot starve claims and completions. Waiting claims, which stay for long, have one of their own,
- * and so can always be multicast once they are admitted.
+ * cannot starve claims and completions. Waiting claims, which stay for long, have a {@link
+ * WaitingRoom} instead, and so can always be multicast once they are admitted.
  */
 final class Budgets {
   private static final double ENQUEUE_SHARE = 0.375;
@@ -14,26 +14,17 @@ final class Budgets {
   private final Budget requests;
   private final Budget enqueues;
   private final Budget reads;
-  private final Budget waitingClaims;
 
-  Budgets(int maxCount, long maxBytes, long maxWaitingBytes) {
+  Budgets(int maxCount, long maxBytes) {
     requests = new Budget(maxCount, maxBytes);
     enqueues = requests.share(ENQUEUE_SHARE);
     reads = requests.share(READ_SHARE);
-    waitingClaims = new Budget(maxCount, maxWaitingBytes);
   }
 
   Budget of(Request request) {
-    if (Call.isWaitingClaim(request)) {
-      return waitingClaims;
-    }
     if (Call.isRead(request)) {
       return reads;
     }
     return request.getWrite().hasEnqueue() ? enqueues : requests;
-  }
-
-  boolean hasRoomToWait() {
-    return waitingClaims.hasRoom();
   }
 }

@@ -154,6 +154,7 @@ final class Call {
   /** Ends the call without an answer. */
   void end() {
     Invariant.check(!over, "a call ended twice");
+    stopAwaiting();
     over = true;
     admission.giveBack(request());
   }
@@ -169,8 +170,16 @@ final class Call {
 
   private void answer(Reply reply) {
     if (!answered) {
+      stopAwaiting();
       answered = true;
       caller.reply(reply);
+    }
+  }
+
+  /** Call it just before the call is answered or ended. Whichever comes first counts. */
+  private void stopAwaiting() {
+    if (!answered && !over) {
+      admission.stopAwaiting(request());
     }
   }
 }

@@ -3,26 +3,45 @@ package io.viewq.dispatch;
 import io.viewq.group.Clock;
 import io.viewq.group.Group;
 import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SequencedMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
  * Calls to be answered from the local state, once it has caught up with all that was finished when
  * they arrived. Those that arrive together share a barrier; none may use one that began earlier.
+ *
+ * <p>A small read can have an answer of megabytes. So behind the barrier each zone's reads of each
+ * kind take turns with all others, and a run of listings holds up only listings of its own zone.
  */
 final class Reads {
-  /** Small reads can have large answers, and a run of them must not hold up ticks or deliveries. */
+  /** A run of reads must not hold up ticks or deliveries. */
   private static final long TURN_MILLIS = 10;
 
+  /** A line's turn ends once its answers have this size. */
+  private static final int TURN_BYTES = 64 << 10;
+
+  /** Building any answer takes about as long as this many more bytes of one. */
+  private static final int LEAST_ANSWER_BYTES = 256;
+
   private record Read(long barrier, Call call, Supplier<Reply> answer) {}
+
+  private record Line(String zone, Request.KindCase kind) {}
 
   private final Group group;
   private final Clock clock;
   private final ArrayDeque<Read> waiting = new ArrayDeque<>();
 
+  /** Those whose barrier has passed. The first line has the turn, and none is empty. */
+  private final SequencedMap<Line, Queue<Read>> lines = new LinkedHashMap<>();
+
   private long requested;
-  private long passed;
+  private long bytesOfTurn;
 
   Reads(Group group, Clock clock) {
     this.clock = clock;
@@ -41,30 +60,60 @@ final class Reads {
   }
 
   void barrierPassed(long barrier) {
-    passed = Math.max(passed, barrier);
+    while (!waiting.isEmpty() && waiting.getFirst().barrier() <= barrier) {
+      Read read = waiting.removeFirst();
+      Line line = new Line(read.call().zone(), read.call().request().getKindCase());
+      lines.computeIfAbsent(line, _ -> new ArrayDeque<>()).add(read);
+    }
   }
 
   boolean hasPassed() {
-    return !waiting.isEmpty() && waiting.getFirst().barrier() <= passed;
+    return !lines.isEmpty();
   }
 
-  /** Answers the reads whose barrier has passed, for one turn. */
+  /** Answers the reads whose barrier has passed, for a few milliseconds. */
   void answerPassed() {
     if (!hasPassed()) {
       return;
     }
     long endMillis = clock.monotonicMillis() + TURN_MILLIS;
     do {
-      Read read = waiting.removeFirst();
-      if (read.call().isAbandoned()) {
-        read.call().end();
-      } else {
-        read.call().finish(read.answer().get());
+      Map.Entry<Line, Queue<Read>> line = lines.firstEntry();
+      bytesOfTurn += LEAST_ANSWER_BYTES + answer(line.getValue().remove());
+      if (line.getValue().isEmpty()) {
+        lines.remove(line.getKey());
+        bytesOfTurn = 0;
+      } else if (bytesOfTurn >= TURN_BYTES) {
+        lines.putLast(line.getKey(), line.getValue());
+        bytesOfTurn = 0;
       }
     } while (hasPassed() && clock.monotonicMillis() < endMillis);
   }
 
+  /** A read whose barrier has passed had its quorum, and lacked only this thread's time. */
   void giveUp(Predicate<Call> hopeless) {
     Call.giveUpIn(waiting, Read::call, hopeless);
+    for (Queue<Read> line : lines.values()) {
+      for (int left = line.size(); left > 0; left--) {
+        Read read = line.remove();
+        if (hopeless.test(read.call())) {
+          read.call().refuse(Refusals.OVERLOADED);
+        } else {
+          line.add(read);
+        }
+      }
+    }
+    lines.values().removeIf(Queue::isEmpty);
+  }
+
+  /** Returns the size of the answer. */
+  private static int answer(Read read) {
+    if (read.call().isAbandoned()) {
+      read.call().end();
+      return 0;
+    }
+    Reply reply = read.answer().get();
+    read.call().finish(reply);
+    return reply.getSerializedSize();
   }
 }

@@ -24,7 +24,8 @@ public final class RequestMemory {
 
   private static final long MOST_ASSURED_BYTES = 1 << 20;
 
-  final Budgets small;
+  final WaitingRoom waits;
+  private final Budgets small;
   private final Budget large;
   private final Budget largeEnqueues;
 
@@ -33,6 +34,9 @@ public final class RequestMemory {
    * under way, and that must not shut out the groups that can serve.
    */
   final long assuredBytes;
+
+  /** The large requests that have yet to be answered. See {@link #mayOverdraw}. */
+  final AtomicInteger awaitedLarge = new AtomicInteger();
 
   /** See {@link Allotment}. */
   final AtomicInteger busyReplicas = new AtomicInteger();
@@ -51,7 +55,8 @@ public final class RequestMemory {
    */
   public RequestMemory(long heapBytes, long assuredBytes, long largeInFlightBytes) {
     this.largeInFlight = new MemoryPool(largeInFlightBytes);
-    this.small = new Budgets(Integer.MAX_VALUE, heapBytes / 2, heapBytes);
+    this.small = new Budgets(Integer.MAX_VALUE, heapBytes / 2);
+    this.waits = new WaitingRoom(Integer.MAX_VALUE, heapBytes);
     this.large = new Budget(Integer.MAX_VALUE, heapBytes / 2);
     this.largeEnqueues = large.share(LARGE_ENQUEUE_SHARE);
     this.assuredBytes = Math.clamp(assuredBytes, SMALL_BYTES, MOST_ASSURED_BYTES);
@@ -63,11 +68,20 @@ public final class RequestMemory {
 
   /** Whether a request of that size stands a chance of being admitted now. For any thread. */
   public boolean mayAdmit(int requestBytes) {
-    return requestBytes <= LARGEST_SINGLE_BYTES || largeEnqueues.hasRoom();
+    return requestBytes <= LARGEST_SINGLE_BYTES || largeEnqueues.hasRoom() || mayOverdraw();
+  }
+
+  /**
+   * Whether a group that holds no large request may take one although their room is full. If nobody
+   * waits for what fills it, that is stuck in groups without a quorum, for as long as they are.
+   * This lets one in at a time, and up to twice the room, since each may get stuck in its turn.
+   */
+  boolean mayOverdraw() {
+    return awaitedLarge.get() == 0 && large.isBelowTwice();
   }
 
   Budget budgetFor(Request request, int heapBytes) {
-    if (heapBytes <= SMALL_BYTES || Call.isWaitingClaim(request)) {
+    if (heapBytes <= SMALL_BYTES) {
       return small.of(request);
     }
     return request.getWrite().hasEnqueue() ? largeEnqueues : large;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.viewq.protocol.Limits;
+import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Request;
 import java.util.ArrayList;
@@ -109,6 +110,61 @@ class LargeCallsTest {
       assertThat(cramped.error()).isEqualTo(ErrorCode.OVERLOADED);
       assertThat(second.logSize()).isEqualTo(logSize);
     }
+  }
+
+  @Test
+  void aLargeTaskThatHasLeftOneQueueMakesNoClaimOnAnotherLarge() {
+    Claim.Builder both = Claim.newBuilder().addQueues("urgent").addQueues(Device.QUEUE);
+    second.b.send(robot.enqueue("urgent", Device.task("x").setPayload(LARGEST)));
+    second.b.send(robot.claim(0, both));
+    second.b.send(robot.enqueue("a", "b", "c", "d", "e", "f"));
+    occupy();
+
+    Request claim = null;
+    for (int i = 0; i < 6; i++) {
+      claim = robot.claim(0, both);
+      assertThat(second.a.send(claim).tasks()).hasSize(1);
+    }
+    assertThat(second.a.send(claim).result().getReplayed()).isTrue();
+  }
+
+  @Test
+  void aClaimIsLargeAlsoIfItsTasksAreOlderThanTheProcess() {
+    second.b.send(enqueueLarge(robot, "x"));
+    var _ = second.a.rebuildFrom(second.b);
+    second.settle();
+    second.a.restart();
+    second.settle();
+    occupy();
+
+    Client claim = second.a.send(robot.claim());
+
+    assertThat(claim.isWaiting()).isTrue();
+    release();
+    assertThat(claim.taskIds()).containsExactly("x");
+  }
+
+  @Test
+  void whatIsStuckWithoutAQuorumLeavesRoomForOneLargeRequestAtATime() {
+    RequestMemory little = new RequestMemory(1 << 20, 0, 100 << 10);
+    FakeGroup stopped = new FakeGroup(little);
+    FakeGroup healthy = new FakeGroup(little);
+    Device producer = stopped.open("producer");
+    Device loader = healthy.open("loader");
+    Device other = healthy.open("other");
+    stopped.a.sending = false;
+    Client stuck = stopped.a.send(enqueueLarge(producer, "x"));
+    stopped.a.setServing(false);
+    stopped.pass(4_000);
+    assertThat(stuck.error()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+
+    assertThat(little.mayAdmit(Limits.REQUEST_BYTES)).isTrue();
+    Client one = healthy.a.submit(enqueueLarge(loader, "x"));
+    Client another = healthy.a.send(enqueueLarge(other, "y"));
+
+    assertThat(one.result().hasEnqueued()).isTrue();
+    assertThat(another.error()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(healthy.a.send(enqueueLarge(other, "y")).result().hasEnqueued()).isTrue();
   }
 
   /** Leaves a large request in flight in the first group. */

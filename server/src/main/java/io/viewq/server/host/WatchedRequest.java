@@ -33,7 +33,7 @@ final class WatchedRequest implements Caller {
           ErrorCode.OUTCOME_UNKNOWN,
           HELD_UP + "The request may yet be applied. Retry the same ID on another node.");
   private static final Reply READ_HELD_UP =
-      Replies.retryAfter(200, ErrorCode.NO_QUORUM, HELD_UP + "Ask another node.");
+      Replies.retryAfter(200, ErrorCode.OVERLOADED, HELD_UP + "Ask again, or another node.");
 
   private final long arrivedMillis;
   private final Reply ifHeldUp;

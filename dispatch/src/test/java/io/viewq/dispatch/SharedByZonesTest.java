@@ -1,0 +1,84 @@
+package io.viewq.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** One zone's load must leave the other zones of its group their part. */
+class SharedByZonesTest {
+  private static final int WAIT_MILLIS = 60_000;
+
+  private final FakeGroup group = new FakeGroup(new RequestMemory(1 << 20, 0, 1 << 20));
+  private final FakeGroup.Node node = group.a;
+  private final Device robot = group.open("robot");
+
+  @Test
+  void anotherZonesClaimCanStillWait() {
+    Reply opened = node.send(elsewhere(Device.open("robot"))).result();
+    Device neighbour = new Device(opened.getSessionOpened().getSession());
+    Client last;
+    do {
+      last = node.send(robot.claim(WAIT_MILLIS));
+    } while (last.isWaiting());
+
+    assertThat(last.error()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(node.send(elsewhere(neighbour.claim(WAIT_MILLIS))).isWaiting()).isTrue();
+  }
+
+  @Test
+  void anotherZonesReadIsStillAdmitted() {
+    Client last;
+    do {
+      last = node.submit(Device.getTask("x"));
+    } while (last.isWaiting());
+
+    assertThat(last.error()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(node.send(elsewhere(Device.getTask("x"))).error())
+        .isEqualTo(ErrorCode.TASK_NOT_FOUND);
+  }
+
+  @Test
+  void slowReadsTakeTurnsWithAnotherZonesAndTheirExcessIsOverload() throws Exception {
+    ByteString payload = ByteString.copyFromUtf8("1".repeat(100 << 10));
+    node.send(robot.enqueue(Device.QUEUE, Device.task("x").setPayload(payload)));
+    List<ErrorCode> outcomes = new ArrayList<>();
+    Caller slow =
+        new Caller() {
+          @Override
+          public void reply(Reply reply) {
+            outcomes.add(reply.getFailure().getCode());
+            group.stall(reply.hasFailure() ? 0 : 500);
+          }
+
+          @Override
+          public boolean isGone() {
+            return false;
+          }
+        };
+    for (int i = 0; i < 20; i++) {
+      node.dispatcher.submit(ValidRequest.of(Device.getTask("x")), slow);
+    }
+    Client neighbour = node.submit(elsewhere(Device.getTask("x")));
+
+    node.dispatcher.drain();
+    node.dispatcher.barrierPassed(node.barriersAsked);
+    while (outcomes.size() < 20) {
+      node.dispatcher.drain();
+      node.dispatcher.tick();
+    }
+
+    assertThat(neighbour.error()).isEqualTo(ErrorCode.TASK_NOT_FOUND);
+    assertThat(outcomes).containsOnly(ErrorCode.ERROR_CODE_UNSPECIFIED, ErrorCode.OVERLOADED);
+  }
+
+  private static Request elsewhere(Request request) {
+    return request.toBuilder().setZone("elsewhere").build();
+  }
+}
