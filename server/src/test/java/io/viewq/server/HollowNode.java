@@ -4,6 +4,7 @@ import io.viewq.group.NodeId;
 import io.viewq.group.detector.FailureDetector;
 import io.viewq.group.detector.Health;
 import io.viewq.group.detector.Heartbeat;
+import io.viewq.group.detector.Milestone;
 import io.viewq.server.loop.IoLoop;
 import io.viewq.server.peer.Connection;
 import io.viewq.server.peer.Identity;
@@ -28,7 +29,13 @@ final class HollowNode implements FailureDetector.Output, AutoCloseable {
   HollowNode(Identity identity, List<NodeId> peers, Consumer<Throwable> failed) throws IOException {
     loop = new IoLoop("hollow", failed);
     detector =
-        new FailureDetector(identity.self(), identity.process(), peers, new SystemClock(), this);
+        new FailureDetector(
+            identity.self(),
+            new Milestone(identity.process(), 1, 0),
+            () -> 0,
+            peers,
+            new SystemClock(),
+            this);
     heartbeats =
         new Mesh(
             identity,
@@ -71,6 +78,11 @@ final class HollowNode implements FailureDetector.Output, AutoCloseable {
 
   @Override
   public void healthChanged(NodeId peer, Health theirs) {}
+
+  @Override
+  public void foundOld(String why) {
+    throw new AssertionError(why);
+  }
 
   @Override
   public void close() {

@@ -6,10 +6,15 @@ import io.viewq.group.NodeId;
 import java.util.Collection;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 
 /**
  * Tells all of a node's groups which peers it can work with: those that it hears, that hear it, and
  * that are not stuck. A wrong verdict costs time but never safety. One thread makes all calls.
+ *
+ * <p>Peers are also each other's witnesses. Each remembers the other's last {@link Milestone} and
+ * shows it in every heartbeat, so a machine that has been put back to an earlier time learns that
+ * before such a peer trusts it again.
  */
 public final class FailureDetector {
   /** How often the host calls {@link #tick}. */
@@ -27,12 +32,18 @@ public final class FailureDetector {
     void trust(NodeId node);
 
     void healthChanged(NodeId peer, Health health);
+
+    /**
+     * Says that this node has forgotten what it had synced. It must stop, and distrust its disk.
+     */
+    void foundOld(String why);
   }
 
   private static final String STUCK = "has a stuck disk or thread";
 
   private final NodeId self;
-  private final long process;
+  private final Milestone atStart;
+  private final LongSupplier syncs;
   private final Clock clock;
   private final AwakeClock awake;
   private final Output output;
@@ -41,11 +52,22 @@ public final class FailureDetector {
   private Health health = Health.GOOD;
   private long beatAt;
 
-  /** Watches the peers; {@code process} is drawn at random at each start. */
+  /**
+   * Watches the peers.
+   *
+   * @param atStart where this process found the node's log
+   * @param syncs counts on from there
+   */
   public FailureDetector(
-      NodeId self, long process, Collection<NodeId> peers, Clock clock, Output output) {
+      NodeId self,
+      Milestone atStart,
+      LongSupplier syncs,
+      Collection<NodeId> peers,
+      Clock clock,
+      Output output) {
     this.self = self;
-    this.process = process;
+    this.atStart = atStart;
+    this.syncs = syncs;
     this.clock = clock;
     this.output = output;
     awake = new AwakeClock(clock);
@@ -76,9 +98,23 @@ public final class FailureDetector {
 
   public void receive(NodeId from, Heartbeat heartbeat) {
     Peer peer = peers.get(from);
-    if (peer != null) {
+    if (peer == null) {
+      return;
+    }
+    // An earlier process is held against the start, since this one may have synced as much again.
+    Milestone seen = heartbeat.yours();
+    Milestone own = seen.process() == atStart.process() ? milestone() : atStart;
+    if (own.isBehind(seen)) {
+      output.foundOld(
+          "the machine has been put back to an earlier time: its log is at batch %d, but %s has seen it at batch %d"
+              .formatted(own.syncs(), from, seen.syncs()));
+    } else {
       peer.receive(heartbeat);
     }
+  }
+
+  private Milestone milestone() {
+    return atStart.at(syncs.getAsLong());
   }
 
   /** Says that a peer's process has ended, as a closed connection and a refused one show. */
@@ -93,7 +129,9 @@ public final class FailureDetector {
     private final NodeId node;
     private final Timeout timeout = new Timeout();
 
-    private Heartbeat last = new Heartbeat(0, 0, 0, false, Health.GOOD);
+    private Heartbeat last =
+        new Heartbeat(Milestone.NONE, 0, 0, false, Health.GOOD, Milestone.NONE);
+    private Milestone witnessed = Milestone.NONE;
     private long lastArrivedMillis;
     private long heardAt = Integer.MIN_VALUE;
     private long confirmedAt;
@@ -107,7 +145,7 @@ public final class FailureDetector {
     void beat() {
       long now = clock.monotonicMillis();
       long echoMillis = last.sentMillis() + now - lastArrivedMillis;
-      output.send(node, new Heartbeat(process, now, echoMillis, isHeard(), health));
+      output.send(node, new Heartbeat(milestone(), now, echoMillis, isHeard(), health, witnessed));
     }
 
     /** Its last heartbeat may still be on its way, and must not revive it. */
@@ -117,10 +155,16 @@ public final class FailureDetector {
     }
 
     void receive(Heartbeat heartbeat) {
-      if (heartbeat.process() != last.process()) {
+      if (heartbeat.own().process() != last.own().process()) {
         suspect("restarted");
-      } else if (heartbeat.sentMillis() < last.sentMillis() || awake.now() < mutedUntil) {
+      } else if (heartbeat.sentMillis() < last.sentMillis()
+          || heartbeat.own().isBehind(last.own())
+          || awake.now() < mutedUntil) {
         return;
+      }
+      if (heartbeat.hearsYou()) {
+        // So a new process has been shown how far the last one came.
+        witnessed = heartbeat.own();
       }
       if (!heartbeat.health().equals(last.health())) {
         output.healthChanged(node, heartbeat.health());

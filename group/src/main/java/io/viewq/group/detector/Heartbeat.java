@@ -5,16 +5,22 @@ import java.nio.ByteBuffer;
 /**
  * One node's sign of life to another.
  *
- * @param process drawn at random when the sender started
+ * @param own how far the sender has come
  * @param sentMillis by the sender's monotonic clock
  * @param echoMillis the {@code sentMillis} of the last heartbeat from the receiver, plus the time
  *     since it arrived; gives the round trip
  * @param hearsYou whether the sender has lately heard from the receiver
+ * @param yours how far the sender has seen the receiver come
  */
 public record Heartbeat(
-    long process, long sentMillis, long echoMillis, boolean hearsYou, Health health) {
+    Milestone own,
+    long sentMillis,
+    long echoMillis,
+    boolean hearsYou,
+    Health health,
+    Milestone yours) {
   /** The size of an encoded heartbeat. */
-  public static final int BYTES = 3 * Long.BYTES + Short.BYTES;
+  public static final int BYTES = 2 * Milestone.BYTES + 2 * Long.BYTES + Short.BYTES;
 
   public byte[] encode() {
     int flags =
@@ -24,17 +30,14 @@ public record Heartbeat(
             | (health.logCrowded() ? 8 : 0)
             | health.diskShortage() << 4
             | (health.behind() ? 256 : 0);
-    return ByteBuffer.allocate(BYTES)
-        .putLong(process)
-        .putLong(sentMillis)
-        .putLong(echoMillis)
-        .putShort((short) flags)
-        .array();
+    ByteBuffer bytes = own.writeTo(ByteBuffer.allocate(BYTES));
+    bytes.putLong(sentMillis).putLong(echoMillis).putShort((short) flags);
+    return yours.writeTo(bytes).array();
   }
 
   /** Reads {@link #BYTES} bytes. */
   public static Heartbeat decode(ByteBuffer bytes) {
-    long process = bytes.getLong();
+    Milestone own = Milestone.readFrom(bytes);
     long sentMillis = bytes.getLong();
     long echoMillis = bytes.getLong();
     int flags = bytes.getShort();
@@ -45,6 +48,7 @@ public record Heartbeat(
             (flags & 8) != 0,
             flags >> 4 & 15,
             (flags & 256) != 0);
-    return new Heartbeat(process, sentMillis, echoMillis, (flags & 1) != 0, health);
+    return new Heartbeat(
+        own, sentMillis, echoMillis, (flags & 1) != 0, health, Milestone.readFrom(bytes));
   }
 }

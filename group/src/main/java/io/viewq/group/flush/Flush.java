@@ -124,7 +124,9 @@ public final class Flush {
 
   public void onPromise(NodeId from, Message.Promise promise) {
     Report report = promise.report();
-    if (cut == null && promise.asking() == asking && report.promised().equals(epoch)) {
+    // A suspect might be a machine that has been put back to an earlier time, and not yet told so.
+    boolean counts = from.equals(local.self()) || local.suspicions().trusts(from);
+    if (counts && cut == null && promise.asking() == asking && report.promised().equals(epoch)) {
       Answer first = firstAnswers.get(from);
       if (asking == 1
           || (first != null && first.report().incarnation().equals(report.incarnation()))) {
@@ -195,7 +197,7 @@ public final class Flush {
         local.groupClock().carryOver(epoch, log, answers.values(), cut.lineup().majority());
     NavigableMap<NodeId, Report> reports = reports();
     View view = nextView(cut, reports, downtimeMillis);
-    return new Sequencer(local, view, cut.isWide() ? cut.counted() : List.of(), reports);
+    return new Sequencer(local, view, cut.seating(), reports);
   }
 
   private View nextView(Cut cut, NavigableMap<NodeId, Report> reports, long downtimeMillis) {

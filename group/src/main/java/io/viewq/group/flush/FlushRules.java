@@ -13,6 +13,7 @@ import io.viewq.group.log.LogOutline;
 import io.viewq.group.log.Mark;
 import io.viewq.group.message.Report;
 import io.viewq.group.message.Standing;
+import io.viewq.group.sequencer.Seating;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -41,7 +42,13 @@ public final class FlushRules {
    * @param holder the replica whose log is adopted
    * @param counted the replicas that the new view admits; the candidate must be one of them
    */
-  public record Cut(Cause cause, NodeId holder, LogOutline log, Lineup lineup, List<NodeId> counted)
+  public record Cut(
+      Cause cause,
+      NodeId holder,
+      LogOutline log,
+      Lineup lineup,
+      List<NodeId> counted,
+      Seating seating)
       implements Verdict {
     /** Whether it counts replicas that are not voters, and so must ask twice. */
     boolean isWide() {
@@ -114,13 +121,13 @@ public final class FlushRules {
     LogOutline log = logOf(holder);
     List<NodeId> voters = seated(log, FlushRules::isVoter);
     if (voters.size() >= lineup.majority()) {
-      return new Cut(Cause.FAILOVER, holder, log, lineup, voters);
+      return new Cut(Cause.FAILOVER, holder, log, lineup, voters, Seating.NONE);
     }
     // Any of these disks might be an old copy. One more than a majority outvotes one such copy.
     List<NodeId> disks = seated(log, FlushRules::hasSeatedDisk);
     int coldQuorum = Math.min(lineup.majority() + 1, lineup.replicas().size());
     if (disks.size() >= coldQuorum) {
-      return new Cut(Cause.COLD_START, holder, log, lineup, disks);
+      return new Cut(Cause.COLD_START, holder, log, lineup, disks, new Seating(disks, coldQuorum));
     }
     return new Wait(
         lineup,
@@ -138,12 +145,16 @@ public final class FlushRules {
     Lineup lineup = lineupOf(log);
     List<NodeId> present = presentIn(lineup);
     boolean hasServed = answers.values().stream().anyMatch(FlushRules::holdsOperations);
-    boolean hasMostDisks = seated(log, FlushRules::hasSeatedDisk).size() >= lineup.majority();
+    List<NodeId> disks = present.stream().filter(node -> hasItsDisk(node, log)).toList();
+    boolean hasMostDisks = disks.size() >= lineup.majority();
     if (present.size() == lineup.replicas().size()
         && !isOutdated(log)
         && lackOfMembers(log).isEmpty()
         && (hasServed ? hasMostDisks : mayBeNew(log))) {
-      return Optional.of(new Cut(Cause.FULL_ROSTER, holder, log, lineup, present));
+      // A blank replica's word is not counted on: its node might go back to a disk that votes.
+      Seating seating =
+          hasServed ? new Seating(disks, lineup.majority()) : new Seating(present, present.size());
+      return Optional.of(new Cut(Cause.FULL_ROSTER, holder, log, lineup, present, seating));
     }
     if (consent == null || present.size() < lineup.majority()) {
       return Optional.empty();
@@ -151,9 +162,22 @@ public final class FlushRules {
     if (consent.leastEnd().isAfter(log.end())) {
       return Optional.of(new Wait(lineup, "the replica whose log the recovery is to go on from"));
     }
+    Seating seating = new Seating(present, lineup.majority());
     return log.holdsData() || consent.mayStartEmpty()
-        ? Optional.of(new Cut(Cause.RECOVERED, holder, log, lineup, present))
+        ? Optional.of(new Cut(Cause.RECOVERED, holder, log, lineup, present, seating))
         : Optional.empty();
+  }
+
+  /**
+   * Whether a replica has the disk that is seated for it. A view that may never have become stable
+   * does not displace a voter: that it still is one shows that no other disk of its node has voted.
+   */
+  private boolean hasItsDisk(NodeId node, LogOutline adopted) {
+    Report report = reportOf(node);
+    View last = adopted.lastView();
+    return (last != null && hasSeatedDisk(report, last.roster().incarnationOf(node)))
+        || adopted.viewsFrom(knownStable(adopted)).stream()
+            .anyMatch(view -> isVoter(report, view.roster().incarnationOf(node)));
   }
 
   /**

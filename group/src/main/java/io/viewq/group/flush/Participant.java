@@ -39,7 +39,8 @@ public final class Participant {
   }
 
   public void step() {
-    if (promiseIsDurable && unanswered != 0) {
+    // As in the flush itself, a suspect's own vote might rest on a state that is out of date.
+    if (promiseIsDurable && unanswered != 0 && local.suspicions().trusts(candidate.node())) {
       local.send(candidate.node(), new Message.Promise(unanswered, local.report(false)));
       unanswered = 0;
     }

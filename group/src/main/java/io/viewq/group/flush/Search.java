@@ -39,6 +39,12 @@ public final class Search {
   /** Before a wider flush the nodes are starting up, and find each other at different times. */
   private static final long WIDE_TURN_MILLIS = 500;
 
+  /**
+   * A replica lags if another has delivered this much more group time. As the sequencer it would
+   * keep the group waiting until it had caught up, so its turn comes this long after all others'.
+   */
+  private static final long LAG_MILLIS = 1_000;
+
   /** With all five disks, a cold start masks two old ones instead of one. */
   private static final long COLD_START_WAIT_MILLIS = 3_000;
 
@@ -221,15 +227,34 @@ public final class Search {
   }
 
   private long delayMillis(Cut cut, NavigableMap<NodeId, Report> reports) {
+    Set<NodeId> laggards = laggardsAmong(reports, cut);
+    boolean lags = laggards.contains(local.self());
     long ahead =
         cut.lineup().replicas().stream()
-            .takeWhile(node -> !node.equals(local.self()))
-            .filter(node -> mightBeCandidate(node, reports.get(node), cut))
+            .takeWhile(node -> lags || !node.equals(local.self()))
+            .filter(
+                node -> !laggards.contains(node) && mightBeCandidate(node, reports.get(node), cut))
             .count();
     boolean awaitsMore =
         cut.cause() == Cause.COLD_START && !reports.keySet().containsAll(cut.lineup().replicas());
     long turnMillis = cut.isWide() ? WIDE_TURN_MILLIS : TURN_MILLIS;
-    return ahead * turnMillis + backoffMillis + (awaitsMore ? COLD_START_WAIT_MILLIS : 0);
+    return ahead * turnMillis
+        + (lags ? LAG_MILLIS : 0)
+        + backoffMillis
+        + (awaitsMore ? COLD_START_WAIT_MILLIS : 0);
+  }
+
+  private Set<NodeId> laggardsAmong(NavigableMap<NodeId, Report> reports, Cut cut) {
+    long furthestMillis =
+        reports.entrySet().stream()
+            .filter(report -> mightBeCandidate(report.getKey(), report.getValue(), cut))
+            .mapToLong(report -> report.getValue().deliveredMillis())
+            .max()
+            .orElse(0);
+    return reports.entrySet().stream()
+        .filter(report -> furthestMillis - report.getValue().deliveredMillis() > LAG_MILLIS)
+        .map(Map.Entry::getKey)
+        .collect(toCollection(TreeSet::new));
   }
 
   private boolean mightBeCandidate(NodeId node, @Nullable Report report, Cut cut) {

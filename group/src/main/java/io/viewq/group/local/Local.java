@@ -71,6 +71,7 @@ public record Local(
         state.promised(),
         willing,
         log.summary(),
+        log.deliveredTimeMillis(),
         whereabouts.assignment().lineup(),
         whereabouts.isKnownFounded(),
         groupClock.timeReading(),

@@ -31,6 +31,7 @@ public final class GroupLog {
   private long stable;
   private long synced;
   private long lastTimeMillis;
+  private long deliveredTimeMillis;
   private long undeliveredBytes;
   private boolean unsynced;
 
@@ -81,6 +82,7 @@ public final class GroupLog {
     stable = checkpoint.index();
     synced = checkpoint.index();
     lastTimeMillis = checkpoint.timeMillis();
+    deliveredTimeMillis = checkpoint.timeMillis();
     undeliveredBytes = 0;
     return new LogTail(checkpoint.index() + 1, memory);
   }
@@ -112,6 +114,10 @@ public final class GroupLog {
 
   public long lastTimeMillis() {
     return lastTimeMillis;
+  }
+
+  public long deliveredTimeMillis() {
+    return deliveredTimeMillis;
   }
 
   public @Nullable View lastView() {
@@ -150,6 +156,7 @@ public final class GroupLog {
   }
 
   public void delivered(Entry entry) {
+    deliveredTimeMillis = entry.stamp().timeMillis();
     undeliveredBytes -= entry.bytes().length;
   }
 

@@ -56,6 +56,10 @@ public final class Follower {
 
   /** Takes an append. While {@code frozen}, the log is about to be replaced and must not change. */
   public void onAppend(Message.Append append, boolean frozen) {
+    if (append.round() < round && !local.suspicions().trusts(sequencer.node())) {
+      // If it is not just late, its machine has been put back, and is filling old places anew.
+      return;
+    }
     sequencer.heard();
     local.groupClock().follow(append.epoch(), append.times());
     if (append.round() >= round) {

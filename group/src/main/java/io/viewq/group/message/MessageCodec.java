@@ -32,7 +32,7 @@ import java.util.List;
 
 /** The wire format of {@link Message}: a version, a kind, then the record's fields in order. */
 final class MessageCodec {
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
 
   /** The order is part of the wire format. */
   private enum Kind {
@@ -204,7 +204,8 @@ final class MessageCodec {
 
   private static Encoder write(Encoder out, Report report) {
     out.incarnation(report.incarnation()).choice(report.standing()).epoch(report.promised());
-    write(out.flag(report.willing()), report.log()).lineup(report.recorded());
+    write(out.flag(report.willing()), report.log()).number(report.deliveredMillis());
+    out.lineup(report.recorded());
     out.flag(report.knownFounded()).epoch(report.time().epoch()).number(report.time().timeMillis());
     out.epoch(report.elapsed().epoch()).number(report.elapsed().timeMillis());
     return out.number(report.servedAtMillis());
@@ -217,6 +218,7 @@ final class MessageCodec {
         in.epoch(),
         in.flag(),
         outline(in),
+        in.number(),
         in.lineup(),
         in.flag(),
         new Reading(in.epoch(), in.number()),

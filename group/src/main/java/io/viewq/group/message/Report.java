@@ -9,6 +9,7 @@ import io.viewq.group.log.LogOutline;
  * What a replica says about itself when a new sequencer is sought.
  *
  * @param willing whether it would be the candidate
+ * @param deliveredMillis the group time of the last entry that it has delivered
  * @param recorded the lineup that its host has on record
  * @param knownFounded whether its host has on record that the group has been founded
  * @param time group time, which a restart forgets
@@ -20,6 +21,7 @@ public record Report(
     Epoch promised,
     boolean willing,
     LogOutline log,
+    long deliveredMillis,
     Lineup recorded,
     boolean knownFounded,
     Reading time,

@@ -17,16 +17,15 @@ final class Quorums {
   private final Local local;
   private final List<Progress> replicas;
   private final View first;
-  private final List<NodeId> seatedByFlush;
+  private final Seating seating;
 
   private long[] scratch = new long[0];
 
-  /** {@code seatedByFlush} names all whom a wider flush counted; it is empty after a normal one. */
-  Quorums(Local local, List<Progress> replicas, View first, List<NodeId> seatedByFlush) {
+  Quorums(Local local, List<Progress> replicas, View first, Seating seating) {
     this.local = local;
     this.replicas = replicas;
     this.first = first;
-    this.seatedByFlush = seatedByFlush;
+    this.seating = seating;
   }
 
   /** Whether the flush's view is stable, and with it all that this epoch inherited. */
@@ -41,7 +40,7 @@ final class Quorums {
     long held = reachedFor(latest, Progress::match);
     if (held >= latest.index()) {
       // A wider flush's rule is for its view alone; what follows needs voters.
-      return isEstablished() || seatedByFlush.isEmpty() ? held : latest.index();
+      return isEstablished() || !seating.isWide() ? held : latest.index();
     }
     if (!isEstablished() || stable >= latest.index()) {
       // Copies of an older epoch's entry prove nothing: a log of a later epoch could still win.
@@ -87,21 +86,25 @@ final class Quorums {
     return held >= view.index() ? held : 0;
   }
 
-  /** Returns the match of the first voter beyond a majority, on whom the next flush may depend. */
+  /**
+   * Returns the match of the first voter beyond a majority, on whom the next flush may depend. It
+   * is 0 if no other is slower, since one slow replica must delay nobody.
+   */
   long reserveMatch() {
     View view = latestView();
-    return ranked(
-        view.lineup().majority() + 1,
-        replica -> replica.votesIn(view) && replica.isInStep() ? replica.match() : 0);
+    ToLongFunction<Progress> match =
+        replica -> replica.votesIn(view) && replica.isInStep() ? replica.match() : 0;
+    int reserve = view.lineup().majority() + 1;
+    return ranked(reserve + 1, match) == 0 ? 0 : ranked(reserve, match);
   }
 
   /** Returns the highest value reached by all whom the latest view, and what follows it, need. */
   private long reachedFor(View latest, ToLongFunction<Progress> value) {
-    if (!isEstablished() && !seatedByFlush.isEmpty()) {
+    if (!isEstablished() && seating.isWide()) {
       return ranked(
-          seatedByFlush.size(),
+          seating.needed(),
           replica ->
-              seatedByFlush.contains(replica.node()) && replica.isAdmittedIn(latest.roster())
+              seating.counted().contains(replica.node()) && replica.isAdmittedIn(latest.roster())
                   ? value.applyAsLong(replica)
                   : 0);
     }

@@ -13,7 +13,6 @@ import io.viewq.group.log.GroupLog;
 import io.viewq.group.message.Message;
 import io.viewq.group.message.Report;
 import io.viewq.group.message.Standing;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
@@ -40,11 +39,9 @@ public final class Sequencer {
   /**
    * Installs a flush's view.
    *
-   * @param seatedByFlush all whom a wider flush counted; empty after a normal one
    * @param reports what the replicas that promised said of themselves
    */
-  public Sequencer(
-      Local local, View first, List<NodeId> seatedByFlush, Map<NodeId, Report> reports) {
+  public Sequencer(Local local, View first, Seating seating, Map<NodeId, Report> reports) {
     this.local = local;
     this.log = local.log();
     epoch = first.epoch();
@@ -53,7 +50,7 @@ public final class Sequencer {
     replicas = new Replicas(local, first, reports);
     append(first);
     rounds = new Rounds(local);
-    quorums = new Quorums(local, replicas.all(), first, seatedByFlush);
+    quorums = new Quorums(local, replicas.all(), first, seating);
     moves = new Moves(local, replicas);
     membership = new Membership(local, replicas, quorums, moves);
     succession = new Succession(local, replicas);

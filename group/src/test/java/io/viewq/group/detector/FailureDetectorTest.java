@@ -80,9 +80,53 @@ final class FailureDetectorTest implements Clock {
 
   @Test
   void restartIsNoticedHoweverQuick() {
-    b.detector = new FailureDetector(b.self, 99, List.of(a.self), this, b);
+    b.start(99, b.incarnation);
     run(100);
     assertThat(a.verdicts).containsExactly("n2 restarted", "trust n2");
+  }
+
+  @Test
+  void aProcessThatIsPutBackIsNotTrustedAndLearnsOfIt() {
+    b.syncs = 20;
+    run(100);
+    b.paused = true;
+    run(1_000);
+
+    b.socket.clear();
+    b.syncs = 10;
+    b.paused = false;
+    run(100);
+
+    assertThat(a.verdicts).containsExactly("n2 went silent");
+    assertThat(b.verdicts).containsExactly("old");
+  }
+
+  @Test
+  void aRestartOnAnOldDiskIsFoundOutEvenIfItHasSinceSyncedAsMuch() {
+    b.syncs = 20;
+    run(100);
+
+    b.syncs = 10;
+    b.start(99, b.incarnation);
+    b.syncs = 30;
+    b.deaf = true;
+    run(500);
+    b.socket.clear();
+    b.deaf = false;
+    run(100);
+
+    assertThat(a.verdicts).containsExactly("n2 restarted");
+    assertThat(b.verdicts).containsExactly("old");
+  }
+
+  @Test
+  void anotherIncarnationIsNotHeldToTheLastOnesCount() {
+    b.syncs = 0;
+    b.start(99, 99);
+    run(100);
+
+    assertThat(a.verdicts).containsExactly("n2 restarted", "trust n2");
+    assertThat(b.verdicts).containsExactly("trust n1");
   }
 
   private void run(long millis) {
@@ -109,20 +153,29 @@ final class FailureDetectorTest implements Clock {
     final List<String> verdicts = new ArrayList<>();
     FailureDetector detector;
     Health health = Health.GOOD;
+    long incarnation;
+    long syncs = 10;
     boolean paused;
     boolean deaf;
 
     End(int self, int peer) {
       this.self = new NodeId(self);
       this.peer = new NodeId(peer);
+      start(self, self);
+    }
+
+    void start(long process, long newIncarnation) {
+      incarnation = newIncarnation;
+      Milestone atStart = new Milestone(process, incarnation, syncs);
       detector =
-          new FailureDetector(this.self, self, List.of(this.peer), FailureDetectorTest.this, this);
+          new FailureDetector(
+              self, atStart, () -> syncs, List.of(peer), FailureDetectorTest.this, this);
     }
 
     void step() {
       if (!paused) {
         detector.tick(health);
-        while (!deaf && !socket.isEmpty()) {
+        while (!deaf && !paused && !socket.isEmpty()) {
           detector.receive(peer, socket.remove());
         }
       }
@@ -145,5 +198,11 @@ final class FailureDetectorTest implements Clock {
 
     @Override
     public void healthChanged(NodeId node, Health changed) {}
+
+    @Override
+    public void foundOld(String why) {
+      verdicts.add("old");
+      paused = true;
+    }
   }
 }

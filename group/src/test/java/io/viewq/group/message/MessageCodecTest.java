@@ -51,6 +51,7 @@ final class MessageCodecTest {
           EPOCH,
           true,
           LOG,
+          123_000,
           Lineup.founding(List.of(NODE)).enlisting(new NodeId(4_000)),
           false,
           new Reading(EPOCH, 5),
@@ -125,7 +126,7 @@ final class MessageCodecTest {
     bytes[0] = 99;
     assertThatIllegalArgumentException()
         .isThrownBy(() -> decode(bytes))
-        .withMessage("a group message has format version 99; this program reads 2");
+        .withMessage("a group message has format version 99; this program reads 3");
   }
 
   @Test

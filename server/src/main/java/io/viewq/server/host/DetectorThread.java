@@ -5,6 +5,7 @@ import io.viewq.group.NodeId;
 import io.viewq.group.detector.FailureDetector;
 import io.viewq.group.detector.Health;
 import io.viewq.group.detector.Heartbeat;
+import io.viewq.group.detector.Milestone;
 import io.viewq.group.detector.StallWatch;
 import io.viewq.server.loop.IoLoop;
 import io.viewq.server.peer.BadFrameException;
@@ -44,9 +45,11 @@ final class DetectorThread implements AutoCloseable {
     this.watches = watches;
     this.loop = new IoLoop("detector", node.failed());
     this.mesh = new Mesh(node.identity(), Purpose.HEARTBEAT, loop, new Input());
+    long start = node.storage().directory().incarnation().start();
+    Milestone atStart = new Milestone(node.identity().process(), start, node.log().syncsFound());
     this.detector =
         new FailureDetector(
-            node.self(), node.identity().process(), List.of(), node.clock(), new Output());
+            node.self(), atStart, node.log()::syncs, List.of(), node.clock(), new Output());
     this.lifelines = new Lifelines(node.identity(), loop, detector::refused);
     loop.every(FailureDetector.TICK_MILLIS, this::tick);
   }
@@ -150,6 +153,11 @@ final class DetectorThread implements AutoCloseable {
     @Override
     public void healthChanged(NodeId peer, Health health) {
       ordering.loop().execute(() -> ordering.suspicions().setHealth(peer, health));
+    }
+
+    @Override
+    public void foundOld(String why) {
+      node.log().foundOld(why);
     }
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewq.group.NodeId;
 import io.viewq.group.detector.Health;
 import io.viewq.group.detector.Heartbeat;
+import io.viewq.group.detector.Milestone;
 import io.viewq.group.detector.StallWatch;
 import io.viewq.server.loop.IoLoop;
 import java.nio.ByteBuffer;
@@ -104,7 +105,14 @@ class HealthTest {
 
   @Test
   void aHeartbeatCarriesTheGreatestShortage() {
-    Heartbeat sent = new Heartbeat(1, 2, 3, true, new Health(false, true, false, 15, true));
+    Heartbeat sent =
+        new Heartbeat(
+            new Milestone(1, 2, 3),
+            4,
+            5,
+            true,
+            new Health(false, true, false, 15, true),
+            new Milestone(6, 7, 8));
 
     assertThat(Heartbeat.decode(ByteBuffer.wrap(sent.encode()))).isEqualTo(sent);
   }

@@ -209,7 +209,9 @@ class BadPeerTest {
     try (Peer peer = new Peer(2, Purpose.HEARTBEAT)) {
       for (int i = 0; i < 2_000; i++) {
         ByteBuffer beat = ByteBuffer.allocate(Heartbeat.BYTES);
-        peer.send(beat.putLong(edge()).putLong(~edge()).putLong(-edge()).put((byte) i).array());
+        beat.putLong(edge()).putLong(edge()).putLong(edge());
+        beat.putLong(~edge()).putLong(-edge()).putShort((short) i);
+        peer.send(beat.putLong(edge()).putLong(edge()).putLong(edge()).array());
       }
       peer.hangUp();
     }
@@ -229,6 +231,7 @@ class BadPeerTest {
             past,
             true,
             log,
+            edge(),
             Lineup.founding(List.of(new NodeId(99))),
             true,
             reading,

@@ -20,6 +20,7 @@ import io.viewq.simulator.observe.Observation.DiskSwapped;
 import io.viewq.simulator.observe.Observation.ProofLost;
 import io.viewq.storage.disk.DiskFullException;
 import io.viewq.storage.identity.RefusedException;
+import io.viewq.storage.identity.Witness.Testimony;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
@@ -34,6 +35,9 @@ public final class Node {
   /** All that a node had stored at one moment. */
   public record Image(
       SimulatedDisk.Image files, List<MemoryStore> stores, List<Assignment> assignments) {}
+
+  /** An image that includes the memory, of which only the witness outlives a process. */
+  public record Machine(Image image, Testimony witnessed) {}
 
   final Cluster cluster;
   final World world;
@@ -259,6 +263,17 @@ public final class Node {
   public Image image() {
     world.trace().print(id, () -> "has its disk copied");
     return new Image(disk.image(), stores.image(), assignments);
+  }
+
+  public Machine machine() {
+    return new Machine(image(), witness.testimony().orElseThrow());
+  }
+
+  /** Kills the process, and puts back an old disk with the witness that vouches for it. */
+  public void restore(Machine machine) {
+    rollBack(machine.image);
+    witness.swear(machine.witnessed);
+    unreliable = true;
   }
 
   /** Kills the process and empties the disk. */

@@ -7,6 +7,7 @@ import io.viewq.group.TransferSlots;
 import io.viewq.group.detector.FailureDetector;
 import io.viewq.group.detector.Health;
 import io.viewq.group.detector.Heartbeat;
+import io.viewq.group.detector.Milestone;
 import io.viewq.group.detector.StallWatch;
 import io.viewq.group.message.Message;
 import io.viewq.group.replica.Replica;
@@ -71,7 +72,9 @@ final class NodeProcess {
             () -> node.world.trace().reach("disk found stuck"));
     List<NodeId> peers = setup.nodes().stream().filter(id -> !id.equals(node.id())).toList();
     long processId = node.dice.generator().nextLong();
-    detector = new FailureDetector(node.id(), processId, peers, node.clock, new Verdicts());
+    Milestone atStart = new Milestone(processId, directory.incarnation().start(), log.syncsFound());
+    detector =
+        new FailureDetector(node.id(), atStart, log::syncs, peers, node.clock, new Verdicts());
     begin();
   }
 
@@ -223,6 +226,11 @@ final class NodeProcess {
     @Override
     public void healthChanged(NodeId peer, Health health) {
       node.world.trace().print(node.id(), () -> "hears of " + peer + ": " + health);
+    }
+
+    @Override
+    public void foundOld(String why) {
+      directory.log().foundOld(why);
     }
   }
 }

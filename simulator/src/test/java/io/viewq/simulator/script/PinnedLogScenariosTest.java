@@ -56,9 +56,10 @@ final class PinnedLogScenariosTest extends DeviceStory {
     assertThat(story.node(A).delivered(1)).isEqualTo(quiet);
     for (NodeId node : ALL) {
       SimulatedDisk disk = story.node(node).disk();
-      // Besides the budget, there are the next segment and one that waits to be recycled.
+      // Besides the budget, there are the next segment, one that waits to be recycled, and a sector
+      // each for the identity and the count of syncs.
       assertThat(disk.totalBytes() - disk.freeBytes())
-          .isLessThan(limits.softBytes() + 2L * limits.segmentBytes() + KIBIBYTE);
+          .isLessThan(limits.softBytes() + 2L * limits.segmentBytes() + 3 * KIBIBYTE / 2);
     }
     coldStartAfter(Duration.ZERO);
     assertOldTasksAreIntact();

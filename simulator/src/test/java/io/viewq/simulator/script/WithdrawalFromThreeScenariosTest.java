@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.group.View.Cause;
 import io.viewq.group.message.Message.Append;
+import io.viewq.protocol.wire.TaskState;
 import io.viewq.simulator.cluster.Interception;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -64,6 +65,22 @@ final class WithdrawalFromThreeScenariosTest extends MoveStory {
     story.runFor(Duration.ofSeconds(1));
 
     assertThat(story.node(C).withdraw(0)).isTrue();
+    story.finish();
+  }
+
+  @Test
+  void thePowerMayFailWhileAReplicaHasNoRoomToComeBack() {
+    leaveBehind();
+    story.runFor(Duration.ofMillis(600));
+    assertThat(story.node(C).withdraw(0)).isTrue();
+    story.runFor(Duration.ofSeconds(2));
+
+    story.reboot(A, B, C);
+    story.start(A, B, C);
+
+    story.runUntil("A and B serve", () -> story.isReady(A) && story.isReady(B));
+    assertThat(causes()).contains(Cause.FULL_ROSTER);
+    assertThat(story.stateOf("x", B)).isEqualTo(TaskState.READY);
     story.finish();
   }
 

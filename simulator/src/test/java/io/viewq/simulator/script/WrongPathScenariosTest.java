@@ -95,6 +95,23 @@ final class WrongPathScenariosTest {
   }
 
   @Test
+  void suchAnAdmissionDoesNotCostTheGroupTheDiskThatItCouldLose() {
+    Scenario story = withTask(3);
+    Interception toC = story.intercept(packets().to(C));
+    switchPaths(story, false, B);
+    story.awaitLogged(A, view -> view.cause() == View.Cause.JOINED);
+    story.wipe(C);
+    toC.lift();
+
+    switchPaths(story, false, B);
+    story.start(C);
+
+    story.awaitView(A, B, C);
+    assertThat(story.stateOf("x", C)).isEqualTo(TaskState.READY);
+    story.finish();
+  }
+
+  @Test
   void aRealDiskDoesNotVoteForWhatTheNodeAcknowledgedOnAnother() {
     Scenario story = withTask(5);
     switchPaths(story, false, C);

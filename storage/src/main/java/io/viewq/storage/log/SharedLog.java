@@ -1,6 +1,7 @@
 package io.viewq.storage.log;
 
 import io.viewq.group.Journal;
+import io.viewq.storage.disk.DamageException;
 import io.viewq.storage.disk.DiskFullException;
 import java.io.IOException;
 import java.util.List;
@@ -33,6 +34,7 @@ public final class SharedLog {
   private final LogIndex index;
   private final Trimmer trimmer;
   private final Reprieve reprieve;
+  private final long syncsFound;
   private final WriteQueue queue = new WriteQueue();
   private final BatchWriter writer = new BatchWriter();
   private final NavigableMap<Integer, GroupJournal> journals = new TreeMap<>();
@@ -68,6 +70,7 @@ public final class SharedLog {
     this.chain = chain;
     this.index = index;
     this.syncs = syncs;
+    this.syncsFound = syncs - 1;
     this.trimmer = new Trimmer(chain, journals.values(), limits);
     this.reprieve = new Reprieve(chain, limits);
     this.sizeBytes = chain.sizeBytes();
@@ -222,6 +225,11 @@ public final class SharedLog {
     return bytesWritten;
   }
 
+  /** Stops the node on proof that the log has lost batches, as damage would. For any thread. */
+  public void foundOld(String why) {
+    host.failed().accept(new DamageException(why));
+  }
+
   /** Sets whether writes wait, as they would on a full disk. */
   public void setPaused(boolean paused) {
     this.paused = paused;
@@ -255,6 +263,11 @@ public final class SharedLog {
   /** Returns how many batches have ever been synced. For any thread. */
   public long syncs() {
     return syncs;
+  }
+
+  /** Returns how many had been synced before the empty one with which this process began. */
+  public long syncsFound() {
+    return syncsFound;
   }
 
   /**

@@ -1,0 +1,110 @@
+package io.viewq.simulator.script;
+
+import static io.viewq.simulator.script.Packets.packets;
+import static io.viewq.simulator.script.Scenario.A;
+import static io.viewq.simulator.script.Scenario.B;
+import static io.viewq.simulator.script.Scenario.C;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.group.Epoch;
+import io.viewq.group.View;
+import io.viewq.group.message.Message;
+import io.viewq.protocol.wire.TaskState;
+import io.viewq.simulator.cluster.Interception;
+import io.viewq.simulator.cluster.Node;
+import io.viewq.simulator.cluster.Packet;
+import io.viewq.simulator.cluster.Setup;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A machine of three is put back to an earlier time, with the witness that is in its memory. */
+final class RestoredMachineScenariosTest extends DeviceStory {
+  RestoredMachineScenariosTest() {
+    super(Setup.plain(3));
+  }
+
+  @Test
+  void aPeerThatKeptRunningStopsItFromVoting() {
+    Node.Machine earlier = story.node(B).machine();
+    Interception toC = story.intercept(packets().to(C));
+    enqueue(A, "x");
+    story.runFor(ofMillis(100));
+
+    story.crash(A);
+    toC.lift();
+    story.dismissCheckers();
+    story.node(B).restore(earlier);
+    story.start(B);
+    story.runUntil("B stops", () -> !story.node(B).isRunning());
+    story.start(B);
+    assertNoViewForms(B, C);
+
+    story.start(A);
+    story.awaitView(A, B, C);
+    assertThat(story.stateOf("x", B)).isEqualTo(TaskState.READY);
+    story.finish();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no node that can be reached has seen the machine since its image was taken",
+      withExceptions = AssertionError.class)
+  void itDoesNotVoteWithAPeerThatWasAwayAllTheTime() {
+    story.crash(C);
+    Node.Machine earlier = story.node(B).machine();
+    enqueue(A, "x");
+
+    story.crash(A);
+    story.dismissCheckers();
+    story.node(B).restore(earlier);
+    story.start(B, C);
+
+    assertNoViewForms(B, C);
+  }
+
+  // The groups' messages may come before the heartbeat that would stop it. It is suspected then.
+
+  @Test
+  void aSuspectsPromiseIsNotCounted() {
+    Interception promises = story.intercept(packets().of(Message.Promise.class));
+    story.crash(A);
+    story.runUntil("C has promised", promises::hasCaught);
+    story.partition(C);
+    story.runFor(ofMillis(500));
+
+    promises.release();
+    story.runFor(ofSeconds(1));
+
+    assertThat(story.logs().lastViewAt(B).map(View::cause)).contains(View.Cause.FOUNDED);
+  }
+
+  @Test
+  void aSuspectIsGivenNoPromise() {
+    story.partition(C);
+    story.runFor(ofMillis(500));
+
+    story.inject(new Packet(C, B, 0, new Message.Wedge(new Epoch(9, 9), 1)));
+    story.runFor(ofSeconds(1));
+
+    assertThat(story.sent(packets().from(B).to(C).of(Message.Promise.class))).isEmpty();
+  }
+
+  @Test
+  void aSuspectThatOrdersInARoundLongPastIsNotFollowed() {
+    story.crash(C);
+    Packets entries = packets().to(B).of(Message.Append.class, it -> !it.entries().isEmpty());
+    story.intercept(entries);
+    var _ = manager.enqueue(A, "x");
+    Packet ofAPastRound = story.awaitSent("x is ordered", entries);
+    story.runFor(ofMillis(400));
+    story.partition(A);
+    story.runFor(ofMillis(500));
+
+    story.inject(ofAPastRound);
+    story.runFor(ofSeconds(1));
+
+    assertThat(story.logs().holdersOf("x")).containsExactly(A);
+  }
+}
