@@ -396,10 +396,10 @@ final class Service {
    */
   private void answerDuplicate(Call call, Reply reply) {
     boolean isResult = reply.getPosition() != 0;
-    if (StateMachine.claimedIn(reply).isEmpty()) {
-      call.finish(isResult ? state.replay(call.zone(), reply) : reply);
+    if (StateMachine.holdsShownBy(call.write(), reply).isEmpty()) {
+      call.finish(isResult ? state.replay(call.zone(), call.write(), reply) : reply);
     } else {
-      reads.add(call, () -> state.replay(call.zone(), reply));
+      reads.add(call, () -> state.replay(call.zone(), call.write(), reply));
     }
   }
 

@@ -6,6 +6,8 @@ import io.viewq.dispatch.sessions.SessionTable;
 import io.viewq.dispatch.sessions.Verdict;
 import io.viewq.dispatch.store.RowWriter;
 import io.viewq.dispatch.store.Store;
+import io.viewq.dispatch.tasks.Instruction;
+import io.viewq.dispatch.tasks.Instruction.Hold;
 import io.viewq.dispatch.tasks.Novelty;
 import io.viewq.dispatch.tasks.Result;
 import io.viewq.dispatch.tasks.StoredResult;
@@ -113,7 +115,7 @@ final class StateMachine {
   /** Answers a read, with leases counted from that group time. */
   Reply read(Request request, long nowMillis) {
     if (request.hasGetOperation()) {
-      return lookUp(request);
+      return lookUp(request, elapsedAt(nowMillis));
     }
     Reply.Builder reply = board.read(request, nowMillis);
     ErrorCode code = reply.getFailure().getCode();
@@ -121,15 +123,21 @@ final class StateMachine {
     return Wording.explained(reply.setPosition(isResult ? checkpoint.position() : 0).build());
   }
 
-  /** Returns a result as a retry gets it, with the tasks that it no longer holds by now. */
-  Reply replay(String zone, Reply result) {
-    Reply.Builder reply = result.toBuilder().setReplayed(true).clearRevoked();
-    for (ClaimedTask task : claimedIn(result)) {
-      if (!board.isHeldWith(zone, task.getId(), task.getToken())) {
-        reply.addRevoked(task.getId());
-      }
-    }
-    return reply.build();
+  /**
+   * Returns a result as a retry gets it, with the tasks that it no longer holds by now.
+   *
+   * @param write needs only its command
+   */
+  Reply replay(String zone, Write write, Reply result) {
+    List<String> revoked = revokedOf(zone, holdsShownBy(write, result));
+    return result.toBuilder().setReplayed(true).clearRevoked().addAllRevoked(revoked).build();
+  }
+
+  /** Returns the holds that a device would rely on after this result. */
+  static List<Hold> holdsShownBy(Write write, Reply result) {
+    return write.hasExtend() && result.hasChanged()
+        ? List.of(new Hold(write.getExtend().getTask(), write.getExtend().getToken()))
+        : holdsClaimedIn(result);
   }
 
   static List<ClaimedTask> claimedIn(Reply result) {
@@ -141,12 +149,16 @@ final class StateMachine {
   boolean wouldFindNothing(Request request, long nowMillis) {
     String zone = request.getZone();
     Write claim = request.getWrite();
-    long elapsedMillis = checkpoint.elapsedMillis() + (nowMillis - checkpoint.timeMillis());
     return claim.getClaim().getQueuesList().stream().allMatch(queue -> claimable(zone, queue) == 0)
         && !isForeign(request.getActingAs(), zone, claim.getSession())
-        && sessions.check(zone, claim.getSession(), claim.getSeq(), elapsedMillis)
+        && sessions.check(zone, claim.getSession(), claim.getSeq(), elapsedAt(nowMillis))
             instanceof Verdict.Undecided(Session session)
         && isInOrder(session, claim.getAfter());
+  }
+
+  /** Returns the elapsed time that goes with a group time at or after the checkpoint. */
+  long elapsedAt(long groupMillis) {
+    return checkpoint.elapsedMillis() + (groupMillis - checkpoint.timeMillis());
   }
 
   /** Whether a write's ID has a result to replay. */
@@ -257,10 +269,16 @@ final class StateMachine {
           isInOrder(session, operation.after())
               ? execute(session, operation, position)
               : () -> Refusals.OUT_OF_ORDER;
-      case Verdict.Done done ->
-          done.fingerprint() == operation.fingerprint()
-              ? withResultOf(zone, operation.session(), operation.seq(), it -> replay(zone, it))
-              : () -> Refusals.MISMATCH;
+      case Verdict.Done done when done.fingerprint() != operation.fingerprint() ->
+          () -> Refusals.MISMATCH;
+      case Verdict.Done _ -> {
+        Write write =
+            operation.instruction() instanceof Instruction.Other(Write other)
+                ? other
+                : Write.getDefaultInstance();
+        yield withResultOf(
+            zone, operation.session(), operation.seq(), it -> replay(zone, write, it));
+      }
       case Verdict.Barred barred -> () -> Refusals.of(barred);
     };
   }
@@ -320,8 +338,9 @@ final class StateMachine {
               request.getZone(),
               resolve.getSession(),
               resolve.getSeq(),
-              it -> resolved(Resolved.newBuilder().setOriginal(it), position));
-      case Verdict.Barred.ABORTED -> () -> resolved(Resolved.newBuilder(), position);
+              it -> resolvedAsDone(request.getZone(), it, position));
+      case Verdict.Barred.ABORTED, Verdict.Barred.SUPERSEDED ->
+          () -> resolved(Resolved.newBuilder(), position);
       case Verdict.Barred barred -> () -> Refusals.of(barred);
     };
   }
@@ -339,21 +358,22 @@ final class StateMachine {
   }
 
   /** Like {@link #resolve}, but it leaves an undecided operation so. */
-  private Reply lookUp(Request request) {
+  private Reply lookUp(Request request, long elapsedMillis) {
+    String zone = request.getZone();
     GetOperation operation = request.getGetOperation();
-    if (isForeign(request.getActingAs(), request.getZone(), operation.getSession())) {
+    if (isForeign(request.getActingAs(), zone, operation.getSession())) {
       return Refusals.FOREIGN_SESSION;
     }
-    Resolved.Builder answer = Resolved.newBuilder();
-    switch (check(request.getZone(), operation.getSession(), operation.getSeq())) {
-      case Verdict.Undecided _ -> answer.setUndecided(true);
-      case Verdict.Done done -> answer.setOriginal(StoredResult.decode(done.result().get()));
-      case Verdict.Barred.ABORTED, Verdict.Barred.SUPERSEDED -> {}
-      case Verdict.Barred expired -> {
-        return Refusals.of(expired);
-      }
-    }
-    return resolved(answer, checkpoint.position());
+    long position = checkpoint.position();
+    return switch (sessions.check(
+        zone, operation.getSession(), operation.getSeq(), elapsedMillis)) {
+      case Verdict.Undecided _ -> resolved(Resolved.newBuilder().setUndecided(true), position);
+      case Verdict.Done done ->
+          resolvedAsDone(zone, StoredResult.decode(done.result().get()), position);
+      case Verdict.Barred.ABORTED, Verdict.Barred.SUPERSEDED ->
+          resolved(Resolved.newBuilder(), position);
+      case Verdict.Barred expired -> Refusals.of(expired);
+    };
   }
 
   /** A repeated opening tells what the worker holds now, so it has a position of its own. */
@@ -404,6 +424,23 @@ final class StateMachine {
 
   private boolean isInOrder(Session session, long after) {
     return after == 0 || sessions.isDecided(session, after, checkpoint.elapsedMillis());
+  }
+
+  private Reply resolvedAsDone(String zone, Reply original, long position) {
+    return resolved(Resolved.newBuilder().setOriginal(original), position).toBuilder()
+        .addAllRevoked(revokedOf(zone, holdsClaimedIn(original)))
+        .build();
+  }
+
+  private List<String> revokedOf(String zone, List<Hold> holds) {
+    return holds.stream()
+        .filter(hold -> !board.isHeldWith(zone, hold.task(), hold.token()))
+        .map(Hold::task)
+        .toList();
+  }
+
+  private static List<Hold> holdsClaimedIn(Reply result) {
+    return claimedIn(result).stream().map(it -> new Hold(it.getId(), it.getToken())).toList();
   }
 
   private static Reply resolved(Resolved.Builder resolved, long position) {

@@ -6,6 +6,7 @@ import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Complete;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.Expected;
+import io.viewq.protocol.wire.Extend;
 import io.viewq.protocol.wire.GetOperation;
 import io.viewq.protocol.wire.GetTask;
 import io.viewq.protocol.wire.NewTask;
@@ -92,6 +93,11 @@ final class Device {
     Complete.Builder complete = Complete.newBuilder().setTask(task.getId());
     complete.setToken(task.getToken()).setNext(Claim.newBuilder().addQueues(QUEUE));
     return next(Write.newBuilder().setComplete(complete));
+  }
+
+  Request extend(ClaimedTask task) {
+    Extend.Builder extend = Extend.newBuilder().setTask(task.getId()).setToken(task.getToken());
+    return next(Write.newBuilder().setExtend(extend));
   }
 
   Request release(String id) {

@@ -6,7 +6,9 @@ import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Resolved;
 import io.viewq.protocol.wire.SessionOpened;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class OpeningTest extends GroupScenario {
@@ -22,7 +24,11 @@ class OpeningTest extends GroupScenario {
     assertThat(c.send(finished).taskIds()).containsExactly("x");
     Request late = robot.claim();
     assertThat(c.send(late).error()).isEqualTo(ErrorCode.SESSION_SUPERSEDED);
-    assertThat(c.send(Device.resolve(late)).error()).isEqualTo(ErrorCode.SESSION_SUPERSEDED);
+    for (Request question : List.of(Device.resolve(late), Device.lookUp(late))) {
+      Reply answer = c.send(question).result();
+      assertThat(answer.hasResolved()).isTrue();
+      assertThat(answer.getResolved()).isEqualTo(Resolved.getDefaultInstance());
+    }
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.viewq.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
@@ -223,5 +224,59 @@ class RetriesTest extends GroupScenario {
     ResultDigest digest = a.dispatcher.resultDigest();
     assertThat(other.a.dispatcher.resultDigest().position()).isEqualTo(digest.position());
     assertThat(other.a.dispatcher.resultDigest().hash()).isNotEqualTo(digest.hash());
+  }
+
+  @Test
+  void aReplayedExtensionSaysThatItsTaskWasTakenAway() {
+    a.send(manager.enqueue("x"));
+    Request extend = robot.extend(a.send(robot.claim()).tasks().getFirst());
+    Reply first = a.send(extend).result();
+    assertThat(b.send(extend).result().getRevokedList()).isEmpty();
+
+    a.send(manager.release("x"));
+    a.send(group.open("second").claim());
+
+    assertThat(b.send(extend).result())
+        .isEqualTo(first.toBuilder().setReplayed(true).addRevoked("x").build());
+  }
+
+  @Test
+  void anExtensionThatSharesAFlightHearsOfAReleaseBeforeIt() {
+    a.send(manager.enqueue("x"));
+    Request extend = robot.extend(a.send(robot.claim()).tasks().getFirst());
+    b.hearing = false;
+    b.send(extend);
+    a.send(manager.release("x"));
+
+    Client duplicate = b.send(extend);
+    b.hearing = true;
+    group.settle();
+
+    assertThat(duplicate.result().getRevokedList()).containsExactly("x");
+  }
+
+  @Test
+  void aResolvedClaimListsWhatItNoLongerHolds() {
+    a.send(manager.enqueue("x", "y"));
+    Request claim = robot.claim(0, Claim.newBuilder().addQueues(Device.QUEUE).setMax(2));
+    Reply first = a.send(claim).result();
+    a.send(manager.release("y"));
+
+    for (Request question : List.of(Device.resolve(claim), Device.lookUp(claim))) {
+      Reply answer = b.send(question).result();
+      assertThat(answer.getResolved().getOriginal()).isEqualTo(first);
+      assertThat(answer.getRevokedList()).containsExactly("y");
+    }
+  }
+
+  @Test
+  void aLookUpEndsWithTheWindowInAQuietGroupToo() {
+    Request first = robot.claim();
+    a.send(first);
+    group.leap(FakeGroup.RETRY_WINDOW_MILLIS - 1_000);
+    a.send(robot.claim());
+    group.leap(3_000);
+
+    assertThat(b.send(Device.lookUp(first)).error()).isEqualTo(ErrorCode.OPERATION_EXPIRED);
   }
 }

@@ -74,7 +74,7 @@ final class GroupAudit {
     }
     steps.addAll(sessions.checkOpenings());
     for (Operation operation : operations.values()) {
-      operation.check(windowNanos, findings);
+      operation.check(windowNanos, sessions.supersededNanos(operation), findings);
       sessions.check(operation);
       operation.step().ifPresent(steps::add);
       if (operation.decision().isEmpty()) {

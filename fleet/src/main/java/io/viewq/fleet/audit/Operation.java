@@ -65,7 +65,8 @@ final class Operation {
                     told.receivedNanos()));
   }
 
-  void check(long windowNanos, Findings findings) {
+  /** Takes from when its session may have been superseded. */
+  void check(long windowNanos, long supersededNanos, Findings findings) {
     decision().ifPresent(decision -> checkDecision(decision, findings));
     for (Exchange exchange : exchanges) {
       if (!exchange.isAnswered()) {
@@ -78,7 +79,14 @@ final class Operation {
         }
       } else if (result(exchange) != null || rulesOut(exchange)) {
         checkAgainst(decision().orElseThrow(), exchange, findings);
-        checkInWindow(exchange, windowNanos, findings);
+        // What a superseded session never made stays ruled out for as long as the session lasts.
+        boolean mayBeSuperseded =
+            exchange.reply().hasResolved()
+                && rulesOut(exchange)
+                && exchange.receivedNanos() >= supersededNanos;
+        if (!mayBeSuperseded && !exchange.failedWith(SESSION_SUPERSEDED)) {
+          checkInWindow(exchange, windowNanos, findings);
+        }
       } else {
         Rule rule = exchange.failedWith(SESSION_EXPIRED) ? Rule.SESSION : Rule.RESULT;
         findings.violation(rule, "nothing calls for this answer", exchange);
@@ -121,9 +129,6 @@ final class Operation {
   }
 
   private void checkInWindow(Exchange exchange, long windowNanos, Findings findings) {
-    if (exchange.failedWith(SESSION_SUPERSEDED)) {
-      return;
-    }
     long ageNanos = exchange.sentNanos() - decision().orElseThrow().receivedNanos();
     if (ageNanos > windowNanos + EXPIRY_GRACE_NANOS) {
       findings.violation(Rule.WINDOW, "still remembered after " + Text.time(ageNanos), exchange);

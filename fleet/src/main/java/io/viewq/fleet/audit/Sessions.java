@@ -73,7 +73,7 @@ final class Sessions {
   /** Checks an operation, after the openings and after those that were started before it. */
   void check(Operation operation) {
     Write write = operation.first().request().getWrite();
-    long supersededNanos = supersededFromNanos.getOrDefault(write.getSession(), Long.MAX_VALUE);
+    long supersededNanos = supersededNanos(operation);
     operation
         .decision()
         .filter(told -> told.failedWith(SESSION_SUPERSEDED))
@@ -82,6 +82,12 @@ final class Sessions {
     if (operation.first().node() == Exchange.JAVA_CLIENT && write.getWaitMs() == 0) {
       operation.step().ifPresent(this::checkOrder);
     }
+  }
+
+  /** Returns from when the operation's session may have been superseded. */
+  long supersededNanos(Operation operation) {
+    String session = operation.first().request().getWrite().getSession();
+    return supersededFromNanos.getOrDefault(session, Long.MAX_VALUE);
   }
 
   private void checkOrder(Step step) {

@@ -23,6 +23,7 @@ import io.viewq.fleet.history.Entry.View;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Claims;
+import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.ListTasks;
 import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.Reply;
@@ -361,6 +362,22 @@ class AuditTest {
             s.open("a", "reboot", "a2");
           }
           s.refuse(s.operation("a", claiming()), SESSION_SUPERSEDED);
+        });
+  }
+
+  @Test
+  void catchesAnAbortThatOutlivesTheWindowUnlessItsSessionIsSuperseded() throws IOException {
+    assertCaught(
+        Rule.WINDOW,
+        (s, lie) -> {
+          if (!lie) {
+            s.open("a", "reboot", "a2");
+          }
+          Request claim = s.operation("a", claiming());
+          s.refuse(claim, ErrorCode.OUTCOME_UNKNOWN);
+          s.resolve(claim, Resolved.newBuilder());
+          s.pass(3_600_000);
+          s.resolve(claim, Resolved.newBuilder());
         });
   }
 

@@ -71,9 +71,10 @@ public final class ReplyJson {
     }
     if (reply.getReplayed()) {
       json.put("replayed", true);
-      if (reply.hasClaims() || reply.getCompleted().hasNext()) {
-        json.strings("revoked", reply.getRevokedList());
-      }
+    }
+    boolean isClaim = reply.hasClaims() || reply.getCompleted().hasNext();
+    if ((isClaim && reply.getReplayed()) || reply.getRevokedCount() > 0) {
+      json.strings("revoked", reply.getRevokedList());
     }
   }
 
