@@ -27,6 +27,7 @@ interface Rates {
 interface NodeHealth {
   node: string;
   address: string;
+  state: "joining" | "active" | "draining" | "drained" | "leaving";
   problem?: string;
   rates?: Rates;
   vitals?: {
@@ -53,6 +54,7 @@ interface ViewEvent {
   cause: string;
   reason: string;
   groups: number[];
+  partial: boolean;
 }
 
 interface Queue {
@@ -73,6 +75,7 @@ interface Task {
   queue: string;
   state?: string;
   attempt: number;
+  episode?: number;
   cancel_requested?: boolean;
   holder?: string;
   lock?: string;
@@ -82,9 +85,5 @@ interface Task {
 }
 
 interface JSON {
-  parse(
-    text: string,
-    reviver: (key: string, value: unknown, at?: { source: string }) => unknown,
-  ): unknown;
   rawJSON(text: string): unknown;
 }

@@ -3,6 +3,13 @@
 const TOKEN_KEY = "viewq-token";
 const PATIENCE_MS = 6_000;
 
+/** With these codes a node says that this copy of a request will never be applied. */
+const REFUSALS = [
+  ...["invalid_request", "too_large", "unauthenticated", "forbidden"],
+  ...["task_not_found", "task_unavailable", "overloaded", "no_quorum", "disk_full"],
+];
+const DOUBTS = ["outcome_unknown", "operation_expired", "session_expired"];
+
 export class ApiError extends Error {
   /** @param {number} status 0 if there was no answer @param {string} message
    * @param {string} code the API's own; empty if the answer is a proxy's */
@@ -14,12 +21,12 @@ export class ApiError extends Error {
 
   /** Whether a node has said that this copy of the request will never be applied. */
   get isRefusal() {
-    return this.code !== "" && ![410, 500, 504].includes(this.status);
+    return REFUSALS.includes(this.code);
   }
 
   /** Whether the same request, sent again, may get another answer. */
   get isPassing() {
-    return this.status === 0 || this.status === 429 || this.status >= 500;
+    return this.code === "" || this.status === 429 || this.status >= 500;
   }
 }
 
@@ -47,27 +54,30 @@ export function zonePath(zone, ...segments) {
 
 /** @template T @param {string} path @returns {Promise<T>} */
 export async function get(path) {
-  return JSON.parse(await send(path, {}));
+  return send(path, {});
 }
 
 /** Like `get`, but payloads keep their digits. @template T @param {string} path */
 export async function getExactly(path) {
-  const parsed = JSON.parse(await send(path, {}), (_, value, at) =>
+  const answer = await send(path, {}, (_, value, at) =>
     typeof value === "number" && at && at.source !== String(value)
       ? JSON.rawJSON(at.source)
       : value,
   );
-  return /** @type {T} */ (parsed);
+  return /** @type {T} */ (answer);
 }
 
 /** @template T @param {string} path @param {string} key @param {object} body @returns {Promise<T>} */
 export async function post(path, key, body) {
   const headers = { "Idempotency-Key": key };
-  return JSON.parse(await send(path, { method: "POST", headers, body: JSON.stringify(body) }));
+  return send(path, { method: "POST", headers, body: JSON.stringify(body) });
 }
 
-/** @param {string} path @param {RequestInit} request */
-async function send(path, request) {
+/** @typedef {(key: string, value: unknown, at?: {source: string}) => unknown} Reviver */
+
+/** @template T @param {string} path @param {RequestInit} request @param {Reviver} [reviver]
+ * @returns {Promise<T>} */
+async function send(path, request, reviver) {
   const headers = new Headers(request.headers);
   if (token.get()) {
     headers.set("Authorization", `Bearer ${token.get()}`);
@@ -80,10 +90,22 @@ async function send(path, request) {
   } catch {
     throw new ApiError(0, "The node does not answer.");
   }
-  if (!response.ok) {
-    const isOurs = response.headers.get("Content-Type") === "application/json";
-    const { message, code } = (isOurs && JSON.parse(text).error) || {};
-    throw new ApiError(response.status, message || `The answer was ${response.status}.`, code);
+  const body = parsed(text, reviver);
+  if (response.ok && body) {
+    return body;
   }
-  return text;
+  // A gateway's error may be JSON too, but has none of the API's codes.
+  const { message, code } = body?.error ?? {};
+  throw [...REFUSALS, ...DOUBTS].includes(code)
+    ? new ApiError(response.status, message, code)
+    : new ApiError(response.status, `The answer was ${response.status}, and may be a proxy's.`);
+}
+
+/** @param {string} text @param {Reviver} [reviver] */
+function parsed(text, reviver) {
+  try {
+    return JSON.parse(text, reviver);
+  } catch {
+    return undefined;
+  }
 }

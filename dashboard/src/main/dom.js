@@ -81,7 +81,7 @@ function refit(panel, change) {
 
 /**
  * @template T
- * @param {Column<T>[]} columns @param {T[]} rows
+ * @param {Column<T>[]} columns @param {(T | HTMLTableRowElement)[]} rows
  */
 export function table(columns, rows) {
   const align = (/** @type {Column<T>} */ column) => ({
@@ -92,8 +92,10 @@ export function table(columns, rows) {
     element.dataset.title = column.title;
     return element;
   };
-  const line = (/** @type {T} */ row) =>
-    el("tr", {}, ...columns.map((column) => cell(column, row)));
+  const line = (/** @type {T | HTMLTableRowElement} */ row) =>
+    row instanceof HTMLTableRowElement
+      ? row
+      : el("tr", {}, ...columns.map((column) => cell(column, row)));
   return el(
     "table",
     {},

@@ -55,9 +55,18 @@ export function printable(text) {
   return text.replace(UNSEEN, (unseen) => unseen.split("").map(escaped).join(""));
 }
 
+/** Returns a name as it was typed and, if it may be a copy of what the page shows, as it really is.
+ * @param {string} typed */
+export function readingsOf(typed) {
+  const unescaped = typed.replace(/\\u([0-9a-f]{4})/gi, (_, hex) =>
+    String.fromCharCode(Number.parseInt(hex, 16)),
+  );
+  return [...new Set([unescaped, typed])];
+}
+
 /** Drops what a person may type differently: letter case, spaces and invisible characters. @param {string} text */
 export function folded(text) {
-  return text
+  return (readingsOf(text)[0] ?? text)
     .normalize("NFKC")
     .replace(/[\p{Z}\p{Cc}\p{Cf}]/gu, "")
     .toLowerCase();

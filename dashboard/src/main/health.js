@@ -22,7 +22,7 @@ export function conditionOfGroup(group) {
 }
 
 /** @param {NodeHealth} node @returns {Condition} */
-export function conditionOfNode({ problem, vitals }) {
+export function conditionOfNode({ state, problem, vitals }) {
   if (problem) {
     return { tone: "bad", text: problem };
   }
@@ -32,5 +32,8 @@ export function conditionOfNode({ problem, vitals }) {
   if (vitals.stuck || vitals.disk_low) {
     return { tone: "poor", text: vitals.stuck ? "stuck" : "low on disk" };
   }
-  return vitals.ready ? { tone: "good", text: "ready" } : { tone: "fair", text: "not ready" };
+  if (!vitals.ready) {
+    return { tone: "fair", text: "not ready" };
+  }
+  return state === "active" ? { tone: "good", text: "ready" } : { tone: "", text: state };
 }

@@ -1,7 +1,8 @@
 // Finds the tasks that go by a name, and says how far an empty answer can be trusted.
 
 import { ApiError, getExactly, messageOf, zonePath } from "./api.js";
-import { counted, printable } from "./format.js";
+import { counted, printable, readingsOf } from "./format.js";
+import { keyOf } from "./steady-rows.js";
 import { sweep } from "./sweep.js";
 
 const MAX_TASKS = 1_000;
@@ -32,12 +33,16 @@ export async function lookUp(bearer, name, zone, abandoned) {
 /** @param {string} name @param {string} prefix @param {AbortSignal} abandoned */
 async function inAllZones(name, prefix, abandoned) {
   const patience = AbortSignal.any([abandoned, AbortSignal.timeout(MAX_SWEEP_MS)]);
-  /** @type {import("./sweep.js").Swept<Task>} */
-  const { items, unavailable, isCut } = await sweep("tasks", { name }, MAX_TASKS, patience);
+  /** @type {import("./sweep.js").Swept<Task>[]} */
+  const sweeps = await Promise.all(
+    readingsOf(name).map((reading) => sweep("tasks", { name: reading }, MAX_TASKS, patience)),
+  );
+  const unavailable = Math.max(...sweeps.map((swept) => swept.unavailable));
+  const isCut = sweeps.some((swept) => swept.isCut);
   const cut = isCut ? "The search stopped before its end. The command viewq search goes on." : "";
   const where = prefix ? `the zones that begin with "${printable(prefix)}"` : "any zone";
   return {
-    tasks: distinct(items),
+    tasks: distinct(sweeps.flatMap((swept) => swept.items)),
     gap: unavailable > 0 ? `${counted(unavailable, "group")} could not answer.` : cut,
     none:
       `Nothing is held under this name in ${where}, and the search found no such task. ` +
@@ -51,8 +56,8 @@ async function inOneZone(name, zone) {
     return { tasks: [], gap: "This token must name the zone to look in.", none: "" };
   }
   const answers = await Promise.allSettled(
-    [...new Set([zone, zone.trim() || zone])].flatMap((where) =>
-      [...new Set([name, name.trim() || name])].flatMap((what) => exactLookUps(where, what)),
+    spellingsOf(zone).flatMap((where) =>
+      spellingsOf(name).flatMap((what) => exactLookUps(where, what)),
     ),
   );
   const failure = answers
@@ -65,6 +70,11 @@ async function inOneZone(name, zone) {
     gap: failure ? messageOf(failure) : "",
     none: "Found nothing by exactly this name in exactly this zone. This token cannot try other spellings.",
   };
+}
+
+/** @param {string} typed */
+function spellingsOf(typed) {
+  return [...new Set([typed, ...readingsOf(typed.trim() || typed)])];
 }
 
 /** @param {string} zone @param {string} name @returns {Promise<Task[]>[]} */
@@ -84,7 +94,7 @@ function exactLookUps(zone, name) {
 
 /** Keeps the last reading of each task. @param {Task[]} tasks */
 function distinct(tasks) {
-  return [...new Map(tasks.map((task) => [JSON.stringify([task.zone, task.id]), task])).values()];
+  return [...new Map(tasks.map((task) => [keyOf(task), task])).values()];
 }
 
 /** Adds the payloads and results of the first few, which a search leaves out. @param {Task[]} tasks */

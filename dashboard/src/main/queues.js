@@ -18,7 +18,11 @@ export function showQueues(queues, gaps) {
     listed.length > 0
       ? table(columns(listed[0]?.ready ?? 0), listed)
       : !gaps && note("empty", queues.length > 0 ? "No queue matches the filter." : "No queues."),
-    rest > 0 && note("quiet", `And ${counted(rest, "more queue")}, none of them deeper.`),
+    rest > 0 &&
+      note(
+        "quiet",
+        `And ${counted(rest, "more queue")}${gaps ? ". Those that are missing may be deeper." : ", none of them deeper."}`,
+      ),
   ]);
 }
 

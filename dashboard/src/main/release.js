@@ -1,16 +1,25 @@
 // The Release buttons, and the dialog that says what a release will do and what it did.
 
+import { armLater, guarded, uncover } from "./aim.js";
 import { byId, el, fill, note, userText } from "./dom.js";
 import { releaser } from "./releaser.js";
+import { keyOf } from "./steady-rows.js";
 
 const RELEASABLE = ["claimed", "overdue", "dead"];
 
 /** @type {(() => void) | undefined} */
 let afterRelease;
+/** @type {Queue[]} */
+let pausedQueues = [];
 
 /** Until this is called there are no buttons. @param {() => void} refresh */
 export function enableRelease(refresh) {
   afterRelease = refresh;
+}
+
+/** @param {Queue[]} queues */
+export function notePaused(queues) {
+  pausedQueues = queues.filter(({ paused }) => paused);
 }
 
 /** @param {Task} task */
@@ -18,7 +27,7 @@ export function releaseButton(task) {
   return (
     afterRelease !== undefined &&
     RELEASABLE.includes(task.state ?? "") &&
-    el("button", { type: "button", onclick: () => confirm(task) }, "Release")
+    guarded(el("button", { type: "button", onclick: () => confirm(task) }, "Release"), keyOf(task))
   );
 }
 
@@ -35,6 +44,10 @@ function confirm(task, warning = "", typedReason = "") {
   const verb = task.cancel_requested ? "Release and cancel" : "Release";
   const go = el("button", { type: "button", className: "primary" }, verb);
   const release = releaser(task);
+  const dismiss = () => {
+    dialog.close();
+    uncover();
+  };
   go.onclick = async () => {
     go.disabled = reason.disabled = true;
     fill(status, note("quiet", "Releasing… Closing this does not stop it."));
@@ -45,8 +58,9 @@ function confirm(task, warning = "", typedReason = "") {
       announce(task, outcome);
     } else if (outcome.kind === "cancel_requested") {
       confirm({ ...task, cancel_requested: true }, outcome.text, reason.value);
-    } else if (outcome.kind === "done" && !outcome.isSurprise) {
-      dialog.close();
+    } else if (outcome.kind === "done") {
+      dismiss();
+      announce(task, outcome);
     } else {
       fill(status, note("problem", outcome.text, outcome.mayRetry && " Trying again is safe."));
       fill(go, "Try again");
@@ -54,7 +68,7 @@ function confirm(task, warning = "", typedReason = "") {
       go.hidden = !outcome.mayRetry;
     }
   };
-  const close = el("button", { type: "button", onclick: () => dialog.close() }, "Close");
+  const close = el("button", { type: "button", onclick: dismiss }, "Close");
   fill(
     dialog,
     el("h2", {}, el("span", {}, "Release ", ...nameOf(task), "?")),
@@ -64,6 +78,7 @@ function confirm(task, warning = "", typedReason = "") {
     status,
     el("footer", {}, close, go),
   );
+  armLater(go, dialog);
   if (!dialog.open) {
     dialog.showModal();
   }
@@ -75,10 +90,12 @@ function nameOf({ id, zone }) {
 }
 
 /** @param {Task} task */
-function consequences({ state, holder, lock, attempt, cancel_requested }) {
+function consequences({ zone, queue, state, holder, lock, attempt, cancel_requested }) {
+  const isPaused = pausedQueues.some((each) => each.zone === zone && each.queue === queue);
+  const pause = isPaused && " Its queue is paused, so no device gets it until that is resumed.";
   if (holder === undefined) {
     const revival = `It was given up at attempt ${attempt}. It becomes ready again, with its attempts reset.`;
-    return [el("p", {}, revival)];
+    return [el("p", {}, revival, pause)];
   }
   return [
     el(
@@ -95,18 +112,20 @@ function consequences({ state, holder, lock, attempt, cancel_requested }) {
           el("b", {}, "The task will be cancelled,"),
           " because that was requested. No device will be given it again.",
         )
-      : el("p", {}, "The task becomes ready, and another device can claim it at once."),
+      : el("p", {}, "The task becomes ready for another device.", pause),
     lock !== undefined && el("p", {}, "Its lock ", userText(lock), " becomes free at once."),
   ];
 }
 
-/** Reports a release whose dialog was closed. @param {Task} task @param {import("./releaser.js").Outcome} outcome */
-function announce(task, { kind, text, isSurprise }) {
+/** Says how a release ended, once its dialog is closed. @param {Task} task @param {import("./releaser.js").Outcome} outcome */
+function announce(task, { kind, text }) {
   const notice = el(
     "div",
-    { className: `notice ${kind === "done" && !isSurprise ? "good" : "bad"}` },
+    { className: `notice ${kind === "done" ? "good" : "bad"}` },
     el("span", {}, el("b", {}, ...nameOf(task), ": "), text),
   );
   notice.append(el("button", { type: "button", onclick: () => notice.remove() }, "Dismiss"));
+  // They cover the top of the page, so a success gives way to the next outcome.
+  byId("notices").querySelector(".good")?.remove();
   byId("notices").append(notice);
 }

@@ -4,11 +4,10 @@ import { ApiError, get, messageOf, post, zonePath } from "./api.js";
 
 /**
  * @typedef {object} Outcome
- * @property {"done" | "refused" | "unsure" | "cancel_requested"} kind the last means that nothing
- *   was sent, because the release would now cancel the task
+ * @property {"done" | "refused" | "unsure" | "cancel_requested"} kind the last means that it
+ *   was refused, because it would now have cancelled the task
  * @property {string} text
  * @property {boolean} [mayRetry]
- * @property {boolean} [isSurprise] whether it is done, but not as the supervisor was told
  */
 
 /**
@@ -17,7 +16,8 @@ import { ApiError, get, messageOf, post, zonePath } from "./api.js";
  * @param {Task} task @returns {(reason: string) => Promise<Outcome>} never rejects
  */
 export function releaser(task) {
-  const { zone, id, state, holder, attempt } = task;
+  const { zone, id, state, holder, attempt, episode, cancel_requested = false } = task;
+  const expect = { state, holder, attempt, episode, cancel_requested };
   /** @type {string | undefined} */
   let operationId;
   let mayBeApplied = false;
@@ -25,41 +25,45 @@ export function releaser(task) {
     let isSent = false;
     try {
       operationId ??= await newOperationId(zone);
-      if (!mayBeApplied && (await wouldNowCancel(task))) {
+      isSent = true;
+      const body = { task: id, reason: reason || null, expect };
+      return done(await post(zonePath(zone, "release"), operationId, body));
+    } catch (error) {
+      const isRefusal = error instanceof ApiError && error.isRefusal;
+      if (isRefusal && error.code === "task_unavailable" && (await wouldNowCancel(task))) {
         return {
           kind: "cancel_requested",
           text: "It was not released, because its cancellation has been requested since it was shown.",
         };
       }
-      isSent = true;
-      const body = { task: id, reason: reason || null, expect: { state, holder, attempt } };
-      return done(task, await post(zonePath(zone, "release"), operationId, body));
-    } catch (error) {
-      mayBeApplied ||= isSent && !(error instanceof ApiError && error.isRefusal);
+      mayBeApplied ||= isSent && !isRefusal;
       return failed(error, mayBeApplied);
     }
   };
 }
 
-/** `expect` cannot name a request to cancel, so that is read anew. @param {Task} task */
+/** A refusal does not say what has changed, so the task is read anew. @param {Task} task */
 async function wouldNowCancel({ zone, id, holder, cancel_requested }) {
-  if (cancel_requested || holder === undefined) {
+  try {
+    /** @type {Task} */
+    const now = await get(zonePath(zone, "tasks", id));
+    return !cancel_requested && now.cancel_requested === true && now.holder === holder;
+  } catch {
     return false;
   }
-  /** @type {Task} */
-  const now = await get(zonePath(zone, "tasks", id));
-  return now.cancel_requested === true && now.holder === holder;
 }
 
-/** @param {Task} task @param {{state: string}} result @returns {Outcome} */
-function done({ cancel_requested }, { state }) {
-  if (state !== "cancelled") {
-    return { kind: "done", text: `It was released, and became ${state}.` };
+/** @param {{state?: string}} result @returns {Outcome} */
+function done({ state }) {
+  if (state === undefined) {
+    throw new ApiError(0, "The answer was not a node's.");
   }
   return {
     kind: "done",
-    text: "It was taken from its holder and cancelled, because that had been requested.",
-    isSurprise: !cancel_requested,
+    text:
+      state === "cancelled"
+        ? "It was taken from its holder and cancelled, because that had been requested."
+        : `It was released, and became ${state}.`,
   };
 }
 

@@ -5,6 +5,7 @@ import { byId, el, fill, inputById, note, show, userText } from "./dom.js";
 import { folded, number, printable } from "./format.js";
 import { lookUp, withContents } from "./look-up.js";
 import { poll } from "./poll.js";
+import { arrange, forgetRows } from "./steady-rows.js";
 import { taskTable } from "./tasks.js";
 
 const MAX_ROWS = 100;
@@ -55,6 +56,7 @@ function begin(bearer, name, zone) {
   byId("found").hidden = false;
   byId("found-age").hidden = true;
   fill(byId("found-name"), userText(name.trim()));
+  forgetRows("found-tasks");
   show("found-tasks", "looking", () => [note("empty", "Looking…")]);
   hurry = poll(async () => {
     const beganAtMs = Date.now();
@@ -62,7 +64,8 @@ function begin(bearer, name, zone) {
     const restMs = restAfter(findings, Date.now() - beganAtMs);
     const content = await contentOf(findings, zone, bearer.zone_prefix);
     if (!abandoned.aborted) {
-      show("found-tasks", content, () => render(content));
+      const rows = arrange("found-tasks", content.rows);
+      show("found-tasks", [content, rows], () => render(content, rows));
       byId("found-age").hidden = false;
       noteReading("found-age", beganAtMs, restMs);
     }
@@ -97,8 +100,9 @@ async function contentOf({ tasks, gap, none }, zone, prefix) {
   };
 }
 
-/** @param {Awaited<ReturnType<typeof contentOf>>} content */
-function render({ rows, unlisted, elsewhere, gap, none }) {
+/** @param {Awaited<ReturnType<typeof contentOf>>} content
+ * @param {ReturnType<typeof arrange>} rows */
+function render({ unlisted, elsewhere, gap, none }, rows) {
   if (rows.length === 0) {
     return [gap ? note("problem", `Not known. ${printable(gap)}`) : note("empty", none)];
   }

@@ -14,14 +14,14 @@ export async function signIn() {
       introduce(bearer);
       return bearer;
     } catch (error) {
-      // A node that is busy or away has said nothing about the token.
-      if (error instanceof ApiError && error.isPassing) {
-        showVerdict({ tone: "bad", headline: "No news from this node", detail: error.message });
+      // A proxy, or a node that is busy or away, has said nothing about the token.
+      if (!isSignedOut(error)) {
+        showVerdict({ tone: "bad", headline: "No news from this node", detail: messageOf(error) });
         await new Promise((rested) => setTimeout(rested, RETRY_MS));
         continue;
       }
       show("verdict", "none", () => []);
-      fill(byId("sign-in-problem"), (token.get() || !isSignedOut(error)) && messageOf(error));
+      fill(byId("sign-in-problem"), token.get() !== null && messageOf(error));
       token.forget();
     }
     form.hidden = false;
@@ -31,7 +31,7 @@ export async function signIn() {
 
 /** @param {unknown} error */
 export function isSignedOut(error) {
-  return error instanceof ApiError && error.status === 401;
+  return error instanceof ApiError && error.code === "unauthenticated";
 }
 
 /** @param {HTMLElement} form @returns {Promise<string>} */

@@ -19,8 +19,9 @@ export async function sweep(kind, query, most, enough) {
   const parameters = new URLSearchParams(query);
   /** @type {Swept<T>} */
   const swept = { items: [], unavailable: 0, isCut: true };
-  while (swept.isCut && swept.items.length < most && !enough.aborted) {
-    parameters.set("limit", String(Math.min(most - swept.items.length, MAX_PAGE_SIZE)));
+  // A full page has a next even if nothing follows, so only one more item shows that something does.
+  while (swept.isCut && swept.items.length <= most && !enough.aborted) {
+    parameters.set("limit", String(Math.min(most + 1 - swept.items.length, MAX_PAGE_SIZE)));
     /** @type {Record<typeof kind, T[]> & {unavailable_groups: number[], next?: string}} */
     const page = await get(`v1/${kind}?${parameters}`);
     swept.items.push(...page[kind]);
@@ -28,5 +29,9 @@ export async function sweep(kind, query, most, enough) {
     swept.isCut = page.next !== undefined;
     parameters.set("after", page.next ?? "");
   }
-  return swept;
+  return {
+    ...swept,
+    items: swept.items.slice(0, most),
+    isCut: swept.isCut || swept.items.length > most,
+  };
 }

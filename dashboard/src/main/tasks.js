@@ -1,26 +1,37 @@
 import { badge, el, table, userText } from "./dom.js";
 import { releaseButton } from "./release.js";
+import { isGap } from "./steady-rows.js";
 
 /** @type {Record<string, import("./dom.js").Tone>} */
 const TONES = { overdue: "poor", dead: "bad", completed: "good" };
 
 /**
- * @template {Task} T
- * @param {T[]} tasks @param {import("./dom.js").Column<T>[]} extraColumns
+ * @param {(Task | import("./steady-rows.js").Gap)[]} rows
+ * @param {import("./dom.js").Column<Task>[]} extraColumns
  */
-export function taskTable(tasks, extraColumns = []) {
+export function taskTable(rows, extraColumns = []) {
+  /** @type {import("./dom.js").Column<Task>[]} */
+  const columns = [
+    { title: "State", cell: badges },
+    { title: "Zone", cell: ({ zone }) => userText(zone) },
+    { title: "Task", cell: ({ id }) => userText(id) },
+    { title: "Holder", cell: ({ holder }) => userText(holder) },
+    { title: "Lock", cell: ({ lock }) => userText(lock) },
+    { title: "Reason", cell: ({ reason }) => userText(reason) },
+    ...extraColumns,
+    { title: "", isNumber: true, cell: releaseButton },
+  ];
   return table(
-    [
-      { title: "State", cell: badges },
-      { title: "Zone", cell: ({ zone }) => userText(zone) },
-      { title: "Task", cell: ({ id }) => userText(id) },
-      { title: "Holder", cell: ({ holder }) => userText(holder) },
-      { title: "Lock", cell: ({ lock }) => userText(lock) },
-      ...extraColumns,
-      { title: "", isNumber: true, cell: releaseButton },
-    ],
-    tasks,
+    columns,
+    rows.map((row) => (isGap(row) ? gapRow(row.gapPx, columns.length) : row)),
   );
+}
+
+/** @param {number} heightPx @param {number} colSpan */
+function gapRow(heightPx, colSpan) {
+  const row = el("tr", { className: "gap" }, el("td", { colSpan }, "A task has left this list."));
+  row.style.height = `${heightPx}px`;
+  return row;
 }
 
 /** A task without a state is one that its worker holds. @param {Task} task */

@@ -24,7 +24,7 @@ export function showTimeline(events) {
 }
 
 /** @param {ViewEvent} event */
-function render({ at_ms, cause, reason, groups }) {
+function render({ at_ms, cause, reason, groups, partial }) {
   const which =
     groups.length === 1
       ? `Group ${groups[0]}`
@@ -34,6 +34,6 @@ function render({ at_ms, cause, reason, groups }) {
     { className: "event" },
     el("time", { className: "quiet", title: new Date(at_ms).toISOString() }, time(at_ms)),
     el("span", {}, badge(TONES[cause] ?? "", cause.replace("_", " ")), " ", reason),
-    el("small", {}, which),
+    el("small", {}, which, partial && ", and perhaps others that no node remembers"),
   );
 }

@@ -4,7 +4,9 @@ import { messageOf } from "./api.js";
 import { badge, note, show } from "./dom.js";
 import { counted, number } from "./format.js";
 import { showQueues } from "./queues.js";
+import { notePaused } from "./release.js";
 import { offerZones } from "./search.js";
+import { arrange } from "./steady-rows.js";
 import { sweep } from "./sweep.js";
 import { taskTable } from "./tasks.js";
 
@@ -23,6 +25,7 @@ export async function refreshWork() {
     const queues = await briefSweep("queues", {}, MAX_QUEUES);
     showQueues(queues.items, gapsIn([queues], "queues"));
     showCounts(queues.items, queues.isCut || queues.unavailable > 0);
+    notePaused(queues.items);
     offerZones(queues.items.map(({ zone }) => zone));
     showStranded([await stranded("overdue", queues), await stranded("dead", queues)]);
   } catch (error) {
@@ -75,7 +78,10 @@ function showCounts(queues, isPartial) {
 
 /** @param {Swept<Task>[]} sweeps */
 function showStranded(sweeps, gaps = gapsIn(sweeps, "tasks")) {
-  const tasks = sweeps.flatMap((swept) => swept.items);
+  const tasks = arrange(
+    "stranded",
+    sweeps.flatMap((swept) => swept.items),
+  );
   show("stranded", [tasks, gaps], () => [
     gaps && note("problem", gaps),
     tasks.length > 0 ? taskTable(tasks) : !gaps && note("empty", "No task is overdue or dead."),

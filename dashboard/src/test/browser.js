@@ -14,7 +14,7 @@ export function launch() {
     args: [
       "--disable-gpu",
       "--disable-quic",
-      "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+      "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.*",
     ],
   });
 }
@@ -22,12 +22,13 @@ export function launch() {
 /**
  * Opens a tab that fails the test on a script error, a breach of the policy or a foreign request.
  * @param {import("node:test").TestContext} test @param {import("playwright-core").Browser} browser
- * @param {string} origin
+ * @param {string} origin @param {import("playwright-core").BrowserContextOptions} device
  */
-export async function openTab(test, browser, origin) {
+export async function openTab(test, browser, origin, device = {}) {
   const page = await browser.newPage({
     viewport: { width: 1360, height: 1000 },
     ignoreHTTPSErrors: true,
+    ...device,
   });
   page.setDefaultTimeout(PATIENCE_MS);
   /** @type {string[]} */

@@ -30,7 +30,7 @@ export class Cluster {
 
   /** @param {number} node */
   url(node) {
-    return `${this.scheme}://127.0.0.1:${this.#firstPort + 10 * node}/`;
+    return `${this.scheme}://127.0.0.${node}:${this.#firstPort + 10 * node}/`;
   }
 
   /** Starts or wakes every node, and waits until all are ready. */

@@ -25,7 +25,11 @@ const OVERVIEW = {
   events: [],
   directory: { group: GROUPS, state: "serving", can_lose: 2, view: 2, ready: [], not_ready: [] },
   nodes: Array.from({ length: NODES }, (_, index) => {
-    const node = { node: `n${index + 1}`, address: `host-${index + 1}:7400` };
+    const node = {
+      node: `n${index + 1}`,
+      address: `host-${index + 1}:7400`,
+      state: /** @type {const} */ ("active"),
+    };
     return DOWN.includes(node.node)
       ? { ...node, problem: "not answering" }
       : { ...node, vitals: VITALS, rates: RATES };
@@ -93,4 +97,35 @@ test("a hidden tab asks for nothing", async (t) => {
   assert.equal(requests, 0);
 
   await Promise.all([page.waitForRequest("**/v1/overview"), setHidden(page, false)]);
+});
+
+test("a list of queues that was cut does not claim to have the deepest", async (t) => {
+  const page = await openDashboard(t);
+  const counts = { ready: 1, delayed: 0, claimed: 0, overdue: 0, dead: 0 };
+  const queues = Array.from({ length: 1_000 }, (_, at) => ({
+    zone: "z",
+    queue: `q${at}`,
+    ...counts,
+  }));
+  await page.route("**/v1/queues?*", (route) =>
+    route.fulfill({ json: { queues, unavailable_groups: [], next: "more" } }),
+  );
+  await page.goto(cluster.url(1));
+
+  await sees(page, "#queues", /Only the first 5,000.*missing may be deeper/);
+});
+
+test("a list is said to be cut only if a task is missing", async (t) => {
+  const strand = (/** @type {number} */ count) => {
+    cluster.run("enqueue", "many", "pick", ...Array(count).fill("0"));
+    cluster.run("claim", "many", "pick", "--max", String(count), "--lease", "1ms");
+  };
+  strand(200);
+  const page = await openDashboard(t);
+  await page.goto(cluster.url(1));
+
+  await page.locator("#stranded tbody tr").nth(199).waitFor();
+  assert.equal(await page.locator("#stranded .problem").count(), 0);
+  strand(1);
+  await sees(page, "#stranded", "Only the first 200");
 });

@@ -145,6 +145,18 @@ test("a node that wakes gives the failovers that it missed their own times", {
   assert.ok(Math.abs(lateMs) < pauseMs / 3, `${lateMs} ms late`);
 });
 
+test("a drained node is shown as drained", async (t) => {
+  const small = new Cluster(2, "--groups", "2", "--replicas", "1");
+  t.after(() => small.close());
+  await small.mend();
+  small.run("cluster", "drain", "n2");
+  const page = await openTab(t, browser, small.url(1));
+
+  await page.goto(small.url(1));
+
+  await sees(page, "#nodes tr", /n2.*drained/);
+});
+
 test("failures count down to a lost quorum, which the page survives", async (t) => {
   const page = await openDashboard(t);
   await sees(page, "#verdict", "All 16 groups serving, and each can take 2 more failures");

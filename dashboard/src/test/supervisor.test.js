@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import { find, launch, openTab, photograph, sees, setHidden } from "./browser.js";
 import { Cluster } from "./cluster.js";
+import { openRelease, press } from "./supervising.js";
 
 /** @typedef {import("playwright-core").Page} Page */
 
@@ -18,16 +19,6 @@ async function openDashboard(t, prepare) {
   await prepare?.(page);
   await page.goto(cluster.url(1));
   return page;
-}
-
-/** @param {Page} page @param {string} task */
-function openRelease(page, task) {
-  return page.locator("#stranded tr", { hasText: task }).getByRole("button").click();
-}
-
-/** @param {Page} page @param {string} name */
-function press(page, name) {
-  return page.locator("dialog").getByRole("button", { name, exact: true }).click();
 }
 
 /** Holds the zone's next release back until the returned function is called. @param {Page} page @param {string} zone */
@@ -174,7 +165,7 @@ test("the dialog says when a release will cancel the task", async (t) => {
 
   await openRelease(page, "order-c1");
   await sees(page, "dialog", "The task will be cancelled");
-  assert.doesNotMatch(await page.locator("dialog").innerText(), /can claim/);
+  assert.doesNotMatch(await page.locator("dialog").innerText(), /becomes ready/);
   await photograph(page, "release-and-cancel");
   await press(page, "Release and cancel");
   await page.locator("dialog").waitFor({ state: "hidden" });
@@ -194,7 +185,7 @@ test("a cancellation that is requested while the dialog is open is asked about",
   assert.equal(cluster.run("task", "recall-2", "order-c2").state, "overdue");
 });
 
-test("a cancellation that overtakes the release is reported", async (t) => {
+test("a cancellation that overtakes the release is asked about", async (t) => {
   cluster.strand("recall-3", "order-c3");
   const page = await openDashboard(t);
   const letGo = await delayRelease(page, "recall-3");
@@ -204,7 +195,64 @@ test("a cancellation that overtakes the release is reported", async (t) => {
   cluster.run("cancel", "recall-3", "order-c3");
   letGo();
 
-  await sees(page, "dialog", "taken from its holder and cancelled");
+  await sees(page, "dialog", /The task will be cancelled.*It was not released/);
+  assert.equal(cluster.run("task", "recall-3", "order-c3").state, "overdue");
+});
+
+test("a dialog from before a revival releases nothing", async (t) => {
+  cluster.run("configure", "revival", "pick", "--max-attempts", "1");
+  cluster.run("enqueue", "revival", "pick", "{}", "--id", "order-v");
+  const claim = () =>
+    cluster.run("claim", "revival", "pick", "--worker", "robot-v", "--lease", "1ms");
+  const { token } = claim().tasks[0];
+  const page = await openDashboard(t);
+  await openRelease(page, "order-v");
+
+  cluster.run("requeue", "revival", "order-v", String(token));
+  cluster.run("release", "revival", "order-v");
+  claim();
+  await press(page, "Release");
+
+  await sees(page, "dialog", "It was not released");
+  assert.equal(cluster.run("task", "revival", "order-v").holder, "robot-v");
+});
+
+test("the dialog says that a paused queue gives the task to nobody", async (t) => {
+  cluster.strand("paused", "order-p");
+  cluster.run("configure", "paused", "pick", "--paused", "true");
+  const page = await openDashboard(t);
+
+  await openRelease(page, "order-p");
+
+  await sees(page, "dialog", "Its queue is paused");
+});
+
+test("a task named .. is released", async (t) => {
+  cluster.strand("dots", "..");
+  const page = await openDashboard(t);
+
+  await openRelease(page, "dots");
+  await press(page, "Release");
+
+  await sees(page, "#notices", "was released");
+});
+
+test("a name that is copied from the page is found", async (t) => {
+  cluster.strand("copy", "order-y", "robot-y", "PALLET-8 ");
+  const page = await openDashboard(t);
+
+  await find(page, await page.locator("#stranded .name", { hasText: "PALLET-8" }).innerText());
+
+  await sees(page, "#found tr", "robot-yPALLET-8\\u0020");
+});
+
+test("a dead task's reason is in its row", async (t) => {
+  cluster.run("configure", "why", "pick", "--max-attempts", "1");
+  cluster.run("enqueue", "why", "pick", "{}", "--id", "order-w");
+  const { token } = cluster.run("claim", "why", "pick").tasks[0];
+  cluster.run("requeue", "why", "order-w", String(token), "--reason", "bin is empty");
+
+  await sees(await openDashboard(t), "#stranded tr", /dead.*order-w.*bin is empty/);
 });
 
 for (const [zone, isRefused] of Object.entries({ slow: false, refused: true })) {
@@ -240,11 +288,14 @@ test("a release expects exactly what was shown", async (t) => {
 
   const [request] = await Promise.all([page.waitForRequest("**/release"), press(page, "Release")]);
 
-  assert.deepEqual(request.postDataJSON().expect, {
+  const { episode, ...rest } = request.postDataJSON().expect;
+  assert.deepEqual(rest, {
     state: "claimed",
     holder: "robot-r",
     attempt: 1,
+    cancel_requested: false,
   });
+  assert.equal(typeof episode, "number");
   await sees(page, "#found", "Nothing is held");
 });
 

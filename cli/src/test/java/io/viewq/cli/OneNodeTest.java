@@ -189,6 +189,15 @@ class OneNodeTest {
   }
 
   @Test
+  void aNameThatIsCopiedFromATableIsFound() {
+    viewq("enqueue copied pick null --lock bay\u00A07");
+    String shown = "bay\\u00a07";
+    assertThat(viewq("claim copied pick --worker robot").out()).contains(shown);
+
+    assertThat(viewq("holder " + shown).out()).containsPattern("copied .* robot ");
+  }
+
+  @Test
   void aSupervisorFindsHoldersAndDeadTasks() {
     for (int i = 0; i < 6; i++) {
       viewq("configure site-%d pick --max-attempts 1".formatted(i));

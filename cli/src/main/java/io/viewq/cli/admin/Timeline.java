@@ -13,7 +13,7 @@ record Timeline(List<Event> events) {
   private static final Duration POLL = Duration.ofMillis(500);
   private static final int MAX_NAMES = 10;
 
-  record Event(long atMs, String cause, String reason, List<Integer> groups) {}
+  record Event(long atMs, String cause, String reason, List<Integer> groups, boolean partial) {}
 
   /** Part of {@code GET /v1/overview}. */
   private record Overview(List<Finding> nodes, List<Event> events) {

@@ -89,7 +89,7 @@ public final class ViewsCommand implements Callable<Integer> {
           TIME.format(Instant.ofEpochMilli(event.atMs())),
           event.cause(),
           event.reason(),
-          Terminal.ranges(event.groups()));
+          Terminal.ranges(event.groups()) + (event.partial() ? " and perhaps others" : ""));
     }
     output.print(timeline, table::print);
   }

@@ -5,11 +5,14 @@ import java.util.List;
 import java.util.Locale;
 import java.util.StringJoiner;
 import java.util.function.IntPredicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Keeps users' text from moving the cursor, starting lines or reordering what is around it. */
 public final class Terminal {
   private static final int DELETE = 0x7f;
+  private static final Pattern ESCAPE = Pattern.compile("\\\\u(\\p{XDigit}{4})");
 
   /** A token's two JSON objects and its signature, which is the secret part. */
   private static final Pattern TOKEN = Pattern.compile("\\beyJ[\\w-]++\\.eyJ[\\w-]++\\.[\\w-]++");
@@ -26,6 +29,20 @@ public final class Terminal {
    */
   public static String escapeInJson(String json) {
     return escape(json, point -> point < DELETE || isPlain(point));
+  }
+
+  /**
+   * Returns a name as it was typed and, if it may be a copy of an escaped one, as that really is.
+   */
+  public static List<String> readingsOf(String typed) {
+    String unescaped =
+        ESCAPE
+            .matcher(typed)
+            .replaceAll(
+                escape ->
+                    Matcher.quoteReplacement(
+                        Character.toString(Integer.parseInt(escape.group(1), 16))));
+    return Stream.of(typed, unescaped).distinct().toList();
   }
 
   /** Prints a failure or a warning. */

@@ -1,5 +1,6 @@
 package io.viewq.cli.zone;
 
+import io.viewq.cli.text.Terminal;
 import io.viewq.client.ViewqClient;
 import io.viewq.dispatch.tasks.TypedName;
 import io.viewq.protocol.Limits;
@@ -32,21 +33,25 @@ public abstract class NameCommand extends ReplyCommand {
 
   @Override
   final Reply replyFrom(ViewqClient client) {
-    Search.Builder search =
-        Search.newBuilder()
-            .setSought(Sought.NAMED_TASKS)
-            .setName(name())
-            .setZonePrefix(zonePrefix)
-            .setLimit(Limits.TASKS_PER_REQUEST);
     // Two pages may list the same task, and the later one is more recent.
     Map<List<String>, TaskInfo> tasks = new LinkedHashMap<>();
     Found.Builder found = Found.newBuilder();
-    do {
-      Found page = ask(client.search(search.build())).getFound();
-      page.getTasksList().forEach(task -> tasks.put(List.of(task.getZone(), task.getId()), task));
-      found.clearNext().mergeFrom(page).clearTasks();
-      search.setAfter(page.getNext());
-    } while (found.hasNext());
+    for (String reading : Terminal.readingsOf(name())) {
+      Search.Builder search =
+          Search.newBuilder()
+              .setSought(Sought.NAMED_TASKS)
+              .setName(reading)
+              .setZonePrefix(zonePrefix)
+              .setLimit(Limits.TASKS_PER_REQUEST);
+      do {
+        Found page = ask(client.search(search.build())).getFound();
+        page.getTasksList().forEach(task -> tasks.put(List.of(task.getZone(), task.getId()), task));
+        found.clearNext().mergeFrom(page).clearTasks();
+        search.setAfter(page.getNext());
+      } while (found.hasNext());
+    }
+    List<Integer> unavailable = found.getUnavailableGroupsList().stream().distinct().toList();
+    found.clearUnavailableGroups().addAllUnavailableGroups(unavailable);
     tasks.values().stream().filter(this::isWanted).forEach(found::addTasks);
     return Reply.newBuilder().setFound(found).build();
   }
@@ -74,7 +79,10 @@ public abstract class NameCommand extends ReplyCommand {
 
     @Override
     boolean isWanted(TaskInfo task) {
-      return task.hasHolder() && task.hasLock() && new TypedName(lock).matches(task.getLock());
+      return task.hasHolder()
+          && task.hasLock()
+          && Terminal.readingsOf(lock).stream()
+              .anyMatch(name -> new TypedName(name).matches(task.getLock()));
     }
   }
 

@@ -3,6 +3,7 @@ package io.viewq.server.api.survey;
 import io.viewq.group.NodeId;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.NodeAddress;
+import io.viewq.server.config.Address;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -38,11 +39,12 @@ record Overview(
   record Node(
       String node,
       String address,
+      String state,
       Report.@Nullable Vitals vitals,
       @Nullable Rates rates,
       @Nullable String problem) {}
 
-  static Overview of(ClusterMap map, List<NodeId> directory, Map<String, Finding> known) {
+  static Overview of(ClusterMap map, Roles roles, Map<String, Finding> known) {
     Function<String, Finding> findings = node -> known.getOrDefault(node, new Finding.Unasked());
     List<Finding.Reported> reported =
         known.values().stream()
@@ -53,15 +55,19 @@ record Overview(
         map.getClusterId(),
         nameOf(map.getNode()),
         known.size() == map.getNodesCount() ? totalOf(reported) : null,
-        map.getNodesList().stream().map(node -> node(node, findings)).toList(),
+        map.getNodesList().stream()
+            .map(node -> node(node, roles.stateOf(node.getNumber()), findings))
+            .toList(),
         IntStream.range(0, map.getGroupsCount())
             .mapToObj(group -> GroupHealth.of(group, rosterOf(map, group), findings))
             .toList(),
         GroupHealth.of(
             map.getGroupsCount(),
-            directory.stream().sorted().map(NodeId::toString).toList(),
+            roles.directory().stream().sorted().map(NodeId::toString).toList(),
             findings),
-        Timeline.of(reported.stream().flatMap(found -> found.report().changes().stream())));
+        Timeline.of(
+            reported.stream().flatMap(found -> found.report().changes().stream()),
+            map.getGroupsCount()));
   }
 
   static String nameOf(int node) {
@@ -84,14 +90,15 @@ record Overview(
     return map.getGroups(group).getReplicasList().stream().sorted().map(Overview::nameOf).toList();
   }
 
-  private static Node node(NodeAddress node, Function<String, Finding> findings) {
+  private static Node node(NodeAddress node, String state, Function<String, Finding> findings) {
     String name = nameOf(node.getNumber());
-    String address = node.getHost() + ":" + node.getPort();
+    String address = new Address(node.getHost(), node.getPort()).toString();
     return switch (findings.apply(name)) {
-      case Finding.Unasked _ -> new Node(name, address, null, null, null);
-      case Finding.Failed(String problem) -> new Node(name, address, null, null, problem);
+      case Finding.Unasked _ -> new Node(name, address, state, null, null, null);
+      case Finding.Failed(String problem) -> new Node(name, address, state, null, null, problem);
       case Finding.Reported(Report report, Traffic rates) ->
-          new Node(name, address, report.vitals(), rates == null ? null : Rates.of(rates), null);
+          new Node(
+              name, address, state, report.vitals(), rates == null ? null : Rates.of(rates), null);
     };
   }
 }

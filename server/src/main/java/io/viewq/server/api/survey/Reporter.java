@@ -23,7 +23,9 @@ import java.util.stream.Stream;
 
 /** Makes this node's report, from its replicas and its metrics. */
 final class Reporter {
-  private static final int MAX_CHANGES = 512;
+  /** Enough for all that a node remembers of 128 groups. */
+  private static final int MAX_CHANGES = 2_048;
+
   private static final double MAX_WAIT_MILLIS = 120_000;
 
   /** Pings, the dashboard's own searches and malformed requests say nothing of devices' work. */

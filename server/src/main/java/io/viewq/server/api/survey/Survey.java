@@ -2,7 +2,6 @@ package io.viewq.server.api.survey;
 
 import static java.util.stream.Collectors.toSet;
 
-import io.viewq.group.NodeId;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.NodeAddress;
 import java.util.List;
@@ -42,15 +41,14 @@ final class Survey {
   }
 
   /** Returns an {@link Overview} as JSON. The caller has checked that the token may monitor. */
-  synchronized CompletableFuture<byte[]> overview(
-      ClusterMap map, List<NodeId> directory, String token) {
+  synchronized CompletableFuture<byte[]> overview(ClusterMap map, Roles roles, String token) {
     long ageMillis = monotonicMillis.getAsLong() - begunMillis;
     if (latest == null || (latest.isDone() && ageMillis >= ROUND_MILLIS)) {
       if (ageMillis >= FORGET_MILLIS) {
         findings.clear();
       }
       begunMillis += ageMillis;
-      latest = round(map, token).thenApplyAsync(_ -> render(map, directory));
+      latest = round(map, token).thenApplyAsync(_ -> render(map, roles));
     }
     return latest.copy();
   }
@@ -84,13 +82,13 @@ final class Survey {
         : new Finding.Failed("another node has its address");
   }
 
-  private byte[] render(ClusterMap map, List<NodeId> directory) {
+  private byte[] render(ClusterMap map, Roles roles) {
     findings
         .keySet()
         .retainAll(
             map.getNodesList().stream()
                 .map(node -> Overview.nameOf(node.getNumber()))
                 .collect(toSet()));
-    return Json.MAPPER.writeValueAsBytes(Overview.of(map, directory, findings));
+    return Json.MAPPER.writeValueAsBytes(Overview.of(map, roles, findings));
   }
 }

@@ -8,12 +8,9 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import io.viewq.group.NodeId;
 import io.viewq.server.api.Backend;
 import io.viewq.server.peer.Locator;
 import io.viewq.server.security.Tls;
-import io.viewq.server.topology.Topology;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -47,9 +44,8 @@ public final class Surveyor implements AutoCloseable {
   }
 
   private CompletableFuture<byte[]> join(String token) {
-    Topology topology = backend.administration().map().map();
-    List<NodeId> directory = topology.replicasOf(topology.groups().size() - 1);
-    return survey.overview(backend.clusterMap(), directory, token);
+    return survey.overview(
+        backend.clusterMap(), Roles.of(backend.administration().map().map()), token);
   }
 
   @Override

@@ -5,11 +5,13 @@ import static java.util.stream.Collectors.groupingBy;
 
 import io.viewq.server.api.survey.Report.Change;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Folds view changes into events, since one failure changes the views of many groups. */
@@ -17,26 +19,48 @@ final class Timeline {
   private static final int MAX_EVENTS = 100;
   private static final long SAME_EVENT_MILLIS = 5_000;
 
-  /** Groups whose views changed for one reason, within a few seconds from {@code atMs}. */
-  record Event(long atMs, String cause, String reason, SortedSet<Integer> groups) {}
+  /**
+   * Groups whose views changed for one reason, within a few seconds from {@code atMs}.
+   *
+   * @param partial whether a group may be missing, since no node remembers it so far back
+   */
+  record Event(
+      long atMs, String cause, String reason, SortedSet<Integer> groups, boolean partial) {}
 
   private Timeline() {}
 
   /** Returns the newest events first. */
-  static List<Event> of(Stream<Change> sightings) {
+  static List<Event> of(Stream<Change> sightings, int groups) {
+    long[] knownFromMs = new long[groups];
+    Arrays.fill(knownFromMs, Long.MAX_VALUE);
     Map<List<String>, Event> latestByReason = new HashMap<>();
     List<Event> events = new ArrayList<>();
     for (Change change : oneForEachView(sightings)) {
+      if (change.group() < groups) {
+        long fromMs = change.cause().equals("founded") ? Long.MIN_VALUE : change.atMs();
+        knownFromMs[change.group()] = Math.min(knownFromMs[change.group()], fromMs);
+      }
       List<String> why = List.of(change.cause(), change.reason());
       Event event = latestByReason.get(why);
       if (event == null || change.atMs() - event.atMs() > SAME_EVENT_MILLIS) {
-        event = new Event(change.atMs(), change.cause(), change.reason(), new TreeSet<>());
+        event = new Event(change.atMs(), change.cause(), change.reason(), new TreeSet<>(), false);
         latestByReason.put(why, event);
         events.add(event);
       }
       event.groups().add(change.group());
     }
-    return events.reversed().stream().limit(MAX_EVENTS).toList();
+    return events.reversed().stream()
+        .limit(MAX_EVENTS)
+        .map(event -> judged(event, knownFromMs))
+        .toList();
+  }
+
+  private static Event judged(Event event, long[] knownFromMs) {
+    boolean isPartial =
+        IntStream.range(0, knownFromMs.length)
+            .anyMatch(
+                group -> knownFromMs[group] > event.atMs() && !event.groups().contains(group));
+    return new Event(event.atMs(), event.cause(), event.reason(), event.groups(), isPartial);
   }
 
   /** Takes the median of the replicas' times, so that one wrong clock moves no view. */

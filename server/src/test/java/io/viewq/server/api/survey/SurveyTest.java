@@ -2,6 +2,7 @@ package io.viewq.server.api.survey;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.group.NodeId;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.GroupPlacement;
 import io.viewq.protocol.wire.NodeAddress;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -25,6 +27,7 @@ class SurveyTest {
   private ClusterMap map = ring(5, 1);
   private String answeringCluster = "c1";
   private boolean replicasAreReady = true;
+  private Roles roles = new Roles(List.of(), Map.of());
   private long nowMillis;
   private long requests;
 
@@ -50,7 +53,7 @@ class SurveyTest {
     nextRound();
     nowMillis += Survey.ROUND_MILLIS - 1;
 
-    survey.overview(map, List.of(), "").join();
+    survey.overview(map, roles, "").join();
 
     assertThat(asked).containsExactly(1, 2, 3, 4, 5);
   }
@@ -101,11 +104,34 @@ class SurveyTest {
                 new Change(0, 7, 1_000, "failover", "n2 is silent"),
                 new Change(3, 5, 1_200, "failover", "n2 is silent"),
                 new Change(3, 6, 1_300, "removed", "n2 is removed"),
-                new Change(3, 9, 60_000, "failover", "n2 is silent")));
+                new Change(3, 9, 60_000, "failover", "n2 is silent")),
+            4);
 
     assertThat(events)
         .map(event -> event.atMs() + " " + event.cause() + " " + event.groups())
         .containsExactly("60000 failover [3]", "1300 removed [3]", "1000 failover [0, 3]");
+  }
+
+  @Test
+  void anEventFromBeforeWhatIsRememberedOfAGroupIsPartial() {
+    Stream<Change> sightings =
+        Stream.of(
+            new Change(0, 1, 1_000, "founded", ""),
+            new Change(0, 2, 20_000, "failover", "n2 is silent"),
+            new Change(0, 3, 40_000, "joined", "n2 is back"),
+            new Change(1, 9, 40_100, "joined", "n2 is back"),
+            new Change(0, 4, 60_000, "failover", "n3 is silent"));
+
+    assertThat(Timeline.of(sightings, 2))
+        .map(Timeline.Event::partial)
+        .containsExactly(false, false, true, true);
+  }
+
+  @Test
+  void aDrainedNodeIsNotJustReady() {
+    roles = new Roles(List.of(), Map.of(new NodeId(2), "drained"));
+
+    assertThat(nextRound().nodes()).map(Overview.Node::state).startsWith("active", "drained");
   }
 
   @Test
@@ -115,13 +141,13 @@ class SurveyTest {
           Stream.of(wrongMs, 60_000L, 60_000L)
               .map(atMs -> new Change(0, 7, atMs, "failover", "n2 is silent"));
 
-      assertThat(Timeline.of(sightings)).map(Timeline.Event::atMs).containsExactly(60_000L);
+      assertThat(Timeline.of(sightings, 1)).map(Timeline.Event::atMs).containsExactly(60_000L);
     }
   }
 
   private Overview nextRound() {
     nowMillis += Survey.ROUND_MILLIS;
-    return Json.MAPPER.readValue(survey.overview(map, List.of(), "").join(), Overview.class);
+    return Json.MAPPER.readValue(survey.overview(map, roles, "").join(), Overview.class);
   }
 
   private CompletableFuture<Report> ask(NodeAddress node, String token) {

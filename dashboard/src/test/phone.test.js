@@ -1,0 +1,108 @@
+// A finger on a small screen must free only the pallet that it was aimed at.
+
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import { launch, openTab, sees } from "./browser.js";
+import { Cluster } from "./cluster.js";
+import { releaseButton } from "./supervising.js";
+
+/** @typedef {import("playwright-core").Page} Page */
+
+const PHONE = { viewport: { width: 390, height: 664 }, hasTouch: true, isMobile: true };
+
+const browser = await launch();
+const cluster = new Cluster(1, "--groups", "1");
+before(() => cluster.mend());
+after(() => Promise.all([browser.close(), cluster.close()]));
+
+/** @param {import("node:test").TestContext} t @param {string} zone @param {number[]} numbers */
+async function openWithStranded(t, zone, numbers) {
+  for (const number of numbers) {
+    cluster.strand(zone, `${zone}-${number}`, `robot-${number}`, `pallet-${number}`);
+  }
+  const page = await openTab(t, browser, cluster.url(1), PHONE);
+  await page.clock.install();
+  await page.goto(cluster.url(1));
+  return page;
+}
+
+/** Stops the page's time, so that taps follow each other as quickly on any machine. @param {Page} page */
+async function stopTime(page) {
+  await page.clock.pauseAt((await page.evaluate(() => Date.now())) + 60_000);
+}
+
+/** Waits until the button can be pressed. @param {import("playwright-core").Locator} button */
+async function aimAt(button) {
+  await button.tap({ trial: true });
+  return centreOf(button);
+}
+
+/** @param {import("playwright-core").Locator} button @returns {Promise<[number, number]>} */
+async function centreOf(button) {
+  const box = await button.boundingBox();
+  assert.ok(box);
+  return [box.x + box.width / 2, box.y + box.height / 2];
+}
+
+/** Runs the page's stopped time on until the button can be pressed. @param {Page} page @param {import("playwright-core").Locator} button */
+async function runUntilEnabled(page, button) {
+  while (!(await button.isEnabled())) {
+    await page.clock.runFor(200);
+  }
+}
+
+test("no run of taps confirms a dialog unseen", async (t) => {
+  const page = await openWithStranded(t, "taps", [1]);
+  await aimAt(releaseButton(page, "taps-1"));
+  await stopTime(page);
+  await runUntilEnabled(page, releaseButton(page, "taps-1"));
+  await releaseButton(page, "taps-1").dispatchEvent("click");
+  const confirm = page.locator("dialog .primary");
+
+  for (let taps = 0; taps < 10; taps++) {
+    await page.clock.runFor(150);
+    await page.touchscreen.tap(...(await centreOf(confirm)));
+  }
+
+  assert.doesNotMatch(await page.locator("dialog").innerText(), /Releasing/);
+  assert.equal(cluster.run("task", "taps", "taps-1").state, "overdue");
+});
+
+test("a release is reported, and a second tap opens no other task's dialog", async (t) => {
+  const page = await openWithStranded(t, "twice", [1, 2]);
+  await releaseButton(page, "twice-1").tap();
+  const confirm = page.locator("dialog .primary");
+  await aimAt(confirm);
+  await stopTime(page);
+
+  await page.touchscreen.tap(...(await centreOf(confirm)));
+  await sees(page, "#notices", /twice-1 .* was released/);
+  await releaseButton(page, "twice-2").tap({ force: true });
+
+  assert.equal(await page.locator("dialog[open]").count(), 0);
+});
+
+test("a row stays under the finger when others come and go", async (t) => {
+  const page = await openWithStranded(t, "rows", [2, 3, 4]);
+  const aim = await aimAt(releaseButton(page, "rows-3"));
+
+  cluster.run("release", "rows", "rows-2");
+  cluster.strand("a-zone-before", "rows-0");
+  cluster.strand("a-zone-before", "rows-1", "robot-1", "pallet-1");
+  await sees(page, "#stranded tr", "rows-1");
+
+  await runUntilEnabled(page, releaseButton(page, "rows-3"));
+  await page.touchscreen.tap(...aim);
+  await sees(page, "dialog[open]", "Release rows-3");
+});
+
+test("a row that is pushed along cannot be pressed at once", async (t) => {
+  const page = await openWithStranded(t, "pushed", [1]);
+  await aimAt(releaseButton(page, "pushed-1"));
+  await stopTime(page);
+  await runUntilEnabled(page, releaseButton(page, "pushed-1"));
+
+  await page.locator("#verdict").evaluate((verdict) => verdict.append("More trouble. ".repeat(9)));
+
+  assert.equal(await releaseButton(page, "pushed-1").isEnabled(), false);
+});
