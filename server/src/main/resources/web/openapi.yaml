@@ -1269,12 +1269,13 @@ components:
           type: array
           items:
             type: object
-            required: [at_ms, cause, reason, groups]
+            required: [at_ms, cause, reason, groups, partial]
             properties:
               at_ms: { $ref: "#/components/schemas/Count", description: Since 1970. }
               cause: { $ref: "#/components/schemas/Cause" }
               reason: { type: string }
               groups: { $ref: "#/components/schemas/Groups" }
+              partial: { type: boolean, description: "Groups may be missing, since no node remembers them so far back." }
     Rates:
       description: Since the survey's previous round. Waits are 0 if there were no requests.
       type: object
@@ -1287,10 +1288,11 @@ components:
     NodeHealth:
       description: Until it has been asked, a node has neither `vitals` nor a `problem`.
       type: object
-      required: [node, address]
+      required: [node, address, state]
       properties:
         node: { type: string }
         address: { type: string }
+        state: { type: string, enum: [joining, active, draining, drained, leaving] }
         problem: { type: string, description: Why it gave no report. }
         rates: { $ref: "#/components/schemas/Rates" }
         vitals:

@@ -1,21 +1,21 @@
 package io.viewq.cli.bulk;
 
+import io.viewq.dispatch.tasks.TypedName;
 import java.text.Normalizer;
 import java.util.Locale;
 import java.util.regex.Pattern;
 
 /** Reduces text to what a reader sees of it. */
 final class Spelling {
-  private static final String INVISIBLE =
-      "[\\p{Cf}\\u034F\\u115F\\u1160\\u180B-\\u180F\\u2800\\u3164\\uFE00-\\uFE0F\\uFFA0\\x{E0100}-\\x{E01EF}]";
-  private static final Pattern ANY_INVISIBLE = Pattern.compile(INVISIBLE);
+  private static final Pattern ANY_INVISIBLE = Pattern.compile(TypedName.INVISIBLE);
 
   /** Joiners and selectors are part of the spelling in Persian, Indic scripts and emoji. */
   private static final Pattern STRAY_INVISIBLE =
-      Pattern.compile("(?<!\\P{ASCII})%1$s|[%1$s&&[^\\u200C\\u200D\\uFE0F]]".formatted(INVISIBLE));
+      Pattern.compile(
+          "(?<!\\P{ASCII})%1$s|[%1$s&&[^\\u200C\\u200D\\uFE0F]]".formatted(TypedName.INVISIBLE));
 
   private static final Pattern SPACE = Pattern.compile("\\p{Z}");
-  private static final Pattern DASH = Pattern.compile("[\\p{Pd}\\u2212]");
+  private static final Pattern DASH = Pattern.compile(TypedName.DASH);
   private static final Pattern NO_LETTER_OR_DIGIT = Pattern.compile("[^\\p{L}\\p{N}]+");
 
   // Each Cyrillic or Greek letter of the first is drawn like the Latin one at its place in the
