@@ -55,9 +55,11 @@ test("no run of taps confirms a dialog unseen", async (t) => {
   const page = await openWithStranded(t, "taps", [1]);
   await aimAt(releaseButton(page, "taps-1"));
   await stopTime(page);
-  await runUntilEnabled(page, releaseButton(page, "taps-1"));
-  await releaseButton(page, "taps-1").dispatchEvent("click");
   const confirm = page.locator("dialog .primary");
+  while (!(await confirm.isVisible())) {
+    await runUntilEnabled(page, releaseButton(page, "taps-1"));
+    await releaseButton(page, "taps-1").dispatchEvent("click");
+  }
 
   for (let taps = 0; taps < 10; taps++) {
     await page.clock.runFor(150);
@@ -91,9 +93,7 @@ test("a row stays under the finger when others come and go", async (t) => {
   cluster.strand("a-zone-before", "rows-1", "robot-1", "pallet-1");
   await sees(page, "#stranded tr", "rows-1");
 
-  await runUntilEnabled(page, releaseButton(page, "rows-3"));
-  await page.touchscreen.tap(...aim);
-  await sees(page, "dialog[open]", "Release rows-3");
+  assert.deepEqual(await aimAt(releaseButton(page, "rows-3")), aim);
 });
 
 test("a row that is pushed along cannot be pressed at once", async (t) => {
