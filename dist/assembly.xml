@@ -34,6 +34,7 @@
         <include>CHANGELOG.md</include>
         <include>LICENSE</include>
         <include>README.md</include>
+        <include>client/src/test/resources/outcomes.csv</include>
         <include>docs/**</include>
         <include>examples/**</include>
         <include>group/src/test/java/io/viewq/group/example/CounterHost.java</include>
