@@ -14,6 +14,7 @@ import io.viewq.protocol.wire.NodeAddress;
 import io.viewq.server.api.LogEnds;
 import io.viewq.server.config.Address;
 import io.viewq.server.topology.MapPage;
+import io.viewq.server.topology.Topology;
 import io.viewq.server.topology.TopologyJson;
 import java.net.ConnectException;
 import java.net.http.HttpClient;
@@ -71,15 +72,16 @@ final class Nodes implements AutoCloseable {
   /** Asks all nodes about their replicas. */
   Health survey() {
     List<CompletableFuture<NodeReport>> reports = askAll();
-    List<CompletableFuture<NodeReport>> directory = askDirectory();
+    List<CompletableFuture<NodeReport>> directory = askDirectory(wholeMap());
     return Health.of(map, await(reports), await(directory));
   }
 
   /** Like {@link #survey}, with what a recovery would go on from. */
   RecoveryPlan planRecovery() {
     List<CompletableFuture<NodeReport>> reports = askAll();
-    List<CompletableFuture<NodeReport>> directory = askDirectory();
-    return RecoveryPlan.of(map, await(reports), await(directory));
+    Topology whole = wholeMap();
+    List<CompletableFuture<NodeReport>> directory = askDirectory(whole);
+    return RecoveryPlan.of(map, whole, await(reports), await(directory));
   }
 
   private List<CompletableFuture<NodeReport>> askAll() {
@@ -88,12 +90,15 @@ final class Nodes implements AutoCloseable {
         .toList();
   }
 
-  /** The clients' map leaves the directory out, so the whole map says where it is. */
-  private List<CompletableFuture<NodeReport>> askDirectory() {
+  /** The clients' map leaves out the directory, and where groups are going. */
+  private Topology wholeMap() {
     JsonNode page =
         ask(List.of(map.getNode()), "/v1/cluster/map", JsonNode.class, TIMEOUT).getFirst();
-    List<NodeId> roster =
-        TopologyJson.MAPPER.treeToValue(page, MapPage.class).map().replicasOf(map.getGroupsCount());
+    return TopologyJson.MAPPER.treeToValue(page, MapPage.class).map();
+  }
+
+  private List<CompletableFuture<NodeReport>> askDirectory(Topology whole) {
+    List<NodeId> roster = whole.replicasOf(map.getGroupsCount());
     return map.getNodesList().stream()
         .filter(node -> roster.contains(new NodeId(node.getNumber())))
         .map(

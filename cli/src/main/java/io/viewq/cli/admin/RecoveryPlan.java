@@ -8,13 +8,16 @@ import static java.util.stream.Collectors.toList;
 
 import io.viewq.cli.text.Table;
 import io.viewq.cli.text.Terminal;
+import io.viewq.group.NodeId;
 import io.viewq.group.log.Mark;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.server.api.LogEnds;
+import io.viewq.server.topology.Topology;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -34,7 +37,7 @@ record RecoveryPlan(Health health, List<Step> steps) {
    * One group.
    *
    * @param sources the newest log first
-   * @param absent its other replicas
+   * @param absent its other replicas, and the nodes that it was moving to
    */
   record Step(int group, List<Source> sources, List<String> absent) {
     Source newest() {
@@ -59,29 +62,34 @@ record RecoveryPlan(Health health, List<Step> steps) {
     }
   }
 
-  static RecoveryPlan of(ClusterMap map, List<NodeReport> reports, List<NodeReport> directory) {
+  static RecoveryPlan of(
+      ClusterMap map, Topology whole, List<NodeReport> reports, List<NodeReport> directory) {
     Health health = Health.of(map, reports, directory);
     List<Step> steps = new ArrayList<>();
-    health.waiting().forEach(group -> steps.add(step(group, reports)));
+    health.waiting().forEach(group -> step(group, whole, reports).ifPresent(steps::add));
     if (!health.directory().serves()) {
-      steps.add(step(health.directory(), directory));
+      step(health.directory(), whole, directory).ifPresent(steps::add);
     }
-    steps.removeIf(step -> step.sources().size() <= step.absent().size());
     return new RecoveryPlan(health, steps);
   }
 
-  private static Step step(Health.Group group, List<NodeReport> reports) {
+  private static Optional<Step> step(Health.Group group, Topology whole, List<NodeReport> reports) {
     List<Source> sources =
         reports.stream()
             .flatMap(node -> node.replicaOf(group.group()).map(it -> source(node, it)).stream())
             .sorted(comparing(Source::end).reversed())
             .toList();
+    // A map that came back with an empty disk may show a move as it began, long after its end.
+    Stream<String> targets =
+        whole.groups().get(group.group()).target().stream().map(NodeId::toString);
     List<String> absent =
-        group.notReady().stream()
-            .map(Health.Unready::node)
+        Stream.concat(group.notReady().stream().map(Health.Unready::node), targets)
+            .distinct()
             .filter(name -> sources.stream().noneMatch(it -> it.node().name().equals(name)))
             .toList();
-    return new Step(group.group(), sources, absent);
+    return 2 * sources.size() > group.ready().size() + group.notReady().size()
+        ? Optional.of(new Step(group.group(), sources, absent))
+        : Optional.empty();
   }
 
   private static Source source(NodeReport node, NodeReport.Replica replica) {

@@ -34,17 +34,29 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Flush {
   private static final long RESEND_MILLIS = 100;
+
+  /** This doubles with each of the first failures, in case all the disks are slow. */
   private static final long GIVE_UP_MILLIS = 1_000;
+
+  private static final int MOST_DOUBLINGS = 2;
+
+  /** How long a wider flush waits for a replica that it expects but can do without. */
+  private static final long STRAGGLER_MILLIS = 500;
 
   /**
    * Why the candidate flushes.
    *
    * @param cause the kind of flush that it expects to need
    * @param expected the replicas that were heard in step 1, and that a wider flush waits for
+   * @param seenEnd where the highest of their logs ended
    * @param consent the operator's, if it is a recovery
    */
   public record Intent(
-      Cause cause, String reason, Set<NodeId> expected, @Nullable Consent consent) {
+      Cause cause, String reason, Set<NodeId> expected, Mark seenEnd, @Nullable Consent consent) {
+    public static Intent handover(String reason) {
+      return new Intent(Cause.HANDOVER, reason, Set.of(), Mark.ORIGIN, null);
+    }
+
     boolean isWide() {
       return cause != Cause.FAILOVER && cause != Cause.HANDOVER;
     }
@@ -54,6 +66,7 @@ public final class Flush {
   private final GroupLog log;
   private final Epoch epoch;
   private final Intent intent;
+  private final long patienceMillis;
 
   private NavigableMap<NodeId, Answer> answers = new TreeMap<>();
   private NavigableMap<NodeId, Answer> firstAnswers = new TreeMap<>();
@@ -63,11 +76,13 @@ public final class Flush {
   private long resendAt;
   private long progressAt;
 
-  public Flush(Local local, Epoch epoch, Intent intent) {
+  /** Begins; {@code failures} counts this replica's flushes that have failed in a row. */
+  public Flush(Local local, Epoch epoch, Intent intent, int failures) {
     this.local = local;
     this.log = local.log();
     this.epoch = epoch;
     this.intent = intent;
+    patienceMillis = GIVE_UP_MILLIS << Math.min(failures, MOST_DOUBLINGS);
     local.state().promise(epoch);
     wedge();
   }
@@ -79,7 +94,7 @@ public final class Flush {
 
   /** Whether it has stalled, or has lost the replica whose log it must fetch. */
   public boolean hasFailed() {
-    return local.awake().since(progressAt) > GIVE_UP_MILLIS
+    return local.awake().since(progressAt) > patienceMillis
         || (cut != null && !local.suspicions().trusts(cut.holder()));
   }
 
@@ -146,7 +161,7 @@ public final class Flush {
     if (!possible.isWide()) {
       return possible;
     }
-    if (!intent.isWide() || !answers.keySet().containsAll(intent.expected)) {
+    if (!intent.isWide() || awaitsStraggler(possible)) {
       return null;
     }
     if (asking == 1) {
@@ -159,6 +174,13 @@ public final class Flush {
       return null;
     }
     return possible;
+  }
+
+  /** One whose disk is slow is left out in the end, unless it may have the only current log. */
+  private boolean awaitsStraggler(Cut possible) {
+    return !answers.keySet().containsAll(intent.expected)
+        && (local.awake().since(progressAt) <= STRAGGLER_MILLIS
+            || intent.seenEnd.isAfter(possible.log().end()));
   }
 
   private NavigableMap<NodeId, Report> reports() {

@@ -130,6 +130,11 @@ public final class Search {
     feasibleSince = NOT_YET;
   }
 
+  /** Returns how many of this replica's flushes have failed since the group last worked. */
+  public int failures() {
+    return failures;
+  }
+
   /** Forgets past failures, since the group works. */
   public void succeeded() {
     failures = 0;

@@ -118,7 +118,8 @@ public final class DurableState {
     save();
   }
 
-  private void save() {
+  /** Writes the state to the journal, changed or not. */
+  public void save() {
     Encoder out = new Encoder(128).number(VERSION).epoch(promised).incarnation(admitted);
     out.epoch(stable.epoch()).number(stable.index()).text(divergence).number(tenure);
     journal.saveState(out.epoch(wallAnchor.epoch).number(wallAnchor.offsetMillis).toArray());

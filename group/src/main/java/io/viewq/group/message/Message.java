@@ -78,8 +78,12 @@ public sealed interface Message {
   /** Step 1, agree. It changes nothing. A probe that {@code asks} is answered with another. */
   record Probe(Report report, boolean lacksSequencer, boolean asks) implements Message {}
 
-  /** The sequencer asks a follower to flush at once, without step 1. */
-  record Handover(Epoch epoch, String reason) implements Message {}
+  /**
+   * The sequencer asks a follower to flush at once, without step 1.
+   *
+   * @param mayDecline whether the sequencer can just as well stay
+   */
+  record Handover(Epoch epoch, String reason, boolean mayDecline) implements Message {}
 
   /** Step 2, wedge. {@code asking} is 1, or 2 when a wider flush asks for the second time. */
   record Wedge(Epoch epoch, int asking) implements Message {}

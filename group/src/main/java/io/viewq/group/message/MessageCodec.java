@@ -81,7 +81,8 @@ final class MessageCodec {
           write(out.choice(Kind.ATTESTATION), m.mark()).number(m.delivered()).number(m.results());
       case Probe m ->
           write(out.choice(Kind.PROBE), m.report()).flag(m.lacksSequencer()).flag(m.asks());
-      case Handover m -> out.choice(Kind.HANDOVER).epoch(m.epoch()).text(m.reason());
+      case Handover m ->
+          out.choice(Kind.HANDOVER).epoch(m.epoch()).text(m.reason()).flag(m.mayDecline());
       case Wedge m -> out.choice(Kind.WEDGE).epoch(m.epoch()).number(m.asking());
       case Promise m -> write(out.choice(Kind.PROMISE).number(m.asking()), m.report());
       case Superseded m -> out.choice(Kind.SUPERSEDED).epoch(m.promised());
@@ -122,7 +123,7 @@ final class MessageCodec {
           case BARRIER_REPLY -> new BarrierReply(in.number(), in.natural());
           case ATTESTATION -> new Attestation(mark(in), in.number(), in.number());
           case PROBE -> new Probe(report(in), in.flag(), in.flag());
-          case HANDOVER -> new Handover(in.epoch(), in.text());
+          case HANDOVER -> new Handover(in.epoch(), in.text(), in.flag());
           case WEDGE -> new Wedge(in.epoch(), in.upTo(2));
           case PROMISE -> new Promise(in.upTo(2), report(in));
           case SUPERSEDED -> new Superseded(in.epoch());

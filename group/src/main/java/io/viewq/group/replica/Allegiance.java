@@ -2,7 +2,6 @@ package io.viewq.group.replica;
 
 import io.viewq.group.Epoch;
 import io.viewq.group.NodeId;
-import io.viewq.group.View.Cause;
 import io.viewq.group.flush.Flush;
 import io.viewq.group.flush.FlushRules;
 import io.viewq.group.flush.Participant;
@@ -22,16 +21,19 @@ import io.viewq.group.replica.Phase.Wedged;
 import io.viewq.group.sequencer.Sequencer;
 import io.viewq.group.transfer.SnapshotReceiver;
 import java.util.List;
-import java.util.Set;
 
 /** Which epoch a replica serves, and in what {@link Phase}. Every change of phase is made here. */
 final class Allegiance {
+  /** A replica whose disk takes longer over a write declines a handover. */
+  private static final long HEIRS_SYNC_MILLIS = 400;
+
   private final Local local;
   private final Search search;
   private final SnapshotReceiver receiver;
 
   private Phase phase = new Unattached("the replicas restarted");
   private boolean retiring;
+  private boolean isTryingDisk;
 
   Allegiance(Local local, Search search, SnapshotReceiver receiver) {
     this.local = local;
@@ -95,11 +97,37 @@ final class Allegiance {
   }
 
   void onHandover(Message.Handover handover) {
-    if (phase instanceof Following(Follower follower)
-        && follower.leader().epoch().equals(handover.epoch())
-        && isWilling()) {
-      flush(new Flush.Intent(Cause.HANDOVER, handover.reason(), Set.of(), null));
+    if (!mayTakeOver(handover)) {
+      return;
     }
+    if (!handover.mayDecline()) {
+      flush(Flush.Intent.handover(handover.reason()));
+    } else if (!isTryingDisk) {
+      takeOverIfDiskIsQuick(handover);
+    }
+  }
+
+  /** A flush stops the group until the candidate's promise is on disk, so this times a write. */
+  private void takeOverIfDiskIsQuick(Message.Handover handover) {
+    isTryingDisk = true;
+    long askedAt = local.awake().now();
+    local.state().save();
+    local
+        .environment()
+        .journal()
+        .sync(
+            () -> {
+              isTryingDisk = false;
+              if (local.awake().since(askedAt) <= HEIRS_SYNC_MILLIS && mayTakeOver(handover)) {
+                flush(Flush.Intent.handover(handover.reason()));
+              }
+            });
+  }
+
+  private boolean mayTakeOver(Message.Handover handover) {
+    return phase instanceof Following(Follower follower)
+        && follower.leader().epoch().equals(handover.epoch())
+        && isWilling();
   }
 
   /** A replica that has promised a newer epoch can never follow this one, so this one must end. */
@@ -167,13 +195,16 @@ final class Allegiance {
       // Others take their turns meanwhile, but this may be the only replica that reaches them all.
       receiver.start(List.of(cut.holder()), cut.log().floor());
     } else {
-      flush(new Flush.Intent(cut.cause(), loss, candidacy.expected(), candidacy.consent()));
+      flush(
+          new Flush.Intent(
+              cut.cause(), loss, candidacy.expected(), cut.log().end(), candidacy.consent()));
     }
   }
 
   private void flush(Flush.Intent intent) {
     receiver.abandon();
-    phase = new Flushing(new Flush(local, search.nextEpoch(intent.cause()), intent));
+    phase =
+        new Flushing(new Flush(local, search.nextEpoch(intent.cause()), intent, search.failures()));
     search.end();
   }
 

@@ -12,8 +12,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when the sequencer hands over: as it shuts down, before it gives up its seat, or once a
- * preferred replica is back.
+ * Decides when the sequencer hands over: as it shuts down, before it gives up its seat, once a
+ * preferred replica is back, or if its own disk holds the group up.
  */
 final class Succession {
   /** A preferred replica must be fit for one to two times this long, so groups move one by one. */
@@ -22,7 +22,14 @@ final class Succession {
   /** Ordering pauses for the heir's flush, and resumes after this long if that has not come. */
   private static final long PAUSE_MILLIS = 200;
 
+  /** A replica that was late this recently is not fit. */
+  private static final long LATELY_MILLIS = 1_000;
+
+  /** A sequencer whose disk has been late for this long makes way for one that was not. */
+  private static final long SLOW_MILLIS = 5_000;
+
   private final Local local;
+  private final Punctuality punctuality;
   private final Replicas replicas;
   private final long settleMillis;
 
@@ -33,6 +40,7 @@ final class Succession {
   Succession(Local local, Replicas replicas) {
     this.local = local;
     this.replicas = replicas;
+    punctuality = new Punctuality(local);
     settleMillis = local.environment().random().nextLong(SETTLE_MILLIS, 2 * SETTLE_MILLIS);
   }
 
@@ -42,28 +50,48 @@ final class Succession {
   }
 
   void step(View view, boolean retiring) {
+    punctuality.tick(replicas.all());
     if (isUnderWay()) {
       return;
     }
     if (retiring) {
       heir(view, settledFirst(view), view.lineup().majority())
-          .ifPresent(heir -> handOver(heir, view, local.self() + " is shutting down"));
+          .ifPresent(
+              heir ->
+                  handOver(
+                      heir, view, local.self() + " is shutting down", /* mayDecline= */ false));
       return;
+    }
+    if (punctuality.staysLateFor(replicas.own(), SLOW_MILLIS)) {
+      Stream<Progress> punctual =
+          replicas.seatedIn(view).filter(it -> !punctuality.wasLateWithin(it, SLOW_MILLIS));
+      Optional<NodeId> heir = heir(view, punctual, local.reach());
+      if (heir.isPresent()) {
+        handOver(
+            heir.get(),
+            view,
+            local.self() + " has a slower disk than the others",
+            /* mayDecline= */ true);
+        return;
+      }
     }
     // An heir that reaches fewer replicas would cut some off, so it does not get the role back.
     Stream<Progress> ahead =
         replicas
             .seatedIn(view)
             .takeWhile(replica -> !replica.node().equals(local.self()))
-            .filter(replica -> view.lineup().wish().wants(replica.node()));
+            .filter(replica -> view.lineup().wish().wants(replica.node()))
+            .filter(
+                replica -> mustLeave(view) || !punctuality.wasLateWithin(replica, LATELY_MILLIS));
     NodeId heir = heir(view, ahead, local.reach()).orElse(null);
     if (heir == null || !heir.equals(preferred)) {
       preferred = heir;
       preferredSince = local.awake().now();
     } else if (mustLeave(view)) {
-      handOver(heir, view, local.self() + " is about to give up its seat");
+      handOver(heir, view, local.self() + " is about to give up its seat", /* mayDecline= */ false);
     } else if (local.awake().since(preferredSince) >= settleMillis) {
-      handOver(heir, view, local.self() + " handed over, to even out the load");
+      handOver(
+          heir, view, local.self() + " handed over, to even out the load", /* mayDecline= */ true);
     }
   }
 
@@ -91,9 +119,9 @@ final class Succession {
         .findFirst();
   }
 
-  private void handOver(NodeId heir, View view, String reason) {
+  private void handOver(NodeId heir, View view, String reason, boolean mayDecline) {
     preferred = null;
     pausedUntil = local.awake().now() + PAUSE_MILLIS;
-    local.send(heir, new Message.Handover(view.epoch(), reason));
+    local.send(heir, new Message.Handover(view.epoch(), reason, mayDecline));
   }
 }

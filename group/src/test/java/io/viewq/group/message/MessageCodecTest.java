@@ -71,7 +71,7 @@ final class MessageCodecTest {
           new Message.BarrierReply(-3, 41),
           new Message.Attestation(LOG.end(), -1, -2),
           new Message.Probe(REPORT, true, false),
-          new Message.Handover(EPOCH, "n1 is shutting down"),
+          new Message.Handover(EPOCH, "n1 is shutting down", true),
           new Message.Wedge(EPOCH, 2),
           new Message.Promise(1, REPORT),
           new Message.Superseded(EPOCH),

@@ -257,7 +257,7 @@ class BadPeerTest {
             new Message.BarrierReply(edge(), edge()),
             new Message.Attestation(mark, edge(), edge()),
             new Message.Probe(report, random.nextBoolean(), random.nextBoolean()),
-            new Message.Handover(past, "\0"),
+            new Message.Handover(past, "\0", true),
             new Message.Wedge(past, 0),
             new Message.Promise(2, report),
             new Message.Superseded(past),

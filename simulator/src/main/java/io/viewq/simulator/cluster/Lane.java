@@ -54,6 +54,7 @@ final class Lane implements Executor {
       Dice dice = process.node.dice;
       int factor = dice.chance(HICCUP_RATE) ? HICCUP_FACTOR : 1;
       long micros = factor * (long) dice.between(usualMicros / 4, 2 * usualMicros);
+      micros += kind == Kind.DISK ? process.node.diskDelayMicros : 0;
       process.node.world.scheduler().afterMicros(micros, this::runBatch);
     }
   }

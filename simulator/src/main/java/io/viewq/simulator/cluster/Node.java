@@ -22,6 +22,7 @@ import io.viewq.storage.disk.DiskFullException;
 import io.viewq.storage.identity.RefusedException;
 import io.viewq.storage.identity.Witness.Testimony;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -68,6 +69,7 @@ public final class Node {
   private boolean swapped;
   private boolean cutFromRegistry;
   boolean canSetAside = true;
+  long diskDelayMicros;
 
   Node(Cluster cluster, NodeId id) {
     this.cluster = cluster;
@@ -238,6 +240,11 @@ public final class Node {
     announce(stall, "stalled disk");
   }
 
+  /** Makes each operation on the disk take that much longer. */
+  public void slowDiskBy(Duration delay) {
+    diskDelayMicros = delay.toNanos() / 1_000;
+  }
+
   public void setDiskFull(boolean fill) {
     full = fill;
     disk.setFull(fill);
@@ -335,6 +342,7 @@ public final class Node {
     setFailingSyncs(false);
     setDiskFull(false);
     setDiskStalled(false);
+    slowDiskBy(Duration.ZERO);
     setPaused(false);
     setCutFromRegistry(false);
     if (process != null && process.isRetiring()) {
