@@ -11,6 +11,7 @@ import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Calls to be answered from the local state, once it has caught up with all that was finished when
@@ -29,6 +30,13 @@ final class Reads {
   /** Building any answer takes about as long as this many more bytes of one. */
   private static final int LEAST_ANSWER_BYTES = 256;
 
+  /**
+   * A line whose one answer took longer than a turn then waits this long. Another request needs the
+   * thread several times, for its barrier or its delivery, and would wait for such an answer each
+   * time.
+   */
+  private static final long REST_MILLIS = 20;
+
   private record Read(long barrier, Call call, Supplier<Reply> answer) {}
 
   private record Line(String zone, Request.KindCase kind) {}
@@ -42,6 +50,8 @@ final class Reads {
 
   private long requested;
   private long bytesOfTurn;
+  private @Nullable Line resting;
+  private long restEndMillis;
 
   Reads(Group group, Clock clock) {
     this.clock = clock;
@@ -67,8 +77,11 @@ final class Reads {
     }
   }
 
+  /**
+   * Whether any can be answered now. A rest that is over is noticed by the next tick at the latest.
+   */
   boolean hasPassed() {
-    return !lines.isEmpty();
+    return lines.size() > 1 || (!lines.isEmpty() && !isResting(lines.firstEntry().getKey()));
   }
 
   /** Answers the reads whose barrier has passed, for a few milliseconds. */
@@ -79,11 +92,11 @@ final class Reads {
     long endMillis = clock.monotonicMillis() + TURN_MILLIS;
     do {
       Map.Entry<Line, Queue<Read>> line = lines.firstEntry();
-      bytesOfTurn += LEAST_ANSWER_BYTES + answer(line.getValue().remove());
+      boolean goesOn = !isResting(line.getKey()) && answerFirst(line.getKey(), line.getValue());
       if (line.getValue().isEmpty()) {
         lines.remove(line.getKey());
         bytesOfTurn = 0;
-      } else if (bytesOfTurn >= TURN_BYTES) {
+      } else if (!goesOn) {
         lines.putLast(line.getKey(), line.getValue());
         bytesOfTurn = 0;
       }
@@ -104,6 +117,22 @@ final class Reads {
       }
     }
     lines.values().removeIf(Queue::isEmpty);
+  }
+
+  /** Returns whether the line still has the turn. */
+  private boolean answerFirst(Line line, Queue<Read> reads) {
+    long beganMillis = clock.monotonicMillis();
+    int bytes = answer(reads.remove());
+    if (bytes >= TURN_BYTES && clock.monotonicMillis() - beganMillis > TURN_MILLIS) {
+      resting = line;
+      restEndMillis = clock.monotonicMillis() + REST_MILLIS;
+    }
+    bytesOfTurn += LEAST_ANSWER_BYTES + bytes;
+    return bytesOfTurn < TURN_BYTES;
+  }
+
+  private boolean isResting(Line line) {
+    return line.equals(resting) && clock.monotonicMillis() < restEndMillis;
   }
 
   /** Returns the size of the answer. */

@@ -69,12 +69,17 @@ class SharedByZonesTest {
 
     node.dispatcher.drain();
     node.dispatcher.barrierPassed(node.barriersAsked);
-    while (outcomes.size() < 20) {
+    for (int turn = 0; turn < 5; turn++) {
       node.dispatcher.drain();
-      node.dispatcher.tick();
     }
-
     assertThat(neighbour.error()).isEqualTo(ErrorCode.TASK_NOT_FOUND);
+    assertThat(outcomes).as("slow answers, while no time has passed for their rest").hasSize(1);
+
+    while (outcomes.size() < 20) {
+      group.stall(Dispatcher.TICK_MILLIS);
+      node.dispatcher.tick();
+      node.dispatcher.drain();
+    }
     assertThat(outcomes).containsOnly(ErrorCode.ERROR_CODE_UNSPECIFIED, ErrorCode.OVERLOADED);
   }
 

@@ -13,6 +13,10 @@ import io.viewq.protocol.wire.Request;
  */
 public final class ReplyBacklog {
   private static final int UNCOUNTED_BYTES = 1 << 10;
+
+  /** What the objects of one task or queue take of the heap, beside their text. */
+  private static final int ENTRY_BYTES = 192;
+
   private static final int RETRY_AFTER_MILLIS = 100;
 
   /** A write has been applied by now, so "not applied" would be a lie. Its retry is replayed. */
@@ -48,13 +52,30 @@ public final class ReplyBacklog {
 
   /** Returns what to send: the reply, or its substitute if there is no room for it. */
   public Reply add(Reply reply, Reply substitute) {
-    return !isLarge(reply) || budget.tryTake(reply.getSerializedSize()) ? reply : substitute;
+    return !isLarge(reply) || budget.tryTake(decodedBytes(reply)) ? reply : substitute;
   }
 
   /** Takes what {@link #add} returned, once the sending thread has encoded or dropped it. */
   public void remove(Reply reply) {
     if (isLarge(reply)) {
-      budget.giveBack(reply.getSerializedSize());
+      budget.giveBack(decodedBytes(reply));
     }
+  }
+
+  /** A list of 50,000 queues takes several times its encoded size. */
+  private static long decodedBytes(Reply reply) {
+    int entries =
+        switch (reply.getKindCase()) {
+          case ENQUEUED -> reply.getEnqueued().getTasksCount();
+          case CLAIMS -> reply.getClaims().getTasksCount();
+          case COMPLETED -> reply.getCompleted().getNext().getTasksCount();
+          case SESSION_OPENED -> reply.getSessionOpened().getHeldCount();
+          case WORKER -> reply.getWorker().getHeldCount();
+          case QUEUES -> reply.getQueues().getQueuesCount();
+          case TASKS -> reply.getTasks().getTasksCount();
+          case FOUND -> reply.getFound().getQueuesCount() + reply.getFound().getTasksCount();
+          default -> 0;
+        };
+    return reply.getSerializedSize() + (long) ENTRY_BYTES * entries;
   }
 }
