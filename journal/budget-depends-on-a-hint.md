@@ -1,10 +1,11 @@
 # The budget depends on a hint
 
-Found by a model reading the code.
+Found by a model reading the code, and shown on real nodes by one testing upgrades.
 
 ## How it showed
 
-It was not seen on real nodes. In a test, two replicas reopened different numbers of lanes in one timer message. They could then have deferred different claims, and stopped over their digests.
+One node had missed the last claims under 0.1.0, and replayed them after the upgrade. When their leases lapsed, it reopened fewer lanes than the others, and so deferred
+a claim in another entry. Its results then differed, and it stopped.
 
 ## Cause
 

@@ -36,7 +36,8 @@ Each earlier build was made to log its killer entry and die of it, on three node
 
 ## Cost
 
-A spilled row is read once more and written twice, and its record takes disk until the next compaction. Only entries that overrun the cache by 6 MiB pay that.
+A spilled row is read once more and written twice, and its record takes disk until the next compaction. While the five claims were replayed, a store of 435 MiB was seen at
+1.3 GiB, and at 421 MiB afterwards. That run killed all nodes six times, 5 to 11 s after their start, and they then had the right counts. Only entries that overrun the cache by 6 MiB pay that.
 The format of the tasks is 10, so that no earlier build opens a store with undo records.
 
 ## Tests
