@@ -170,6 +170,7 @@ class NodeTest {
     MappedWitness.delete(new Owner(cluster.name(), new NodeId(3)));
     nodes.clear();
     restartAllOn("third");
+    await("word of the copy", () -> waitsFor(1, "a copy that may lack some"));
     await("the operator's word", () -> recover(3, false).contains(0));
     assertThat(decide(1, countTasks()).getQueue().getReady()).isEqualTo(20);
   }

@@ -63,6 +63,10 @@ public final class FlushRules {
       "a replica that has its data, since the group is not new: check each node's --data and its"
           + " mount; or, to give up all that the group held, run 'viewq recover --start-empty'";
 
+  private static final String UNVOUCHED_DATA =
+      "a replica that is known to have all its data: check each node's --data and its mount; or, to"
+          + " go on from a copy that may lack some, run 'viewq recover'";
+
   private final NodeId self;
   private final NavigableMap<NodeId, Report> answers;
   private final Optional<String> foundingAwaits;
@@ -103,7 +107,9 @@ public final class FlushRules {
       String whole =
           "all of %s, since none of %s remembers the group".formatted(ascending(lineup), present);
       boolean areAllPresent = present.size() == lineup.replicas().size();
-      String word = isKnownFounded() ? LOST_DATA : foundingAwaits.orElse(whole);
+      boolean hasData = answers.values().stream().anyMatch(report -> report.log().holdsData());
+      String lost = hasData ? UNVOUCHED_DATA : LOST_DATA;
+      String word = isKnownFounded() ? lost : foundingAwaits.orElse(whole);
       return new Wait(lineup, areAllPresent ? word : whole);
     }
     LogOutline log = logOf(holder.get());

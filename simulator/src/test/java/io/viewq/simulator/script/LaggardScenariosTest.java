@@ -27,6 +27,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replica that is behind, or slow, holds up no group that can do without it. */
 final class LaggardScenariosTest {
@@ -62,6 +63,23 @@ final class LaggardScenariosTest {
     assertThat(story.stateOf("x", B)).isEqualTo(TaskState.READY);
     toE.lift();
     story.finish();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "rebooted replicas are admitted by a majority of voters, and E is one of the three",
+      withExceptions = AssertionError.class)
+  void twoRebootedReplicasStandInForAVoterThatIsBehind() {
+    Scenario story = Scenario.ofFive();
+    withhold(story, E);
+    story.await(story.openSession("device").enqueue(A, "x"));
+    story.reboot(A, B);
+    story.runFor(ofSeconds(1));
+
+    story.start(A, B);
+    story.runFor(ofSeconds(30));
+
+    assertThat(story.isReady(C)).isTrue();
   }
 
   @Test

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A disk is slow, but never so slow for long that its node counts as stuck. */
+/** A disk is slow, but its node counts as stuck for moments at most. */
 final class SlowDiskScenariosTest extends DeviceStory {
   /** A batch takes two operations: a write and a sync. */
   private static final Duration SLOW_OPERATION = ofMillis(450);
@@ -43,7 +43,7 @@ final class SlowDiskScenariosTest extends DeviceStory {
 
   @Test
   void aFlushEndsAlthoughEveryDiskIsSlow() {
-    Stream.of(ALL).forEach(node -> story.node(node).slowDiskBy(SLOW_OPERATION));
+    Stream.of(ALL).forEach(node -> story.node(node).slowDiskBy(ofMillis(520)));
     var _ = manager.enqueue(B, "x");
     story.runFor(ofMillis(100));
 
