@@ -142,6 +142,7 @@ class OpenApiTest(unittest.TestCase):
         self.cluster.kill("n2")
         self.cluster.kill("n3")
         eventually(lambda: "error" in self.call("ready"))
+        eventually(lambda: "error" in self.call("serving"))
         eventually(lambda: self.call("getOverview")["groups"][0]["not_ready"])
         eventually(lambda: not self.call("getNode")["groups"][0]["ready"])
         self.call("cancel", {"task": "a"})

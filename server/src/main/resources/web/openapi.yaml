@@ -610,6 +610,20 @@ paths:
               schema: { type: object, required: [ready], properties: { ready: { const: true } } }
         "503": { $ref: "#/components/responses/Error" }
 
+  /serving:
+    get:
+      tags: [Inspection]
+      operationId: serving
+      summary: Tell a load balancer whether the node is ready, or has any replica that is
+      security: []
+      responses:
+        "200":
+          description: It can serve some zones at least.
+          content:
+            application/json:
+              schema: { type: object, required: [serving], properties: { serving: { const: true } } }
+        "503": { $ref: "#/components/responses/Error" }
+
   /metrics:
     get:
       tags: [Inspection]
@@ -1019,7 +1033,7 @@ components:
     Token: { type: integer, format: int64, description: Comes with the claim. }
     Max: { type: integer, minimum: 1, maximum: 1000, default: 1 }
     Wait:
-      description: How long to wait for the first task.
+      description: How long to wait for the first task. A wait ends after 55 s at most, or with its token.
       type: integer
       minimum: 0
       maximum: 60000

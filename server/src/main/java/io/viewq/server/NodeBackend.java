@@ -79,6 +79,11 @@ final class NodeBackend implements Backend {
   }
 
   @Override
+  public boolean isServing() {
+    return host.isServing() && takesTokens.getAsBoolean();
+  }
+
+  @Override
   public boolean isReady() {
     return host.isReady() && takesTokens.getAsBoolean();
   }

@@ -42,6 +42,8 @@ import io.viewq.storage.identity.MappedWitness;
 import io.viewq.storage.identity.Owner;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
 import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
@@ -487,6 +489,32 @@ class NodeTest {
 
     assertThat(decide(1, enqueue(session, 3)).hasEnqueued()).isTrue();
     assertThat(decide(1, countTasks()).getQueue().getReady()).isEqualTo(1);
+  }
+
+  @Test
+  void aStoppedGroupDoesNotTakeTheServingOnesFromBehindALoadBalancer() throws Exception {
+    cluster = TestClusters.cluster(4, 4, 3);
+    for (int number = 1; number <= 4; number++) {
+      start(number, "first");
+    }
+    awaitReady();
+
+    nodes.remove(3).close();
+    nodes.remove(4).close();
+    await("a group to stop", () -> statusOf("/ready") == 503);
+    await("another to serve", () -> statusOf("/serving") == 200);
+
+    nodes.remove(2).close();
+    await("all to stop", () -> statusOf("/serving") == 503);
+  }
+
+  private int statusOf(String path) {
+    try {
+      URI page = URI.create("http://" + cluster.nodes().getFirst() + path);
+      return ((HttpURLConnection) page.toURL().openConnection()).getResponseCode();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Another disk is a host that is installed afresh: nothing is left of its directory either. */

@@ -53,6 +53,11 @@ public interface Backend {
   /** Returns this node's replicas, by ascending group. */
   CompletableFuture<List<ReplicaState>> replicas();
 
+  /** Whether a load balancer should send requests here: some of them can be served. */
+  default boolean isServing() {
+    return isReady();
+  }
+
   /** Whether every replica here is ready, and the node is not shutting down. */
   boolean isReady();
 

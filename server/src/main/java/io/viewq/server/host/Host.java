@@ -148,6 +148,15 @@ public final class Host implements AutoCloseable {
             .allMatch(group -> group != null && group.status().ready());
   }
 
+  /**
+   * Whether the node is ready, or has any replica that is. Groups that have lost their majority
+   * leave every node unready, and must not take the other groups from behind a load balancer.
+   */
+  public boolean isServing() {
+    return isReady()
+        || (!isRetiring && !isStuck() && groups.stream().anyMatch(group -> group.status().ready()));
+  }
+
   public CompletableFuture<List<ReplicaState>> replicas() {
     return ask(() -> groups.stream().map(Host::stateOf).toList());
   }

@@ -98,6 +98,7 @@ public final class HttpApi {
     return switch (path.size() == 1 ? path.getFirst() : "") {
       case "live" -> page(pages::live);
       case "ready" -> page(pages::ready);
+      case "serving" -> page(pages::serving);
       default -> StaticFiles.find(path);
     };
   }

@@ -61,6 +61,14 @@ final class NodePages {
                 + " GET /v1/node says what each group is waiting for.");
   }
 
+  Response serving() {
+    return backend.isServing()
+        ? Response.ok(json -> json.put("serving", true))
+        : Errors.notReady(
+            "None of the node's replicas is ready, or it is stopping."
+                + " GET /v1/node says what each group is waiting for.");
+  }
+
   CompletableFuture<Response> metrics() {
     return inTime(CompletableFuture.completedFuture(registry), this::scrape);
   }
