@@ -33,6 +33,7 @@ public final class GroupLog {
   private long lastTimeMillis;
   private long deliveredTimeMillis;
   private long undeliveredBytes;
+  private boolean refusesEntries;
   private boolean unsynced;
 
   /** Counts the times that entries were discarded, which voids syncs that were under way. */
@@ -148,6 +149,15 @@ public final class GroupLog {
   /** Returns the size of the entries after the index, or the largest long if that is far back. */
   public long bytesAfter(long index) {
     return tail.bytesAfter(index);
+  }
+
+  /** Whether the host has no room for more entries from a sequencer. */
+  public boolean refusesEntries() {
+    return refusesEntries;
+  }
+
+  public void setRefusesEntries(boolean refuses) {
+    refusesEntries = refuses;
   }
 
   /** Whether the application is so far behind that the log should stop growing. */

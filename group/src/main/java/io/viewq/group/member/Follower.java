@@ -69,7 +69,8 @@ public final class Follower {
       sparedIndex = append.sparedIndex();
     }
     sequencerStable = Math.max(sequencerStable, append.stableIndex());
-    if (!local.outranked().mayMerge(append.previous(), append.entries())
+    if (log.refusesEntries()
+        || !local.outranked().mayMerge(append.previous(), append.entries())
         || local.outranked().awaitsCopy()) {
       // A mismatch would only have the entries sent again and again. A later append will cause one.
       owesMismatch = false;

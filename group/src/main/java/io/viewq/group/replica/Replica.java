@@ -374,6 +374,14 @@ public final class Replica implements Group {
   }
 
   /**
+   * Sets whether a follower passes over the entries that it is sent, for a host that has stopped
+   * its journal. It still hears its sequencer, whose word it needs in order to {@link #withdraw}.
+   */
+  public void refuseEntries(boolean refuse) {
+    local.log().setRefusesEntries(refuse);
+  }
+
+  /**
    * Departs though the group has not moved, so that the host can drop this replica's data and start
    * a blank one. It does so only on the sequencer's word that a majority of other voters are
    * answering, and hold more than this replica has ever acknowledged.

@@ -43,6 +43,8 @@ final class OrderingThread {
   /** Grows to fit the largest message, which {@link Message#MAX_BYTES} bounds. */
   private final Encoder encoder = new Encoder(0);
 
+  private boolean isRefusingEntries;
+
   OrderingThread(IoLoop loop, Surroundings node, MemoryPlan plan) {
     this.memory = new EntryMemory(plan.tailBytes(), plan.deliveryBytes(), plan.peerReadBytes());
     this.loop = loop;
@@ -54,12 +56,24 @@ final class OrderingThread {
           node.log().commit();
           // Each group may be sent a window beyond what it has synced, and all of those together
           // would fill the heap of a node whose disk is slower than the others'.
-          mesh.setReading(node.log().pendingBytes() < plan.unsyncedBytes());
+          // A log that is paused never drains, and only the sequencers' word lets the node give up
+          // a replica and so end the pause. The links are then read, and the entries passed over.
+          boolean hasRoom = node.log().pendingBytes() < plan.unsyncedBytes();
+          mesh.setReading(hasRoom || node.log().isPaused());
+          setRefusingEntries(!hasRoom && node.log().isPaused());
         });
     loop.every(Replica.TICK_MILLIS, () -> replicas.forEach(host -> host.touch().tick()));
   }
 
+  private void setRefusingEntries(boolean refuse) {
+    if (refuse != isRefusingEntries) {
+      isRefusingEntries = refuse;
+      replicas.forEach(host -> host.peek().refuseEntries(refuse));
+    }
+  }
+
   void add(ReplicaHost host) {
+    host.peek().refuseEntries(isRefusingEntries);
     replicas.add(host);
     byGroup[host.group()] = host;
     suspicions.brief(host.touch());

@@ -1,9 +1,12 @@
 package io.viewq.server.host;
 
+import static java.util.Comparator.reverseOrder;
+
 import io.viewq.group.NodeId;
 import io.viewq.storage.NodeStorage;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,6 +36,9 @@ final class OverflowGuard {
    */
   private static final int ROOM_PER_DELIVERED_BYTE = 8 << 10;
 
+  /** A replica of less than this part of the largest frees too little to be worth losing. */
+  private static final int WORTHWHILE_SHARE = 8;
+
   private final Surroundings node;
   private final NodeStorage storage;
   private final Suspicions suspicions;
@@ -60,15 +66,26 @@ final class OverflowGuard {
     }
     if (paused && nowMillis >= patienceEndMillis) {
       patienceEndMillis = nowMillis + PATIENCE_MILLIS;
-      groups.stream()
-          .max(Comparator.comparingLong(group -> storage.storedBytes(group.number())))
-          .ifPresent(group -> giveUp(group, "the disk cannot hold it"));
+      giveUpALargeReplica();
     }
     long deliveryBytes = paused ? 0 : deliveryBytes();
     for (HostedGroup group : groups) {
       group.limitDeliveries(deliveryBytes);
       if (storage.isStateInTheWay(group.number())) {
         giveUp(group, "the disk has no room for a current copy beside it");
+      }
+    }
+  }
+
+  /** The largest may be one that its group cannot spare just now. */
+  private void giveUpALargeReplica() {
+    Map<HostedGroup, Long> sizes = new HashMap<>();
+    groups.forEach(group -> sizes.put(group, storage.storedBytes(group.number())));
+    long leastBytes = sizes.values().stream().reduce(0L, Math::max) / WORTHWHILE_SHARE;
+    for (Map.Entry<HostedGroup, Long> size :
+        sizes.entrySet().stream().sorted(Map.Entry.comparingByValue(reverseOrder())).toList()) {
+      if (size.getValue() < leastBytes || giveUp(size.getKey(), "the disk cannot hold it")) {
+        return;
       }
     }
   }
@@ -96,12 +113,16 @@ final class OverflowGuard {
         > roster.size() / 2;
   }
 
-  private void giveUp(HostedGroup group, String why) {
-    if (othersSuffice(group, Integer.MAX_VALUE) && group.replica().touch().withdraw()) {
+  /** Returns whether the group could spare it. */
+  private boolean giveUp(HostedGroup group, String why) {
+    boolean withdrew =
+        othersSuffice(group, Integer.MAX_VALUE) && group.replica().touch().withdraw();
+    if (withdrew) {
       LOG.warn(
           "giving up the outdated replica of group {}, as {}; it is copied again when it fits",
           group.number(),
           why);
     }
+    return withdrew;
   }
 }

@@ -235,6 +235,10 @@ public final class SharedLog {
     this.paused = paused;
   }
 
+  public boolean isPaused() {
+    return paused;
+  }
+
   /** Sets whether the log should give back all the space that it can. For any thread. */
   public void setDiskLow(boolean low) {
     diskLow = low;

@@ -1,0 +1,173 @@
+package io.viewq.server;
+
+import static io.viewq.server.TestClusters.await;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.google.protobuf.ByteString;
+import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.group.NodeId;
+import io.viewq.protocol.Replies;
+import io.viewq.protocol.wire.Cancel;
+import io.viewq.protocol.wire.Enqueue;
+import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.OpenSession;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Write;
+import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.config.MemoryPlan;
+import io.viewq.server.config.NodeConfig;
+import io.viewq.server.config.Sizing;
+import io.viewq.server.directory.MapSeed;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One node of three has a small file system. It is skipped where a user may not mount one. */
+@Tag("slow")
+class SmallDiskTest {
+  private static final int DISK_BYTES = 64 << 20;
+
+  /** Runs the nodes where that file system is mounted. Fails by throwing. */
+  static final class Child {
+    private static final int ZONES = 16;
+    private static final int TASK_BYTES = 75_000;
+    private static final int TASKS_IN_ZONE = 3 * DISK_BYTES / 2 / ZONES / TASK_BYTES;
+
+    private final List<Node> nodes = new ArrayList<>();
+    private final List<String> sessions = new ArrayList<>();
+    private final SplittableRandom random = new SplittableRandom(1);
+
+    public static void main(String[] args) throws Exception {
+      new Child().run(Path.of(args[0]));
+      Runtime.getRuntime().halt(0);
+    }
+
+    private static void halt(Throwable failure) {
+      failure.printStackTrace();
+      Runtime.getRuntime().halt(1);
+    }
+
+    private void run(Path root) throws Exception {
+      Thread.currentThread().setUncaughtExceptionHandler((_, failure) -> halt(failure));
+      ClusterConfig cluster = TestClusters.cluster(3, 8, 3);
+      for (String disk : List.of("first", "second", "small")) {
+        // So little memory that the groups' windows together are more than may wait for the disk.
+        MemoryPlan memory = new MemoryPlan(disk.equals("small") ? 64 << 20 : 256 << 20);
+        nodes.add(
+            Node.start(
+                new NodeConfig(new NodeId(nodes.size() + 1), cluster),
+                new MapSeed(root.resolve(disk + "-home"), cluster.name()),
+                root.resolve(disk).resolve("data"),
+                new Sizing(2, 1, 1, memory),
+                Child::halt));
+      }
+      await("ready", () -> nodes.stream().allMatch(node -> node.backend().isReady()));
+      for (int zone = 0; zone < ZONES; zone++) {
+        OpenSession open = OpenSession.newBuilder().setWorker("w").setKey("k").build();
+        sessions.add(
+            decide(zone, Request.newBuilder().setOpenSession(open))
+                .getSessionOpened()
+                .getSession());
+      }
+
+      for (int task = 1; task <= TASKS_IN_ZONE; task++) {
+        for (int zone = 0; zone < ZONES; zone++) {
+          write(zone, task, Write.newBuilder().setEnqueue(enqueue("t" + task)));
+        }
+      }
+      assertThat(nodes.getLast().backend().isReady()).isFalse();
+      for (int task = 1; task <= TASKS_IN_ZONE; task++) {
+        for (int zone = 0; zone < ZONES; zone++) {
+          Cancel cancel = Cancel.newBuilder().setTask("t" + task).build();
+          write(zone, TASKS_IN_ZONE + task, Write.newBuilder().setCancel(cancel));
+        }
+      }
+      while (!nodes.getLast().backend().isReady()) {
+        Thread.sleep(100);
+      }
+    }
+
+    private Enqueue enqueue(String id) {
+      byte[] noise = new byte[TASK_BYTES];
+      random.nextBytes(noise);
+      String payload = '"' + Base64.getEncoder().encodeToString(noise) + '"';
+      return Enqueue.newBuilder()
+          .setQueue("pick")
+          .addTasks(NewTask.newBuilder().setId(id).setPayload(ByteString.copyFromUtf8(payload)))
+          .build();
+    }
+
+    private void write(int zone, long seq, Write.Builder write) throws Exception {
+      decide(zone, Request.newBuilder().setWrite(write.setSession(sessions.get(zone)).setSeq(seq)));
+    }
+
+    /** Repeats a request, as a client would, until it has a final answer. */
+    private Reply decide(int zone, Request.Builder request) throws Exception {
+      while (true) {
+        RecordingCaller caller = new RecordingCaller();
+        nodes
+            .getFirst()
+            .backend()
+            .submit(ValidRequest.of(request.setZone("z" + zone).build()), caller);
+        Reply reply = caller.await();
+        if (!Replies.asksForRetry(reply.getFailure().getCode())) {
+          assertThat(reply.hasFailure()).as("%s", reply).isFalse();
+          return reply;
+        }
+        Thread.sleep(20);
+      }
+    }
+  }
+
+  @TempDir Path root;
+
+  @Test
+  void aNodeThatManyBusyGroupsHaveOutgrownGivesSomeUpAndRejoins() throws Exception {
+    Files.createDirectory(root.resolve("small"));
+    assumeTrue(startWithSmallDisk("true").waitFor() == 0, "cannot mount a file system");
+    Process child =
+        startWithSmallDisk(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "--enable-native-access=ALL-UNNAMED",
+            "-Xmx1g",
+            "-cp",
+            System.getProperty("java.class.path"),
+            Child.class.getName(),
+            root.toString());
+    try {
+      boolean hasEnded = child.waitFor(5, TimeUnit.MINUTES);
+      String output = Files.readString(root.resolve("output"));
+      assertThat(hasEnded).as("it has rejoined: %s", output).isTrue();
+      assertThat(child.exitValue()).as("%s", output).isZero();
+    } finally {
+      child.destroyForcibly().waitFor();
+    }
+  }
+
+  /** The witnesses get a file system of their own too, so that none is left behind. */
+  private Process startWithSmallDisk(String... command) throws IOException {
+    String script =
+        "mount -t tmpfs -o size="
+            + DISK_BYTES
+            + " none \"$0\" && mount -t tmpfs none /dev/shm && exec \"$@\"";
+    List<String> words =
+        new ArrayList<>(
+            List.of("env", "unshare", "--map-root-user", "--mount", "sh", "-c", script));
+    words.add(root.resolve("small").toString());
+    words.addAll(List.of(command));
+    return new ProcessBuilder(words)
+        .redirectErrorStream(true)
+        .redirectOutput(root.resolve("output").toFile())
+        .start();
+  }
+}
