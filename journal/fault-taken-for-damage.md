@@ -19,7 +19,7 @@ The words were also the C library's, and so depended on the locale, as did the t
 | The compaction | RocksDB 11.14.0 has the fix. `AtomicWrite.LAST_KEY` no longer has that job. It stays for its other one: without it, small flushes each got a blob file (`BlobFilesTest.smallFlushesShareABlobFile`). |
 | A file is not found while the node runs | The node stops, and marks nothing. Each start looks for every file that the manifest names, and only a missing one is damage. |
 | RocksDB reports corruption while the node runs | The node leaves `store/suspect` and stops. The next start reads the whole store, and is blank only if that fails too. |
-| A full disk | `SpaceErrors` compares with the C library's own text for the error numbers, in whatever language. RocksDB has a code for it. |
+| A full disk | `Libc` compares with the C library's own text for the error numbers, in whatever language. RocksDB has a code for it. |
 | A path beyond U+FFFF, which RocksDB's binding would misspell | It is refused before anything is made. |
 
 RocksDB still parses one fraction in the process's locale, and its Java binding has no other way to set it. The launcher fixes the locale.

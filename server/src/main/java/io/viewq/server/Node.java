@@ -23,6 +23,7 @@ import io.viewq.server.directory.MapSeed;
 import io.viewq.server.host.Host;
 import io.viewq.server.host.Surroundings;
 import io.viewq.server.loop.IoLoop;
+import io.viewq.server.loop.Threads;
 import io.viewq.server.peer.Identity;
 import io.viewq.server.peer.PeerPort;
 import io.viewq.server.peer.Purpose;
@@ -55,9 +56,11 @@ public final class Node implements AutoCloseable {
 
   private static final int HANDOVER_MILLIS = 2_000;
   private static final int CHECKPOINT_MILLIS = 10_000;
+  private static final int CLOSE_MILLIS = 15_000;
 
   private final NodeConfig config;
   private final Deque<Runnable> closers;
+  private final Consumer<Throwable> failed;
   private final Directory directory;
   private final Host host;
   private final Router router;
@@ -94,6 +97,7 @@ public final class Node implements AutoCloseable {
       throws IOException {
     this.config = config;
     this.closers = closers;
+    this.failed = failed;
     Clock clock = new SystemClock();
 
     // Loading TLS takes about as long as reading a full log, so a restart does both at once.
@@ -181,7 +185,10 @@ public final class Node implements AutoCloseable {
     return backend;
   }
 
-  /** Hands this node's groups over, lets its requests finish, saves its state and closes it. */
+  /**
+   * Hands this node's groups over, lets its requests finish, saves its state and closes it. If a
+   * disk holds that up it returns all the same, and the process should end.
+   */
   public void stop() {
     LOG.info("stopping");
     BooleanSupplier handedOver = host.retire();
@@ -197,8 +204,16 @@ public final class Node implements AutoCloseable {
     if (!await(checkpoint::isDone, CHECKPOINT_MILLIS)) {
       LOG.warn("the store was not saved in time; the next start will replay more of the log");
     }
-    closeParts();
-    LOG.info("stopped");
+    // A thread that waits for a full or stalled disk never ends, and the parts wait for their
+    // threads.
+    Thread closing = Threads.create("close", this::closeParts, failed);
+    closing.start();
+    if (await(() -> !closing.isAlive(), CLOSE_MILLIS)) {
+      LOG.info("stopped");
+    } else {
+      LOG.warn(
+          "stopped without waiting longer for the disk; nothing that was acknowledged is lost");
+    }
   }
 
   /** Closes the node at once. It loses nothing, but its groups must notice that it has gone. */

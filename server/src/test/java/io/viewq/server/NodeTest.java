@@ -2,6 +2,8 @@ package io.viewq.server;
 
 import static io.viewq.server.TestClusters.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -40,14 +42,17 @@ import io.viewq.server.topology.Topology;
 import io.viewq.server.topology.Verdict;
 import io.viewq.storage.identity.MappedWitness;
 import io.viewq.storage.identity.Owner;
+import io.viewq.storage.identity.SyncMark;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.net.ServerSocket;
 import java.net.URI;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -175,6 +180,31 @@ class NodeTest {
     await("word of the copy", () -> waitsFor(1, "a copy that may lack some"));
     await("the operator's word", () -> recover(3, false).contains(0));
     assertThat(decide(1, countTasks()).getQueue().getReady()).isEqualTo(20);
+  }
+
+  @Test
+  @Tag("slow")
+  void aStopEndsThoughAThreadWaitsForADiskForEver() throws Exception {
+    cluster = TestClusters.cluster(1, 1, 1);
+    // Opening a pipe for writing waits for a reader, as a write would for a disk that has stalled.
+    Path pipe = Files.createDirectory(disks.resolve("first-home1")).resolve(SyncMark.FILE);
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    start(1, "first");
+    awaitReady();
+
+    Thread stopping = Thread.ofPlatform().start(nodes.remove(1)::stop);
+    try {
+      assertThat(stopping.join(Duration.ofSeconds(TestClusters.LIMIT_SECONDS))).isTrue();
+    } finally {
+      try (FileChannel _ = FileChannel.open(pipe, READ, WRITE)) {
+        Files.delete(pipe);
+      }
+      await(
+          "its parts to close",
+          () ->
+              Thread.getAllStackTraces().keySet().stream()
+                  .noneMatch(thread -> thread.getName().equals("close")));
+    }
   }
 
   @Test

@@ -26,7 +26,8 @@ public final class Admissions {
       setup.host().janitor().execute(this::deleteMark);
     }
     groups.add(group);
-    witness.admit(groups.containsAll(log.groups()), setup.host().clock().wallMillis());
+    witness.admit(
+        log.groups(), groups.containsAll(log.groups()), setup.host().clock().wallMillis());
   }
 
   /**

@@ -6,6 +6,7 @@ import io.viewq.storage.identity.SyncMark.Note;
 import io.viewq.storage.identity.Witness.Admission;
 import io.viewq.storage.identity.Witness.Testimony;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * What start-up knows of a disk besides its log and store. Any of it may be stale, as the node may
@@ -17,21 +18,20 @@ import java.util.Optional;
  */
 record Evidence(Optional<Testimony> testimony, Optional<Note> mark, Optional<Note> markCopy) {
   /**
-   * Checks a disk whose log ends at that batch.
+   * Checks a disk whose log ends at that batch, and holds those groups.
    *
    * @param isAdmitted whether any group has ever admitted the disk
    * @throws DamageException if the node has said things that the disk does not remember
    */
-  void check(Incarnation found, long lastBatch, boolean isAdmitted) throws DamageException {
+  void check(Incarnation found, long lastBatch, Set<Integer> groups, boolean isAdmitted)
+      throws DamageException {
     Optional<Note> own = mark.filter(note -> note.disk() == found.disk());
     if (testimony.isPresent()) {
       Testimony seen = testimony.get();
       if (seen.incarnation().disk() == found.disk()) {
         // The numbers go on from start to start, and every start adds a batch.
         requireReached(seen.syncs(), lastBatch);
-      } else if (seen.admission() != Admission.PARTIAL
-          && isAdmitted
-          && own.filter(note -> note.wallMillis() > seen.swornMillis()).isEmpty()) {
+      } else if (isAdmitted && isReplaced(seen, own, groups)) {
         throw new DamageException(
             "the disk is old: the node's groups have since admitted another data directory");
       }
@@ -43,6 +43,16 @@ record Evidence(Optional<Testimony> testimony, Optional<Note> mark, Optional<Not
         requireReached(markCopy.get().batch(), lastBatch);
       }
     }
+  }
+
+  /**
+   * Whether the other disk that the witness speaks for is the later one, and stands in for all of
+   * this one. It may have started from an outdated map, and never heard of some of these groups.
+   */
+  private static boolean isReplaced(Testimony other, Optional<Note> own, Set<Integer> groups) {
+    return other.admission() != Admission.PARTIAL
+        && (other.groups() == 0 || other.groups() == Testimony.digestOf(groups))
+        && own.filter(note -> note.wallMillis() > other.swornMillis()).isEmpty();
   }
 
   private static void requireReached(long syncedBatch, long lastBatch) throws DamageException {

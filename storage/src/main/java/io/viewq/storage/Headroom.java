@@ -29,6 +29,9 @@ final class Headroom implements Closeable {
   /** It is left to the running node, whose groups must log a view before they answer reads. */
   private static final int WORKING_BYTES = 128 << 10;
 
+  /** Empty files beside it hold an inode for each file that a start makes. */
+  private static final int SPARE_INODES = 8;
+
   private static final int STEP_BYTES = 16 << 10;
 
   /** The file grows only while so many times its size are free, lest it cause a shortage. */
@@ -61,12 +64,15 @@ final class Headroom implements Closeable {
     }
     isShort = lackingBytes > 0;
     free(lackingBytes);
+    for (int spare = 0; isShort && spare < SPARE_INODES; spare++) {
+      disk.delete(FILE + "." + spare);
+    }
   }
 
   /** Call it once the store is open. */
   void takeBack() throws IOException {
     if (isShort) {
-      growTo(fullBytes);
+      fill();
       free(WORKING_BYTES - disk.freeBytes());
     }
   }
@@ -82,7 +88,7 @@ final class Headroom implements Closeable {
   /** Gives the file its full size, unless that has been done or there is too little space. */
   void keep() throws IOException {
     if (!isFull && disk.freeBytes() >= LEAST_FREE_FACTOR * fullBytes) {
-      isFull = growTo(fullBytes);
+      isFull = fill();
     }
   }
 
@@ -90,15 +96,31 @@ final class Headroom implements Closeable {
   @Override
   public void close() throws IOException {
     if (isShort && disk.exists(Layout.STORE)) {
-      growTo(fullBytes);
+      fill();
     }
   }
 
   /** Returns false if the disk was full first. */
-  private boolean growTo(long bytes) throws IOException {
+  private boolean fill() throws IOException {
+    boolean hasInodes = holdInodes();
+    return holdBytes() && hasInodes;
+  }
+
+  private boolean holdInodes() throws IOException {
+    try {
+      for (int spare = 0; spare < SPARE_INODES; spare++) {
+        disk.create(FILE + "." + spare).close();
+      }
+      return true;
+    } catch (DiskFullException _) {
+      return false;
+    }
+  }
+
+  private boolean holdBytes() throws IOException {
     try (DiskFile file = disk.exists(FILE) ? disk.open(FILE) : disk.create(FILE)) {
-      for (long size = file.size(); size < bytes; size += STEP_BYTES) {
-        file.write(ByteBuffer.allocate((int) Math.min(STEP_BYTES, bytes - size)), size);
+      for (long size = file.size(); size < fullBytes; size += STEP_BYTES) {
+        file.write(ByteBuffer.allocate((int) Math.min(STEP_BYTES, fullBytes - size)), size);
       }
       return true;
     } catch (DiskFullException _) {

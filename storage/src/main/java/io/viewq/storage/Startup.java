@@ -85,7 +85,11 @@ final class Startup {
     }
     recovery.scan(readers);
     new Evidence(witness.testimony(), mark.read(), markCopy)
-        .check(incarnation, recovery.lastBatch(), !disk.exists(Layout.UNADMITTED_MARK));
+        .check(
+            incarnation,
+            recovery.lastBatch(),
+            recovery.firstIndexes().keySet(),
+            !disk.exists(Layout.UNADMITTED_MARK));
     if (Headroom.isExhausted(disk)) {
       recovery.freeUnusedSpace();
     }
@@ -110,7 +114,7 @@ final class Startup {
     }
     SharedLog log = recovery.resume();
     Admission admission = proof.map(Testimony::admission).orElse(Admission.PARTIAL);
-    swear(incarnation, log, admission);
+    swear(incarnation, log, admission, proof.map(Testimony::groups).orElse(0L));
     if (proven) {
       return judged(incarnation, Standing.PROVEN, "the witness vouches for the disk", log);
     }
@@ -134,15 +138,15 @@ final class Startup {
     disk.create(Layout.UNADMITTED_MARK).close();
     disk.syncDirectory(Disk.ROOT);
     Incarnation incarnation = new Incarnation(newId(), newId());
-    swear(incarnation, log, Admission.PARTIAL);
+    swear(incarnation, log, Admission.PARTIAL, 0);
     new Identity(owner, incarnation).write(disk);
     return judged(incarnation, Standing.BLANK, reason, log);
   }
 
-  private void swear(Incarnation incarnation, SharedLog log, Admission admission)
+  private void swear(Incarnation incarnation, SharedLog log, Admission admission, long groups)
       throws IOException {
     mark.write(new SyncMark.Note(incarnation.disk(), log.syncs(), wallMillis()));
-    witness.swear(new Testimony(incarnation, log.syncs(), admission, wallMillis()));
+    witness.swear(new Testimony(incarnation, log.syncs(), admission, groups, wallMillis()));
   }
 
   private void noteSynced(long batch) throws IOException {

@@ -31,6 +31,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Fills a small file system of its own. It is skipped where a user may not mount one. */
 class FullDiskTest {
@@ -202,6 +203,70 @@ class FullDiskTest {
     }
   }
 
+  /** Runs and starts while another program has all the inodes. Fails by throwing. */
+  static final class WithoutInodes {
+    private WithoutInodes() {}
+
+    public static void main(String[] args) throws Exception {
+      Path data = Path.of(args[0], "data");
+      Owner owner = new Owner(args[1], new NodeId(1));
+      try (RealNode node = new RealNode(data, owner)) {
+        node.runUntil(() -> data.resolve("store/headroom").toFile().length() > 0);
+        takeAllInodes(data.getParent());
+        node.runUntil(node.storage::isDiskLow);
+      }
+      for (int start = 1; start <= 3; start++) {
+        takeAllInodes(data.getParent());
+        MappedWitness.delete(owner);
+        try (RealNode node = new RealNode(data, owner)) {
+          assertThat(node.standing()).isEqualTo(Standing.UNPROVEN);
+        }
+      }
+    }
+
+    private static void takeAllInodes(Path directory) {
+      assertThatThrownBy(
+              () -> {
+                for (int file = 0; file < INODES; file++) {
+                  Files.createTempFile(directory, "other", "");
+                }
+              })
+          .isInstanceOf(IOException.class);
+    }
+  }
+
+  /** Starts after another program has got the space that was freed for that. Fails by throwing. */
+  static final class Robbed {
+    private Robbed() {}
+
+    public static void main(String[] args) throws Exception {
+      Path data = Path.of(args[0], "data");
+      Owner owner = new Owner(args[1], new NodeId(1));
+      new RealNode(data, owner).close();
+      Files.deleteIfExists(data.resolve("store/headroom"));
+      Files.deleteIfExists(data.resolve("log/0000000000000002.segment"));
+      Restarted.startOnFullDisk(data, owner, 1);
+    }
+  }
+
+  /**
+   * Asks for room to finish a task after another program has filled the disk. Fails by throwing.
+   */
+  static final class WithoutReserve {
+    private WithoutReserve() {}
+
+    public static void main(String[] args) throws Exception {
+      try (RealNode node =
+          new RealNode(Path.of(args[0], "data"), new Owner(args[1], new NodeId(1)))) {
+        assertThatThrownBy(() -> Files.write(Path.of(args[0], "ballast"), new byte[DISK_BYTES]))
+            .isInstanceOf(IOException.class);
+        node.runUntil(() -> node.storage.freeBytes() == 0);
+        assertThat(node.storage.space().roomOf(0, 0).admits(Growth.PAYLOADS)).isTrue();
+      }
+    }
+  }
+
+  private static final int INODES = 1_000;
   private static final int DISK_BYTES = 64 << 20;
 
   private final Owner owner = new Owner("test-" + UUID.randomUUID(), new NodeId(1));
@@ -233,6 +298,27 @@ class FullDiskTest {
     runOnSmallDisk(WithoutHeadroom.class);
   }
 
+  @Test
+  void aDiskWithoutInodesIsLowAndANodeStartsOnIt() throws Exception {
+    runOnSmallDisk(WithoutInodes.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "RocksDB must write new files to open, and freed space is anybody's",
+      withExceptions = AssertionError.class)
+  void aNodeStartsThoughItsHeadroomHasBeenTaken() throws Exception {
+    runOnSmallDisk(Robbed.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "finishing a task takes space first, and the reserve is not set apart",
+      withExceptions = AssertionError.class)
+  void tasksCanBeClaimedAfterAnotherProgramHasTakenTheReserve() throws Exception {
+    runOnSmallDisk(WithoutReserve.class);
+  }
+
   private void runOnSmallDisk(Class<?> main) throws Exception {
     assumeTrue(startWithSmallDisk(List.of("true")).waitFor() == 0, "cannot mount a file system");
     Process child = startWithSmallDisk(ChildJvm.command(temporaryFiles, main, mountPoint, owner));
@@ -245,7 +331,12 @@ class FullDiskTest {
   }
 
   private Process startWithSmallDisk(List<String> command) throws IOException {
-    String script = "mount -t tmpfs -o size=" + DISK_BYTES + " none \"$0\" && exec \"$@\"";
+    String script =
+        "mount -t tmpfs -o size="
+            + DISK_BYTES
+            + ",nr_inodes="
+            + INODES
+            + " none \"$0\" && exec \"$@\"";
     List<String> words =
         new ArrayList<>(
             List.of(

@@ -402,6 +402,18 @@ class StartupTest {
   }
 
   @Test
+  void aDiskIsKeptIfTheOtherNeverHeardOfOneOfItsGroups() throws IOException {
+    machine.append(1, 1);
+    SimulatedDisk.Image real = machine.disk.image();
+    machine.disk.wipe();
+    machine.start();
+    machine.admit(0);
+    machine.disk.restore(real);
+
+    assertStartsUnprovenWithItsLog();
+  }
+
+  @Test
   void aNewDiskIsWitnessedWithAllItsSyncsFromItsAdmission() throws IOException {
     machine.disk.wipe();
     machine.start();

@@ -23,6 +23,9 @@ public final class RealDisk implements Disk, Closeable {
   /** The JDK copies heap buffers through a native one, which it keeps: this bounds its size. */
   private static final int TRANSFER_BYTES = 1 << 20;
 
+  /** About what one flush of the store can take. */
+  private static final int LEAST_FREE_INODES = 16;
+
   private final Path root;
   private final FileStore fileSystem;
   private final Set<FileChannel> openFiles = ConcurrentHashMap.newKeySet();
@@ -114,9 +117,10 @@ public final class RealDisk implements Disk, Closeable {
     }
   }
 
+  /** Without inodes the store can use none of it, since all that it writes goes into new files. */
   @Override
   public long freeBytes() throws IOException {
-    return fileSystem.getUsableSpace();
+    return Libc.freeInodes(root) < LEAST_FREE_INODES ? 0 : fileSystem.getUsableSpace();
   }
 
   @Override
@@ -139,7 +143,7 @@ public final class RealDisk implements Disk, Closeable {
   }
 
   private IOException classify(IOException failure, String path) throws IOException {
-    return SpaceErrors.isLackOfSpace(failure) || freeBytes() == 0
+    return Libc.isLackOfSpace(failure) || freeBytes() == 0
         ? new DiskFullException(root.resolve(path).toString())
         : failure;
   }

@@ -31,7 +31,7 @@ public final class MappedWitness implements Witness, Closeable {
   private static final long VERSION = 1;
 
   // The file is an array of words. A testimony is written to the idle one of two slots, and then
-  // one store makes that slot the current one. The slots' admissions and times come last, because
+  // one store makes that slot the current one. The slots' other fields come last, because
   // the files of earlier releases end before them.
   private static final int VERSION_WORD = 0;
   private static final int BOOT_HIGH_WORD = 1;
@@ -43,7 +43,9 @@ public final class MappedWitness implements Witness, Closeable {
   private static final int ADMISSION_B = 11;
   private static final int SWORN_A = 12;
   private static final int SWORN_B = 13;
-  private static final int SIZE_BYTES = 14 * Long.BYTES;
+  private static final int GROUPS_A = 14;
+  private static final int GROUPS_B = 15;
+  private static final int SIZE_BYTES = 16 * Long.BYTES;
 
   /** An admission is stored as its place in this list. */
   private static final List<Admission> ADMISSIONS =
@@ -126,6 +128,7 @@ public final class MappedWitness implements Witness, Closeable {
             new Incarnation(get(slot + DISK), get(slot + START)),
             get(slot + SYNCS),
             ADMISSIONS.get((int) get(admissionWord(slot))),
+            get(groupsWord(slot)),
             get(swornWord(slot))));
   }
 
@@ -136,6 +139,7 @@ public final class MappedWitness implements Witness, Closeable {
     set(slot + START, testimony.incarnation().start());
     set(slot + SYNCS, testimony.syncs());
     set(admissionWord(slot), ADMISSIONS.indexOf(testimony.admission()));
+    set(groupsWord(slot), testimony.groups());
     set(swornWord(slot), testimony.swornMillis());
     set(CURRENT_SLOT_WORD, slot);
     set(BOOT_HIGH_WORD, bootId.getMostSignificantBits());
@@ -150,6 +154,10 @@ public final class MappedWitness implements Witness, Closeable {
 
   private static int admissionWord(int slot) {
     return slot == SLOT_A ? ADMISSION_A : ADMISSION_B;
+  }
+
+  private static int groupsWord(int slot) {
+    return slot == SLOT_A ? GROUPS_A : GROUPS_B;
   }
 
   private static int swornWord(int slot) {

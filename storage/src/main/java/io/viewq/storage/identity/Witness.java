@@ -2,6 +2,7 @@ package io.viewq.storage.identity;
 
 import io.viewq.group.Incarnation;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * A few bytes outside the data directory that outlive the process but not the machine. Nothing on a
@@ -12,11 +13,23 @@ public interface Witness {
    * What the witness last saw.
    *
    * @param syncs counts the log's synced batches
+   * @param groups the {@linkplain #digestOf digest} of the groups that the admission speaks of, or
+   *     0 if that is not known
    * @param swornMillis the wall clock's time at the last {@link #swear}, or 0 if that is not known
    */
-  record Testimony(Incarnation incarnation, long syncs, Admission admission, long swornMillis) {
+  record Testimony(
+      Incarnation incarnation, long syncs, Admission admission, long groups, long swornMillis) {
     public Testimony withSyncs(long newSyncs) {
-      return new Testimony(incarnation, newSyncs, admission, swornMillis);
+      return new Testimony(incarnation, newSyncs, admission, groups, swornMillis);
+    }
+
+    /** Returns a number that is not 0, and that stands for those groups. */
+    public static long digestOf(Set<Integer> groups) {
+      return groups.stream()
+              .sorted()
+              .mapToLong(group -> group)
+              .reduce(1, (sum, group) -> sum * 1_000_003 + group)
+          | Long.MIN_VALUE;
     }
   }
 

@@ -193,7 +193,7 @@ public final class Reclaimer {
      * enough while more are being written.
      */
     private boolean areDeletionsDue() {
-      if (table == Table.RESULTS && files.isLarge(table) && files.isIdle(table)) {
+      if (table == Table.RESULTS && files.isIdle(table)) {
         return true;
       }
       long seconds = Duration.ofNanos(clockNanos.getAsLong() - passEndNanos).toSeconds();

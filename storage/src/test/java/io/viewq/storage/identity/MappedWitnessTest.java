@@ -25,8 +25,8 @@ class MappedWitnessTest {
   void swear() throws IOException {
     try (MappedWitness witness = MappedWitness.open(owner)) {
       assertThat(witness.testimony()).isEmpty();
-      witness.swear(new Witness.Testimony(new Incarnation(1, 2), 100, Admission.PARTIAL, 7));
-      witness.swear(new Witness.Testimony(INCARNATION, 1, Admission.COMPLETE, 8));
+      witness.swear(new Witness.Testimony(new Incarnation(1, 2), 100, Admission.PARTIAL, 3, 7));
+      witness.swear(new Witness.Testimony(INCARNATION, 1, Admission.COMPLETE, 4, 8));
       witness.advance(9);
     }
   }
@@ -40,7 +40,7 @@ class MappedWitnessTest {
   void theLastTestimonyOutlivesItsWriter() throws IOException {
     try (MappedWitness witness = MappedWitness.open(owner)) {
       assertThat(witness.testimony())
-          .contains(new Witness.Testimony(INCARNATION, 9, Admission.COMPLETE, 8));
+          .contains(new Witness.Testimony(INCARNATION, 9, Admission.COMPLETE, 4, 8));
     }
   }
 
@@ -51,7 +51,7 @@ class MappedWitnessTest {
 
     try (MappedWitness witness = MappedWitness.open(owner)) {
       assertThat(witness.testimony())
-          .contains(new Witness.Testimony(INCARNATION, 9, Admission.UNKNOWN, 0));
+          .contains(new Witness.Testimony(INCARNATION, 9, Admission.UNKNOWN, 0, 0));
     }
   }
 

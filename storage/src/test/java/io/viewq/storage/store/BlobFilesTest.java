@@ -143,6 +143,17 @@ class BlobFilesTest {
     assertThat(database.files().fileBytes(Table.ARCHIVE)).isLessThan(12L * VALUE_BYTES);
   }
 
+  @Test
+  void expiredResultsLeaveAQuietDiskWithinSecondsEvenIfTheyAreFew() {
+    put(Table.RESULTS, 0, 100);
+    database.files().compact(Table.RESULTS);
+    write(batch -> batch.deleteRange(Table.RESULTS, key(0), key(100)));
+
+    reclaim(Need.NONE, PLENTY);
+
+    assertThat(database.files().fileBytes(Table.RESULTS)).isLessThan(VALUE_BYTES);
+  }
+
   private BlobFiles blobs(Table table) {
     return database.files().blobs(table);
   }
