@@ -15,7 +15,8 @@ The archive is larger by the three libraries. The headroom takes 1/512 of the di
 ## What remains
 
 The space must be the node's to use once it is freed. A program that grabs it within the start's second or so, or root's files in ext4's reserved blocks, can still make a start fail.
-So can a disk of 0.1.0 whose log had no spare. The node then says "no space left", and loses nothing.
+So can a disk of 0.1.0 whose log had no spare. The node then says "no space left", and loses nothing. RocksDB cannot open for writing without making files,
+and no call hands freed blocks to one program. `FullDiskTest.aNodeStartsThoughItsHeadroomHasBeenTaken` is expected to fail.
 
 ## Test
 

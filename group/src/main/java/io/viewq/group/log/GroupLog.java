@@ -151,7 +151,7 @@ public final class GroupLog {
     return tail.bytesAfter(index);
   }
 
-  /** Whether the host has no room for more entries from a sequencer. */
+  /** Whether the host has no room for more entries. */
   public boolean refusesEntries() {
     return refusesEntries;
   }

@@ -374,8 +374,9 @@ public final class Replica implements Group {
   }
 
   /**
-   * Sets whether a follower passes over the entries that it is sent, for a host that has stopped
-   * its journal. It still hears its sequencer, whose word it needs in order to {@link #withdraw}.
+   * Sets whether a sequencer orders no messages and a follower passes over the entries that it is
+   * sent, for a host that has stopped its journal. A follower still hears its sequencer, whose word
+   * it needs in order to {@link #withdraw}.
    */
   public void refuseEntries(boolean refuse) {
     local.log().setRefusesEntries(refuse);

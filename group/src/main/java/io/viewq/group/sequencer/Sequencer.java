@@ -175,7 +175,8 @@ public final class Sequencer {
     Tuning tuning = local.tuning();
     return log.bytesAfter(Math.min(log.stable(), log.synced())) < tuning.windowBytes()
         && (reserveMatch == 0 || log.bytesAfter(reserveMatch) < tuning.tailBytes())
-        && !log.isBacklogged();
+        && !log.isBacklogged()
+        && !log.refusesEntries();
   }
 
   private void change(View next) {

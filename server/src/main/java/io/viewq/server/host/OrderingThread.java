@@ -32,6 +32,9 @@ final class OrderingThread {
   /** Snapshots being received at once; the rest of a rebuilt node's groups wait their turn. */
   private static final int TRANSFER_SLOTS = 4;
 
+  /** A paused log may gather this part of the disk's room. */
+  private static final int GATHERED_SHARE = 16;
+
   private final IoLoop loop;
   private final Mesh mesh;
   private final EntryMemory memory;
@@ -58,11 +61,17 @@ final class OrderingThread {
           // would fill the heap of a node whose disk is slower than the others'.
           // A log that is paused never drains, and only the sequencers' word lets the node give up
           // a replica and so end the pause. The links are then read, and the entries passed over.
-          boolean hasRoom = node.log().pendingBytes() < plan.unsyncedBytes();
-          mesh.setReading(hasRoom || node.log().isPaused());
-          setRefusingEntries(!hasRoom && node.log().isPaused());
+          long pendingBytes = node.log().pendingBytes();
+          mesh.setReading(pendingBytes < plan.unsyncedBytes() || node.log().isPaused());
+          setRefusingEntries(
+              node.log().isPaused() && pendingBytes > mostBytesWhilePaused(node, plan));
         });
     loop.every(Replica.TICK_MILLIS, () -> replicas.forEach(host -> host.touch().tick()));
+  }
+
+  /** What has gathered is written before a group can be dropped, so it must fit on the disk. */
+  private static long mostBytesWhilePaused(Surroundings node, MemoryPlan plan) {
+    return Math.clamp(node.storage().space().roomBytes() / GATHERED_SHARE, 0, plan.unsyncedBytes());
   }
 
   private void setRefusingEntries(boolean refuse) {

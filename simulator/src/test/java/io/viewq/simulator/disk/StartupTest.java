@@ -149,12 +149,9 @@ class StartupTest {
   void aLogOfAnEarlierReleaseMayEndInsideABatchThatWasMakingItGrow() throws IOException {
     String segment = machine.segments().getFirst();
     int preparedBytes = machine.contents(segment).length;
-    machine.disk.delete(machine.segments().getLast());
-    machine.disk.setFull(true); // So that no further segment is prepared.
     machine.start();
-    machine.settle();
-    machine.disk.setFull(false);
     machine.log().journal(0).append(2, new byte[2 * preparedBytes]);
+    machine.log().commit(); // Before a further segment has been prepared.
     machine.settle();
     for (String later : machine.segments().subList(1, machine.segments().size())) {
       machine.disk.delete(later);

@@ -176,7 +176,8 @@ class SurveyTest {
   private static ClusterMap ring(int nodes, int groups) {
     ClusterMap.Builder map = ClusterMap.newBuilder().setClusterId("c1").setNode(1);
     IntStream.rangeClosed(1, nodes)
-        .forEach(n -> map.addNodes(NodeAddress.newBuilder().setNumber(n).setHost("host").setPort(7400)));
+        .forEach(
+            n -> map.addNodes(NodeAddress.newBuilder().setNumber(n).setHost("host").setPort(7400)));
     for (int group = 0; group < groups; group++) {
       int first = group * nodes / groups;
       List<Integer> roster = IntStream.range(0, 5).mapToObj(i -> (first + i) % nodes + 1).toList();
