@@ -1,13 +1,17 @@
-# Added nodes that all lost their data had no map
+# `cluster.map` was stale or unused, and a recovery emptied intact groups
 
-Found by reading the code.
+Found by reading the code, and by a model testing the operator's tools.
 
-**How it showed.** A node that was added later neither read nor wrote `cluster.map`. Once all first nodes had been replaced, the
-data directories held the only copies of the map. If all were lost, no node knew of any group, so there was nothing for `viewq recover` to recover.
-A first node's file was no better: it was written at the first move, and might name only nodes that had since gone.
+**How it showed.** In two ways.
 
-**Fix.** Every node reads the file, and writes it again for each version of the map in which all moves are over.
+- A first node wrote the file once, as its first move began. Later it lost its disk while the other node was off. `viewq recover` went by
+  that file, and began groups again, empty, that had long since moved to the other node. Their real copies were then overwritten.
+- An added node neither read nor wrote the file. Once all first nodes had gone, nodes that lost `data/map` knew of no group, and no command worked.
 
-**Cost.** One small write for each such version. A node that cannot write the file warns, and goes on.
+**Cause.** The file was meant only to forbid a founding. But a blank node also takes the groups' places from it.
 
-**Test.** `MapCacheTest.anAddedNodeThatLostItsDataStartsFromWhereTheGroupsLastSettled`.
+**Fix.** Every node reads it, and writes it before it acts on any map in which nodes or groups differ. So it is as new as the map in the data directory.
+
+**Cost.** Two more syncs for each such version. A node that has the file and cannot write it follows no move until it can, and logs that.
+
+**Tests.** In `MapCacheTest`, `aFirstNodeThatLostItsDataKnowsEveryMoveThatItActedOn` and `anAddedNodeThatLostItsDataStartsFromWhereTheGroupsLastSettled`.

@@ -823,6 +823,7 @@ paths:
                   time_millis: { type: integer }
                   digest: { type: integer, format: int64 }
                   era: { type: integer }
+                  checksum: { type: integer, description: "CRC-32C of the six numbers above, each as 8 big-endian bytes." }
                   next: { type: string, description: The first chunk's cursor. }
         default: { $ref: "#/components/responses/Error" }
 

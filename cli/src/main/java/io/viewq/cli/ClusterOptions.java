@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -77,6 +78,9 @@ public final class ClusterOptions {
               + ", else the file of --cluster.")
   private @Nullable Path tokenFile;
 
+  /** The cluster that answered first, if none was named. */
+  private String metId = "";
+
   /** Whether the environment names a cluster. */
   public static boolean isNamedByEnvironment() {
     return variable(VARIABLE).isPresent();
@@ -113,7 +117,7 @@ public final class ClusterOptions {
         directory == null
             ? variable(ID_VARIABLE)
             : Optional.ofNullable(read(directory).clusterId());
-    return secrets().forCluster(id.orElse(""));
+    return secrets().forCluster(id.orElse(metId));
   }
 
   private Credentials secrets() {
@@ -137,29 +141,54 @@ public final class ClusterOptions {
     }
   }
 
-  /** Returns a client of the cluster, which has not yet tried to reach it. */
+  /** Returns a client that has reached the cluster, and that no other cluster will answer. */
   public ViewqClient client() {
+    Contact contact = contact();
+    if (credentials().source().clusterId().isEmpty()) {
+      // The client follows the map, whose addresses may be another cluster's here, as in a tunnel.
+      metId = contact.map().getClusterId();
+      contact.client().close();
+      contact = contact();
+    }
+    return contact.client();
+  }
+
+  /** Finds the cluster for a command that goes on to ask its nodes over HTTP. */
+  public Reached reach(Output output) throws InterruptedException {
+    Contact contact = contact();
+    contact.client().close();
+    Credentials credentials = credentials().forCluster(contact.map().getClusterId());
+    return new Reached(NewestMap.from(contact.map(), credentials, output::warn), credentials);
+  }
+
+  /** Asks the nodes of a map for the present one. */
+  public static ClusterMap mapAfter(ClusterMap older, Credentials credentials)
+      throws InterruptedException {
+    List<String> nodes =
+        older.getNodesList().stream()
+            .map(node -> new Address(node.getHost(), node.getPort()).toString())
+            .toList();
+    Contact contact = explaining(() -> Contact.with(nodes, credentials, FIRST_ANSWER));
+    contact.client().close();
+    return NewestMap.from(contact.map(), credentials, _ -> {});
+  }
+
+  private Contact contact() {
     try {
-      return credentials().javaClient(nodes()).build();
+      return explaining(() -> Contact.with(nodes(), credentials(), FIRST_ANSWER));
     } catch (IllegalArgumentException e) {
       throw usage(String.valueOf(e.getMessage()));
     }
   }
 
-  /** Finds the cluster for a command that goes on to ask its nodes over HTTP. */
-  public Reached reach(Output output) throws InterruptedException {
-    ClusterMap first;
-    try (ViewqClient client = client()) {
-      first = reach(client);
-    }
-    Credentials credentials = credentials().forCluster(first.getClusterId());
-    return new Reached(NewestMap.from(first, credentials, output::warn), credentials);
-  }
-
   /** Returns the cluster's map, or fails soon if no node answers. */
   public static ClusterMap reach(ViewqClient client) {
+    return explaining(client.describeCluster().deadline(FIRST_ANSWER)::run);
+  }
+
+  private static <T> T explaining(Supplier<T> firstCall) {
     try {
-      return client.describeCluster().deadline(FIRST_ANSWER).run();
+      return firstCall.get();
     } catch (AccessException e) {
       throw new CommandException(
           ExitCode.DENIED, e.getMessage() + " See --cluster, --ca and --token-file.");

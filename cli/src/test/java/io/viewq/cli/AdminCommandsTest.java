@@ -2,6 +2,7 @@ package io.viewq.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.prometheus.metrics.core.metrics.Gauge;
 import io.viewq.group.Epoch;
 import io.viewq.group.NodeId;
 import io.viewq.group.Roster;
@@ -54,6 +55,25 @@ class AdminCommandsTest extends CommandTest {
     Outcome refusal = viewq("can-stop n2");
     assertThat(refusal.exitCode()).isEqualTo(3);
     assertThat(refusal.out()).contains("n3: unreachable | n2: stopped");
+  }
+
+  @Test
+  void aNodeThatAnswersAtAnothersAddressDoesNotCountForIt() {
+    serve();
+    nodes.getLast().map = nodes.getLast().map.toBuilder().setNode(4).build();
+
+    assertThat(viewq("status").out())
+        .containsPattern("directory +serving +0 +n3: n4 answers instead");
+    assertThat(viewq("can-stop n2").exitCode()).isEqualTo(3);
+  }
+
+  @Test
+  void statusNamesTheNodesWhoseDisksAreLow() {
+    serve();
+    assertThat(viewq("status").out()).doesNotContain("low");
+
+    Gauge.builder().name("viewq_disk_low").register(nodes.getLast().metrics).set(1);
+    assertThat(viewq("status").out()).contains("The disk is low on n3,");
   }
 
   @Test

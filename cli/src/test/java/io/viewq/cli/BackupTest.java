@@ -24,17 +24,26 @@ import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Write;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.time.Instant;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A secure cluster of real processes is backed up, goes on, and is lost. */
 @Timeout(180)
@@ -202,6 +211,87 @@ class BackupTest {
     succeed("restore", backup, site);
     assertThat(data.resolve("restoring")).doesNotExist();
     assertThat(viewq("restore", backup, site).err()).contains("is not empty");
+  }
+
+  @Test
+  void anInterruptedRestoreOfAllNodesCanBeRunAgain() throws IOException {
+    Path site = init("interrupted", 3, "--for-restore --groups=2");
+    // A directory cannot be made through a broken link, so the run ends after n1.
+    Path obstacle = Files.createSymbolicLink(site.resolve("n2/data"), site.resolve("no/such"));
+    assertThat(viewq("restore", backup, site).exitCode()).isNotZero();
+    assertThat(site.resolve("n1/data/store")).exists();
+    Files.delete(obstacle);
+
+    assertThat(succeed("restore --json", backup, site)).contains("\"n1\"", "\"n2\"", "\"n3\"");
+
+    assertThat(site.resolve("n3/data/store")).exists();
+    assertThat(viewq("restore", backup, site).err()).contains("is not empty");
+  }
+
+  @Test
+  void aChunkThatWasDamagedBeforeItWasSummedFailsTheCheck() throws Exception {
+    Path copy = scratch.resolve("summed-late");
+    Directories.copy(backup, copy);
+    Path file = copy.resolve("group-0000.gz");
+    String sumBefore = sha256(file);
+    byte[] chunks;
+    try (InputStream in = new GZIPInputStream(Files.newInputStream(file))) {
+      chunks = in.readAllBytes();
+    }
+    chunks[20] ^= 1;
+    try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(file))) {
+      out.write(chunks);
+    }
+    Path sums = copy.resolve("SHA256SUMS");
+    Files.writeString(sums, Files.readString(sums).replace(sumBefore, sha256(file)));
+
+    assertThat(viewq("backup --check", copy).err()).contains("chunk is damaged");
+  }
+
+  @Test
+  @Tag("slow")
+  void aRestoreDatesHeldTokensByItsNewCluster() throws Exception {
+    long now = Instant.now().getEpochSecond();
+    assertThat(heldTokenInClusterOf("later", now + 1_000))
+        .isGreaterThan(heldTokenInClusterOf("sooner", now + 500));
+  }
+
+  @Test
+  @Tag("slow")
+  void clustersThatAreOlderThanTheirBackupShareNoToken() throws Exception {
+    assertThat(heldTokenInClusterOf("standby-a", 1))
+        .isNotEqualTo(heldTokenInClusterOf("standby-b", 1));
+  }
+
+  @Test
+  @Tag("slow")
+  @ExpectedToFail(
+      value = "Nodes are restored apart, and share no date but those of the backup and of init",
+      withExceptions = AssertionError.class)
+  void aClusterThatIsOlderThanItsBackupGivesLargerTokensThanAnEarlierRestore() throws Exception {
+    long earlier = heldTokenInClusterOf("earlier", Instant.now().getEpochSecond() + 500);
+    assertThat(heldTokenInClusterOf("standby", 1)).isGreaterThan(earlier);
+  }
+
+  private static long heldTokenInClusterOf(String name, long createdSecond) throws Exception {
+    Path site = init(name, 1, "--for-restore --groups=2");
+    Path file = site.resolve("n1/node.toml");
+    Files.writeString(
+        file,
+        Files.readString(file).replaceFirst("created = [0-9]+", "created = " + createdSecond));
+    succeed("restore", backup, site);
+    try (LocalCluster restored = open(site);
+        ViewqClient client = restored.client()) {
+      restored.start();
+      long token = client.zone("dock").openSession("robot").run().held().getFirst().getToken();
+      forget(restored);
+      return token;
+    }
+  }
+
+  private static String sha256(Path file) throws Exception {
+    return HexFormat.of()
+        .formatHex(MessageDigest.getInstance("SHA-256").digest(Files.readAllBytes(file)));
   }
 
   private static CommandTest.Outcome backUpAs(String bearer) throws IOException {

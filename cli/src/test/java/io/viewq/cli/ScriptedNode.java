@@ -45,6 +45,7 @@ final class ScriptedNode implements Backend, AutoCloseable {
 
   private final EventLoopGroup loops =
       new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
+  PrometheusRegistry metrics;
   private ClientPorts ports;
 
   int port;
@@ -68,8 +69,9 @@ final class ScriptedNode implements Backend, AutoCloseable {
       try (var probe = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
         port = probe.getLocalPort();
       }
+      metrics = new PrometheusRegistry();
       try {
-        ports = ClientPorts.open("127.0.0.1", port, this, new PrometheusRegistry(), loops, null);
+        ports = ClientPorts.open("127.0.0.1", port, this, metrics, loops, null);
       } catch (IOException nextPortTaken) {
         // Try another pair.
       }

@@ -49,7 +49,7 @@ final class StateMachine {
   private static final long LEASE_GRACE_MILLIS = 30_000;
 
   /** Eras rise by one a second. Tokens stay below 2^53, where JSON's numbers are exact. */
-  private static final long NUMBERS_PER_ERA = 1 << 20;
+  static final long NUMBERS_PER_ERA = 1 << 20;
 
   private final DispatchConfig config;
   private final Store store;

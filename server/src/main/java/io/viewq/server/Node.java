@@ -7,6 +7,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.viewq.dispatch.store.ChangedSettingException;
 import io.viewq.group.Clock;
 import io.viewq.protocol.AddressBook;
 import io.viewq.server.api.Backend;
@@ -84,6 +85,9 @@ public final class Node implements AutoCloseable {
     } catch (IOException | ConfigException e) {
       closers.forEach(Runnable::run);
       throw e;
+    } catch (ChangedSettingException e) {
+      closers.forEach(Runnable::run);
+      throw new ConfigException(String.valueOf(e.getMessage()), e);
     }
   }
 

@@ -28,14 +28,15 @@ import io.viewq.server.api.Backend;
 import io.viewq.server.api.RecoveryOrder;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.config.ConfigException;
 import io.viewq.server.config.MemoryPlan;
 import io.viewq.server.config.NodeConfig;
 import io.viewq.server.config.Origin;
 import io.viewq.server.config.Sizing;
+import io.viewq.server.directory.Founders;
 import io.viewq.server.directory.FoundingRecord;
 import io.viewq.server.directory.MapSeed;
 import io.viewq.server.topology.Change;
-import io.viewq.server.topology.Founders;
 import io.viewq.server.topology.Placement;
 import io.viewq.server.topology.Proposal;
 import io.viewq.server.topology.Topology;
@@ -73,8 +74,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class NodeTest {
   private static final String ZONE = "bay";
 
-  /** Well over what a node that is alone needs to found its groups. */
-  private static final int FOUNDING_MILLIS = 5_000;
+  /** Well over what founding or moving a few empty groups takes. */
+  private static final int AMPLE_MILLIS = 5_000;
 
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
   private final NavigableMap<Integer, Node> nodes = new TreeMap<>();
@@ -288,7 +289,7 @@ class NodeTest {
 
     start(1, "second");
 
-    Thread.sleep(FOUNDING_MILLIS);
+    Thread.sleep(AMPLE_MILLIS);
 
     assertThat(send(1, countTasks()))
         .matches(reply -> reply.hasFailure() || reply.getQueue().getReady() == 1);
@@ -360,6 +361,87 @@ class NodeTest {
     }
     assertThat(disks.resolve("first1/set-aside")).doesNotExist();
     assertThat(disks.resolve("wrong1/set-aside")).doesNotExist();
+  }
+
+  @Test
+  @Tag("slow")
+  void aNodeOnAWrongPathTakesNoGroupsOnlyCopy() throws Exception {
+    cluster = TestClusters.cluster(2, 2, 1);
+    restartAllOn("first");
+    await("all to be founded", () -> map(1).groups().stream().allMatch(Placement::founded));
+    NodeId keeper = map(1).directoryReplicas().getFirst();
+    NodeConfig other = new NodeConfig(new NodeId(3 - keeper.number()), cluster);
+    List<Integer> kept = map(1).groupsOf(keeper);
+    nodes.remove(other.self().number()).close();
+    change(new Change.Drain(List.of(keeper)));
+
+    start(other, "first", "wrong");
+    Thread.sleep(AMPLE_MILLIS);
+    assertThat(map(keeper.number()).groupsOf(keeper)).isEqualTo(kept);
+
+    nodes.remove(other.self().number()).close();
+    start(other, "first", "first");
+    await("the moves", () -> map(other.self().number()).groupsOf(keeper).isEmpty());
+    awaitReady();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"groups", "retry_window", "keep_finished"})
+  void aChangedSettingIsAMistakeThatLosesNothing(String setting) throws Exception {
+    cluster = TestClusters.cluster(1, 1, 1);
+    restartAllOn("first");
+    decide(1, enqueue(openSession(1), 1));
+    nodes.remove(1).stop();
+    Duration other = Duration.ofHours(1);
+    ClusterConfig changed =
+        new ClusterConfig(
+            cluster.id(),
+            cluster.nodes(),
+            setting.equals("groups") ? 2 : 1,
+            1,
+            setting.equals("retry_window") ? other : cluster.retryWindow(),
+            setting.equals("keep_finished") ? other : cluster.keepFinished(),
+            cluster.protection());
+
+    assertThatThrownBy(() -> start(new NodeConfig(new NodeId(1), changed), "first", "first"))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining(setting);
+
+    restartAllOn("first");
+    assertThat(decide(1, countTasks()).getQueue().getReady()).isOne();
+  }
+
+  @Test
+  @Tag("slow")
+  void aStalledNodeReportsNoReplicaReady() throws Exception {
+    cluster = TestClusters.cluster(1, 1, 1);
+    restartAllOn("first");
+    awaitReady();
+    Backend backend = nodes.get(1).backend();
+    CompletableFuture<Void> thaw = new CompletableFuture<>();
+    Caller frozen =
+        new Caller() {
+          @Override
+          public void reply(Reply reply) {
+            thaw.join(); // It holds an apply thread up.
+          }
+
+          @Override
+          public boolean isGone() {
+            return false;
+          }
+        };
+
+    try {
+      backend.submit(ValidRequest.of(countTasks().setZone(ZONE).build()), frozen);
+      await("the stall to show", () -> !backend.isReady());
+
+      assertThat(waitsFor(1, "stalled")).isTrue();
+      assertThat(directoryWaitsFor(1, "stalled")).isTrue();
+    } finally {
+      thaw.complete(null);
+    }
+    await("the stall to end", () -> !waitsFor(1, "stalled"));
   }
 
   @Test

@@ -47,6 +47,11 @@ public final class Staging {
     }
   }
 
+  /** Whether a node would take the directory for its data, as it does once it has been created. */
+  public static boolean isWhole(Path directory) {
+    return Files.exists(directory.resolve(Identity.FILE));
+  }
+
   /** Blocks until the directory is whole and durable. If it fails, it can be called again. */
   public static void create(StorageConfig config, Clock clock, Filler filler)
       throws IOException, InterruptedException {

@@ -5,6 +5,7 @@ import static io.viewq.cli.CommandException.usage;
 import io.viewq.cli.ClusterOptions;
 import io.viewq.cli.ExitCode;
 import io.viewq.cli.text.Output;
+import io.viewq.server.config.Address;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -70,7 +71,7 @@ public final class CanStopCommand implements Callable<Integer> {
   private static List<String> find(Health health, String name) {
     List<String> found =
         health.nodes().stream()
-            .filter(node -> List.of(node.node(), node.address(), hostOf(node)).contains(name))
+            .filter(node -> name.equals(node.node()) || isAt(name, Address.parse(node.address())))
             .map(Health.Node::node)
             .toList();
     if (found.isEmpty()) {
@@ -81,8 +82,15 @@ public final class CanStopCommand implements Callable<Integer> {
     return found;
   }
 
-  private static String hostOf(Health.Node node) {
-    return node.address().substring(0, node.address().lastIndexOf(':'));
+  /** One host has many spellings, and an IPv6 address may come with or without its brackets. */
+  static boolean isAt(String name, Address node) {
+    String port = ":" + node.port();
+    boolean hasPort =
+        name.endsWith(port) && (name.startsWith("[") || name.indexOf(':') == name.lastIndexOf(':'));
+    String host = hasPort ? name.substring(0, name.length() - port.length()) : name;
+    return new Address(host.replaceFirst("^\\[(.*)]$", "$1"), node.port())
+        .machine()
+        .equals(node.machine());
   }
 
   private static void print(PrintWriter out, Verdict verdict) {

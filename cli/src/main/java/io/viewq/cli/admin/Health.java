@@ -3,9 +3,11 @@ package io.viewq.cli.admin;
 import io.viewq.cli.admin.NodeReport.Replica;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.NodeAddress;
+import io.viewq.server.config.Address;
 import io.viewq.server.topology.Majority;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +19,17 @@ record Health(String clusterId, List<Node> nodes, List<Group> groups, Group dire
    * @param state {@code ready}, {@code not ready}, or why it did not answer
    */
   record Node(
-      String node, String address, String state, long replicas, long ready, long sequences) {}
+      String node,
+      String address,
+      String state,
+      long replicas,
+      long ready,
+      long sequences,
+      boolean diskLow) {
+    boolean answered() {
+      return state.equals("ready") || state.equals("not ready");
+    }
+  }
 
   /**
    * One group.
@@ -80,6 +92,25 @@ record Health(String clusterId, List<Node> nodes, List<Group> groups, Group dire
         .toList();
   }
 
+  Health withLowDisks(Set<String> low) {
+    return new Health(
+        clusterId,
+        nodes.stream()
+            .map(
+                it ->
+                    new Node(
+                        it.node(),
+                        it.address(),
+                        it.state(),
+                        it.replicas(),
+                        it.ready(),
+                        it.sequences(),
+                        low.contains(it.node())))
+            .toList(),
+        groups,
+        directory);
+  }
+
   List<Group> waiting() {
     return groups.stream().filter(group -> !group.serves()).toList();
   }
@@ -94,11 +125,12 @@ record Health(String clusterId, List<Node> nodes, List<Group> groups, Group dire
     String readiness = ready == placed ? "ready" : "not ready";
     return new Node(
         report.name(),
-        address.getHost() + ":" + address.getPort(),
+        new Address(address.getHost(), address.getPort()).toString(),
         report.answered() ? readiness : report.problem(),
         placed,
         ready,
-        report.replicas().stream().filter(Replica::sequences).count());
+        report.replicas().stream().filter(Replica::sequences).count(),
+        /* diskLow= */ false);
   }
 
   private static Group group(int group, List<NodeReport> roster) {

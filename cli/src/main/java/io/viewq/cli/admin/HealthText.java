@@ -40,6 +40,14 @@ final class HealthText {
                 .formatted(groups, canLose, canLose == 1 ? "failure" : "failures")
             : "%d of %d groups are not serving".formatted(health.waiting().size(), groups);
     out.println(Terminal.escape("Cluster " + health.clusterId() + ": " + verdict + "."));
+    String low =
+        health.nodes().stream()
+            .filter(Health.Node::diskLow)
+            .map(Health.Node::node)
+            .collect(joining(", "));
+    if (!low.isEmpty()) {
+      out.printf("The disk is low on %s, so enqueues may get disk_full.%n", low);
+    }
   }
 
   static void nodes(PrintWriter out, Health health) {

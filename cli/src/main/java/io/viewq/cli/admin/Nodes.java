@@ -1,6 +1,7 @@
 package io.viewq.cli.admin;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.stream.Collectors.toSet;
 
 import io.viewq.cli.ClusterOptions;
 import io.viewq.cli.CommandException;
@@ -27,9 +28,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** Asks a cluster's nodes, over HTTP, what each of them knows by itself. */
@@ -42,7 +45,11 @@ final class Nodes implements AutoCloseable {
   /** A node that takes longer is waited for, but no longer holds up the others. */
   private static final int TURN_MILLIS = 500;
 
-  private record NodePage(List<NodeReport.Replica> groups) {}
+  private record NodePage(String node, List<NodeReport.Replica> groups) {}
+
+  private record VitalsPage(String node, Vitals vitals) {
+    record Vitals(boolean diskLow) {}
+  }
 
   private record RecoverBody(List<RecoverBody.Group> groups, boolean startEmpty) {
     record Group(int group, String logEnd) {}
@@ -71,17 +78,15 @@ final class Nodes implements AutoCloseable {
 
   /** Asks all nodes about their replicas. */
   Health survey() {
-    List<CompletableFuture<NodeReport>> reports = askAll();
-    List<CompletableFuture<NodeReport>> directory = askDirectory(wholeMap());
-    return Health.of(map, await(reports), await(directory));
+    List<NodeReport> reports = await(askAll());
+    return Health.of(map, reports, await(askDirectory(wholeMap(), reports)));
   }
 
   /** Like {@link #survey}, with what a recovery would go on from. */
   RecoveryPlan planRecovery() {
-    List<CompletableFuture<NodeReport>> reports = askAll();
+    List<NodeReport> reports = await(askAll());
     Topology whole = wholeMap();
-    List<CompletableFuture<NodeReport>> directory = askDirectory(whole);
-    return RecoveryPlan.of(map, whole, await(reports), await(directory));
+    return RecoveryPlan.of(map, whole, reports, await(askDirectory(whole, reports)));
   }
 
   private List<CompletableFuture<NodeReport>> askAll() {
@@ -97,17 +102,38 @@ final class Nodes implements AutoCloseable {
     return TopologyJson.MAPPER.treeToValue(page, MapPage.class).map();
   }
 
-  private List<CompletableFuture<NodeReport>> askDirectory(Topology whole) {
+  private List<CompletableFuture<NodeReport>> askDirectory(
+      Topology whole, List<NodeReport> reports) {
     List<NodeId> roster = whole.replicasOf(map.getGroupsCount());
-    return map.getNodesList().stream()
-        .filter(node -> roster.contains(new NodeId(node.getNumber())))
-        .map(
-            node ->
-                report(
-                    node,
-                    fetch(request(node, "/v1/node/directory"), NodeReport.Replica.class)
-                        .thenApply(replica -> new NodePage(List.of(replica)))))
+    return reports.stream()
+        .filter(node -> roster.contains(new NodeId(node.address().getNumber())))
+        .map(this::askDirectoryAt)
         .toList();
+  }
+
+  /** That page does not name its node, so it is asked only where the right one has answered. */
+  private CompletableFuture<NodeReport> askDirectoryAt(NodeReport node) {
+    if (!node.answered()) {
+      return CompletableFuture.completedFuture(node);
+    }
+    return report(
+        node.address(),
+        fetch(request(node.address(), "/v1/node/directory"), NodeReport.Replica.class)
+            .thenApply(replica -> new NodePage(node.name(), List.of(replica))));
+  }
+
+  /** Returns those of the named nodes that say that their disks are low. */
+  Set<String> withLowDisks(List<String> names) {
+    List<CompletableFuture<VitalsPage>> pages =
+        map.getNodesList().stream()
+            .filter(node -> names.contains("n" + node.getNumber()))
+            .map(node -> fetch(request(node, "/v1/node/report"), VitalsPage.class))
+            .toList();
+    return pages.stream()
+        .flatMap(page -> page.handle((found, _) -> Stream.ofNullable(found)).join())
+        .filter(page -> page.vitals().diskLow())
+        .map(VitalsPage::node)
+        .collect(toSet());
   }
 
   /**
@@ -170,7 +196,12 @@ final class Nodes implements AutoCloseable {
   private static CompletableFuture<NodeReport> report(
       NodeAddress node, CompletableFuture<NodePage> asked) {
     return asked
-        .thenApply(page -> new NodeReport(node, "", page.groups()))
+        // A node that replaces another may have its address, and must not count twice.
+        .thenApply(
+            page ->
+                page.node().equals("n" + node.getNumber())
+                    ? new NodeReport(node, "", page.groups())
+                    : new NodeReport(node, page.node() + " answers instead", List.of()))
         .exceptionally(
             failure -> {
               rethrowDenial(failure);

@@ -4,6 +4,7 @@ import io.viewq.cli.ClusterOptions;
 import io.viewq.cli.ExitCode;
 import io.viewq.cli.text.Output;
 import java.io.PrintWriter;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -26,7 +27,10 @@ public final class StatusCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     try (Nodes nodes = Nodes.of(cluster.reach(output))) {
-      Health health = nodes.survey();
+      Health surveyed = nodes.survey();
+      List<String> running =
+          surveyed.nodes().stream().filter(Health.Node::answered).map(Health.Node::node).toList();
+      Health health = surveyed.withLowDisks(nodes.withLowDisks(running));
       output.print(health, out -> print(out, health));
       return (health.waiting().isEmpty() ? ExitCode.OK : ExitCode.UNAVAILABLE).number();
     }

@@ -5,6 +5,7 @@ import io.viewq.cli.text.Terminal;
 import io.viewq.server.backup.BackupSource;
 import io.viewq.server.backup.Frozen;
 import io.viewq.server.backup.Parallel;
+import io.viewq.storage.store.SnapshotCheck;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,7 +40,7 @@ record Backup(Sums sums, Manifest manifest) implements BackupSource {
 
   /** Finds damage anywhere, before anything is written. */
   void check() throws IOException, InterruptedException {
-    Parallel.map(manifest.groups().stream().map(Frozen::group).toList(), this::checked);
+    Parallel.map(manifest.groups().stream().map(Frozen::group).toList(), this::checkedInside);
   }
 
   @Override
@@ -64,6 +65,19 @@ record Backup(Sums sums, Manifest manifest) implements BackupSource {
         manifest.groups().size(),
         sums.bytes(),
         manifest.initOptions());
+  }
+
+  /** An earlier release summed up whatever it had been sent, damaged or not. */
+  private Path checkedInside(int group) throws IOException {
+    Path file = checked(group);
+    SnapshotCheck chunks = frozen(group).chunkCheck();
+    try {
+      GroupFile.read(file, chunks::add);
+      chunks.end();
+    } catch (IllegalArgumentException e) {
+      throw new IOException("%s is damaged: %s".formatted(file, e.getMessage()), e);
+    }
+    return file;
   }
 
   private Path checked(int group) throws IOException {

@@ -78,7 +78,11 @@ public final class BackupCommand implements Callable<Integer> {
     ClusterOptions.Reached reached = cluster.reach(output);
     ClusterMap map = reached.map();
     try (Draft draft = new Draft(target);
-        Download download = new Download(map, reached.credentials());
+        Download download =
+            new Download(
+                map,
+                older -> ClusterOptions.mapAfter(older, reached.credentials()),
+                reached.credentials());
         var _ =
             new Parting(
                 spec.commandLine().getErr(),

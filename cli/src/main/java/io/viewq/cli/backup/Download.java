@@ -11,6 +11,7 @@ import io.viewq.protocol.wire.GroupPlacement;
 import io.viewq.protocol.wire.NodeAddress;
 import io.viewq.server.backup.Frozen;
 import io.viewq.server.config.Address;
+import io.viewq.storage.store.SnapshotCheck;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -19,6 +20,7 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -27,11 +29,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
 /** Copies each group from one of its replicas, and starts again at the next if that one fails. */
 final class Download implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
+
+  /** How long a group that no replica gave is tried again, in case the map was behind. */
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+  private static final Duration PAUSE = Duration.ofMillis(500);
 
   /** A node failed. Failures of the local disk are of another type, and end the backup. */
   private static final class NodeFailure extends Exception {
@@ -42,35 +50,63 @@ final class Download implements AutoCloseable {
     }
   }
 
-  private final ClusterMap map;
+  /** Asks the cluster for its map, beginning with the nodes of an older one. */
+  interface MapSource {
+    ClusterMap after(ClusterMap older) throws InterruptedException;
+  }
+
+  private final MapSource maps;
   private final Credentials credentials;
   private final HttpClient http;
   private final Set<Integer> failedNodes = ConcurrentHashMap.newKeySet();
+  private volatile ClusterMap newest;
 
-  Download(ClusterMap map, Credentials credentials) {
-    this.map = map;
+  /** {@code maps} gives the present map, for when a group has moved since {@code first}. */
+  Download(ClusterMap first, MapSource maps, Credentials credentials) {
+    this.newest = first;
+    this.maps = maps;
     this.credentials = credentials;
     this.http = credentials.httpClient();
   }
 
   Frozen copy(int group, Path directory) throws IOException, InterruptedException {
-    List<String> problems = new ArrayList<>();
-    for (NodeAddress node : sourcesOf(group)) {
-      try {
-        return copy(group, new Address(node.getHost(), node.getPort()), directory);
-      } catch (NodeFailure e) {
-        failedNodes.add(node.getNumber());
-        problems.add("n" + node.getNumber() + ": " + e.getMessage());
+    List<NodeAddress> failed = List.of();
+    Instant deadline = Instant.MAX;
+    while (true) {
+      List<NodeAddress> sources = sourcesOf(group, newest);
+      List<String> problems = new ArrayList<>();
+      for (NodeAddress node : sources) {
+        try {
+          return copy(group, new Address(node.getHost(), node.getPort()), directory);
+        } catch (NodeFailure e) {
+          failedNodes.add(node.getNumber());
+          problems.add("n" + node.getNumber() + ": " + e.getMessage());
+        }
       }
+
+      if (deadline.equals(Instant.MAX) || !failed.containsAll(sources)) {
+        failed = sources;
+        deadline = Instant.now().plus(PATIENCE);
+      } else if (Instant.now().isAfter(deadline)) {
+        throw new CommandException(
+            ExitCode.UNAVAILABLE,
+            "no replica could give group %d, so no backup was written; see 'viewq status'. %s"
+                .formatted(group, String.join(" ", problems)));
+      }
+      Thread.sleep(PAUSE);
+      renewMap();
     }
-    throw new CommandException(
-        ExitCode.UNAVAILABLE,
-        "no replica could give group %d, so no backup was written; see 'viewq status'. %s"
-            .formatted(group, String.join(" ", problems)));
+  }
+
+  private synchronized void renewMap() throws InterruptedException {
+    ClusterMap map = maps.after(newest);
+    if (map.getVersion() > newest.getVersion()) {
+      newest = map;
+    }
   }
 
   /** Followers come first, in turn. The sequencer is busier, and a silent node costs a timeout. */
-  private List<NodeAddress> sourcesOf(int group) {
+  private List<NodeAddress> sourcesOf(int group, ClusterMap map) {
     GroupPlacement placement = map.getGroups(group);
     List<Integer> replicas = new ArrayList<>(placement.getReplicasList());
     int sequencer = placement.getSequencer() == 0 ? replicas.getFirst() : placement.getSequencer();
@@ -85,17 +121,30 @@ final class Download implements AutoCloseable {
 
   private Frozen copy(int group, Address node, Path directory)
       throws IOException, InterruptedException, NodeFailure {
-    JsonNode begun = Json.MAPPER.readTree(post(node, "/v1/node/backup/" + group).body());
-    String cursor = begun.path("next").asString("");
     try (GroupFile file = new GroupFile(directory, group)) {
-      HttpResponse<byte[]> chunk;
-      do {
-        chunk = post(node, "/v1/node/chunks/" + cursor);
+      JsonNode begun = Json.MAPPER.readTree(post(node, "/v1/node/backup/" + group).body());
+      Frozen frozen = Json.MAPPER.treeToValue(begun, Frozen.class);
+      // A node of an earlier release sends no checksum.
+      if (frozen.group() != group
+          || begun.path("checksum").asLong(frozen.checksum()) != frozen.checksum()) {
+        throw new NodeFailure("Its answer was damaged on the way.");
+      }
+
+      SnapshotCheck check = frozen.chunkCheck();
+      String cursor = begun.path("next").asString("");
+      while (true) {
+        HttpResponse<byte[]> chunk = post(node, "/v1/node/chunks/" + cursor);
         file.add(chunk.body());
+        if (chunk.body().length == 0) {
+          check.end();
+          return frozen;
+        }
+        check.add(chunk.body());
         cursor = chunk.headers().firstValue("Viewq-Next").orElse("");
-      } while (chunk.body().length > 0);
+      }
+    } catch (IllegalArgumentException | JacksonException e) {
+      throw new NodeFailure("Its answer was damaged on the way: " + e.getMessage() + ".");
     }
-    return Json.MAPPER.treeToValue(begun, Frozen.class);
   }
 
   private HttpResponse<byte[]> post(Address node, String path)

@@ -64,7 +64,11 @@ public final class RestoreCommand implements Callable<Integer> {
       description = "As for 'viewq node', if DIR is one node's (default: DIR/data).")
   private Optional<Path> data;
 
-  private record Target(NodeConfig node, Path data) {}
+  private record Target(NodeConfig node, Path data) {
+    String name() {
+      return node.self().toString();
+    }
+  }
 
   private record Filled(String node, int groups, String data) {}
 
@@ -87,26 +91,33 @@ public final class RestoreCommand implements Callable<Integer> {
 
   private void restore(Backup backup) throws IOException, InterruptedException {
     List<Target> targets = targets(backup.manifest());
+    RestoreProgress progress = new RestoreProgress(directory, backup.manifest());
     for (Target target : targets) {
       requireFit(backup.manifest(), target.node().cluster());
-      Staging.requireUnused(target.data());
+      if (!progress.hasFilled(target.name(), target.data())) {
+        Staging.requireUnused(target.data());
+      }
     }
     backup.check();
     Backup.Summary summary = backup.summary();
     output.progress().printf("Restoring %s.%n", summary.inWords());
     List<Filled> nodes = new ArrayList<>();
     for (Target target : targets) {
-      nodes.add(fill(target, backup));
+      Restorer restorer = new Restorer(backup, target.node());
+      if (targets.size() == 1) {
+        restorer.write(target.data()); // It is whole or not, and its directory may be read-only.
+      } else if (!progress.hasFilled(target.name(), target.data())) {
+        progress.begin(target.name());
+        restorer.write(target.data());
+      }
+      nodes.add(report(target, restorer));
     }
+    progress.end();
     output.print(new Restored(summary, nodes), out -> out.println(NEXT_STEPS));
   }
 
-  private Filled fill(Target target, Backup backup) throws IOException, InterruptedException {
-    Restorer restorer = new Restorer(backup, target.node());
-    restorer.write(target.data());
-    Filled filled =
-        new Filled(
-            target.node().self().toString(), restorer.groups().size(), target.data().toString());
+  private Filled report(Target target, Restorer restorer) {
+    Filled filled = new Filled(target.name(), restorer.groups().size(), target.data().toString());
     output
         .progress()
         .printf("%s has its %d groups in %s.%n", filled.node(), filled.groups(), filled.data());

@@ -55,7 +55,6 @@ public final class ResumeCommand implements Runnable {
   @Override
   public void run() {
     try (ViewqClient client = cluster.client()) {
-      ClusterOptions.reach(client);
       resumeAll(client);
     } catch (ViewqException e) {
       throw new CommandException(

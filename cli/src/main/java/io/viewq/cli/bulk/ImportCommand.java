@@ -98,7 +98,6 @@ public final class ImportCommand implements Callable<Integer> {
       }
       List<ViewqClient> clients = Stream.generate(cluster::client).limit(CLIENTS).toList();
       try {
-        ClusterOptions.reach(clients.getFirst());
         Intake.Contents contents = check(bytes, spool);
         Optional<UnfinishedImports> unfinished =
             input.identity().map(file -> new UnfinishedImports(scratch, file + '\n' + label));

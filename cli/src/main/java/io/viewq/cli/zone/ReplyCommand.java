@@ -49,7 +49,6 @@ abstract class ReplyCommand implements Runnable {
   @Override
   public final void run() {
     try (ViewqClient client = cluster.client()) {
-      ClusterOptions.reach(client);
       Reply reply = replyFrom(client);
       print(reply);
       afterPrinting(reply);

@@ -1,5 +1,6 @@
 package io.viewq.dispatch.sessions;
 
+import io.viewq.dispatch.store.ChangedSettingException;
 import io.viewq.dispatch.store.Changes;
 import io.viewq.dispatch.store.Key;
 import io.viewq.dispatch.store.RowCache;
@@ -174,9 +175,7 @@ public final class SessionTable {
           "the stored sessions have format version %d, and this program reads only version %d"
               .formatted(version, FORMAT_VERSION));
     }
-    if (in.unsigned() != window.lengthMillis()) {
-      throw new IllegalStateException(
-          "the retry window is not the one that the cluster was created with; set it back");
-    }
+    ChangedSettingException.check(
+        "retry window", "retry_window", window.lengthMillis(), in.unsigned());
   }
 }

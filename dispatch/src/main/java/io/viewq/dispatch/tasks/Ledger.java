@@ -1,5 +1,6 @@
 package io.viewq.dispatch.tasks;
 
+import io.viewq.dispatch.store.ChangedSettingException;
 import io.viewq.dispatch.store.Changes;
 import io.viewq.dispatch.store.RowReader;
 import io.viewq.dispatch.store.RowWriter;
@@ -132,7 +133,8 @@ final class Ledger {
       expect("format version", FORMAT, format);
     }
     // Generations are cut by this setting, so another value would miss finished tasks.
-    expect("keep-finished in milliseconds", keepFinishedMillis, in.unsigned());
+    ChangedSettingException.check(
+        "keep-finished time", "keep_finished", keepFinishedMillis, in.unsigned());
     leasesHeldUntilMillis = in.unsigned();
     delaysEndedMillis = in.unsigned();
     idImitated = in.flag();

@@ -14,6 +14,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -45,11 +46,16 @@ public final class DirectoryClient implements AutoCloseable {
   private final Credentials credentials;
   private final Duration patience;
   private final HttpClient http;
+
+  /** The nodes that gave no answer. They are passed over until all the others have failed too. */
+  private final BitSet failed = new BitSet();
+
   private int current;
+  private boolean wasOutOfReach;
 
   /**
-   * Each call goes on trying for as long as the patience lasts, and then throws {@link
-   * FleetException}.
+   * Each call goes on trying for as long as the patience lasts, not counting one wait for each node
+   * that is out of reach, and then throws {@link FleetException}.
    */
   public DirectoryClient(List<Address> nodes, Credentials credentials, Duration patience) {
     this.nodes = List.copyOf(nodes);
@@ -65,7 +71,7 @@ public final class DirectoryClient implements AutoCloseable {
   public MapPage map(long leastVersion) throws IOException, InterruptedException {
     MapPage page =
         persist(node -> credentials.request(node, "/v1/cluster/map"), Math.max(1, leastVersion));
-    current = (current + 1) % nodes.size();
+    moveOn();
     return page;
   }
 
@@ -108,7 +114,9 @@ public final class DirectoryClient implements AutoCloseable {
   private MapPage persist(Function<Address, HttpRequest.Builder> request, long leastVersion)
       throws IOException, InterruptedException {
     Instant deadline = Instant.now().plus(patience);
+    BitSet excused = new BitSet();
     while (true) {
+      Instant asked = Instant.now();
       Optional<MapPage> page =
           send(request.apply(nodes.get(current)))
               .map(json -> TopologyJson.MAPPER.treeToValue(json, MapPage.class))
@@ -116,13 +124,28 @@ public final class DirectoryClient implements AutoCloseable {
       if (page.isPresent()) {
         return page.get();
       }
+      // A machine that is off says nothing of the directory, so its first turn does not count.
+      if (wasOutOfReach && !excused.get(current)) {
+        excused.set(current);
+        deadline = deadline.plus(Duration.between(asked, Instant.now())).plus(PAUSE);
+      }
       if (Instant.now().isAfter(deadline)) {
         throw new FleetException(
             "the directory gave no answer in %d s".formatted(patience.toSeconds()));
       }
-      current = (current + 1) % nodes.size();
+      failed.set(current);
+      moveOn();
       Thread.sleep(PAUSE);
     }
+  }
+
+  private void moveOn() {
+    if (failed.cardinality() == nodes.size()) {
+      failed.clear();
+    }
+    do {
+      current = (current + 1) % nodes.size();
+    } while (failed.get(current));
   }
 
   /** Returns nothing if another node, or another moment, might do better. */
@@ -133,8 +156,10 @@ public final class DirectoryClient implements AutoCloseable {
       response =
           http.send(request.timeout(TIMEOUT).build(), HttpResponse.BodyHandlers.ofByteArray());
     } catch (IOException _) {
+      wasOutOfReach = true;
       return Optional.empty();
     }
+    wasOutOfReach = false;
     int status = response.statusCode();
     if (status >= 500 || status == 404 || status == 421) {
       return Optional.empty();

@@ -2,8 +2,12 @@ package io.viewq.server.backup;
 
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Seed;
+import io.viewq.storage.store.SnapshotCheck;
+import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.LongStream;
+import java.util.zip.CRC32C;
 
 /**
  * The point at which a group was backed up. A backup outlives the format of a {@link Checkpoint},
@@ -20,15 +24,26 @@ public record Frozen(int group, long index, long position, long timeMillis, long
         checkpoint.view().map(view -> view.epoch().era()).orElse(0L));
   }
 
+  /** Sums the fields up, so that damage on their way to a backup shows. */
+  public long checksum() {
+    ByteBuffer fields = ByteBuffer.allocate(6 * Long.BYTES);
+    LongStream.of(group, index, position, timeMillis, digest, era).forEach(fields::putLong);
+    CRC32C sum = new CRC32C();
+    sum.update(fields.flip());
+    return sum.getValue();
+  }
+
+  /** Returns a check for the chunks that go with this point. */
+  public SnapshotCheck chunkCheck() {
+    return new SnapshotCheck(index, digest);
+  }
+
   /** Returns enough of the checkpoint for a store to recognise its chunks. */
   Checkpoint checkpoint() {
     return new Checkpoint(index, position, timeMillis, digest, List.of());
   }
 
-  /**
-   * The seed's era is dated, so that the tokens given to held tasks are far above any that the old
-   * cluster went on to give out, and so that the newer of two backups would win a flush.
-   */
+  /** The seed's era is dated, so that the newer of two backups would win a flush. */
   Seed seed(Instant takenAt) {
     return new Seed(digest, Math.max(era + 1, takenAt.getEpochSecond()), position + 1, timeMillis);
   }

@@ -46,7 +46,8 @@ public final class Restorer {
     rows.commit().join();
     Checkpoint seed =
         frozen.seed(backup.takenAt()).checkpointFor(Topology.of(cluster).replicasOf(group));
-    Revival.revive(store, seed, cluster.keepFinished().toMillis());
+    Revival.revive(
+        store, seed, cluster.keepFinished().toMillis(), cluster.id(), cluster.createdSecond());
     return seed;
   }
 }

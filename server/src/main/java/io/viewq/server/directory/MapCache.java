@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -99,7 +98,8 @@ public final class MapCache implements Supplier<Topology> {
     if (!lostRevocations.isEmpty() && map.find(self).isPresent()) {
       return false; // The older map on the disk may be the only record of them.
     }
-    if (isSeedBehind() && !renewSeed()) {
+    // An added node without a seed asks others for the map, so it can do without one.
+    if (isSeedBehind() && !renewSeed() && !seeded.groups().isEmpty()) {
       return false;
     }
     try {
@@ -110,7 +110,6 @@ public final class MapCache implements Supplier<Topology> {
     }
     savedVersion = map.version();
     hasComplained = false;
-    refreshSeed();
     return true;
   }
 
@@ -139,27 +138,14 @@ public final class MapCache implements Supplier<Topology> {
     return candidate.lastNumber() >= self.number();
   }
 
-  /** If all nodes lose their data, only their seeds can tell a recovery where the groups belong. */
-  private void refreshSeed() {
-    if (map.hasMoved() && map.isSettled() && map.version() > seeded.version()) {
-      try {
-        seed.writeIfAllFounded(map);
-      } catch (IOException e) {
-        LOG.warn(
-            "cannot write {} ({}); a recovery from empty disks may need it", seed, e.toString());
-      }
-    }
-  }
-
   /**
-   * Whether the node, if it lost its data, could take a group for a new one: one that has moved, or
-   * one that its seed calls new.
+   * Whether the seed would mislead the node if that lost its data. It could take a group that has
+   * moved for a new one, or a recovery could begin the group again where it no longer is. A cluster
+   * that has never been changed needs no seed.
    */
   private boolean isSeedBehind() {
-    return IntStream.range(0, seeded.groups().size())
-        .filter(group -> !seeded.group(group).founded())
-        .mapToObj(map::group)
-        .anyMatch(group -> group.hasSetOut() || (group.founded() && seeded.isPublished()));
+    return (seeded.isPublished() || map.hasMoved())
+        && !(seeded.groups().equals(map.groups()) && seeded.nodes().equals(map.nodes()));
   }
 
   private boolean renewSeed() {
@@ -168,9 +154,12 @@ public final class MapCache implements Supplier<Topology> {
       seeded = map;
       return true;
     } catch (IOException e) {
-      complain(
-          "cannot write %s (%s); allow that, or copy it from another node and restart"
-              .formatted(seed, e));
+      String problem = "cannot write %s (%s); allow that".formatted(seed, e);
+      if (seeded.groups().isEmpty()) {
+        LOG.warn("{}, since a recovery from empty disks needs it", problem);
+      } else {
+        complain(problem);
+      }
       return false;
     }
   }

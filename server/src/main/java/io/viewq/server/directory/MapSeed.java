@@ -16,8 +16,7 @@ import java.util.UUID;
 /**
  * A map that is kept beside {@code node.toml} once the cluster has been changed. That file alone
  * describes a new cluster, so a node that lost its data would help to found groups that now live
- * elsewhere. To prevent that, the seed only has to show that they were founded. It is also the only
- * map that is left if every node loses its data.
+ * elsewhere. It is also all that tells a recovery from empty disks where the groups belong.
  */
 public final class MapSeed {
   public static final String NAME = "cluster.map";

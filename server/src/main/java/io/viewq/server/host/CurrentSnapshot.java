@@ -4,6 +4,7 @@ import io.viewq.dispatch.Caller;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Snapshot;
+import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.GetQueue;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
@@ -40,7 +41,10 @@ public final class CurrentSnapshot implements Caller {
   @Override
   public void reply(Reply reply) {
     if (reply.hasFailure()) {
-      fail("Its replica of the group is not serving.");
+      fail(
+          reply.getFailure().getCode() == ErrorCode.OVERLOADED
+              ? "This node is overloaded."
+              : "Its replica of the group is not serving.");
     } else {
       group.execute(dispatcher -> asked.complete(dispatcher.backup()));
     }

@@ -158,11 +158,11 @@ public final class Host implements AutoCloseable {
   }
 
   public CompletableFuture<List<ReplicaState>> replicas() {
-    return ask(() -> groups.stream().map(Host::stateOf).toList());
+    return ask(() -> groups.stream().map(Host::stateOf).map(this::asPartOfNode).toList());
   }
 
   public CompletableFuture<Optional<ReplicaState>> directoryReplica() {
-    return ask(() -> tenants.directory().map(HostedDirectory::state));
+    return ask(() -> tenants.directory().map(HostedDirectory::state).map(this::asPartOfNode));
   }
 
   /** Calls {@link Replica#recover} in the directory, and returns whether it took effect. */
@@ -241,6 +241,30 @@ public final class Host implements AutoCloseable {
     CompletableFuture<T> answer = new CompletableFuture<>();
     ordering.loop().execute(() -> answer.complete(question.get()));
     return answer;
+  }
+
+  /** A replica keeps its vote for seconds after its node has ceased to be of use to the group. */
+  private ReplicaState asPartOfNode(ReplicaState replica) {
+    Status own = replica.status();
+    if (!own.ready() || !(isStuck() || isRetiring)) {
+      return replica;
+    }
+    String awaited =
+        isRetiring
+            ? "its node to stop and start again"
+            : "its node's disk or a thread, which has stalled";
+    return new ReplicaState(
+        replica.group(),
+        new Status(
+            own.role(),
+            own.sequencer(),
+            own.serving(),
+            /* ready= */ false,
+            own.clockOffsetMillis(),
+            awaited),
+        replica.delivered(),
+        replica.logEnd(),
+        replica.recent());
   }
 
   private static ReplicaState stateOf(HostedGroup group) {

@@ -13,6 +13,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * This node's part in moving groups. It tells the replicas what the map says, tells the directory
@@ -20,6 +22,8 @@ import java.util.stream.Stream;
  * methods are for the ordering thread.
  */
 final class Mover {
+  private static final Logger LOG = LoggerFactory.getLogger(Mover.class);
+
   /** How often the host calls {@link #check}. */
   static final int PERIOD_MILLIS = 200;
 
@@ -34,6 +38,7 @@ final class Mover {
   private final Set<Integer> recovered;
   private final Map<NodeId, Long> lastNeededMillis = new TreeMap<>();
   private Topology map;
+  private boolean wasHoldingArrivals;
   private List<Integer> assigned = List.of();
   private Set<NodeId> needed = Set.of();
 
@@ -53,7 +58,11 @@ final class Mover {
     map = saved;
     assigned = map.groupsOf(node.self());
     if (!map.groups().isEmpty()) {
-      tenants.start(Stream.concat(assigned.stream(), recovered.stream()).distinct().toList(), map);
+      tenants.start(
+          Stream.concat(assigned.stream().filter(this::seatsThisNode), recovered.stream())
+              .distinct()
+              .toList(),
+          map);
       recovered.clear();
     }
     ordering.replicas().forEach(host -> host.assign(map.group(host.group()).assignment()));
@@ -65,7 +74,10 @@ final class Mover {
   }
 
   void check() {
-    tenants.start(assigned, map);
+    tenants.start(assigned.stream().filter(this::seatsThisNode).toList(), map);
+    if (mayTakeArrivals()) {
+      tenants.start(assigned, map);
+    }
     Set<NodeId> peers = new TreeSet<>();
     for (ReplicaHost host : List.copyOf(ordering.replicas())) {
       RosterStatus status = host.peek().rosterStatus();
@@ -78,6 +90,29 @@ final class Mover {
       }
     }
     link(peers);
+  }
+
+  private boolean seatsThisNode(int group) {
+    return map.replicasOf(group).contains(node.self());
+  }
+
+  /**
+   * A node that lacks the data of its seats may be on a wrong path. What moved there would be
+   * deleted at its source, and then be missing on the right path.
+   */
+  private boolean mayTakeArrivals() {
+    List<Integer> lacking =
+        ordering.replicas().stream()
+            .filter(host -> seatsThisNode(host.group()) && host.peek().logEnd().isEmpty())
+            .map(ReplicaHost::group)
+            .filter(group -> map.showsFounded(group) || node.founded().forbidsFounding(group))
+            .toList();
+    boolean isHolding = !lacking.isEmpty() && !assigned.stream().allMatch(this::seatsThisNode);
+    if (isHolding && !wasHoldingArrivals) {
+      LOG.warn("no replica moves here until this node has the data of its groups {}", lacking);
+    }
+    wasHoldingArrivals = isHolding;
+    return !isHolding;
   }
 
   private void guardFounding(ReplicaHost host) {

@@ -171,7 +171,9 @@ public final class Router implements AutoCloseable {
         return;
       }
     }
-    if (replicas.holds(errand.group())) {
+    // A replica without a seat may be copying for long, while the one that it replaces serves.
+    boolean isSeated = map.get().replicasOf(errand.group()).contains(self);
+    if (replicas.holds(errand.group()) && (isSeated || errand.insists())) {
       returnedHere.add(errand);
       replicas.submit(errand.group(), errand.request(clock.monotonicMillis()), errand);
     } else if (!errand.insists()) {

@@ -172,7 +172,11 @@ public final class Editor {
           "without %s, %d nodes would be left for each group's %d replicas; add a node first, or replace %1$s"
               .formatted(node, ring.size(), cluster.replicas()));
     }
-    return map.with(map.member(node).in(state)).withRing(ring);
+    Member member = map.member(node);
+    if (member.state() == State.LEAVING && state != State.LEAVING) {
+      admit(map, member.address(), member.rack()); // Another node may have its address by now.
+    }
+    return map.with(member.in(state)).withRing(ring);
   }
 
   private Topology undrain(Topology map, NodeId node) {

@@ -149,6 +149,33 @@ class MapCacheTest {
         });
   }
 
+  @Test
+  void aFirstNodeThatLostItsDataKnowsEveryMoveThatItActedOn(@TempDir Path disks, @TempDir Path home)
+      throws IOException {
+    NodeConfig node = new NodeConfig(new NodeId(1), cluster);
+    MapSeed seed = new MapSeed(home, cluster.name());
+    Topology map = founding(0, founding(1, Topology.of(cluster)));
+    map = after(map, new Change.Replace(node.self(), NEWCOMER));
+    Topology begun = after(map, new Change.Started(new NodeId(4)));
+    Wish wish = begun.group(0).assignment().wish();
+    Topology halfway =
+        after(begun, new Change.Moved(0, new Lineup(9, wish.replicas(), null, wish)));
+
+    withCache(
+        node,
+        seed,
+        disks.resolve("lost"),
+        cache -> {
+          for (Topology version : List.of(begun, halfway)) {
+            cache.offer(packed(version));
+            cache.save();
+          }
+        });
+
+    withCache(
+        node, seed, disks.resolve("empty"), cache -> assertThat(cache.get()).isEqualTo(halfway));
+  }
+
   private void withCache(NodeConfig node, MapSeed seed, Path disk, ThrowingConsumer<MapCache> use)
       throws IOException {
     Owner owner = new Owner(cluster.name(), node.self());

@@ -63,6 +63,7 @@ class RouterTest {
     final PeerPort port;
     final Set<NodeId> suspected = ConcurrentHashMap.newKeySet();
     volatile boolean isServing = true;
+    volatile boolean isArriving;
 
     FakeNode(int number) throws IOException {
       this(number, cluster, new MemoryPlan(2L << 30));
@@ -89,7 +90,7 @@ class RouterTest {
 
     @Override
     public boolean holds(int group) {
-      return number <= 3;
+      return number <= 3 || isArriving;
     }
 
     @Override
@@ -138,6 +139,17 @@ class RouterTest {
 
     node(4).ask(claim(0));
     arrivalAt(3);
+  }
+
+  @Test
+  void aReplicaThatIsArrivingInsistsAtTheSeatedOnesFirst() throws Exception {
+    nodes.forEach(node -> node.isServing = false);
+    node(4).isArriving = true;
+
+    RecordingCaller caller = node(4).ask(claim(0));
+
+    arrivalAt(1).caller.reply(RESULT);
+    assertThat(caller.await()).isEqualTo(RESULT);
   }
 
   @Test

@@ -72,6 +72,7 @@ class EditorTest {
     cluster.make(new Change.Replace(new NodeId(2), address));
 
     assertRefused(cluster, new Change.Undrain(nodes(2)), "overlaps n4");
+    assertRefused(cluster, new Change.Drain(nodes(2)), "overlaps n4");
     assertThat(cluster.settle().map.ring()).isEqualTo(nodes(1, 4, 3));
   }
 

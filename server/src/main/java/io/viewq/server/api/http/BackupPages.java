@@ -101,6 +101,7 @@ final class BackupPages {
                 .put("time_millis", frozen.timeMillis())
                 .put("digest", frozen.digest())
                 .put("era", frozen.era())
+                .put("checksum", frozen.checksum())
                 .put("next", next));
   }
 

@@ -1,4 +1,4 @@
-package io.viewq.server.topology;
+package io.viewq.server.directory;
 
 import io.viewq.group.NodeId;
 import io.viewq.server.config.ClusterConfig;
@@ -6,6 +6,7 @@ import io.viewq.server.config.ClusterDirectory;
 import io.viewq.server.config.ConfigException;
 import io.viewq.server.config.NodeFile;
 import io.viewq.server.config.Origin;
+import io.viewq.server.topology.Topology;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;

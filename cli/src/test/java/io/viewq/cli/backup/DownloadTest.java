@@ -1,0 +1,110 @@
+package io.viewq.cli.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.viewq.cli.text.Json;
+import io.viewq.fleet.link.Credentials;
+import io.viewq.protocol.wire.ClusterMap;
+import io.viewq.protocol.wire.GroupPlacement;
+import io.viewq.protocol.wire.NodeAddress;
+import io.viewq.server.backup.Frozen;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The first map has the group on a node that fails, and the next on one that does not. */
+@Timeout(60)
+class DownloadTest {
+  private static final Frozen FROZEN = new Frozen(0, 7, 9, 11, 13, 0);
+
+  enum Fault {
+    NONE,
+    REFUSES,
+    DAMAGES_A_CHUNK,
+    DAMAGES_THE_POSITION,
+    ENDS_EARLY
+  }
+
+  private final List<HttpServer> servers = new ArrayList<>();
+
+  @AfterEach
+  void stop() {
+    servers.forEach(server -> server.stop(0));
+  }
+
+  @ParameterizedTest
+  @EnumSource(value = Fault.class, names = "NONE", mode = EnumSource.Mode.EXCLUDE)
+  void onlyAWholeAndIntactCopyIsKept(Fault fault, @TempDir Path directory) throws Exception {
+    ClusterMap moved = mapOf(2, Fault.NONE);
+
+    try (Download download = new Download(mapOf(1, fault), _ -> moved, Credentials.NONE)) {
+      assertThat(download.copy(0, directory)).isEqualTo(FROZEN);
+    }
+
+    List<byte[]> chunks = new ArrayList<>();
+    GroupFile.read(directory.resolve(GroupFile.nameOf(0)), chunks::add);
+    assertThat(chunks).containsExactly(onlyChunk());
+  }
+
+  private ClusterMap mapOf(int node, Fault fault) throws IOException {
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    servers.add(server);
+    ObjectNode begun = Json.MAPPER.valueToTree(FROZEN);
+    begun.put("checksum", FROZEN.checksum()).put("next", fault == Fault.ENDS_EARLY ? "end" : "one");
+    if (fault == Fault.DAMAGES_THE_POSITION) {
+      begun.put("position", 8);
+    }
+    byte[] chunk = onlyChunk();
+    if (fault == Fault.DAMAGES_A_CHUNK) {
+      chunk[chunk.length - 1] ^= 2;
+    }
+    int status = fault == Fault.REFUSES ? 503 : 200;
+    server.createContext(
+        "/v1/node/backup", call -> answer(call, status, begun.toString().getBytes(UTF_8)));
+    server.createContext("/v1/node/chunks/one", call -> answer(call, 200, chunk));
+    server.createContext("/v1/node/chunks/end", call -> answer(call, 200, new byte[0]));
+    server.start();
+
+    return ClusterMap.newBuilder()
+        .setVersion(node)
+        .addNodes(
+            NodeAddress.newBuilder()
+                .setNumber(node)
+                .setHost(server.getAddress().getHostString())
+                .setPort(server.getAddress().getPort()))
+        .addGroups(GroupPlacement.newBuilder().addReplicas(node))
+        .build();
+  }
+
+  private static void answer(HttpExchange call, int status, byte[] body) throws IOException {
+    try (call) {
+      call.getResponseHeaders().add("Viewq-Next", "end");
+      call.sendResponseHeaders(status, 0);
+      call.getResponseBody().write(body);
+    }
+  }
+
+  /** The snapshot of an empty store, in the first format of chunks. */
+  private static byte[] onlyChunk() {
+    ByteBuffer chunk = ByteBuffer.allocate(30).putInt(0).put((byte) 1);
+    chunk.putLong(FROZEN.index()).putLong(FROZEN.digest()).putLong(0).put((byte) 1);
+    CRC32C sum = new CRC32C();
+    sum.update(chunk.array(), Integer.BYTES, chunk.capacity() - Integer.BYTES);
+    return chunk.putInt(0, (int) sum.getValue()).array();
+  }
+}

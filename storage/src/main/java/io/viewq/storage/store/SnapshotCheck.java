@@ -1,0 +1,43 @@
+package io.viewq.storage.store;
+
+/** Checks the chunks of one snapshot, in order, as a restore would, and keeps none of them. */
+public final class SnapshotCheck {
+  private final long checkpointIndex;
+  private final long checkpointDigest;
+  private long chunks;
+  private boolean isWhole;
+
+  public SnapshotCheck(long checkpointIndex, long checkpointDigest) {
+    this.checkpointIndex = checkpointIndex;
+    this.checkpointDigest = checkpointDigest;
+  }
+
+  /**
+   * Takes the next chunk.
+   *
+   * @throws IllegalArgumentException if it is damaged, or is not the next
+   */
+  public void add(byte[] bytes) {
+    Chunk chunk = Chunk.decode(bytes);
+    if (isWhole
+        || chunk.number() != chunks
+        || chunk.checkpointIndex() != checkpointIndex
+        || chunk.checkpointDigest() != checkpointDigest) {
+      throw new IllegalArgumentException(
+          "chunk " + chunk.number() + " is not this snapshot's next");
+    }
+    chunks++;
+    isWhole = chunk.last();
+  }
+
+  /**
+   * Says that there are no more.
+   *
+   * @throws IllegalArgumentException if some are missing
+   */
+  public void end() {
+    if (!isWhole) {
+      throw new IllegalArgumentException("the snapshot is not whole");
+    }
+  }
+}
