@@ -43,6 +43,11 @@ final class ClientMap {
     return current;
   }
 
+  /** For any thread. */
+  long version() {
+    return topology.get().version();
+  }
+
   private ClusterMap build(Topology source) {
     ClusterConfig cluster = config.cluster();
     ClusterMap.Builder map =

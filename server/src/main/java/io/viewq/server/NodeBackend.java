@@ -69,6 +69,11 @@ final class NodeBackend implements Backend {
   }
 
   @Override
+  public long mapVersion() {
+    return map.version();
+  }
+
+  @Override
   public int sequencerOf(String zone) {
     return router.sequencerOf(Zones.groupOf(zone, groups));
   }

@@ -47,6 +47,11 @@ public interface Backend {
   /** Returns the nodes and the placement of groups, with the sequencers known here. */
   ClusterMap clusterMap();
 
+  /** Returns that map's version. Every HTTP response has it, so a node finds it without the map. */
+  default long mapVersion() {
+    return clusterMap().getVersion();
+  }
+
   /** Returns the number of the node that sequences the zone's group, or 0 if that is unknown. */
   int sequencerOf(String zone);
 

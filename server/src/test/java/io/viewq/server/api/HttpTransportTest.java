@@ -53,6 +53,18 @@ class HttpTransportTest {
   }
 
   @Test
+  void everyAnswerNamesTheClusterAndTheVersionOfItsMap() throws Exception {
+    HttpSocket client = node.http();
+    client.send(write("claim", CLAIM));
+    node.backend.nextCall().reply(nothingClaimed(7));
+
+    assertThat(client.receive().headers()).containsEntry("Viewq-Map", "c1:0");
+    assertThat(client.get("/live").headers()).containsEntry("Viewq-Map", "c1:0");
+    assertThat(client.send("nonsense\r\n\r\n").receive().headers())
+        .containsEntry("Viewq-Map", "c1:0");
+  }
+
+  @Test
   void aChunkedBodyMayArriveByteByByte() throws Exception {
     HttpSocket client = node.http();
     String request =

@@ -84,6 +84,11 @@ public final class HttpApi {
     return endpoint.route(received, target);
   }
 
+  /** Adds the header that tells a client whose answer this is, and when to read the map anew. */
+  Response stamped(Response response, long mapVersion) {
+    return response.with("Viewq-Map", clusterId + ":" + mapVersion);
+  }
+
   /** A proxy might go by another {@code Host} than the guard does (RFC 9112, 3.2). */
   private static void checkHost(HttpRequest request) throws InvalidRequestException {
     int hosts = request.headers().getAll(HttpHeaderNames.HOST).size();

@@ -214,8 +214,9 @@ public final class HttpConnection extends Connection {
       finish();
     }
     boolean isHead = request != null && request.method().equals(HttpMethod.HEAD);
+    Response stamped = api.stamped(response, backend.mapVersion());
     byte[] head =
-        (request == null ? response : OperationId.echo(request, response)).head(isServing());
+        (request == null ? stamped : OperationId.echo(request, stamped)).head(isServing());
     int bodyBytes = isHead ? 0 : response.body().length;
     output(head.length + bodyBytes).writeBytes(head).writeBytes(response.body(), 0, bodyBytes);
   }
