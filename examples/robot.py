@@ -10,13 +10,17 @@ import argparse
 import contextlib
 import os
 import sys
+import tempfile
 import time
+from pathlib import Path
+from urllib.parse import quote
 
 import viewq
 
 LOCAL_NODES = "127.0.0.1:7400,127.0.0.1:7410,127.0.0.1:7420"
 QUEUE = "pick"
 LEGS = 3
+MAX_RESUMPTIONS = 3
 
 
 class Robot:
@@ -24,7 +28,11 @@ class Robot:
         self.zone = zone
         self.session = zone.open_session(worker)
         # If a completion does not get through, the task is still held but must not be picked again.
-        self.picked_token = -1
+        # It goes by its id and attempt, since a restore of the cluster gives it another token.
+        self.picked: tuple[str, int] | None = None
+        # A real robot keeps this file on a disk that outlasts its reboots.
+        name = quote(f"viewq-robot-{zone.name}-{worker}", safe="")
+        self.resumptions = Path(tempfile.gettempdir(), name)
 
     def work(self) -> None:
         tasks = list(self.session.held)  # What it was doing before its reboot.
@@ -32,8 +40,10 @@ class Robot:
             try:
                 if tasks:
                     task = tasks.pop(0)
-                    tasks += self.carry_out(task)
+                    is_resumed = task in self.session.held
+                    tasks += self.resume(task) if is_resumed else self.carry_out(task)
                 else:
+                    self.picked = None
                     tasks = self.session.claim(QUEUE, wait_ms=30_000)
             except viewq.TaskError as error:
                 print(f"lost {task.id!r}: {error}", flush=True)  # A supervisor has released it.
@@ -48,9 +58,23 @@ class Robot:
             self.session = self.zone.open_session(self.session.worker)
         return self.zone.held_by(self.session.worker)
 
+    def resume(self, task: viewq.Claim) -> list[viewq.Claim]:
+        """Resuming is no new attempt, so `max_attempts` alone would never end a crash loop."""
+        note = self.resumptions.read_text().split() if self.resumptions.exists() else []
+        count = int(note[1]) if note[:-1] == [str(task.token)] else 0
+        if count < MAX_RESUMPTIONS:
+            self.resumptions.write_text(f"{task.token} {count + 1}")
+            following = self.carry_out(task)
+        else:
+            self.session.requeue(task, reason="it keeps crashing the robot")
+            print(f"gave up {task.id!r}", flush=True)
+            following = []
+        self.resumptions.unlink(missing_ok=True)
+        return following
+
     def carry_out(self, task: viewq.Claim) -> list[viewq.Claim]:
         """Returns the next task, if the step that completed this one found any."""
-        if task.token != self.picked_token:
+        if (task.id, task.attempt) != self.picked:
             print(f"picking {task.id!r}: {task.payload!r}", flush=True)
             for _ in range(LEGS):
                 if self.session.extend(task).cancel_requested:
@@ -58,8 +82,9 @@ class Robot:
                     print(f"stopped {task.id!r}", flush=True)
                     return []
                 time.sleep(0.1)  # Here a real robot would drive.
-            self.picked_token = task.token
+            self.picked = task.id, task.attempt
         following = self.session.complete(task, {"picked": True}, next_from=QUEUE)
+        self.picked = None  # A later task may have the same id.
         print(f"completed {task.id!r}", flush=True)
         return following
 

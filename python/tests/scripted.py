@@ -1,5 +1,6 @@
 """Scripted nodes, for the histories that a real cluster rarely gives."""
 
+import contextlib
 import http.server
 import json
 import socket
@@ -7,6 +8,7 @@ import threading
 import time
 import unittest
 import unittest.mock
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -25,6 +27,10 @@ class Step:
     is_silent: bool = False
     until_copies: int = 0  # The answer is held until so many requests have come.
     echo: str | None = None  # In place of the request's own Idempotency-Key.
+    delay_s: float = 0
+    headers: str = ""  # More whole lines.
+    cut_at: int | None = None  # The connection closes after so many bytes of the answer.
+    blocks: int = 1  # The body comes in so many, over `delay_s`.
 
 
 @dataclass(frozen=True)
@@ -35,6 +41,8 @@ class Seen:
     key: str
     body: Any
     at: float
+    ip: str
+    cluster: str
 
 
 OPENED = Step(body={"session": "s", "worker": "w", "held": []})
@@ -54,6 +62,9 @@ class Script:
         self.seen: list[Seen] = []
         self.connections: set[socket.socket] = set()
         self.silent_ports: set[int] = set()
+        # By port or IP, for a node that answers every request alike, whatever the script says.
+        self.fixed: dict[int | str, Step] = {}
+        self.placement = Step(404)
         self.over = threading.Event()
         self.lock = threading.Lock()
 
@@ -61,56 +72,102 @@ class Script:
         with self.lock:
             if seen.verb == "live":
                 return SILENT if seen.port in self.silent_ports else Step()
+            fixed = self.fixed.get(seen.port) or self.fixed.get(seen.ip)
+            if seen.verb == "z":
+                return fixed or self.placement
             self.seen.append(seen)
+            if fixed:
+                return fixed
             step = self.steps.pop(0) if len(self.steps) > 1 else self.steps[0]
             if step.is_silent:
                 self.silent_ports.add(seen.port)
             return step
 
 
-def serve(script: Script) -> http.server.ThreadingHTTPServer:
-    class Handler(http.server.BaseHTTPRequestHandler):
-        protocol_version = "HTTP/1.1"
+class Handler(http.server.BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+    script: Script
 
-        def do_POST(self) -> None:
-            script.connections.add(self.connection)
-            body = json.loads(self.rfile.read(int(self.headers.get("Content-Length", 0))) or "0")
-            verb, key = self.path.rpartition("/")[2], self.headers.get("Idempotency-Key", "")
-            step = script.next_step(
-                Seen(server.server_port, self.client_address[1], verb, key, body, time.monotonic())
-            )
-            if step.is_silent:
-                script.over.wait()
-            while len(script.seen) < step.until_copies and not script.over.wait(0.01):
-                pass
-            self.close_connection = not step.status
-            if step.status:
-                data = json.dumps(step.body)
-                echo = f"Idempotency-Key: {step.echo or key}\r\n" if step.echo or key else ""
-                head = f"HTTP/1.1 {step.status} -\r\nRetry-After: 1\r\n{echo}"
-                self.wfile.write(f"{head}Content-Length: {len(data)}\r\n\r\n{data}".encode())
+    def handle(self) -> None:
+        with contextlib.suppress(OSError):  # The client resets the copies that it gives up.
+            super().handle()
 
-        def do_GET(self) -> None:
-            self.do_POST()
+    def do_POST(self) -> None:
+        script = self.script
+        script.connections.add(self.connection)
+        body = json.loads(self.read_body() or "0")
+        verb, key = self.path.rpartition("/")[2], self.headers.get("Idempotency-Key", "")
+        ip, port = self.connection.getsockname()
+        cluster = self.headers.get("Viewq-Cluster", "")
+        step = script.next_step(
+            Seen(port, self.client_address[1], verb, key, body, time.monotonic(), ip, cluster)
+        )
+        if step.is_silent:
+            script.over.wait()
+        while len(script.seen) < step.until_copies and not script.over.wait(0.01):
+            pass
+        self.close_connection = not step.status or step.cut_at is not None
+        if step.status:
+            self.answer(step, step.echo or key)
 
-    server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler)
+    def do_GET(self) -> None:
+        self.do_POST()
+
+    def read_body(self) -> bytes:
+        length = int(self.headers.get("Content-Length", 0))
+        if len(body := self.rfile.read(length)) < length:
+            raise ConnectionAbortedError
+        return body
+
+    def answer(self, step: Step, key: str) -> None:
+        data = json.dumps(step.body)
+        echo = f"Idempotency-Key: {key}\r\n" if key else ""
+        head = f"HTTP/1.1 {step.status} -\r\nRetry-After: 1\r\n{echo}{step.headers}"
+        whole = f"{head}Content-Length: {len(data)}\r\n\r\n{data}".encode()[: step.cut_at]
+        size = -(-len(whole) // step.blocks)
+        for at in range(0, len(whole), size):
+            time.sleep(step.delay_s / step.blocks)
+            self.wfile.write(whole[at : at + size])
+
+
+def serve(
+    script: Script, at: tuple[str, int] = ("127.0.0.1", 0), handler: type[Handler] = Handler
+) -> http.server.ThreadingHTTPServer:
+    server = http.server.ThreadingHTTPServer(at, type("Scripted", (handler,), {"script": script}))
     threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
     return server
+
+
+def eventually(condition: Callable[[], object]) -> None:
+    deadline = time.monotonic() + 20
+    while not condition():
+        assert time.monotonic() < deadline, "The condition did not come true."
+        time.sleep(0.01)
 
 
 class ScriptedTest(unittest.TestCase):
     def setUp(self) -> None:
         # Long enough that a busy machine causes no hedge which the script does not expect.
         self.enterContext(unittest.mock.patch("viewq.nodes.MIN_HEDGE_S", 0.5))
+        self.enterContext(unittest.mock.patch("viewq.exchange._FRESH_S", 30, create=True))
         self.script = Script()
-        servers = [self.enterContext(serve(self.script)) for _ in range(3)]
-        for server in servers:
-            self.addCleanup(server.shutdown)
-        self.addCleanup(self.script.over.set)
-        self.nodes = [f"127.0.0.1:{server.server_port}" for server in servers]
+        self.ports = [self.start() for _ in range(3)]
+        self.nodes = [f"127.0.0.1:{port}" for port in self.ports]
         self.zone = self.connect(timeout_s=3)
         self.saved: list[str] = []
         self.session = self.zone.open_session("w", before_send=self.saved.append)
+
+    def start(self, ip: str = "127.0.0.1", port: int = 0, handler: type[Handler] = Handler) -> int:
+        """Starts one more node, and returns its port."""
+        server = self.enterContext(serve(self.script, (ip, port), handler))
+        self.addCleanup(server.shutdown)
+        self.addCleanup(self.script.over.set)
+        return server.server_port
+
+    def session_at(self, *nodes: str, **settings: Any) -> viewq.Session:
+        self.play(OPENED)
+        client = viewq.Client(nodes, **{"discover": False, "timeout_s": 20} | settings)
+        return self.enterContext(client).zone("z").open_session("w")
 
     def connect(self, **settings: Any) -> viewq.Zone:
         return self.enterContext(viewq.Client(self.nodes, discover=False, **settings)).zone("z")

@@ -1,12 +1,14 @@
 """Clients that know their nodes by name, with a name server that the test controls."""
 
 import socket
+import ssl
 import threading
 import unittest.mock
+from collections.abc import Callable
 from typing import Any
 
 import viewq
-from scripted import ScriptedTest
+from scripted import SILENT, ScriptedTest, refusal
 
 _REAL_LOOK_UP = socket.getaddrinfo
 
@@ -67,3 +69,37 @@ class NamesTest(ScriptedTest):
         ) as dial:
             zone.open_session("w")
         self.assertEqual({call.args[0][0] for call in dial.call_args_list}, {"127.0.0.1"})
+
+    def test_a_silent_or_cut_off_node_does_not_hide_the_others_of_its_name(self) -> None:
+        self.records["a.test"] = ["127.0.0.2", "127.0.0.1"]
+        self.start("127.0.0.2", self.ports[0])
+        for fault in (SILENT, refusal(503, "no_quorum")):
+            self.script.fixed["127.0.0.2"] = fault
+            with self.subTest(fault):
+                self.assertEqual(self.zone_at("a.test").open_session("w").id, "s")
+
+    def zone_with_bad_certificates(self, name: str, is_bad: Callable[[str], bool]) -> viewq.Zone:
+        def shake_hands(plain: socket.socket, **_: object) -> socket.socket:
+            if is_bad(plain.getpeername()[0]):
+                raise ssl.SSLCertVerificationError("not valid for that name")
+            return plain
+
+        tls = unittest.mock.Mock(ssl.SSLContext, wrap_socket=shake_hands)
+        client = viewq.Client(f"{name}:{self.ports[0]}", ca=tls, discover=False, timeout_s=10)
+        return self.enterContext(client).zone("z")
+
+    def test_one_bad_certificate_does_not_fail_the_others_of_its_name(self) -> None:
+        self.records["a.test"] = ["127.0.0.2", "127.0.0.1"]
+        self.start("127.0.0.2", self.ports[0])
+        zone = self.zone_with_bad_certificates("a.test", lambda ip: ip == "127.0.0.2")
+        self.assertEqual(zone.open_session("w").id, "s")
+
+    def test_one_bad_certificate_does_not_fail_the_others_behind_its_balancer(self) -> None:
+        faults = iter([True, True])
+        zone = self.zone_with_bad_certificates("127.0.0.1", lambda _: next(faults, False))
+        self.assertEqual(zone.open_session("w").id, "s")
+
+    def test_a_wrong_authority_is_reported_though_the_name_has_an_unused_address(self) -> None:
+        self.records["a.test"] = ["127.0.0.2", "127.0.0.1"]
+        with self.assertRaisesRegex(viewq.AccessError, "Most nodes fail TLS"):
+            self.zone_with_bad_certificates("a.test", lambda _: True).queues()

@@ -2,19 +2,20 @@
 
 import unittest
 
+from viewq.addresses import Place
 from viewq.nodes import Nodes
 
 
 class NodesTest(unittest.TestCase):
     def test_a_zones_replicas_come_first_until_they_prove_out_of_reach(self) -> None:
-        nodes = Nodes(["seed:1"], None)
-        replicas = ["a:1", "b:1", "c:1"]
+        nodes = Nodes(["127.0.0.1:9"], None)
+        replicas = ["127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3"]
 
-        nodes.learn(replicas)
+        nodes.learn(replicas, "c")
         nodes.favour(replicas)
-        self.assertEqual(nodes.in_order()[-1], "seed:1")
+        self.assertEqual(nodes.places()[-1].address, "127.0.0.1:9")
 
-        nodes.prefer("seed:1")
-        nodes.learn(replicas)
+        nodes.prefer(Place("127.0.0.1:9", ""))
+        nodes.learn(replicas, "c")
         nodes.favour(replicas)
-        self.assertEqual(nodes.in_order()[0], "seed:1")
+        self.assertEqual(nodes.places()[0].address, "127.0.0.1:9")

@@ -7,12 +7,24 @@ import socket
 import ssl
 import threading
 import time
+from typing import NamedTuple
 
+from viewq import sockets
 from viewq.process import PerProcess
 
 # A new answer is worth a short wait, since the last address may now be another node's.
 _FRESH_ANSWER_S = 0.1
-_LEAST_CONNECT_S = 2.0
+
+
+class Place(NamedTuple):
+    """One name may stand for many nodes, so each of its IPs takes its own turn."""
+
+    address: str
+    ip: str  # Empty if the name has yet to resolve.
+
+    def __str__(self) -> str:
+        is_plain = self.address.lstrip("[").startswith(self.ip)
+        return self.address if is_plain else f"{self.address} at {self.ip}"
 
 
 class Host:
@@ -20,12 +32,13 @@ class Host:
 
     def __init__(self, address: str) -> None:
         name, _, port = address.rpartition(":")
+        self.address = address
         self.name = name.strip("[]")
         self.port = int(port)
         # In the order in which to try them. Threads replace the list, and never change it.
         self._ips = [self.name] if _is_ip(self.name) else []
         self._needs_look_up = not self._ips
-        self._lock = PerProcess(threading.Lock)
+        self._lock = PerProcess(threading.RLock)
         self._look_up: threading.Thread | None = None
         self._look_up_begun = 0.0
 
@@ -34,28 +47,23 @@ class Host:
         if self._needs_look_up and self._look_up is None:
             self._refresh()
 
-    def connect(self, timeout_s: float) -> socket.socket:
-        """Tries each address, beginning with the last that worked."""
+    def places(self) -> list[Place]:
+        """Begins with the last that answered."""
+        return [Place(self.address, ip) for ip in self._ips or [""]]
+
+    def confirm(self, ip: str, timeout_s: float) -> str:
+        """Returns that IP if the name still leads there, and otherwise one to which it does."""
         if self._needs_look_up:
             look_up = self._refresh()
             fresh_s = self._look_up_begun + _FRESH_ANSWER_S - time.monotonic()
             look_up.join(max(0, fresh_s) if self._ips else timeout_s)
-        ips = self._ips
-        failure = OSError(f"{self.name} does not resolve")
-        for ip in ips:
-            try:
-                share_s = max(timeout_s / len(ips), _LEAST_CONNECT_S)
-                connected = socket.create_connection((ip, self.port), share_s)
-            except OSError as error:
-                failure = error
-            else:
-                self._prefer(ip)
-                return connected
-        raise failure
+        if not (ips := self._ips):
+            raise OSError(f"{self.name} does not resolve")
+        return ip if ip in ips else ips[0]
 
-    def _prefer(self, ip: str) -> None:
+    def prefer(self, ip: str) -> None:
         with self._lock.get():
-            self._ips = sorted(self._ips, key=lambda other: other != ip)
+            self._ips = turned_to(ip, self._ips)
 
     def _refresh(self) -> threading.Thread:
         """A name has one look-up at a time. In a child of `fork`, the parent's counts as ended."""
@@ -76,20 +84,30 @@ class Host:
 
 
 class Connection(http.client.HTTPConnection):
-    """Goes to an address that the host gives. TLS and the `Host` header still use the name."""
+    """Goes to one of a host's IPs. TLS and the `Host` header still use the name."""
 
-    def __init__(self, host: Host, tls: ssl.SSLContext | None) -> None:
+    def __init__(self, host: Host, ip: str, tls: ssl.SSLContext | None) -> None:
         super().__init__(host.name, host.port)
+        self.place = Place(host.address, ip)
+        self.opened = time.monotonic()
         self._destination = host
         self._tls = tls
 
     def connect(self) -> None:
         assert self.timeout is not None
-        self.sock = self._destination.connect(self.timeout)
-        self.sock.settimeout(self.timeout)
-        self.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        ip = self._destination.confirm(self.place.ip, self.timeout)
+        self.place = self.place._replace(ip=ip)
+        self.opened = time.monotonic()
+        self.sock = socket.create_connection((ip, self.port), self.timeout)
+        sockets.prepare(self.sock)
         if self._tls is not None:
             self.sock = self._tls.wrap_socket(self.sock, server_hostname=self.host)
+
+
+def turned_to(first: str, ring: list[str]) -> list[str]:
+    """Those that failed before `first` answered come last."""
+    at = ring.index(first) if first in ring else 0
+    return ring[at:] + ring[:at]
 
 
 def _is_ip(name: str) -> bool:

@@ -6,17 +6,19 @@ import socket
 import ssl
 import threading
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
-from typing import Any
 
-from viewq import exact
-from viewq.errors import ViewqError, error_of
+from viewq import sockets
+from viewq.addresses import Place
+from viewq.answer import Answer, read_answer
 from viewq.nodes import Nodes
+from viewq.progress import BLOCK_BYTES, Progress
 
-_BLOCK_BYTES = 64 << 10
 _CONNECT_S = 5.0
 _NODE_ANSWERS_WITHIN_S = 6.0  # Past the request's own wait.
+_SLOW_LINK_BYTES_PER_S = 16_000
+_NODE_READS_WITHIN_S = 60.0
 
 
 @dataclass(frozen=True)
@@ -24,37 +26,28 @@ class Message:
     method: str
     path: str
     headers: Mapping[str, str]
-    body: bytes | None = None
+    body: bytes = b""
     wait_s: float = 0
 
-
-@dataclass(frozen=True)
-class Answer:
-    status: int
-    retry_after_s: int
-    # None unless it is the API's JSON, which a load balancer's own error page is not.
-    body: dict[str, Any] | None
-
     @property
-    def error(self) -> ViewqError | None:
-        match self.body:
-            case {"error": {"code": str(), "message": str()} as error}:
-                return error_of(error)
-            case _:
-                return None
+    def transit_s(self) -> float:
+        """How long the body may be on its way unseen, in the buffers of a tunnel or a proxy."""
+        return min(len(self.body) / _SLOW_LINK_BYTES_PER_S, _NODE_READS_WITHIN_S)
 
 
 class Attempt:
     """Has a thread of its own, so that the caller can try another node while it waits."""
 
-    def __init__(self, nodes: Nodes, address: str, message: Message) -> None:
-        self.address = address
+    def __init__(self, nodes: Nodes, place: Place, message: Message) -> None:
         self.begun = time.monotonic()
+        self.progress = Progress()
         self.is_sent = False
         self.answer: Answer | None = None
         self.failure: Exception | None = None
         self._nodes = nodes
         self._message = message
+        self._cluster_id = nodes.cluster_expected_at(place.address)
+        self._connection = nodes.borrow(place)
         self._lock = threading.Lock()
         self._is_abandoned = False
         self._socket: socket.socket | None = None
@@ -72,68 +65,89 @@ class Attempt:
                     socket.socket.shutdown(self._socket, socket.SHUT_RDWR)
 
     @property
+    def place(self) -> Place:
+        return self._connection.place
+
+    @property
+    def is_astray(self) -> bool:
+        """Whether an address from the cluster's map leads, from this machine, to something else."""
+        return self.answer is not None and self._cluster_id not in ("", self.answer.map.cluster_id)
+
+    @property
     def is_distrusted(self) -> bool:
-        """Whether TLS failed for a reason that trying again will not mend."""
+        """Whether it failed for a reason in the client's settings, which no retry will mend."""
+        if self.answer is not None:
+            return self.answer.status == 421 and not self.is_astray
         is_cut_off = isinstance(self.failure, ssl.SSLEOFError | ssl.SSLZeroReturnError)
         return isinstance(self.failure, ssl.SSLError) and not is_cut_off and not self.is_sent
 
+    @property
+    def trouble(self) -> object:
+        if self.is_astray:
+            return "the cluster's map names this address, but from here it leads elsewhere"
+        return (self.answer.error or self.answer.status) if self.answer else self.failure
+
     def _run(self, ended: Callable[["Attempt"], None]) -> None:
-        connection = self._nodes.borrow(self.address)
+        connection = self._connection
         try:
-            self.answer = self._converse(connection)
+            self.answer = self._converse()
         except (OSError, http.client.HTTPException) as failure:
             self.failure = failure
         finally:
             with self._lock:
                 self._socket = None
-                is_reusable = self.answer is not None and not self._is_abandoned
-            if is_reusable:
-                self._nodes.give_back(self.address, connection)
+                is_sound = self.answer is not None and not (self.failure or self._is_abandoned)
+            if is_sound and connection.sock is not None:
+                self._nodes.give_back(connection)
             else:
                 connection.close()
             ended(self)
 
-    def _converse(self, connection: http.client.HTTPConnection) -> Answer:
-        message = self._message
-        if connection.sock is not None and not _is_quiet(connection.sock):
+    def _converse(self) -> Answer:
+        message, connection = self._message, self._connection
+        connected = self._open()
+        connected.settimeout(message.wait_s + message.transit_s + _NODE_ANSWERS_WITHIN_S)
+        headers = {"Viewq-Cluster": self._cluster_id} if self._cluster_id else {}
+        headers |= {**message.headers, "Content-Length": str(len(message.body))}
+        try:
+            connection.request(message.method, message.path, self._blocks(), headers)
+        except (ConnectionError, ssl.SSLEOFError) as failure:
+            self.failure = failure  # A refusal may have come before the body was through.
+        with connection.getresponse() as response:
+            # A load balancer's own answers have no echo.
+            key, echo = headers.get("Idempotency-Key"), response.getheader("Idempotency-Key")
+            if echo not in (None, key):
+                raise http.client.HTTPException(f"sent the answer to another request, {echo}")
+            is_large = response.length is None or response.length > BLOCK_BYTES
+            self.progress.note(0, is_more_due=is_large)
+            got = read_answer(response, lambda size: self.progress.note(size, is_more_due=is_large))
+        with contextlib.suppress(OSError):  # The answer may have closed it.
+            sockets.set_busy(connected, False)
+        return got
+
+    def _open(self) -> socket.socket:
+        connection = self._connection
+        if connection.sock is not None and not sockets.is_quiet(connection.sock):
             connection.close()
         if connection.sock is None:
             connection.timeout = _CONNECT_S
             connection.connect()
+        connected: socket.socket = connection.sock
+        sockets.set_busy(connected, True)
         with self._lock:
             if self._is_abandoned:
                 raise ConnectionAbortedError("no longer wanted")
-            self._socket = connection.sock
+            self._socket = connected
             self.is_sent = True
-        connection.sock.settimeout(message.wait_s + _NODE_ANSWERS_WITHIN_S)
-        # The timeout is for each write, so a large body goes in blocks and may take longer in all.
-        body = message.body or b""
-        blocks = [body[at : at + _BLOCK_BYTES] for at in range(0, len(body), _BLOCK_BYTES)]
-        headers = {**message.headers, "Content-Length": str(len(body))}
-        connection.request(message.method, message.path, blocks, headers)
-        response = connection.getresponse()
-        # A load balancer's own answers have no echo.
-        key, echo = headers.get("Idempotency-Key"), response.getheader("Idempotency-Key")
-        if echo not in (None, key):
-            response.close()
-            raise http.client.HTTPException(f"sent the answer to another request, {echo}")
-        retry_after = response.getheader("Retry-After", "")
-        retry_after_s = int(retry_after) if retry_after.isdecimal() else 0
-        return Answer(response.status, retry_after_s, _object_in(response.read()))
+        return connected
 
-
-def _is_quiet(idle: socket.socket) -> bool:
-    """A copy on a connection that its node has closed would be in doubt for no reason."""
-    idle.settimeout(0)
-    try:
-        socket.socket.recv(idle, 1, socket.MSG_PEEK)  # The method of TLS cannot peek.
-    except OSError as failure:
-        return isinstance(failure, BlockingIOError)
-    return False
-
-
-def _object_in(data: bytes) -> dict[str, Any] | None:
-    with contextlib.suppress(ValueError):
-        if isinstance(body := exact.decode(data), dict):
-            return body
-    return None
+    def _blocks(self) -> Iterator[bytes]:
+        """The socket's timeout is for each write, so a large body may take longer in all."""
+        body, begun = self._message.body, time.monotonic()
+        self.progress = Progress()  # The time to connect says nothing of the answer's age.
+        for at in range(0, len(body), BLOCK_BYTES):
+            yield (block := body[at : at + BLOCK_BYTES])
+            # On a slow link, the last block too is still on its way when it has been written.
+            is_slow = time.monotonic() - begun > self._nodes.hedge_delay_s()
+            is_more_due = at + BLOCK_BYTES < len(body) or (at > 0 and is_slow)
+            self.progress.note(len(block), is_more_due=is_more_due)

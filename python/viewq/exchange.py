@@ -1,74 +1,68 @@
 """Sends copies of one request until an answer decides it: the recipe in docs/api.md."""
 
-import itertools
 import math
 import queue
 import random
 import time
-from collections.abc import Callable, Mapping
-from dataclasses import dataclass
-from typing import Any
+from collections.abc import Callable
 
-from viewq import exact
+from viewq.addresses import Place
+from viewq.answer import Answer, MapVersion
 from viewq.attempt import Attempt, Message
 from viewq.errors import AccessError, NoAnswerError, ViewqError
 from viewq.fate import Fate
 from viewq.nodes import MAX_HEDGE_S, Nodes
+from viewq.progress import BLOCK_BYTES
+from viewq.request import Credentials, Request
+from viewq.rota import MAX_BACKOFF_S, Rota
 
 _MAX_OPEN_COPIES = 3  # One more closes the second oldest.
 _PING_INTERVAL_S = 0.5
-_FIRST_BACKOFF_S = 0.01
-_MAX_BACKOFF_S = 1.0
+_RENEWAL_INTERVAL_S = 5.0
+_UPLOAD_BYTES_PER_S = 250_000  # Assumed, since a tunnel or a proxy may take a whole body at once.
 _OTHER_COPIES_S = 2.0  # How long a refusal waits for the answers to hedged copies.
+_FRESH_S = 1.0  # After a longer silence, an answer may name tasks that have been taken away.
+_STEADY_S = 5.0  # An upload with no longer silence had all that its link can give.
 
 _TRY_ELSEWHERE = (408, 421, 500, 502, 503, 504)  # 500 and 502 are a load balancer's.
 _SLOW_DOWN = (429, 507)
 
 _PING = Message("GET", "/live", {})
 
-Credentials = Callable[[], dict[str, str]]
-"""Returns the headers that get a request into the cluster."""
-
-
-@dataclass(frozen=True)
-class Request:
-    """A POST if it has a body. Its Idempotency-Key is `operation_id` or `opening_key`."""
-
-    path: str
-    body: Mapping[str, object] | None = None
-    operation_id: str = ""
-    opening_key: str = ""
-    is_change: bool = False
-    wait_ms: int = 0
-
 
 class Exchange:
     """Every copy has the same ID, so the cluster applies one and answers the rest alike."""
 
-    def __init__(self, nodes: Nodes, request: Request, credentials: Credentials) -> None:
+    def __init__(
+        self,
+        nodes: Nodes,
+        request: Request,
+        credentials: Credentials,
+        note_map: Callable[[MapVersion], None],
+    ) -> None:
         self._nodes = nodes
         self._request = request
         self._credentials = credentials
-        self._addresses = nodes.in_order()
-        self._turns = itertools.cycle(self._addresses)
+        self._note_map = note_map
+        self._rota = Rota(nodes)
         self._ended: queue.SimpleQueue[Attempt] = queue.SimpleQueue()
         self._copies: list[Attempt] = []
         self._ping: Attempt | None = None
         self._is_ping_due = False
         self._due = time.monotonic()
         self._wait_ends = self._due + request.wait_ms / 1000
+        self._answer_due = self._wait_ends
         self._resting_until = self._due
         self._hedge_s = nodes.hedge_delay_s()
-        self._backoff_s = _FIRST_BACKOFF_S
-        self._failures = 0
-        self._distrusted = 0
+        self._fresh_s = _FRESH_S
+        self._slow_uploads = 0
         self._fate = Fate(request.operation_id, is_change=request.is_change)
         self._refusal: ViewqError | None = None
         self._deadline = math.inf
         self._trouble = "No node answered."
 
-    def run(self, deadline: float = math.inf) -> dict[str, Any]:
-        """Returns the body of the answer, or raises the error that it holds."""
+    def run(self, deadline: float = math.inf) -> Answer:
+        """Returns an answer of 200 with a body, or raises the error that decides the call."""
         self._deadline = deadline
         try:
             return self._await_result()
@@ -79,7 +73,7 @@ class Exchange:
             self._abandon_all()
         raise error
 
-    def _await_result(self) -> dict[str, Any]:
+    def _await_result(self) -> Answer:
         while (now := time.monotonic()) < self._deadline:
             if self._refusal is None and now >= self._due:
                 self._act(now)
@@ -88,8 +82,8 @@ class Exchange:
                 attempt = self._ended.get(timeout=max(0, until - now))
             except queue.Empty:
                 continue
-            if (body := self._consider(attempt)) is not None:
-                return body
+            if (result := self._consider(attempt)) is not None:
+                return result
             if (refusal := self._refusal) and not (
                 self._copies and self._fate.depends_on_other_copies(refusal)
             ):
@@ -97,85 +91,121 @@ class Exchange:
         raise self._refusal or NoAnswerError("no_answer", f"The timeout passed. {self._trouble}")
 
     def _act(self, now: float) -> None:
-        """A waiting claim is not late, so a ping stands in for it to show a silent node."""
         self._abandon_ping()
-        if self._is_ping_due and self._copies and now < self._wait_ends:
-            self._ping = self._start(self._copies[-1].address, _PING)
-            self._is_ping_due = False
-            self._due = now + self._hedge_s
+        if moving := [copy for copy in self._copies if copy.progress.patience_s() > 0]:
+            self._await_transfer(moving, now)
+        elif self._is_ping_due and self._copies and now < self._answer_due:
+            self._watch(self._copies[-1], now)
+        else:
+            self._hedge(now)
+
+    def _await_transfer(self, moving: list[Attempt], now: float) -> None:
+        """Large copies share the client's link, so any but the furthest only hold that one up."""
+        furthest = max(moving, key=lambda copy: copy.progress.moved_bytes)
+        for copy in moving:
+            if copy is not furthest:
+                self._drop(copy)
+        self._due = now + furthest.progress.patience_s()
+
+    def _watch(self, copy: Attempt, now: float) -> None:
+        """A waiting claim or an upload is not late, so a ping stands in to show a silent node."""
+        is_claim = now < self._wait_ends
+        is_old = now >= copy.begun + _RENEWAL_INTERVAL_S
+        if is_claim and is_old and not self._nodes.is_member(copy.place):
+            # Behind a balancer other nodes answer the pings. The oldest keeps its place in line.
+            while len(self._copies) > 1:
+                self._drop(self._copies[-1])
+            self._send(copy.place, now)
             return
+        self._ping = Attempt(self._nodes, copy.place, _PING)
+        self._ping.start(self._ended.put)
+        self._is_ping_due = False
+        self._due = now + (self._hedge_s if is_claim else MAX_HEDGE_S)  # It shares a busy link.
+
+    def _hedge(self, now: float) -> None:
+        place = self._rota.next()
         if self._copies:
             self._hedge_s = min(2 * self._hedge_s, MAX_HEDGE_S)
+        if any(copy.place == place for copy in self._copies):
+            self._nodes.redial(place)
         if len(self._copies) == _MAX_OPEN_COPIES:
-            # The oldest stays, or a long transfer on a slow link would never get to its end.
+            # The oldest stays, or an answer that is merely slow would never get here.
             self._drop(self._copies[1])
-        self._copies.append(self._start(next(self._turns), self._message(now)))
+        self._send(place, now)
+
+    def _send(self, place: Place, now: float) -> None:
+        message = self._request.message(self._credentials, max(0, self._wait_ends - now))
+        # It is listed first, so that a Ctrl-C cannot leave it on its way unknown.
+        self._copies.append(copy := Attempt(self._nodes, place, message))
+        copy.start(self._ended.put)
+        self._answer_due = max(self._wait_ends, now + len(message.body) / _UPLOAD_BYTES_PER_S)
         self._await_answer(now)
 
     def _await_answer(self, now: float) -> None:
-        self._is_ping_due = now + _PING_INTERVAL_S < self._wait_ends
-        late = max(now, self._wait_ends) + self._hedge_s
+        self._is_ping_due = now + _PING_INTERVAL_S < self._answer_due
+        late = max(now, self._answer_due) + self._hedge_s
         self._due = max(now + _PING_INTERVAL_S if self._is_ping_due else late, self._resting_until)
 
-    def _start(self, address: str, message: Message) -> Attempt:
-        attempt = Attempt(self._nodes, address, message)
-        attempt.start(self._ended.put)
-        return attempt
-
-    def _message(self, now: float) -> Message:
-        request = self._request
-        key = request.operation_id or request.opening_key
-        headers = self._credentials() | ({"Idempotency-Key": key} if key else {})
-        if request.body is None:
-            return Message("GET", request.path, headers)
-        left_s = max(0, self._wait_ends - now)
-        wait = {"wait_ms": math.ceil(left_s * 1000)} if request.wait_ms else {}
-        return Message(
-            "POST", request.path, headers, exact.encode({**request.body, **wait}), left_s
-        )
-
-    def _consider(self, attempt: Attempt) -> dict[str, Any] | None:
-        if attempt is self._ping and attempt.answer is not None:
+    def _consider(self, attempt: Attempt) -> Answer | None:
+        answer = None if attempt.is_astray else attempt.answer
+        if answer is not None and not attempt.is_distrusted:
+            self._note_map(answer.map)
+        if attempt is self._ping and answer is not None:
             self._await_answer(time.monotonic())
         if attempt not in self._copies:
             return None
         self._copies.remove(attempt)
         self._fate.note(attempt)
-        answer = attempt.answer
         if answer is None or answer.status in _TRY_ELSEWHERE + _SLOW_DOWN:
-            self._failed(attempt)
+            self._failed(attempt, answer)
             return None
-        self._nodes.prefer(attempt.address)
+        self._nodes.prefer(attempt.place)
         if not self._request.wait_ms:
             self._nodes.observe(time.monotonic() - attempt.begun)
-        if answer.status == 200 and answer.body is not None:
-            return answer.body
-        stranger = f"{attempt.address} answered {answer.status}, and not as a viewq node does."
-        self._refusal = answer.error or ViewqError("bad_answer", stranger)
-        self._deadline = min(self._deadline, time.monotonic() + _OTHER_COPIES_S)
+        is_late = attempt.progress.longest_silence_s() > self._fresh_s
+        if answer.status != 200 or answer.body is None:
+            stranger = f"{attempt.place} answered {answer.status}, and not as a viewq node does."
+            self._refusal = answer.error or ViewqError("bad_answer", stranger)
+            self._deadline = min(self._deadline, time.monotonic() + _OTHER_COPIES_S)
+        elif is_late and self._request.gives_tasks(answer.body):
+            self._ask_again(attempt.place)
+        else:
+            return answer
         return None
 
-    def _failed(self, attempt: Attempt) -> None:
-        answer = attempt.answer
-        error = answer.error if answer else None
-        self._trouble = f"{attempt.address}: {error or attempt.failure or 'no answer'}"
-        self._failures += 1
-        self._distrusted += attempt.is_distrusted or isinstance(error, AccessError)
-        pause_s = self._end_round() if self._failures == len(self._addresses) else 0
+    def _ask_again(self, place: Place) -> None:
+        """A replay says which tasks have been taken away since. It is due at once."""
+        self._abandon_all()
+        self._fresh_s *= 2  # Or the call would never end on a link that is always so slow.
+        self._wait_ends = time.monotonic()
+        self._hedge_s = self._nodes.hedge_delay_s()
+        self._trouble = f"{place} answered too late to be relied on."
+        self._send(place, self._wait_ends)
+
+    def _failed(self, attempt: Attempt, answer: Answer | None) -> None:
+        place = attempt.place
+        self._trouble = f"{place}: {attempt.trouble}"
+        pause_s = self._rota.note_failure(place, is_distrusted=attempt.is_distrusted)
+        if self._rota.is_hopeless and not self._copies:
+            distrust = "Most nodes fail TLS, or are another cluster's. Check the settings. "
+            raise AccessError("unauthenticated", distrust + self._trouble)
         if answer and answer.status in _SLOW_DOWN:
-            pause_s = max(pause_s, answer.retry_after_s or _MAX_BACKOFF_S)
+            pause_s = max(pause_s, answer.retry_after_s or MAX_BACKOFF_S)
+        elif answer and answer.status == 408:
+            self._note_slow_upload(attempt)
+        elif answer:
+            self._nodes.redial(place)
         rested = time.monotonic() + pause_s * (1 + random.random())
         self._due = self._resting_until = max(self._resting_until, rested)
         self._is_ping_due = False
 
-    def _end_round(self) -> float:
-        """Returns the pause after as many failures as there are nodes."""
-        if 2 * self._distrusted > self._failures and not self._copies:
-            distrust = "Most nodes fail TLS, or are another cluster's. Check the settings. "
-            raise AccessError("unauthenticated", distrust + self._trouble)
-        self._failures = self._distrusted = 0
-        self._backoff_s = min(2 * self._backoff_s, _MAX_BACKOFF_S)
-        return self._backoff_s
+    def _note_slow_upload(self, attempt: Attempt) -> None:
+        progress = attempt.progress
+        if progress.moved_bytes > BLOCK_BYTES and progress.longest_silence_s() < _STEADY_S:
+            self._slow_uploads += 1
+        if self._slow_uploads > 1:
+            advice = "The link is too slow for a request of this size. Send fewer tasks at once."
+            raise ViewqError("request_timeout", advice)
 
     def _drop(self, copy: Attempt) -> None:
         self._copies.remove(copy)

@@ -14,6 +14,7 @@ _OF_ALL_COPIES = (
     "operation_expired",
 )
 _TOO_LATE = ("operation_expired", "session_expired")
+_TURNED_AWAY = {429: "overloaded", 503: "no_quorum", 507: "disk_full"}
 
 
 class Fate:
@@ -61,9 +62,13 @@ def outcome_unknown(operation_id: str, failure: Exception) -> OutcomeUnknownErro
 
 
 def _is_ruled_out(copy: Attempt) -> bool:
-    """A load balancer's own page rules a copy out only if it blames the request."""
+    """Anyone can blame the request. Only a node knows that it has turned a sound one away.
+
+    Even that is no proof behind a proxy, which may have tried the copy at another node before.
+    """
     if (answer := copy.answer) is None:
         return False
-    if (error := answer.error) is None:
+    if answer.status not in _TURNED_AWAY:
         return 400 <= answer.status < 500
-    return error.code != "outcome_unknown"
+    error = answer.error
+    return error is not None and error.code == _TURNED_AWAY[answer.status] and not answer.is_proxied

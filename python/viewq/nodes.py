@@ -1,12 +1,15 @@
 """The nodes that a client knows, its idle connections to them, and how fast they answer."""
 
-import http.client
+import contextlib
+import itertools
+import math
 import random
 import ssl
 import threading
+import time
 from collections.abc import Iterable, Sequence
 
-from viewq.addresses import Connection, Host
+from viewq.addresses import Connection, Host, Place, turned_to
 from viewq.process import PerProcess
 
 MIN_HEDGE_S = 0.05
@@ -15,12 +18,11 @@ MAX_HEDGE_S = 2.0
 _MAX_LEARNED_NODES = 8
 _MAX_PREPARED_NODES = 16
 _MAX_IDLE_CONNECTIONS = 16  # One more closes the longest unused.
-
-_Idle = list[tuple[str, http.client.HTTPConnection]]
+_REDIAL_AFTER_S = 2.0  # A fleet's retries must not become a flood of handshakes.
 
 
 class Nodes:
-    """Any thread may use it, and so may a child of `fork`."""
+    """Any thread may use it, and so may a signal handler or a child of `fork`."""
 
     def __init__(self, addresses: Sequence[str], tls: ssl.SSLContext | None) -> None:
         for address in addresses:
@@ -31,27 +33,41 @@ class Nodes:
             raise ValueError("Name at least one node, as HOST:PORT.")
         self._given = list(dict.fromkeys(addresses))
         self._tls = tls
-        self._lock = PerProcess(threading.Lock)
+        self._lock = PerProcess(threading.RLock)
         # Shuffled, so that a fleet with one configuration spreads over the nodes.
         self._order = random.sample(self._given, len(self._given))
         self._hosts: dict[str, Host] = {}
+        self._members: set[str] = set()
+        self._cluster_id = ""
         self._favoured: set[str] = set()
         # Two processes on one connection would read each other's answers.
-        self._idle: PerProcess[_Idle] = PerProcess(list, _close_all)
+        self._idle: PerProcess[list[Connection]] = PerProcess(list, _close_all)
         self._max_idle = _MAX_IDLE_CONNECTIONS
         self._mean_s = 0.0
         self._deviation_s = 0.0
 
-    def in_order(self) -> list[str]:
-        """Returns the addresses, beginning with the last that answered."""
+    def places(self) -> list[Place]:
+        """Returns where a request can go, beginning with the last place that answered."""
         with self._lock.get():
-            return list(self._order)
+            hosts = [self._host(address).places() for address in self._order]
+        # Every name's first IP comes before any second, which may be the same node's.
+        return [place for rank in itertools.zip_longest(*hosts) for place in rank if place]
 
-    def learn(self, members: Iterable[str]) -> None:
+    def cluster_expected_at(self, address: str) -> str:
+        """A given address may lead to any cluster, such as one that was restored in its place."""
+        return "" if address in self._given else self._cluster_id
+
+    def is_member(self, place: Place) -> bool:
+        """Whether it is known to be one node's own address, and not a balancer's."""
+        return place.address in self._members
+
+    def learn(self, members: Sequence[str], cluster_id: str) -> None:
         """Keeps a few of the cluster's other nodes, for when the given ones are gone."""
         others = [address for address in members if address not in self._given]
         random.shuffle(others)
         with self._lock.get():
+            self._members = set(members)
+            self._cluster_id = cluster_id
             others.sort(key=lambda address: address not in self._order)
             wanted = self._given + others[:_MAX_LEARNED_NODES]
             kept = [address for address in self._order if address in wanted]
@@ -68,12 +84,11 @@ class Nodes:
                 # A list looks empty while it is sorted in place, and a fork could keep it so.
                 self._order = sorted(self._order, key=lambda address: address not in favoured)
 
-    def prefer(self, address: str) -> None:
-        """Turns the ring, so that the nodes which failed before this one answered come last."""
+    def prefer(self, place: Place) -> None:
         with self._lock.get():
-            if address in self._order:
-                first = self._order.index(address)
-                self._order = self._order[first:] + self._order[:first]
+            if place.address in self._order:
+                self._order = turned_to(place.address, self._order)
+                self._host(place.address).prefer(place.ip)
 
     def observe(self, answer_s: float) -> None:
         """Smooths answer times as TCP does round trips (RFC 6298)."""
@@ -85,27 +100,41 @@ class Nodes:
         with self._lock.get():
             return min(max(self._mean_s + 4 * self._deviation_s, MIN_HEDGE_S), MAX_HEDGE_S)
 
-    def borrow(self, address: str) -> http.client.HTTPConnection:
+    def borrow(self, place: Place) -> Connection:
         """Returns an idle connection, or a new one that has yet to connect."""
-        idle = self._idle.get()
         with self._lock.get():
-            for index, (idle_address, _) in enumerate(idle):
-                if idle_address == address:
-                    return idle.pop(index)[1]
+            if (connection := self._take_idle(place, math.inf)) is not None:
+                return connection
             self._prepare_spares()
-            return Connection(self._host(address), self._tls)
+            return Connection(self._host(place.address), place.ip, self._tls)
 
-    def give_back(self, address: str, connection: http.client.HTTPConnection) -> None:
+    def give_back(self, connection: Connection) -> None:
         idle = self._idle.get()
         with self._lock.get():
-            idle.insert(0, (address, connection))
+            idle.insert(0, connection)
             if len(idle) > self._max_idle:
-                idle.pop()[1].close()
+                idle.pop().close()
+
+    def redial(self, place: Place) -> None:
+        """Closes the idle connections to what may be a balancer, so that it chooses a node anew."""
+        if not self.is_member(place):
+            with self._lock.get():
+                while connection := self._take_idle(place, time.monotonic() - _REDIAL_AFTER_S):
+                    connection.close()
 
     def close(self) -> None:
         with self._lock.get():
             self._max_idle = 0  # A discovery may still be under way.
             _close_all(self._idle.get())
+
+    def _take_idle(self, place: Place, opened_before: float) -> Connection | None:
+        idle = self._idle.get()
+        for connection in list(idle):
+            if connection.place == place and connection.opened < opened_before:
+                with contextlib.suppress(ValueError):  # A signal handler has just taken it.
+                    idle.remove(connection)
+                    return connection
+        return None
 
     def _host(self, address: str) -> Host:
         if address not in self._hosts:
@@ -117,7 +146,7 @@ class Nodes:
             self._host(address).prepare()
 
 
-def _close_all(idle: _Idle) -> None:
+def _close_all(idle: list[Connection]) -> None:
     """This sends nothing, so it leaves a connection open for a parent that shares it."""
     while idle:
-        idle.pop()[1].close()
+        idle.pop().close()

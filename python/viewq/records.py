@@ -1,6 +1,6 @@
 """What calls take and return. The fields are those of the HTTP API."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, fields
 from typing import Any, Literal, TypeVar
 
@@ -98,7 +98,11 @@ class Queue(Settings):
 
 @dataclass(frozen=True)
 class Outcome(_Record):
-    """The HTTP status and body with which an operation was answered."""
+    """The HTTP status and body with which an operation was answered.
+
+    `revoked` has the ids of the tasks that it claimed and no longer holds.
+    """
 
     status: int
     result: Mapping[str, Any]
+    revoked: Sequence[str] = ()

@@ -3,6 +3,7 @@
 from collections.abc import Mapping, Sequence
 from typing import Any
 
+from viewq.errors import TaskError
 from viewq.records import Change, Claim, Enqueued, NewTask, OnOverdue, Settings, Task
 from viewq.writer import Writer
 
@@ -66,7 +67,10 @@ class Session:
 
     def extend(self, task: Claim, *, lease_ms: int | None = None) -> Change:
         """Starts the lease again. The result says whether a cancel was requested."""
-        return self._change("extend", task=task.id, token=task.token, lease_ms=lease_ms)
+        answer = self._write("extend", _given(task=task.id, token=task.token, lease_ms=lease_ms))
+        if answer.get("revoked"):
+            raise TaskError("stale_token", "The task was taken away while the answer was awaited.")
+        return Change.of(answer)
 
     def cancel(self, task_id: str) -> Change:
         """Cancels a task that nobody holds, or asks its holder to stop."""

@@ -1,6 +1,7 @@
 """Numbers a session's operations, and keeps them in order."""
 
 import contextlib
+import itertools
 import math
 import threading
 import time
@@ -9,7 +10,7 @@ from typing import Any, NoReturn
 
 from viewq import process
 from viewq.errors import NoAnswerError, OutcomeUnknownError, ViewqError
-from viewq.exchange import Request
+from viewq.request import Request
 from viewq.transport import Transport
 
 _OPEN_ANOTHER = "Its operations would repeat IDs. Open a session in each process that needs one."
@@ -30,9 +31,10 @@ class Writer:
         self._session = session
         self._before_send = before_send
         self._owner = process.current()
-        self._turn = threading.Lock()
-        self._last_seq = 0
-        self._undecided: list[str] = []
+        # A signal handler runs on the thread that it interrupts, which may have the turn.
+        self._turn = threading.RLock()
+        self._seqs = itertools.count(1)
+        self._undecided: set[str] = set()
 
     def __reduce__(self) -> NoReturn:
         raise TypeError(f"Session {self._session} cannot be copied or pickled. {_OPEN_ANOTHER}")
@@ -43,12 +45,19 @@ class Writer:
         deadline = self._transport.deadline(wait_ms)
         with self._in_turn(deadline):
             self._settle(deadline)
-            self._last_seq += 1
-            operation_id = f"{self._session}:{self._last_seq}"
+            operation_id = f"{self._session}:{next(self._seqs)}"
             self._before_send(operation_id)
             path = f"{self._zone_path}/{verb}"
-            request = Request(path, body, operation_id, is_change=True, wait_ms=wait_ms)
+            request = Request(
+                path,
+                body,
+                operation_id,
+                is_change=True,
+                wait_ms=wait_ms,
+                gives_tasks=lambda result: _gives_tasks(verb, result),
+            )
             if not wait_ms:
+                self._undecided.add(operation_id)  # So that a signal handler resolves it first.
                 return self._send(operation_id, request, deadline)
         return self._send(operation_id, request, deadline)
 
@@ -64,19 +73,28 @@ class Writer:
 
     def _send(self, operation_id: str, request: Request, deadline: float) -> dict[str, Any]:
         try:
-            return self._transport.call(request, deadline)
+            result = self._transport.call(request, deadline)
         except BaseException as error:  # KeyboardInterrupt too leaves a copy on its way.
             if isinstance(error, OutcomeUnknownError) or not isinstance(error, ViewqError):
-                self._undecided.append(operation_id)
+                self._undecided.add(operation_id)
+            else:
+                self._undecided.discard(operation_id)
             raise
+        self._undecided.discard(operation_id)
+        return result
 
     def _settle(self, deadline: float) -> None:
         """Resolves operations that were given up, or a late copy could overtake the next one."""
-        while self._undecided:
-            request = Request(f"{self._zone_path}/resolve", {}, self._undecided[0])
+        for operation_id in list(self._undecided):
             try:
-                self._transport.call(request, deadline)
+                self._transport.call(
+                    Request(f"{self._zone_path}/resolve", {}, operation_id), deadline
+                )
             except ViewqError as error:
                 if error.code not in ("operation_expired", "session_expired", "session_superseded"):
                     raise
-            self._undecided.pop(0)
+            self._undecided.discard(operation_id)
+
+
+def _gives_tasks(verb: str, result: Mapping[str, Any]) -> bool:
+    return verb == "extend" or (verb in ("claim", "complete") and bool(result.get("tasks")))

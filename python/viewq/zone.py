@@ -2,13 +2,13 @@
 
 import re
 import uuid
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 from urllib.parse import quote, urlencode
 
-from viewq.exchange import Request
 from viewq.fate import outcome_unknown
 from viewq.records import Claim, Outcome, Queue, Task, Unfinished
+from viewq.request import Request
 from viewq.session import Session
 from viewq.transport import Transport
 from viewq.writer import Writer
@@ -32,11 +32,13 @@ class Zone:
         """
         # Without the key, a late copy of this request would supersede the session that it opened.
         path, key = f"{self._path}/sessions", str(uuid.uuid4())
-        request = Request(path, {"worker": worker}, opening_key=key, is_change=bool(worker))
+        request = Request(
+            path, {"worker": worker}, opening_key=key, is_change=bool(worker), gives_tasks=_has_held
+        )
         opened = self._transport.call(request)
         if opened.get("replayed") and worker:
             try:
-                opened |= self._get("workers", worker)  # Its `held` may be out of date.
+                opened |= self._holdings(worker)  # Its `held` may be out of date.
             except Exception as failure:
                 raise outcome_unknown("", failure) from failure
         return Session(opened, Writer(self._transport, self._path, opened["session"], before_send))
@@ -45,7 +47,8 @@ class Zone:
         """Returns an operation's original answer, or None if it did not happen and never will."""
         if not re.fullmatch(r"[!-~]+:[0-9]+", operation_id):
             raise ValueError(f"An operation ID is SESSION:SEQ, not {operation_id!r}.")
-        answer = self._transport.call(Request(f"{self._path}/resolve", {}, operation_id))
+        request = Request(f"{self._path}/resolve", {}, operation_id, gives_tasks=_has_claimed)
+        answer = self._transport.call(request)
         return Outcome.of(answer) if answer["outcome"] == "done" else None
 
     def task(self, task_id: str) -> Task:
@@ -67,13 +70,25 @@ class Zone:
 
     def held_by(self, worker: str) -> list[Claim]:
         """Returns what a worker holds, oldest claim first, up to 100,000 tasks or 16 MiB."""
-        return [Claim.of(claim) for claim in self._get("workers", worker)["held"]]
+        return [Claim.of(claim) for claim in self._holdings(worker)["held"]]
 
     def lock(self, name: str) -> Task | None:
         """Returns the task with which a lock is held, and so its `holder`; None if it is free."""
         answer = self._get("locks", name)
         return Task.of(answer["task"]) if "task" in answer else None
 
+    def _holdings(self, worker: str) -> dict[str, Any]:
+        path = f"{self._path}/workers/{quote(worker, safe='')}"
+        return self._transport.call(Request(path, gives_tasks=_has_held))
+
     def _get(self, *segments: str, **query: str) -> dict[str, Any]:
         path = "/".join([self._path, *(quote(segment, safe="") for segment in segments)])
         return self._transport.call(Request(f"{path}?{urlencode(query)}" if query else path))
+
+
+def _has_held(answer: Mapping[str, Any]) -> bool:
+    return bool(answer.get("held"))
+
+
+def _has_claimed(resolved: Mapping[str, Any]) -> bool:
+    return any("token" in task for task in resolved.get("result", {}).get("tasks", []))

@@ -1,0 +1,72 @@
+"""What came back for one copy of a request, from a node or from something in its place."""
+
+import contextlib
+import http.client
+import re
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any, NamedTuple
+
+from viewq import exact
+from viewq.errors import ViewqError, error_of
+from viewq.progress import BLOCK_BYTES
+
+
+class MapVersion(NamedTuple):
+    """Which cluster a node belongs to, and which version of that cluster's map it has."""
+
+    cluster_id: str
+    number: int
+
+
+NO_MAP = MapVersion("", 0)
+"""Stands for the header that a load balancer's own page lacks, as does an earlier release's."""
+
+
+@dataclass(frozen=True)
+class Answer:
+    status: int
+    retry_after_s: int
+    map: MapVersion
+    is_proxied: bool
+    # None unless it is a JSON object. A gateway's own error page may be one too.
+    body: dict[str, Any] | None
+
+    @property
+    def error(self) -> ViewqError | None:
+        match self.body:
+            case {"error": {"code": str(), "message": str()} as error}:
+                return error_of(error)
+            case _:
+                return None
+
+
+def read_answer(response: http.client.HTTPResponse, received: Callable[[int], None]) -> Answer:
+    """Raises `IncompleteRead` if the connection ends first. `received` gets each block's size."""
+    is_framed = response.chunked or response.length is not None
+    data = bytearray()
+    while block := response.read1(BLOCK_BYTES):
+        data += block
+        received(len(block))
+    body = _object_in(bytes(data))
+    # `http.client` takes the end of the stream for the end of the headers, too.
+    if response.length or (not is_framed and body is None and bytes(data[:1]) in (b"", b"{")):
+        raise http.client.IncompleteRead(bytes(data), response.length)
+    retry_after = response.getheader("Retry-After", "")
+    stamp = re.fullmatch(r"([!-~]+):([0-9]{1,20})", response.getheader("Viewq-Map", ""))
+    # A node sends no date. A proxy must add one, and those that do not put names in lower case.
+    names = response.headers.keys()
+    return Answer(
+        response.status,
+        int(retry_after) if retry_after.isdecimal() else 0,
+        MapVersion(stamp[1], int(stamp[2])) if stamp else NO_MAP,
+        is_proxied="Date" in names or "Content-Length" not in names,
+        body=body,
+    )
+
+
+def _object_in(data: bytes) -> dict[str, Any] | None:
+    with contextlib.suppress(ValueError):
+        if isinstance(body := exact.decode(data), dict):
+            return body
+    return None

@@ -1,0 +1,67 @@
+"""Keeps a client's list of nodes as fresh as the cluster's map."""
+
+import contextlib
+import math
+import threading
+import time
+from collections.abc import Callable
+
+from viewq.answer import NO_MAP, Answer, MapVersion
+from viewq.errors import ViewqError
+from viewq.nodes import Nodes
+
+PATIENCE_S = 10.0
+
+_LEAST_INTERVAL_S = 2.0
+_LONGEST_INTERVAL_S = 300.0  # The nodes of earlier releases do not say when their map changes.
+
+
+class Discovery:
+    """Asks in the background, whenever an answer shows that the map has changed."""
+
+    def __init__(self, nodes: Nodes, get: Callable[[str], Answer]) -> None:
+        """`get` fetches a path, within `PATIENCE_S`."""
+        self._nodes = nodes
+        self._get = get
+        self._zone_path: str | None = None
+        self._has_many_zones = False
+        self._known = NO_MAP
+        self._not_before = -math.inf
+        self._due = -math.inf
+
+    def use_zone(self, path: str) -> None:
+        if not self._has_many_zones and self._zone_path != path:
+            self._has_many_zones = self._zone_path is not None
+            self._zone_path = path
+            self._due = -math.inf
+
+    def note(self, seen: MapVersion) -> None:
+        now, known = time.monotonic(), self._known
+        is_news = seen != NO_MAP and (seen.cluster_id != known.cluster_id or seen > known)
+        if now >= self._not_before and (is_news or now >= self._due):
+            self._not_before = now + PATIENCE_S
+            threading.Thread(target=self._ask, args=[seen], name="viewq", daemon=True).start()
+
+    def _ask(self, seen: MapVersion) -> None:
+        """With one zone, asks only for its replicas, which then need no node to pass work on."""
+        self._due = time.monotonic() + _LONGEST_INTERVAL_S
+        zone_path = None if self._has_many_zones else self._zone_path
+        # If this fails, the nodes that are known will do until the next time.
+        with contextlib.suppress(ViewqError):
+            self._take(self._get(zone_path or "/v1/cluster"), seen, is_of_zone=bool(zone_path))
+        self._not_before = time.monotonic() + _LEAST_INTERVAL_S
+
+    def _take(self, page: Answer, seen: MapVersion, *, is_of_zone: bool) -> None:
+        assert page.body is not None
+        if page.map.cluster_id == self._known.cluster_id and page.map < self._known:
+            return  # That node lags.
+        addresses = [_address_of(node["host"], node["port"]) for node in page.body["nodes"]]
+        self._nodes.learn(addresses, page.map.cluster_id)
+        if is_of_zone:
+            self._nodes.favour(addresses)
+        # The map may have changed between the page's body and its header.
+        self._known = min(page.map, seen) if seen.cluster_id == page.map.cluster_id else page.map
+
+
+def _address_of(host: str, port: int) -> str:
+    return f"[{host.strip('[]')}]:{port}" if ":" in host else f"{host}:{port}"

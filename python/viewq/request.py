@@ -1,0 +1,43 @@
+"""What a call asks, and how each of its copies is worded."""
+
+import math
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from typing import Any
+
+from viewq import exact
+from viewq.attempt import Message
+from viewq.errors import ViewqError
+
+_MAX_BODY_BYTES = 4 << 20
+
+Credentials = Callable[[], dict[str, str]]
+"""Returns the headers that get a request into the cluster."""
+
+
+@dataclass(frozen=True)
+class Request:
+    """A POST if it has a body. Its Idempotency-Key is `operation_id` or `opening_key`."""
+
+    path: str
+    body: Mapping[str, object] | None = None
+    operation_id: str = ""
+    opening_key: str = ""
+    is_change: bool = False
+    wait_ms: int = 0
+    # Whether an answer's body tells a device that it holds a task, which may cease to be true.
+    gives_tasks: Callable[[Mapping[str, Any]], bool] = lambda _: False
+
+    def message(self, credentials: Credentials, wait_s: float) -> Message:
+        """`wait_s` is what remains of a claim's wait."""
+        key = self.operation_id or self.opening_key
+        headers = credentials() | ({"Idempotency-Key": key} if key else {})
+        if self.body is None:
+            return Message("GET", self.path, headers)
+        wait = {"wait_ms": min(math.ceil(wait_s * 1000), self.wait_ms)} if self.wait_ms else {}
+        body = exact.encode({**self.body, **wait})
+        if len(body) > _MAX_BODY_BYTES:
+            # A node would hang up before all of it was sent, and its refusal could be lost.
+            advice = "Send fewer tasks at once."
+            raise ViewqError("too_large", f"The body has {len(body)} bytes, over 4 MiB. {advice}")
+        return Message("POST", self.path, headers, body, wait_s)

@@ -1,0 +1,62 @@
+"""Where one call's copies go, and how long it pauses when every node has failed it."""
+
+import collections
+
+from viewq.addresses import Place
+from viewq.nodes import Nodes
+
+MAX_BACKOFF_S = 1.0
+
+_FIRST_BACKOFF_S = 0.02
+# One address may be a balancer's that passes TLS through, with just one faulty node behind it.
+_FAILURES_THAT_CONFIRM = 8
+
+
+class Rota:
+    """It asks for the nodes at each turn, since more may have been learned during the call."""
+
+    def __init__(self, nodes: Nodes) -> None:
+        self._nodes = nodes
+        self._tried: set[Place] = set()
+        self._failures = 0
+        self._backoff_s = _FIRST_BACKOFF_S
+        self._distrusted: set[Place] = set()
+        self._confirmations = 0
+
+    def next(self) -> Place:
+        places = self._nodes.places()
+        if self._tried.issuperset(places):
+            self._tried.clear()
+        place = next(place for place in places if place not in self._tried)
+        self._tried.add(place)
+        return place
+
+    def note_failure(self, place: Place, *, is_distrusted: bool) -> float:
+        """Returns the pause, which comes after as many failures as there are places."""
+        places = self._nodes.places()
+        self._tried.add(place)
+        if is_distrusted:
+            self._distrusted.add(place)
+        else:
+            self._distrusted.discard(place)
+        is_suspect = self._are_most_distrusted(places)
+        self._confirmations = self._confirmations + 1 if is_suspect else 0
+        self._failures += 1
+        if self._failures < len(places):
+            return 0
+        self._failures = 0
+        pause_s = self._backoff_s
+        if not is_suspect or self.is_hopeless:  # Wrong settings should be reported soon.
+            self._backoff_s = min(2 * pause_s, MAX_BACKOFF_S)
+        return pause_s
+
+    @property
+    def is_hopeless(self) -> bool:
+        """Whether a round has just ended, and most nodes keep failing TLS or are strangers."""
+        return self._failures == 0 and self._confirmations >= _FAILURES_THAT_CONFIRM
+
+    def _are_most_distrusted(self, places: list[Place]) -> bool:
+        """Half of a name's IPs are enough, since one node's name may also have an unused IPv6."""
+        ips = collections.Counter(place.address for place in places)
+        bad = collections.Counter(place.address for place in places if place in self._distrusted)
+        return 2 * sum(2 * bad[address] >= count for address, count in ips.items()) > len(ips)
