@@ -10,6 +10,7 @@ info:
     window every copy gets the first answer. Never send an undecided write under a new ID.
 
     Any request may have the header `Viewq-Cluster: CLUSTER_ID`, which other clusters refuse.
+    Every response has `Viewq-Map: CLUSTER_ID:VERSION`. The version rises when nodes or replicas change.
 
     Requests refuse unknown fields, and take `null` for an absent one unless it is a payload or a
     result. Answers may gain fields. Payloads keep their digits, so parse them with care.

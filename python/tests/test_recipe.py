@@ -1,0 +1,68 @@
+"""The code of the manual's recipe for plain HTTP clients, against scripted nodes."""
+
+import re
+import time
+from pathlib import Path
+from typing import Any
+
+from scripted import CLAIM, LOST, Handler, ScriptedTest, Step, refusal
+
+PAGE = Path(__file__).resolve().parents[2] / "docs/api.md"
+REVOKED = {"replayed": True, "revoked": ["a"]}
+
+
+class RecipeTest(ScriptedTest):
+    def write(self, verb: str, **body: object) -> tuple[int, Any]:
+        names: dict[str, Any] = {}
+        exec(re.findall(r"```python\n(.*?)\nnodes = ", PAGE.read_text(), re.DOTALL)[0], names)
+        status, answer = names["write"](self.nodes, f"/v1/zones/z/{verb}", "s:1", body)
+        return status, answer.get("error", {}).get("code", answer)
+
+    def test_any_copy_that_a_balancer_may_have_passed_on_leaves_doubt(self) -> None:
+        pages = [Step(status, "A balancer's page") for status in (500, 502, 503, 504)]
+        for first in (LOST, *pages, refusal(503, "no_quorum")):
+            for last in (refusal(401, "unauthenticated"), Step(404, "No route")):
+                self.play(first, last)
+                with self.subTest(first=first, last=last):
+                    self.assertEqual(self.write("cancel"), (504, "outcome_unknown"))
+
+    def test_a_refusal_from_the_operations_record_ends_the_doubt(self) -> None:
+        self.play(LOST, refusal(404, "task_not_found"))
+        self.assertEqual(self.write("cancel"), (404, "task_not_found"))
+
+    def test_another_clusters_node_is_passed_over_unless_all_are(self) -> None:
+        self.play(refusal(421, "wrong_cluster"), Step())
+        self.assertEqual(self.write("cancel")[0], 200)
+
+        self.play(refusal(421, "wrong_cluster"))
+        self.assertIn(self.write("cancel")[0], (421, 504))  # A busy machine may lose a copy.
+
+    def test_an_answer_that_is_cut_anywhere_is_asked_for_again(self) -> None:
+        for cut_at in range(1, 110):
+            self.play(Step(cut_at=cut_at), Step())
+            with self.subTest(cut_at):
+                self.assertEqual(self.write("cancel"), (200, Step().body))
+
+    def test_a_late_claim_is_checked_again(self) -> None:
+        claimed = {"tasks": [CLAIM]}
+        self.play(Step(body=claimed, delay_s=1.2), Step(body=claimed | REVOKED))
+        self.assertEqual(self.write("claim", wait_ms=30_000)[1]["tasks"], [])
+
+    def test_a_replayed_extension_of_a_lost_task_fails(self) -> None:
+        self.play(LOST, Step(body={"state": "claimed"} | REVOKED))
+        self.assertEqual(self.write("extend"), (409, "stale_token"))
+
+    def test_an_upload_may_take_longer_than_any_answer(self) -> None:
+        class SlowLink(Handler):
+            def read_body(self) -> bytes:
+                time.sleep(7)
+                return super().read_body()
+
+        self.nodes = [f"127.0.0.1:{self.start(handler=SlowLink)}"]
+        self.play(Step())
+        self.assertEqual(self.write("enqueue", tasks="x" * 3_000_000)[0], 200)
+
+    def test_an_oversized_batch_is_not_sent(self) -> None:
+        seen = self.play(Step())
+        self.assertEqual(self.write("enqueue", tasks="x" * 5_000_000), (413, "too_large"))
+        self.assertEqual(seen, [])
