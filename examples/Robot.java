@@ -1,3 +1,5 @@
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.viewq.client.OutcomeUnknownException;
 import io.viewq.client.Session;
 import io.viewq.client.SessionEndedException;
@@ -8,12 +10,15 @@ import io.viewq.client.ViewqException;
 import io.viewq.client.Zone;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Requeue;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -29,13 +34,19 @@ public final class Robot {
   private static final String LOCAL_NODES = "127.0.0.1:7400,127.0.0.1:7410,127.0.0.1:7420";
   private static final String QUEUE = "pick";
   private static final int LEGS = 3;
+  private static final int MAX_RESUMPTIONS = 3;
 
+  // Has a mark for each time that a claim was resumed. It must outlast the robot's reboots.
+  private final Path resumptions;
   private Session session;
   // If a completion does not get through, the task is still held, but must not be picked again.
-  private long pickedToken = -1;
+  // A restore gives it another token, so it is known by its attempt and its id.
+  private String picked = "";
 
   private Robot(Session session) {
     this.session = session;
+    String name = URLEncoder.encode(session.zone().name() + " " + session.worker(), UTF_8);
+    this.resumptions = Path.of(System.getProperty("java.io.tmpdir"), "viewq-robot-" + name);
   }
 
   public static void main(String[] arguments) throws IOException, InterruptedException {
@@ -51,7 +62,7 @@ public final class Robot {
     }
   }
 
-  private void work() throws InterruptedException {
+  private void work() throws IOException, InterruptedException {
     Deque<ClaimedTask> tasks = new ArrayDeque<>(session.held()); // From before its reboot.
     while (true) {
       ClaimedTask task = tasks.poll();
@@ -59,6 +70,7 @@ public final class Robot {
         tasks.addAll(
             task == null ? session.claim(Duration.ofSeconds(30), QUEUE).run() : carryOut(task));
       } catch (TaskException e) { // A supervisor has released it.
+        picked = "";
         System.out.printf("lost '%s': %s%n", task.getId(), e.getMessage());
       } catch (OutcomeUnknownException | SessionEndedException e) {
         tasks = new ArrayDeque<>(recover(e));
@@ -79,8 +91,15 @@ public final class Robot {
   }
 
   /** Returns the next task, if the step that completed this one found any. */
-  private List<ClaimedTask> carryOut(ClaimedTask task) throws InterruptedException {
-    if (task.getToken() != pickedToken) {
+  private List<ClaimedTask> carryOut(ClaimedTask task) throws IOException, InterruptedException {
+    String pick = task.getAttempt() + " " + task.getId();
+    if (!pick.equals(picked)) {
+      if (session.held().contains(task) && countResumption(task) > MAX_RESUMPTIONS) {
+        Requeue.Builder requeue = Requeue.newBuilder().setTask(task.getId()).setToken(task.getToken());
+        session.requeue(requeue.setReason("it keeps crashing the robot").build()).run();
+        System.out.printf("gave up '%s'%n", task.getId());
+        return List.of();
+      }
       System.out.printf("picking '%s': %s%n", task.getId(), task.getPayload().toStringUtf8());
       for (int leg = 0; leg < LEGS; leg++) {
         if (session.extend(task).run().getCancelRequested()) {
@@ -90,11 +109,22 @@ public final class Robot {
         }
         Thread.sleep(100); // Here a real robot would drive.
       }
-      pickedToken = task.getToken();
+      picked = pick;
     }
     List<ClaimedTask> following = session.complete(task, QUEUE).run();
+    picked = "";
+    Files.deleteIfExists(resumptions);
     System.out.printf("completed '%s'%n", task.getId());
     return following;
+  }
+
+  /** Only a claim counts as an attempt, so a task that crashes its robot would never be dead. */
+  private int countResumption(ClaimedTask task) throws IOException {
+    String mark = Long.toString(task.getToken());
+    List<String> marks = Files.exists(resumptions) ? Files.readAllLines(resumptions) : List.of();
+    int count = Collections.frequency(marks, mark) + 1;
+    Files.write(resumptions, Collections.nCopies(count, mark));
+    return count;
   }
 
   private static ViewqClient connect(Map<String, String> environment) throws IOException {

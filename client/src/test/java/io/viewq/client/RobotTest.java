@@ -3,29 +3,82 @@ package io.viewq.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.client.FakeNode.Received;
+import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.SessionOpened;
 import io.viewq.protocol.wire.WorkerInfo;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The example robot, after losses of Wi-Fi that outlast the retry window and its session. */
 class RobotTest extends ScriptedTest {
+  @TempDir private Path directory;
   private boolean isCompleted;
+  private int restores;
 
   @Test
   void goesOnFromWhatItHoldsUntilAnotherTakesItsName() throws Exception {
     cluster.script = this::receive;
-    ProcessBuilder command = java("../examples/Robot.java", "dock", "robot");
+    assertThat(run()).containsExactly("picking 't': ", "completed 't'", "SESSION_SUPERSEDED");
+  }
+
+  @Test
+  void picksNothingTwiceThoughARestoreChangesItsToken() throws Exception {
+    cluster.script =
+        copy -> {
+          if (copy.request().hasGetWorker()) {
+            copy.answer(Reply.newBuilder().setWorker(WorkerInfo.newBuilder().addHeld(nextToken())));
+          } else {
+            receive(copy);
+          }
+        };
+    assertThat(run()).containsExactly("picking 't': ", "completed 't'", "SESSION_SUPERSEDED");
+  }
+
+  @Test
+  @Tag("slow")
+  void givesBackATaskThatKeepsEndingIt() throws Exception {
+    cluster.answersOpenings = false;
+    cluster.script =
+        copy -> {
+          if (copy.request().hasOpenSession()) {
+            var opened = SessionOpened.newBuilder().setSession("s").setWorker("robot");
+            opened.addAllHeld(claimed("t").getClaims().getTasksList());
+            copy.answer(Reply.newBuilder().setSessionOpened(opened));
+          } else if (copy.write().getRequeue().hasReason()) {
+            copy.answer(Reply.newBuilder());
+          } else {
+            copy.refuse(ErrorCode.SESSION_SUPERSEDED);
+          }
+        };
+    for (int start = 0; start < 3; start++) {
+      assertThat(run()).containsExactly("picking 't': ", "SESSION_SUPERSEDED");
+    }
+    assertThat(run()).containsExactly("gave up 't'", "SESSION_SUPERSEDED");
+  }
+
+  /** Returns what the robot prints before it fails. */
+  private List<String> run() throws Exception {
+    ProcessBuilder command =
+        java("-Djava.io.tmpdir=" + directory, "../examples/Robot.java", "dock", "robot");
     command.environment().keySet().removeIf(name -> name.startsWith("VIEWQ_"));
     command.environment().put("VIEWQ_NODES", cluster.node(1).address());
     Process robot = command.start();
     try {
-      assertThat(robot.inputReader().lines())
-          .containsExactly("picking 't': ", "completed 't'", "SESSION_SUPERSEDED");
+      List<String> lines = robot.inputReader().lines().toList();
       assertThat(robot.waitFor()).isEqualTo(1);
+      return lines;
     } finally {
       robot.destroy();
     }
+  }
+
+  private synchronized ClaimedTask nextToken() {
+    return ClaimedTask.newBuilder().setId("t").setAttempt(1).setToken(++restores).build();
   }
 
   /** The claim was applied long ago. The first completion never was, and the session expires. */
