@@ -65,7 +65,8 @@ public class Call<T> {
   /**
    * Sends the request and returns at once. The future completes on the client's I/O thread, so what
    * is chained to it must be quick, or use an executor. It may start more calls, but waiting for
-   * one there throws {@link IllegalStateException}. Cancelling the future acts as a deadline.
+   * one there throws {@link IllegalStateException}. Cancelling this very future, or ending it in
+   * another way such as {@code orTimeout}, acts as a deadline: an operation may have been applied.
    */
   public final CompletableFuture<T> start() {
     return send();

@@ -3,11 +3,13 @@ package io.viewq.client;
 import io.viewq.client.engine.Engine;
 import io.viewq.client.engine.Exchange;
 import io.viewq.client.engine.Fate;
+import io.viewq.protocol.Replies;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -44,15 +46,26 @@ final class CallFuture<T> extends ResultFuture<T> implements Exchange.Listener {
   @Override
   public void onReply(Reply reply) {
     if (reply.hasFailure()) {
-      completeExceptionally(ViewqException.of(reply));
+      super.completeExceptionally(ViewqException.of(reply));
+    } else if (request.getWrite().hasExtend()
+        && reply.hasChanged()
+        && reply.getRevokedCount() > 0) {
+      // A device asks this in order to know that it may move.
+      super.completeExceptionally(
+          ViewqException.of(
+              Replies.failure(
+                  ErrorCode.STALE_TOKEN,
+                  "The lease was extended, but the claim has ended since. Stop work on the task.")));
     } else if (request.hasWrite() && reply.hasResolved()) {
       exchange = new Exchange(request, fate, this);
-      send();
+      if (!isDone()) {
+        send();
+      }
     } else {
       try {
-        complete(result.apply(reply));
+        super.complete(result.apply(reply));
       } catch (RuntimeException e) {
-        completeExceptionally(e);
+        super.completeExceptionally(e);
       }
     }
   }
@@ -63,7 +76,7 @@ final class CallFuture<T> extends ResultFuture<T> implements Exchange.Listener {
     ErrorCode code = refusal.getFailure().getCode();
     // Other codes are read as "not applied", so they must not show.
     boolean isTooLate = code == ErrorCode.OPERATION_EXPIRED || code == ErrorCode.SESSION_EXPIRED;
-    completeExceptionally(
+    super.completeExceptionally(
         OutcomeUnknownException.of(
             request,
             isTooLate ? code : ErrorCode.OUTCOME_UNKNOWN,
@@ -72,17 +85,32 @@ final class CallFuture<T> extends ResultFuture<T> implements Exchange.Listener {
 
   @Override
   public void onNoAnswer(String cause) {
-    completeExceptionally(abandon(cause));
+    super.completeExceptionally(abandon(cause));
   }
 
   @Override
   public boolean cancel(boolean mayInterruptIfRunning) {
+    return endFromOutside(() -> super.cancel(mayInterruptIfRunning));
+  }
+
+  @Override
+  public boolean complete(T value) {
+    return endFromOutside(() -> super.complete(value));
+  }
+
+  @Override
+  public boolean completeExceptionally(Throwable failure) {
+    return endFromOutside(() -> super.completeExceptionally(failure));
+  }
+
+  /** Nobody would hear the answer any more, so the call must not go on and take a task. */
+  private boolean endFromOutside(BooleanSupplier end) {
     if (!isDone()) {
       fate.abandon();
     }
-    boolean cancelled = super.cancel(mayInterruptIfRunning);
+    boolean hasEnded = end.getAsBoolean();
     engine.cancel(exchange);
-    return cancelled;
+    return hasEnded;
   }
 
   T await() {

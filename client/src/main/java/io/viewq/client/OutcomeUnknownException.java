@@ -16,20 +16,28 @@ public final class OutcomeUnknownException extends NoAnswerException {
   private static final long serialVersionUID = 1;
 
   private final @Nullable OperationId id;
+  private final String reason;
 
-  private OutcomeUnknownException(@Nullable OperationId id, ErrorCode code, String message) {
-    super(code, message);
+  private OutcomeUnknownException(
+      @Nullable OperationId id, ErrorCode code, String doubt, String reason) {
+    super(code, doubt + ": " + reason);
     this.id = id;
+    this.reason = reason;
   }
 
   static OutcomeUnknownException of(Request request, ErrorCode code, String cause) {
     if (request.hasOpenSession()) {
       return new OutcomeUnknownException(
-          null, code, "a session may have been opened, superseding the worker's last: " + cause);
+          null, code, "a session may have been opened, superseding the worker's last", cause);
     }
     OperationId id = OperationId.in(request);
     return new OutcomeUnknownException(
-        id, code, "the outcome of operation " + id + " is unknown: " + cause);
+        id, code, "the outcome of operation " + id + " is unknown", cause);
+  }
+
+  /** Returns why the call ended, which holds also once its outcome is known. */
+  public String reason() {
+    return reason;
   }
 
   /** False for the opening of a session, which has no ID. Open another. */

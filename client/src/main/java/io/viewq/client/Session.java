@@ -1,7 +1,10 @@
 package io.viewq.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
 import io.viewq.client.engine.Engine;
+import io.viewq.client.engine.Exchange;
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Changed;
 import io.viewq.protocol.wire.Claim;
@@ -35,7 +38,7 @@ import java.util.function.Function;
  *
  * <p>Each verb has a short form for the usual case, and one that takes its whole message. Payloads
  * and results are JSON text. A claim that is answered by a replay leaves out the tasks that the
- * worker no longer holds. A first answer is not checked again, however long it was on its way.
+ * worker no longer holds. An answer that was long on its way is asked for again, to the same end.
  */
 public final class Session {
   private final Engine engine;
@@ -72,8 +75,15 @@ public final class Session {
     return opened.getHeldTruncated();
   }
 
-  /** Adds one task, whose ID the cluster chooses. */
+  /**
+   * Adds one task, whose ID the cluster chooses.
+   *
+   * @throws ViewqException {@code INVALID_REQUEST} if the payload has half of a surrogate pair
+   */
   public Operation<EnqueuedTask> enqueue(String queue, String payload) {
+    if (!UTF_8.newEncoder().canEncode(payload)) {
+      throw ViewqException.of(Exchange.brokenText());
+    }
     NewTask.Builder task = NewTask.newBuilder().setPayload(ByteString.copyFromUtf8(payload));
     return operation(
         Write.newBuilder().setEnqueue(Enqueue.newBuilder().setQueue(queue).addTasks(task)),
@@ -149,7 +159,10 @@ public final class Session {
     return operation(Write.newBuilder().setRequeue(requeue), Reply::getChanged);
   }
 
-  /** Renews a lease for the queue's usual time. The result says if a cancel was requested. */
+  /**
+   * Renews a lease for the queue's usual time. The result says if a cancel was requested. It fails
+   * as {@code STALE_TOKEN} if the task is lost, also if that happened after a copy had renewed it.
+   */
   public Operation<Changed> extend(ClaimedTask task) {
     return extend(Extend.newBuilder().setTask(task.getId()).setToken(task.getToken()).build());
   }

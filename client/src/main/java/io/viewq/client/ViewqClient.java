@@ -70,7 +70,8 @@ public final class ViewqClient implements AutoCloseable {
 
   /**
    * Reads one page of the queues, overdue tasks or dead tasks of all zones. Go on until a page has
-   * no {@code next}, and look at each one's {@code unavailable_groups}.
+   * no {@code next}, and look at each one's {@code unavailable_groups}. A page has those only if no
+   * other node that was asked did better.
    */
   public Call<Found> search(Search page) {
     return call(Request.newBuilder().setSearch(page).build()).returning(Reply::getFound);
@@ -89,7 +90,8 @@ public final class ViewqClient implements AutoCloseable {
    * other. The client sets {@code id} and {@code Write.after}; the caller answers for the rest.
    */
   public Call<Reply> call(Request request) {
-    return new Call<>(engine, () -> request, reply -> reply);
+    Request withoutId = request.toBuilder().clearId().build();
+    return new Call<>(engine, () -> withoutId, reply -> reply);
   }
 
   /** Closes the connections. Unanswered calls fail as they do at a deadline. */
@@ -146,7 +148,7 @@ public final class ViewqClient implements AutoCloseable {
     /**
      * Works only with the cluster that has this {@code cluster_id} in its {@code client.toml}.
      * Without TLS, nothing else stops a client from using another at the same addresses. The
-     * default, "", accepts any.
+     * default, "", accepts any at the given addresses, and only that one at those of its map.
      */
     public Builder clusterId(String id) {
       this.clusterId = id;

@@ -58,16 +58,17 @@ public final class Zone {
 
   /**
    * Tells whether an operation happened, without making it happen. The result is the operation's
-   * original reply, which may be a failure; or is empty, and then no copy can ever be applied.
-   * After the retry window, this fails with {@link OutcomeUnknownException}.
+   * original reply, which may be a failure; or is empty, and then no copy can ever be applied. A
+   * claim's {@code revoked} has the tasks that it no longer holds. After the retry window, this
+   * fails with {@link OutcomeUnknownException}.
    */
   public Call<Optional<Reply>> resolve(OperationId id) {
     return call(
         request().setResolve(Resolve.newBuilder().setSession(id.session()).setSeq(id.seq())),
         reply ->
-            reply.getResolved().hasOriginal()
-                ? Optional.of(reply.getResolved().getOriginal())
-                : Optional.empty());
+            Optional.of(resolvedIn(reply))
+                .filter(Resolved::hasOriginal)
+                .map(Resolved::getOriginal));
   }
 
   /**
@@ -78,7 +79,16 @@ public final class Zone {
     return call(
         request()
             .setGetOperation(GetOperation.newBuilder().setSession(id.session()).setSeq(id.seq())),
-        Reply::getResolved);
+        Zone::resolvedIn);
+  }
+
+  private static Resolved resolvedIn(Reply reply) {
+    Resolved resolved = reply.getResolved();
+    return reply.getRevokedCount() == 0
+        ? resolved
+        : resolved.toBuilder()
+            .setOriginal(resolved.getOriginal().toBuilder().addAllRevoked(reply.getRevokedList()))
+            .build();
   }
 
   /** Reads a task; fails as {@code TASK_NOT_FOUND} if there is none. */

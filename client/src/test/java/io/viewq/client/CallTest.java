@@ -1,5 +1,6 @@
 package io.viewq.client;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -13,14 +14,19 @@ import io.viewq.protocol.wire.Enqueued;
 import io.viewq.protocol.wire.EnqueuedTask;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Failure;
+import io.viewq.protocol.wire.GetTask;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Resolved;
 import io.viewq.protocol.wire.TaskState;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -129,6 +135,47 @@ class CallTest extends ScriptedTest {
     var e = catchThrowableOfType(OutcomeUnknownException.class, cancel::run);
     assertThat(Thread.interrupted()).isTrue();
     assertThat(e.id()).isEqualTo(cancel.id());
+  }
+
+  @Test
+  void aFutureThatIsEndedFromOutsideEndsItsCall() throws Exception {
+    Session session = open(cluster.client());
+    List<Consumer<CompletableFuture<List<ClaimedTask>>>> ways =
+        List.of(
+            claim -> claim.orTimeout(1, MILLISECONDS).exceptionally(_ -> List.of()).join(),
+            claim -> claim.completeOnTimeout(List.of(), 1, MILLISECONDS).join());
+    for (var end : ways) {
+      var claim = session.claim(Duration.ofMinutes(1), "pick").start();
+      long seq = cluster.next(copy -> copy.request().hasWrite()).write().getSeq();
+      end.accept(claim);
+      Received resolve = cluster.next(copy -> copy.request().hasResolve());
+      assertThat(resolve.request().getResolve().getSeq()).isEqualTo(seq);
+    }
+  }
+
+  @Test
+  void halfOfASurrogatePairIsRefusedAndNotReplaced() {
+    cluster.script = copy -> copy.answer(cancelled());
+    Session session = open(cluster.client());
+    String whole = "box? \uD83D\uDCE6";
+    String cut = whole.substring(0, whole.length() - 1);
+    session.cancel(whole).run();
+
+    assertThat(
+            Stream.<ThrowingCallable>of(
+                () -> session.cancel(cut).run(),
+                () -> session.zone().heldBy(cut).run(),
+                () -> session.enqueue("q", '"' + cut + '"').run()))
+        .extracting(call -> catchThrowableOfType(ViewqException.class, call).code())
+        .containsOnly(ErrorCode.INVALID_REQUEST);
+  }
+
+  @Test
+  void theIdOfAHandMadeRequestIsIgnored() {
+    cluster.script = copy -> copy.answer(cancelled());
+    Request request =
+        Request.newBuilder().setId(1).setZone("dock").setGetTask(GetTask.newBuilder()).build();
+    assertThat(cluster.client().build().call(request).run().hasChanged()).isTrue();
   }
 
   @Test

@@ -268,6 +268,30 @@ class FailoverTest extends ScriptedTest {
   }
 
   @Test
+  void anOpeningThatWasGivenUpStaysOnNoConnection() throws Exception {
+    cluster.answersOpenings = false;
+    var opening = cluster.client().build().zone("dock").openSession("robot").start();
+    Received copy = cluster.next();
+    opening.cancel(true);
+    // Sooner than a connection is closed for its silence.
+    Thread.sleep(Duration.ofSeconds(2));
+    assertThat(copy.socket().isClosed()).isTrue();
+  }
+
+  @Test
+  void aLargeAnswerThatKeepsArrivingIsNotAskedForAgain() throws Exception {
+    Session session = open(cluster.client().minHedgeDelay(Duration.ofMillis(500)));
+    var claim = session.claim("pick").start();
+    Received first = cluster.next();
+
+    first.trickle(claimed("t".repeat(100_000)), 60, Duration.ofMillis(50));
+    claim.get();
+
+    var _ = session.zone().queues().start();
+    assertThat(cluster.next().request().hasListQueues()).isTrue();
+  }
+
+  @Test
   void aWaitingClaimWhoseNodeDiesWaitsOnElsewhere() throws Exception {
     var claim = open(cluster.client()).claim(Duration.ofMinutes(1), "pick").start();
     Received parked = cluster.next();

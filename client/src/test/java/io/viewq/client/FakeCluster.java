@@ -53,6 +53,20 @@ final class FakeCluster implements AutoCloseable {
     map = map.toBuilder().setGroups(0, placement.addAllReplicas(List.of(replicas))).build();
   }
 
+  /** Names the cluster. Nodes then check ids, and leave out a map that the client has. */
+  void identify(String id) {
+    map = map.toBuilder().setClusterId(id).setVersion(1).build();
+  }
+
+  /** Has the map give these HTTP ports for the first nodes. */
+  void advertise(List<Integer> ports) {
+    ClusterMap.Builder changed = map.toBuilder();
+    for (int i = 0; i < ports.size(); i++) {
+      changed.setNodes(i, map.getNodes(i).toBuilder().setPort(ports.get(i)));
+    }
+    map = changed.build();
+  }
+
   FakeNode node(int number) {
     return nodes.get(number - 1);
   }
@@ -85,10 +99,27 @@ final class FakeCluster implements AutoCloseable {
       received.refuse(ErrorCode.UNAUTHENTICATED);
       return;
     }
+    if (received.socket().isClosed()) {
+      return;
+    }
+    if (received.node().refusals.getAndUpdate(left -> Math.max(0, left - 1)) > 0) {
+      turnAway(received);
+      return;
+    }
     switch (received.request().getKindCase()) {
+      case AUTHENTICATE -> {
+        if (!received.request().getAuthenticate().getClusterId().equals(map.getClusterId())) {
+          turnAway(received);
+        }
+      }
       case DESCRIBE_CLUSTER -> {
+        long known = received.request().getDescribeCluster().getKnownVersion();
+        ClusterMap.Builder answer = map.toBuilder();
+        if (known != 0 && known == answer.getVersion()) {
+          answer.clearNodes().clearGroups();
+        }
         if (!received.node().silent) {
-          received.answer(Reply.newBuilder().setCluster(map));
+          received.answer(Reply.newBuilder().setCluster(answer));
         }
       }
       case OPEN_SESSION -> {
@@ -105,6 +136,11 @@ final class FakeCluster implements AutoCloseable {
       }
       default -> script.accept(received);
     }
+  }
+
+  private static void turnAway(Received received) {
+    received.refuse(ErrorCode.UNAUTHENTICATED);
+    received.hangUp();
   }
 
   @Override

@@ -15,8 +15,11 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /** Speaks the native protocol's framing on loopback, and leaves all answers to a script. */
@@ -28,8 +31,24 @@ final class FakeNode {
     }
 
     void answer(Reply.Builder reply) {
+      send(socket, frameOf(reply));
+    }
+
+    /** Answers as over a slow link, and holds up whatever else the connection would carry. */
+    void trickle(Reply.Builder reply, int pieces, Duration pause) throws InterruptedException {
+      byte[] frame = frameOf(reply);
+      int step = Math.ceilDiv(frame.length, pieces);
+      synchronized (socket) {
+        for (int at = 0; at < frame.length; at += step) {
+          send(socket, Arrays.copyOfRange(frame, at, Math.min(frame.length, at + step)));
+          Thread.sleep(pause);
+        }
+      }
+    }
+
+    private byte[] frameOf(Reply.Builder reply) {
       byte[] body = reply.setId(request.getId()).build().toByteArray();
-      send(socket, ByteBuffer.allocate(4 + body.length).putInt(body.length).put(body).array());
+      return ByteBuffer.allocate(4 + body.length).putInt(body.length).put(body).array();
     }
 
     void refuse(ErrorCode code) {
@@ -50,6 +69,8 @@ final class FakeNode {
 
   final int number;
   volatile boolean silent;
+  // How many more connections it turns away for their token.
+  final AtomicInteger refusals = new AtomicInteger();
   volatile int preamble = Framing.PREAMBLE;
   private volatile boolean isKilled;
   private final ServerSocket listener;

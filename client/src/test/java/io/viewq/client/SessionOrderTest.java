@@ -90,6 +90,46 @@ class SessionOrderTest extends ScriptedTest {
   }
 
   @Test
+  void nothingRidesOnASecondRunPastAnUndecidedOperation() throws Exception {
+    Session session = open(cluster.client());
+    Operation<?> slow = session.cancel("slow");
+    var _ = slow.id();
+    Operation<?> twice = session.cancel("twice");
+    var firstRun = twice.start();
+    expect(2, 0).answer(cancelled());
+    firstRun.get();
+
+    var _ = slow.start();
+    var _ = twice.start();
+    var _ = session.cancel("last").start();
+    Received unanswered = expect(1, 0);
+    expectNothingElseSent(session);
+
+    unanswered.answer(cancelled());
+    expect(2, 0);
+    expect(3, 2);
+  }
+
+  @Test
+  void anIdThatWasTakenEarlyLetsNoResolveOutOfTurn() throws Exception {
+    Session session = open(cluster.client());
+    Operation<?> saved = session.cancel("saved");
+    var _ = saved.id();
+    var _ = session.cancel("a").start();
+    var impatient = session.cancel("b").start();
+    var _ = session.cancel("c").start();
+    var _ = saved.start();
+    expect(2, 0);
+    expect(3, 2);
+    expect(4, 3);
+
+    impatient.cancel(true);
+    var _ = session.zone().resolve(new OperationId("robot", 3)).start();
+
+    expectNothingElseSent(session);
+  }
+
+  @Test
   void pipelinedOperationsAreAppliedOnceAndInOrderByUnreliableNodes() {
     UnreliableGroup group = new UnreliableGroup();
     cluster.script = group::receive;

@@ -1,6 +1,7 @@
 package io.viewq.client.engine;
 
 import io.viewq.client.io.EventLoop;
+import org.jspecify.annotations.Nullable;
 
 /** One timer for many deadlines: it rings at the earliest, but never twice in quick succession. */
 final class Alarm {
@@ -9,6 +10,7 @@ final class Alarm {
   private final EventLoop loop;
   private final Runnable action;
   private long dueAt = EventLoop.NEVER;
+  private EventLoop.@Nullable Timer timer;
   private long quietUntil;
 
   Alarm(EventLoop loop, Runnable action) {
@@ -24,18 +26,26 @@ final class Alarm {
     set(loop.polledAt());
   }
 
+  void cancel() {
+    if (timer != null) {
+      loop.cancel(timer);
+      timer = null;
+    }
+    dueAt = EventLoop.NEVER;
+  }
+
   private void set(long time) {
     if (time < dueAt) {
+      cancel();
       dueAt = time;
-      loop.schedule(time, this::ringIfDue);
+      timer = loop.schedule(time, this::ring);
     }
   }
 
-  private void ringIfDue() {
-    if (dueAt <= loop.polledAt()) {
-      dueAt = EventLoop.NEVER;
-      quietUntil = loop.polledAt() + MIN_GAP_MILLIS;
-      action.run();
-    }
+  private void ring() {
+    timer = null;
+    dueAt = EventLoop.NEVER;
+    quietUntil = loop.polledAt() + MIN_GAP_MILLIS;
+    action.run();
   }
 }

@@ -3,8 +3,10 @@ package io.viewq.client.engine;
 import io.viewq.client.io.Connection;
 import io.viewq.client.io.EventLoop;
 import io.viewq.client.io.Frame;
+import io.viewq.protocol.Limits;
 import io.viewq.protocol.wire.Abandon;
 import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Write;
 
 /** One sending of an exchange's request. */
 final class Copy {
@@ -38,6 +40,16 @@ final class Copy {
 
   long waitMillis() {
     return Math.max(0, request.getWrite().getWaitMs());
+  }
+
+  /** Returns how many tasks it asks for beyond the first, each of which the node must fetch. */
+  int extraTasks() {
+    Write write = request.getWrite();
+    int most =
+        Math.max(
+            Math.max(write.getClaim().getMax(), write.getComplete().getNext().getMax()),
+            request.getListTasks().getLimit());
+    return Math.max(1, Math.min(most, Limits.TASKS_PER_REQUEST)) - 1;
   }
 
   /** Whether its connection has closed, so that no answer can come. */

@@ -2,7 +2,6 @@ package io.viewq.client.engine;
 
 import io.viewq.client.engine.Exchange.State;
 import io.viewq.client.io.EventLoop;
-import io.viewq.protocol.Limits;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
@@ -25,6 +24,7 @@ final class Courier implements Link.Listener {
 
   private static final long TIDY_INTERVAL_MILLIS = 4_000;
   private static final long PARTING_CHECK_MILLIS = 50;
+  private static final long CANVASS_CHECK_MILLIS = 100;
   // How long a refusal waits for the answers to hedged copies, which mostly are the same refusal.
   private static final long OTHER_COPIES_MILLIS = 2_000;
 
@@ -44,13 +44,10 @@ final class Courier implements Link.Listener {
   Courier(EventLoop loop, Settings settings, Runnable onFinished) {
     this.loop = loop;
     this.onFinished = onFinished;
-    HedgeDelay delay = new HedgeDelay(settings.minHedgeDelayMillis);
-    this.hedgeDelay = delay;
+    this.hedgeDelay = new HedgeDelay(settings.minHedgeDelayMillis);
     this.alarm = new Alarm(loop, this::reviewAll);
-    this.router =
-        new Router(
-            loop, settings, address -> new Link(loop, address, settings.credentials, delay, this));
-    this.sender = new Sender(loop, settings, router, order, delay, alarm, pending::size);
+    this.router = new Router(loop, settings, hedgeDelay, this);
+    this.sender = new Sender(loop, settings, router, order, hedgeDelay, alarm, pending::size);
   }
 
   void open() {
@@ -64,13 +61,9 @@ final class Courier implements Link.Listener {
     if (closed) {
       onFinished.run();
       exchange.reportNoAnswer(CLOSED);
-    } else if (exchange.request().getSerializedSize() > Limits.REQUEST_BYTES) {
-      // A node may answer such a frame by closing the connection, and it would be resent for ever.
+    } else if (exchange.defect != null) {
       onFinished.run();
-      exchange.report(
-          Replies.failure(
-              ErrorCode.TOO_LARGE,
-              "A request may have " + Limits.REQUEST_BYTES + " bytes at most. Split it up."));
+      exchange.report(exchange.defect);
     } else {
       begin(exchange);
     }
@@ -88,6 +81,7 @@ final class Courier implements Link.Listener {
     closed = true;
     loop.removeStopHook(stopHook);
     router.close();
+    alarm.cancel();
     for (Exchange exchange : pending.values()) {
       onFinished.run();
       exchange.reportNoAnswer(CLOSED);
@@ -98,11 +92,16 @@ final class Courier implements Link.Listener {
   @Override
   public void onReply(Link from, Reply reply) {
     if (reply.hasCluster()) {
-      router.onMap(reply.getCluster());
+      router.onMap(from, reply.getCluster());
     }
     Exchange exchange = pending.get(Exchange.numberOf(reply));
     Copy latest = exchange == null ? null : exchange.copy;
     if (exchange == null || latest == null) {
+      return;
+    }
+    if (exchange.canvass != null) {
+      exchange.canvass.onReply(from, reply);
+      reviewCanvass(exchange, exchange.canvass);
       return;
     }
     if (router.onSequencerHint(latest.route, reply.getSequencer())) {
@@ -116,7 +115,7 @@ final class Courier implements Link.Listener {
         latest.abandon();
       }
       if (!Fate.refusesOneCopy(reply)) {
-        onAnswer(exchange, reply);
+        onAnswer(exchange, latest, from, reply);
       } else if (!exchange.isReported()) {
         onFinalRefusal(exchange, reply);
       } else if (ofLatest && latest.request.hasResolve()) {
@@ -127,6 +126,11 @@ final class Courier implements Link.Listener {
     } else if (ofLatest && exchange.state == State.SENT) {
       sender.onRefusal(exchange, latest, reply.getFailure());
     }
+  }
+
+  @Override
+  public void onAccepted() {
+    router.forgetRejections();
   }
 
   @Override
@@ -202,12 +206,47 @@ final class Courier implements Link.Listener {
     }
   }
 
-  private void onAnswer(Exchange exchange, Reply reply) {
+  private void onAnswer(Exchange exchange, Copy latest, Link from, Reply reply) {
     if (!exchange.isWaitingClaim() && exchange.refusals == 0) {
       hedgeDelay.onAnswer(exchange.startedAt(), loop.polledAt());
     }
-    finish(exchange);
-    exchange.report(reply);
+    long askedAt = latest.id == reply.getId() ? latest.sentAt : exchange.startedAt();
+    long ageMillis = EventLoop.now() - Math.max(askedAt, from.provenAt());
+    if (!exchange.isReported()
+        && LateGrants.needsCheck(exchange, reply, ageMillis, hedgeDelay.millis())) {
+      exchange.checks++;
+      sender.send(exchange);
+    } else if (Canvass.isCalledFor(reply)) {
+      Canvass canvass = new Canvass(exchange, latest.route, from, reply);
+      exchange.state = State.CANVASSING;
+      exchange.canvass = canvass;
+      reviewCanvass(exchange, canvass);
+    } else {
+      finish(exchange);
+      cutOffSpareTransfers(exchange, from);
+      exchange.report(reply);
+    }
+  }
+
+  /** Only hanging up takes a large copy, or its answer, off a link that later calls need. */
+  private void cutOffSpareTransfers(Exchange finished, Link winner) {
+    if (finished.wasHedged()) {
+      finished
+          .links()
+          .filter(link -> !link.equals(winner) && link.isTransferring())
+          .filter(
+              link -> pending.values().stream().flatMap(Exchange::links).noneMatch(link::equals))
+          .forEach(Link::close);
+    }
+  }
+
+  private void reviewCanvass(Exchange exchange, Canvass canvass) {
+    if (canvass.isOver(loop.polledAt())) {
+      finish(exchange);
+      exchange.report(canvass.conclude());
+    } else {
+      alarm.ringBy(Math.min(exchange.deadline, loop.polledAt() + CANVASS_CHECK_MILLIS));
+    }
   }
 
   private void onFinalRefusal(Exchange exchange, Reply refusal) {
@@ -248,6 +287,18 @@ final class Courier implements Link.Listener {
       sender.send(exchange);
     } else {
       finish(exchange);
+      recallOpening(exchange);
+    }
+  }
+
+  /**
+   * An opening cannot be resolved, and a copy that left this machine later would supersede the
+   * worker's next session. So each connection on which one may still wait is dropped.
+   */
+  private static void recallOpening(Exchange exchange) {
+    Copy latest = exchange.copy;
+    if (latest != null && Fate.isChange(latest.request) && exchange.fate.mayBeApplied()) {
+      exchange.links().filter(link -> link.provenAt() <= latest.sentAt).forEach(Link::close);
     }
   }
 
@@ -268,10 +319,26 @@ final class Courier implements Link.Listener {
   /** Ends the exchanges that no node will take with this client's trust and token. */
   private void failRejected() {
     for (Exchange exchange : new ArrayList<>(pending.values())) {
-      String rejection = router.routeTo(exchange.request().getZone()).rejection();
+      String rejection = rejectionsOf(exchange).endingCallOf(exchange.startedAt());
       if (rejection != null && !exchange.isReported()) {
         refuse(exchange, Replies.failure(ErrorCode.UNAUTHENTICATED, rejection));
       }
+    }
+  }
+
+  private Rejections rejectionsOf(Exchange exchange) {
+    return router.routeTo(exchange.request().getZone()).rejections();
+  }
+
+  private void expire(Exchange exchange) {
+    String rejection =
+        router.hasRejectedLink()
+            ? rejectionsOf(exchange).explainingCallOf(exchange.startedAt())
+            : null;
+    if (rejection == null) {
+      giveUp(exchange, explainDelay(exchange));
+    } else if (!exchange.isReported()) {
+      refuse(exchange, Replies.failure(ErrorCode.UNAUTHENTICATED, rejection));
     }
   }
 
@@ -281,8 +348,11 @@ final class Courier implements Link.Listener {
     }
     List<Exchange> expired = new ArrayList<>();
     List<Exchange> refused = new ArrayList<>();
+    List<Exchange> canvassing = new ArrayList<>();
     for (Exchange exchange : pending.values()) {
-      if (loop.polledAt() >= exchange.deadline) {
+      if (exchange.state == State.CANVASSING) {
+        canvassing.add(exchange);
+      } else if (loop.polledAt() >= exchange.deadline) {
         expired.add(exchange);
       } else {
         alarm.ringBy(exchange.deadline);
@@ -294,9 +364,8 @@ final class Courier implements Link.Listener {
       }
     }
     refused.forEach(this::reviewRefused);
-    for (Exchange exchange : expired) {
-      giveUp(exchange, explainDelay(exchange));
-    }
+    canvassing.forEach(each -> reviewCanvass(each, Objects.requireNonNull(each.canvass)));
+    expired.forEach(this::expire);
   }
 
   private String explainDelay(Exchange exchange) {
@@ -315,13 +384,16 @@ final class Courier implements Link.Listener {
   }
 
   private final class LookUpEnd implements Exchange.Listener {
-    /** A rejection ends the waiting exchanges too. After another failure they go to a seed. */
+    /** After a failure other than a rejection, the waiting exchanges go to a seed. */
     @Override
     public void onReply(Reply reply) {
       if (reply.getCluster().getGroupsCount() > 0) {
         forEachUnsent(Courier.this::sendOnceMapped);
       } else if (reply.getFailure().getCode() != ErrorCode.UNAUTHENTICATED) {
         forEachUnsent(sender::send);
+      } else {
+        // The rejection is about to end them too, but for those that are younger than it.
+        loop.schedule(loop.polledAt(), () -> forEachUnsent(Courier.this::sendOnceMapped));
       }
     }
 

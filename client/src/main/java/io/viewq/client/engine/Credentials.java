@@ -18,9 +18,18 @@ public final class Credentials {
 
   private final @Nullable Supplier<String> token;
   private final String clusterId;
+  private final boolean isIdLearned;
 
   public Credentials(
       @Nullable SSLContext trust, @Nullable Supplier<String> token, String clusterId) {
+    this(trust, token, clusterId, /* isIdLearned= */ false);
+  }
+
+  private Credentials(
+      @Nullable SSLContext trust,
+      @Nullable Supplier<String> token,
+      String clusterId,
+      boolean isIdLearned) {
     if (token != null && trust == null) {
       throw new IllegalArgumentException(
           "a token is sent only over TLS; also give the cluster's certificate authority");
@@ -28,6 +37,22 @@ public final class Credentials {
     this.trust = trust;
     this.token = token;
     this.clusterId = clusterId;
+    this.isIdLearned = isIdLearned;
+  }
+
+  /**
+   * Returns those for an address in that cluster's map. Seen from this machine it may lead to
+   * another cluster, which then refuses the connection before it takes a request.
+   */
+  Credentials forNodeOf(String mapsClusterId) {
+    return clusterId.isEmpty()
+        ? new Credentials(trust, token, mapsClusterId, /* isIdLearned= */ true)
+        : this;
+  }
+
+  /** Whether a refusal can be of something that the application gave, and not just of a map. */
+  boolean answerForRefusals() {
+    return trust != null || !isIdLearned;
   }
 
   /** Sends the token and the cluster's id, if any, as a new connection's first request. */

@@ -2,10 +2,16 @@ package io.viewq.client.engine;
 
 import io.viewq.client.io.EventLoop;
 import io.viewq.client.io.Frame;
+import io.viewq.protocol.Limits;
+import io.viewq.protocol.Replies;
+import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Resolve;
 import io.viewq.protocol.wire.Write;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +39,9 @@ public final class Exchange {
     /** For an answer to its {@link #copy}. */
     SENT,
     /** For the other copies' answers, until {@link #restUntil}, since one was refused for good. */
-    REFUSED
+    REFUSED,
+    /** For the other nodes' answers to its {@link #canvass}. */
+    CANVASSING
   }
 
   // A copy's ID on the wire is its exchange's number followed by this many bits that count copies.
@@ -48,6 +56,11 @@ public final class Exchange {
   private int copies;
   private @Nullable Route countedOn;
 
+  private @Nullable Set<Link> hedgedFrom;
+
+  /** Why the request cannot be sent at all, if it cannot. */
+  final @Nullable Reply defect;
+
   final Fate fate;
   State state = State.HELD;
   long deadline = EventLoop.NEVER;
@@ -55,6 +68,9 @@ public final class Exchange {
   @Nullable Copy copy;
   int hedges;
   int refusals;
+  // How often it was sent again because an answer had come late.
+  int checks;
+  @Nullable Canvass canvass;
   @Nullable String lastRefusal;
   @Nullable Reply finalRefusal;
   // Whether its latest copy was refused by a node that cannot serve the group, as another may.
@@ -64,12 +80,33 @@ public final class Exchange {
   @Nullable Exchange predecessor;
   @Nullable Exchange successor;
   SessionOrder.@Nullable Line line;
+  // Whether an earlier run of the operation has been in the line, and so may have decided it.
+  boolean isRerun;
 
   public Exchange(Request request, Fate fate, Listener listener) {
     this.request = request;
     this.fate = fate;
-    this.encoded = new Frame(request);
+    Frame frame = new Frame(request);
+    this.encoded = frame;
+    this.defect = defectOf(frame);
     this.listener = listener;
+  }
+
+  private static @Nullable Reply defectOf(Frame frame) {
+    // A node may answer such a frame by closing the connection, and it would be resent for ever.
+    if (frame.request().getSerializedSize() > Limits.REQUEST_BYTES) {
+      return Replies.failure(
+          ErrorCode.TOO_LARGE,
+          "A request may have " + Limits.REQUEST_BYTES + " bytes at most. Split it up.");
+    }
+    return frame.isFaithful() ? null : brokenText();
+  }
+
+  /** Returns the refusal of text that UTF-8 cannot hold. */
+  public static Reply brokenText() {
+    return Replies.failure(
+        ErrorCode.INVALID_REQUEST,
+        "Some text has half of a surrogate pair. Cut strings between whole characters.");
   }
 
   /** Returns the request that rules an operation out, if it has not happened. */
@@ -144,6 +181,24 @@ public final class Exchange {
     fate.onSent(latest);
     copy = latest;
     countOn(isOrdered() ? latest.route : null);
+  }
+
+  void onHedgeFrom(Link late) {
+    // A machine that takes no connection says nothing of how long answers take.
+    hedges += late.isUnreachable() ? 0 : 1;
+    hedgedFrom = hedgedFrom == null ? new HashSet<>() : hedgedFrom;
+    hedgedFrom.add(late);
+  }
+
+  boolean wasHedged() {
+    return hedgedFrom != null;
+  }
+
+  /** Returns the links on which a copy or its answer may be under way. */
+  Stream<Link> links() {
+    return Stream.concat(
+        copy == null ? Stream.empty() : Stream.of(copy.link),
+        hedgedFrom == null ? Stream.empty() : hedgedFrom.stream());
   }
 
   /** Has it count as under way on that route, and on no other. */

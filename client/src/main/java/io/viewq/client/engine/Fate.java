@@ -18,6 +18,7 @@ public final class Fate {
 
   private final List<Copy> unanswered = new ArrayList<>(1);
   private boolean hasCopyInDoubt;
+  private boolean wasInLine;
   private volatile boolean hasStartedChange;
   private volatile boolean isAbandoned;
 
@@ -39,6 +40,13 @@ public final class Fate {
     if (isChange(request)) {
       hasStartedChange = true;
     }
+  }
+
+  /** Notes that a run joins its session's line, and returns whether one has before. */
+  boolean rejoinsLine() {
+    boolean isAgain = wasInLine;
+    wasInLine = true;
+    return isAgain;
   }
 
   void onSent(Copy copy) {

@@ -37,16 +37,27 @@ final class KnownMap {
         .build();
   }
 
+  /** Whether the answer, which may be a mere heading, is not from the cluster of this map. */
+  boolean isOfAnotherCluster(ClusterMap received) {
+    return map.getGroupsCount() > 0 && !received.getClusterId().equals(map.getClusterId());
+  }
+
+  void forget() {
+    map = ClusterMap.getDefaultInstance();
+  }
+
   /** Takes a node's answer and returns true, unless that lacks something or the node is behind. */
   boolean take(ClusterMap received) {
-    boolean isOlder =
-        received.getClusterId().equals(map.getClusterId())
-            && received.getVersion() < map.getVersion();
+    boolean isOlder = received.getVersion() < map.getVersion();
     if (received.getGroupsCount() == 0 || isTooNarrow(received) || (isOlder && !isTooNarrow(map))) {
       return false;
     }
     map = received;
     return true;
+  }
+
+  String clusterId() {
+    return map.getClusterId();
   }
 
   long version() {

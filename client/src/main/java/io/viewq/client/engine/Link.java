@@ -17,6 +17,9 @@ final class Link implements Connection.Listener {
   interface Listener {
     void onReply(Link from, Reply reply);
 
+    /** A node has answered on a new connection, so the token is good now. */
+    void onAccepted();
+
     void onUnauthenticated(Reply refusal);
 
     void onLinkLost();
@@ -36,9 +39,14 @@ final class Link implements Connection.Listener {
   // TLS adds a round trip or two, and arithmetic that a slow device notices.
   private static final int TLS_HANDSHAKE_ALLOWANCE = 8;
   private static final long HANDSHAKE_SPREAD_MILLIS = 20_000;
-  private static final long MIN_RECONNECT_MILLIS = 50;
-  // A token supplier may fail for a moment, such as while its file is being replaced.
-  private static final int TOKEN_RETRIES = 2;
+
+  // Between redials in the hope of another node. It doubles while they follow each other.
+  private static final long REDIAL_MILLIS = 500;
+  private static final int MAX_REDIAL_DOUBLINGS = 5;
+  private static final long REDIALS_LAPSE_MILLIS = 60_000;
+
+  // Even a busy node is pinged this often while an answer is late, which bounds that answer's age.
+  private static final long PROOF_MILLIS = 1_000;
 
   // After a silence this long a node has lost its roles, and takes seconds to catch up.
   private static final long ABSENCE_MILLIS = 1_000;
@@ -53,37 +61,42 @@ final class Link implements Connection.Listener {
 
   private final EventLoop loop;
   private final Address address;
+  private final boolean isGiven;
   private final Credentials credentials;
   private final HedgeDelay hedgeDelay;
   private final Listener listener;
+  private final Setbacks setbacks = new Setbacks();
 
   private @Nullable Connection connection;
+  private Transfers transfers = new Transfers();
+  private long openedAt;
   private boolean greeted;
   private boolean leaving;
   private boolean pinging;
   private long pingNumber;
   private long pingedAt;
+  private long provenAt;
   private long heardAt;
   // When the node was first asked for something that it can answer at once, since it was heard.
   private long owedSince = EventLoop.NEVER;
   private long behindUntil;
   private long wantedAt;
   private long opensAt = EventLoop.NEVER;
-  private int failures;
-  private long reconnectAt;
-  private @Nullable String lastFailure;
-  // Whether the last failure was that one end did not accept the other.
-  private boolean rejected;
+  private int redials;
+  private boolean wasReached;
+  private boolean isForeign;
 
   Link(
       EventLoop loop,
       Address address,
+      boolean isGiven,
       Credentials credentials,
       HedgeDelay hedgeDelay,
       Listener listener) {
     this.credentials = credentials;
     this.loop = loop;
     this.address = address;
+    this.isGiven = isGiven;
     this.hedgeDelay = hedgeDelay;
     this.listener = listener;
   }
@@ -93,6 +106,21 @@ final class Link implements Connection.Listener {
     AddressBook.SHARED.prepare(address.host);
   }
 
+  /** Whether the application named the address, which so may stand for several nodes. */
+  boolean isGiven() {
+    return isGiven;
+  }
+
+  /** Whether a node has ever accepted or rejected this client here. */
+  boolean wasReached() {
+    return wasReached;
+  }
+
+  /** Whether the address is from the map, and has led to another cluster. */
+  boolean isForeign() {
+    return isForeign;
+  }
+
   boolean isOpen() {
     return connection != null;
   }
@@ -100,6 +128,24 @@ final class Link implements Connection.Listener {
   /** Whether the node has answered on the present connection. */
   boolean isEstablished() {
     return greeted;
+  }
+
+  /** Whether not even the node's machine answers. A busy node's would. */
+  boolean isUnreachable() {
+    return connection != null && !connection.isConnected() && isSilent();
+  }
+
+  /** Returns a time before which the node wrote nothing that is yet to arrive. */
+  long provenAt() {
+    return provenAt;
+  }
+
+  Transfers transfers() {
+    return transfers;
+  }
+
+  boolean isTransferring() {
+    return loop.polledAt() < transfers.underWayUntil();
   }
 
   /** Returns until when its handshake waited for its turn in this process. */
@@ -116,7 +162,7 @@ final class Link implements Connection.Listener {
 
   /** Whether it is open, or may be opened now. */
   boolean isAvailable() {
-    return isOpen() || loop.polledAt() >= reconnectAt;
+    return isOpen() || loop.polledAt() >= setbacks.reconnectAt();
   }
 
   /** Whether the node owes an answer, and has sent nothing at all for too long. */
@@ -144,24 +190,47 @@ final class Link implements Connection.Listener {
     return leaving;
   }
 
-  /** Whether the last attempt to connect ended over a certificate or the token. */
+  /** Whether the last attempts to connect ended over a certificate or the token. */
   boolean isRejected() {
-    return rejected && !isOpen();
+    return setbacks.isRejected() && !isOpen();
+  }
+
+  /** Returns how many attempts in a row have ended so. */
+  int rejections() {
+    return setbacks.rejections();
+  }
+
+  void forgetRejections() {
+    setbacks.forgetRejections();
+  }
+
+  /** Returns when it last failed, or the least of all times if the node has answered since. */
+  long failedAt() {
+    return setbacks.failedAt();
   }
 
   /** Whether nothing is to be hoped of the node for now. */
   boolean isFailing() {
-    return isOpen() ? isSilent() : lastFailure != null;
+    return isOpen() ? isSilent() : hasFailed();
+  }
+
+  /** Likewise, but a node that may only be slow does not count. */
+  boolean isDown() {
+    return isOpen() ? owedMillis() >= DEAD_AFTER_MILLIS : hasFailed();
   }
 
   /** Whether it has failed since the node last answered, or is silent now. */
   boolean isInDoubt() {
-    return lastFailure != null || isSilent();
+    return hasFailed() || isSilent();
   }
 
   /** Whether it has failed so recently that the node may well be down, or still starting. */
   boolean hasFailedLately() {
-    return lastFailure != null && loop.polledAt() - reconnectAt < RECOVERY_MILLIS;
+    return hasFailed() && loop.polledAt() - setbacks.reconnectAt() < RECOVERY_MILLIS;
+  }
+
+  private boolean hasFailed() {
+    return setbacks.lastCause() != null;
   }
 
   boolean uses(Connection other) {
@@ -177,6 +246,7 @@ final class Link implements Connection.Listener {
     Connection opened =
         Connection.open(loop, address.host, address.nativePort(), credentials.trust, this);
     connection = opened;
+    openedAt = loop.polledAt();
     opensAt = EventLoop.NEVER;
     presentCredentials(opened);
     ping();
@@ -194,7 +264,7 @@ final class Link implements Connection.Listener {
           loop.polledAt(),
           () -> {
             if (uses(opened)) {
-              fail("the token supplier failed: " + e, /* isRejection= */ failures >= TOKEN_RETRIES);
+              reject("the token supplier failed: " + e);
             }
           });
     }
@@ -223,6 +293,7 @@ final class Link implements Connection.Listener {
     Connection open = want();
     open.hurry();
     open.send(frame);
+    transfers.onSent(frame, open.lastSent(), EventLoop.now());
     if (frame.request().getWrite().getWaitMs() == 0) {
       expectAnswer();
     }
@@ -249,6 +320,9 @@ final class Link implements Connection.Listener {
   long watch(long quietMillis) {
     wantedAt = loop.polledAt();
     pingIfQuiet(quietMillis);
+    if (!pinging && loop.polledAt() - pingedAt >= Math.max(quietMillis, PROOF_MILLIS)) {
+      ping();
+    }
     return owedSince == EventLoop.NEVER ? heardAt + quietMillis : silentAt();
   }
 
@@ -258,6 +332,7 @@ final class Link implements Connection.Listener {
       return;
     }
     if (owedMillis() >= DEAD_AFTER_MILLIS) {
+      connection.shunAddress();
       onLost("silent");
     } else if (loop.polledAt() - wantedAt >= UNWANTED_AFTER_MILLIS) {
       close();
@@ -266,10 +341,44 @@ final class Link implements Connection.Listener {
     }
   }
 
+  /**
+   * Hangs up, so that the next connection may reach another node: at the name's next address, or
+   * behind a balancer. Returns false if it is too soon for that.
+   */
+  boolean redial() {
+    long ageMillis = loop.polledAt() - openedAt;
+    if (connection == null || isTransferring() || ageMillis < redialPause()) {
+      return false;
+    }
+    redials = ageMillis < REDIALS_LAPSE_MILLIS ? redials + 1 : 0;
+    connection.shunAddress();
+    close();
+    return true;
+  }
+
+  /** Leaves an address that takes connections and says nothing, if the name has another. */
+  void leaveSilentAddress() {
+    if (connection != null
+        && connection.isConnected()
+        && isUnheardFor(redialPause())
+        && connection.addressCount() > 1) {
+      redial();
+    }
+  }
+
+  private long redialPause() {
+    return REDIAL_MILLIS << Math.min(redials, MAX_REDIAL_DOUBLINGS);
+  }
+
   void close() {
     if (connection != null) {
-      connection.close();
+      if (owedSince != EventLoop.NEVER || pinging || isTransferring()) {
+        connection.reset();
+      } else {
+        connection.close();
+      }
       connection = null;
+      transfers = new Transfers();
       greeted = false;
       leaving = false;
       pinging = false;
@@ -280,8 +389,13 @@ final class Link implements Connection.Listener {
 
   /** Says what is wrong with the node, if anything is known to be. */
   @Nullable String problem() {
-    String problem = isSilent() ? "silent" : lastFailure;
-    return problem == null ? null : address + ": " + problem;
+    return isSilent() ? address + ": silent" : lastFailure();
+  }
+
+  /** Says how it has failed since the node last answered, if it has. */
+  @Nullable String lastFailure() {
+    String cause = setbacks.lastCause();
+    return cause == null ? null : address + ": " + cause;
   }
 
   @Override
@@ -291,6 +405,16 @@ final class Link implements Connection.Listener {
     }
     heardAt = loop.polledAt();
     owedSince = EventLoop.NEVER;
+  }
+
+  @Override
+  public void onRoom() {
+    transfers.onRoom(loop.polledAt());
+  }
+
+  @Override
+  public void onPartOfFrame(int frameBytes) {
+    transfers.onPartOfFrame(frameBytes, loop.polledAt());
   }
 
   @Override
@@ -305,26 +429,33 @@ final class Link implements Connection.Listener {
       listener.onLeaving(this);
       return;
     }
-    greeted = true;
-    failures = 0;
-    lastFailure = null;
-    rejected = false;
+    if (!greeted) {
+      greeted = true;
+      wasReached = true;
+      isForeign = false;
+      setbacks.onAnswer();
+      listener.onAccepted();
+    }
+    boolean isPong = pinging && reply.getId() == PING_ID && reply.hasCluster();
+    transfers.onReply(reply.getId(), isPong ? pingNumber : 0, loop.polledAt());
+    provenAt = isPong ? pingedAt : provenAt;
     pinging &= reply.getId() != PING_ID;
     listener.onReply(this, reply);
   }
 
   @Override
   public void onLost(String cause) {
-    fail(cause, /* isRejection= */ false);
+    setbacks.onFailure(cause);
+    close();
   }
 
   @Override
   public void onTlsRefused(String cause) {
-    fail(
+    wasReached = true;
+    reject(
         "TLS failed ("
             + cause
-            + "). Check that the cluster is secure, that its authority is trusted and that the host's name is right.",
-        /* isRejection= */ true);
+            + "). Check that the cluster is secure, that its authority is trusted and that the host's name is right.");
   }
 
   /**
@@ -338,15 +469,22 @@ final class Link implements Connection.Listener {
         connection.markRefusedFrom(pingNumber);
       }
       listener.onUnauthenticated(refusal);
-      fail(refusal.getFailure().getMessage(), /* isRejection= */ !greeted);
+      isForeign = !greeted && !credentials.answerForRefusals();
+      if (greeted || isForeign) {
+        onLost(refusal.getFailure().getMessage());
+      } else {
+        wasReached = true;
+        reject(refusal.getFailure().getMessage());
+      }
     }
   }
 
-  private void fail(String cause, boolean isRejection) {
-    rejected = isRejection;
-    lastFailure = cause;
-    reconnectAt = EventLoop.now() + Backoff.millis(++failures, MIN_RECONNECT_MILLIS);
-    close();
+  private void reject(String cause) {
+    if (connection != null) {
+      setbacks.onRejection(cause, connection);
+      connection.shunAddress();
+      close();
+    }
   }
 
   private void pingIfQuiet(long quietMillis) {
@@ -368,7 +506,7 @@ final class Link implements Connection.Listener {
   }
 
   private long blamedSince() {
-    return Math.max(owedSince, heldUpUntil());
+    return Math.max(Math.max(owedSince, heldUpUntil()), transfers.underWayUntil());
   }
 
   private int handshakeAllowance() {

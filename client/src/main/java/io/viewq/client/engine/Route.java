@@ -1,5 +1,6 @@
 package io.viewq.client.engine;
 
+import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingLong;
 
 import io.viewq.client.io.EventLoop;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -111,8 +113,42 @@ final class Route {
   @Nullable Link chooseAny() {
     warmUp(Link::want);
     Link opening = first(link -> link.isOpen() && isPromising(link));
-    Link promising = opening != null ? opening : first(this::isPromising);
+    Link promising = opening != null ? opening : nextToDial();
     return promising != null ? promising : leastBad(Link::isAvailable);
+  }
+
+  /** Takes the nodes in turn, or those that fail slowly would keep the others from theirs. */
+  private @Nullable Link nextToDial() {
+    Link wayIn = seedThatServed();
+    return wayIn != null && isPromising(wayIn)
+        ? wayIn
+        : replicasAndSeeds()
+            .filter(this::isPromising)
+            .min(comparingLong(Link::failedAt))
+            .orElse(null);
+  }
+
+  /** Keeps open the seed that serves while no replica can be reached, such as a balancer. */
+  void keepOnlyWayIn() {
+    Link wayIn = seedThatServed();
+    if (wayIn != null && wayIn.isAvailable() && first(replicas, Link::isEstablished) == null) {
+      wayIn.wantEventually();
+    }
+  }
+
+  private @Nullable Link seedThatServed() {
+    return lastServer != null && !hasReplica(lastServer) && seeds.contains(lastServer)
+        ? lastServer
+        : null;
+  }
+
+  /** Returns that many other seeds at most, the healthiest first. */
+  List<Link> seedsBesides(Link asked, int count) {
+    return seeds.stream()
+        .filter(link -> !link.equals(asked) && link.isAvailable())
+        .sorted(comparing(Link::isFailing))
+        .limit(count)
+        .collect(Collectors.toList());
   }
 
   /** Likewise, among the connections that there are, and if it can be, past their handshakes. */
@@ -128,8 +164,9 @@ final class Route {
     return replicasAndSeeds().mapToLong(Link::heldUpUntil).max().orElse(0);
   }
 
+  /** Counts the connections that a node may be working on. */
   int openLinks() {
-    return (int) replicasAndSeeds().filter(Link::isOpen).count();
+    return (int) replicasAndSeeds().filter(link -> link.isOpen() && !link.isUnreachable()).count();
   }
 
   /** Asks the silent nodes for a sign of life, which tells a view change from their death. */
@@ -139,7 +176,8 @@ final class Route {
 
   /** Whether every connection has left a ping unanswered for that long. */
   boolean isUnheardFor(long millis) {
-    return first(link -> link.isOpen() && !link.isUnheardFor(millis)) == null;
+    return first(link -> link.isOpen() && !link.isUnreachable() && !link.isUnheardFor(millis))
+        == null;
   }
 
   /** Connects to another node unless one is ready, and returns whether one is. */
@@ -161,22 +199,23 @@ final class Route {
     return first(this::isPromising) != null;
   }
 
-  /**
-   * Returns why the nodes and this client do not accept each other, if trying on is futile: half of
-   * them say so, and the rest are failing. One node's bad certificate is only that node's failure.
-   */
-  @Nullable String rejection() {
-    List<Link> nodes = nodes();
-    Link rejected = first(nodes, Link::isRejected);
-    boolean futile =
-        rejected != null
-            && 2 * nodes.stream().filter(Link::isRejected).count() >= nodes.size()
-            && first(link -> !link.isFailing()) == null;
-    return rejected != null && futile ? rejected.problem() : null;
+  Rejections rejections() {
+    return new Rejections(replicas, seeds, replicasAndSeeds().collect(Collectors.toList()));
   }
 
   void avoid(Link link) {
     avoidedUntil.put(link, EventLoop.now() + AVOID_MILLIS);
+  }
+
+  /**
+   * Avoids a node that cannot serve the group. If it is the only one that can be reached, its
+   * address may lead to others too, but only on a new connection.
+   */
+  void turnFrom(Link link) {
+    avoid(link);
+    if (link.isGiven() && !hasReplica(link) && first(this::isReady) == null && link.redial()) {
+      avoidedUntil.remove(link);
+    }
   }
 
   void onServedBy(Link link) {

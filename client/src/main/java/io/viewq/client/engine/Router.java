@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +29,9 @@ final class Router {
   private static final int SPARE_SEEDS = 5;
 
   private final EventLoop loop;
-  private final Function<Address, Link> newLink;
+  private final Credentials credentials;
+  private final HedgeDelay hedgeDelay;
+  private final Link.Listener listener;
   private final boolean keepsStandby;
   private final Map<Address, Link> links = new HashMap<>();
   private final List<Link> seeds = new ArrayList<>();
@@ -42,12 +43,14 @@ final class Router {
   private final KnownMap map = new KnownMap();
   private int mapVersion;
 
-  Router(EventLoop loop, Settings settings, Function<Address, Link> newLink) {
+  Router(EventLoop loop, Settings settings, HedgeDelay hedgeDelay, Link.Listener listener) {
     this.loop = loop;
-    this.newLink = newLink;
+    this.credentials = settings.credentials;
+    this.hedgeDelay = hedgeDelay;
+    this.listener = listener;
     this.keepsStandby = settings.standby;
     for (Address seed : settings.seeds) {
-      seeds.add(links.computeIfAbsent(seed, newLink));
+      seeds.add(links.computeIfAbsent(seed, this::newGivenLink));
     }
     Collections.shuffle(seeds, ThreadLocalRandom.current());
     this.givenSeeds = seeds.size();
@@ -85,14 +88,29 @@ final class Router {
     return map.question();
   }
 
-  void onMap(ClusterMap received) {
+  void onMap(Link from, ClusterMap received) {
+    boolean isNewCluster = map.isOfAnotherCluster(received);
+    if (isNewCluster) {
+      forgetCluster();
+    }
     long versionBefore = map.version();
     if (map.take(received)) {
       mapVersion++;
-      if (map.version() != versionBefore && map.version() > 1) {
+      if (map.version() != versionBefore) {
         renewSeeds();
       }
+    } else if (isNewCluster) {
+      from.ping();
     }
+  }
+
+  /** A given address now leads to another cluster, as after a restore. */
+  private void forgetCluster() {
+    map.forget();
+    routes.clear();
+    seeds.subList(givenSeeds, seeds.size()).clear();
+    links.values().stream().filter(link -> !link.isGiven()).forEach(Link::close);
+    links.values().removeIf(link -> !link.isGiven());
   }
 
   /** Returns whether the hint shows that the group has moved since the map was made. */
@@ -124,6 +142,7 @@ final class Router {
     for (Route route : routes.values()) {
       route.warmUp(Link::wantEventually);
       route.restoreStandby();
+      route.keepOnlyWayIn();
     }
     links.values().forEach(Link::tidy);
   }
@@ -142,7 +161,11 @@ final class Router {
   }
 
   boolean hasRejectedLink() {
-    return links.values().stream().anyMatch(Link::isRejected);
+    return links.values().stream().anyMatch(link -> link.rejections() > 0);
+  }
+
+  void forgetRejections() {
+    links.values().forEach(Link::forgetRejections);
   }
 
   /** Says what is wrong with some of the nodes. */
@@ -192,6 +215,15 @@ final class Router {
 
   private @Nullable Link linkTo(int node) {
     Address address = map.addressOf(node);
-    return address == null ? null : links.computeIfAbsent(address, newLink);
+    return address == null ? null : links.computeIfAbsent(address, this::newLearnedLink);
+  }
+
+  private Link newGivenLink(Address address) {
+    return new Link(loop, address, /* isGiven= */ true, credentials, hedgeDelay, listener);
+  }
+
+  private Link newLearnedLink(Address address) {
+    Credentials pinned = credentials.forNodeOf(map.clusterId());
+    return new Link(loop, address, /* isGiven= */ false, pinned, hedgeDelay, listener);
   }
 }

@@ -24,7 +24,9 @@ final class Sender {
   private static final long BLOCKED_PAUSE_MILLIS = 25;
   private static final long LONGEST_BLOCKED_PAUSE_MILLIS = 250;
   private static final int BLOCKED_PAUSE_DIVISOR = 12;
-  // The slowest upload that is not mistaken for silence.
+  // A large answer is made before its first byte shows, and a second would be as large.
+  private static final long MILLIS_PER_TASK = 1;
+  // How fast an upload is taken to be where buffers hide its progress.
   private static final int UPLOAD_BYTES_PER_MILLI = 1_024;
 
   private final EventLoop loop;
@@ -95,7 +97,7 @@ final class Sender {
     boolean othersMayServe = code == ErrorCode.NO_QUORUM || code == ErrorCode.OUTCOME_UNKNOWN;
     exchange.isTurnedAway = othersMayServe;
     if (othersMayServe) {
-      copy.route.avoid(copy.link);
+      copy.route.turnFrom(copy.link);
     }
     rest(
         exchange,
@@ -146,27 +148,35 @@ final class Sender {
       alarm.ringBy(suspectAt);
       return;
     }
-    long overdueAt = copy.sentAt + copy.waitMillis() + LIVE_NODE_PATIENCE * patience;
+    long overdueAt =
+        Math.max(copy.sentAt + copy.waitMillis(), copy.link.transfers().movedAt())
+            + LIVE_NODE_PATIENCE * patience
+            + MILLIS_PER_TASK * copy.extraTasks();
     boolean waiting = loop.polledAt() < copy.sentAt + copy.waitMillis();
     long quietMillis = waiting ? pingIntervalMillis : 2 * hedgeDelay.millis();
-    if (copy.link.isSilent() || loop.polledAt() >= overdueAt) {
-      hedge(exchange, copy);
-    } else {
+    if (!copy.link.isSilent() && loop.polledAt() < overdueAt) {
       alarm.ringBy(Math.min(overdueAt, copy.link.watch(quietMillis)));
+    } else if (exchange.links().anyMatch(Link::isTransferring)) {
+      // That may well be this very request, or its answer.
+      copy.link.watch(quietMillis);
+      alarm.ringBy(loop.polledAt() + blockedPauseMillis(copy));
+    } else {
+      hedge(exchange, copy);
     }
   }
 
   private void hedge(Exchange exchange, Copy late) {
-    late.route.avoid(late.link);
     Route route = router.routeTo(exchange.request().getZone());
+    route.avoid(late.link);
     Link other = choose(route, exchange);
     boolean isWorthIt = other != null && !other.equals(late.link) && !other.isSilent();
     // Leaving a silent node adds no load to the cluster, so it needs no budget.
     if (isWorthIt && (late.link.isSilent() || withinBudget())) {
-      exchange.hedges++;
+      exchange.onHedgeFrom(late.link);
       send(exchange);
     } else {
       route.pingSilent();
+      late.link.leaveSilentAddress();
       alarm.ringBy(loop.polledAt() + blockedPauseMillis(late));
     }
   }

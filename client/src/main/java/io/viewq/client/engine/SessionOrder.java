@@ -10,6 +10,10 @@ import org.jspecify.annotations.Nullable;
  * <p>Every copy names its predecessor in the line, and the cluster refuses it until that one is
  * decided. An operation leaves the line with its final answer, even one that the cluster does not
  * remember, such as {@code INVALID_REQUEST}; its successor's next copy then names the one before.
+ *
+ * <p>That keeps the order only if none is decided before those ahead of it. So an operation that is
+ * run again, and may be decided already, is sent only from the head of the line, and the same goes
+ * for a {@code resolve}.
  */
 final class SessionOrder {
   /** One session's undecided operations; never empty. */
@@ -17,11 +21,18 @@ final class SessionOrder {
     private final String session;
     private Exchange first;
     private Exchange last;
+    // How many runs of each number are behind the first.
+    private final Map<Long, Integer> behindFirst = new HashMap<>();
 
     private Line(String session, Exchange only) {
       this.session = session;
       this.first = only;
       this.last = only;
+    }
+
+    private void count(Exchange exchange, int change) {
+      behindFirst.merge(
+          exchange.seq(), change, (runs, more) -> runs + more == 0 ? null : runs + more);
     }
   }
 
@@ -40,7 +51,9 @@ final class SessionOrder {
       exchange.predecessor = line.last;
       line.last.successor = exchange;
       line.last = exchange;
+      line.count(exchange, 1);
     }
+    exchange.isRerun = exchange.fate.rejoinsLine();
     exchange.line = line;
   }
 
@@ -54,7 +67,9 @@ final class SessionOrder {
     Exchange behind = exchange.successor;
     if (before != null) {
       before.successor = behind;
+      line.count(exchange, -1);
     } else if (behind != null) {
+      line.count(behind, -1);
       line.first = behind;
     } else {
       lines.remove(line.session);
@@ -67,17 +82,20 @@ final class SessionOrder {
     // Callers may keep a finished exchange, which must not keep all its successors alive.
     exchange.predecessor = null;
     exchange.successor = null;
+    exchange.line = null;
     return behind;
   }
 
   /**
-   * Whether a copy must stay back: it would only be refused, or it could not name its predecessor,
-   * which took a later number.
+   * Whether a copy must stay back: it would only be refused, it could not name its predecessor,
+   * which took a later number, or its successor could not rely on it.
    */
   boolean isBehindUnsent(Exchange exchange) {
     Exchange before = exchange.predecessor;
     return before != null
-        && (before.state != Exchange.State.SENT || before.seq() >= exchange.seq());
+        && (before.state != Exchange.State.SENT
+            || before.seq() >= exchange.seq()
+            || exchange.isRerun);
   }
 
   /**
@@ -89,6 +107,8 @@ final class SessionOrder {
       return false;
     }
     Line line = lines.get(exchange.request().getResolve().getSession());
-    return line != null && line.first.seq() < exchange.seq() && exchange.seq() <= line.last.seq();
+    return line != null
+        && line.first.seq() != exchange.seq()
+        && line.behindFirst.containsKey(exchange.seq());
   }
 }

@@ -3,6 +3,7 @@ package io.viewq.client.io;
 import io.viewq.client.io.Handshakes.Step;
 import io.viewq.protocol.AddressBook;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
@@ -24,6 +25,12 @@ public final class Connection {
   public interface Listener {
     /** The other end sent bytes, or made room for more. */
     void onSignOfLife();
+
+    /** The socket was full, and takes bytes again. */
+    default void onRoom() {}
+
+    /** More has arrived of a frame of that size, but not its end. */
+    default void onPartOfFrame(int frameBytes) {}
 
     /** The bytes are valid only during the call. An exception closes the connection. */
     void onFrame(byte[] bytes, int offset, int length) throws IOException;
@@ -93,6 +100,26 @@ public final class Connection {
     return beginning != null;
   }
 
+  /** Whether the other end's machine has taken the connection. */
+  public boolean isConnected() {
+    return key != null;
+  }
+
+  /** Returns the address that was tried last, if any was. */
+  public @Nullable InetAddress address() {
+    return destination.address();
+  }
+
+  /** Returns how many addresses the host has. Each may be another node's. */
+  public int addressCount() {
+    return destination.addressCount();
+  }
+
+  /** Has later connections to the host try its other addresses first. */
+  public void shunAddress() {
+    destination.shun();
+  }
+
   /** Returns the time up to which any delay was this process's own, and not the node's. */
   public long heldUpUntil() {
     return isInLine() ? loop.polledAt() : leftLineAt;
@@ -132,7 +159,20 @@ public final class Connection {
   public void close() {
     closed = true;
     mayBegin.set(false);
+    reader.stop();
     closeSocket();
+  }
+
+  /** Closes it, and drops what the kernel has yet to deliver, which could else take minutes. */
+  public void reset() {
+    try {
+      if (channel != null) {
+        channel.setOption(StandardSocketOptions.SO_LINGER, 0);
+      }
+    } catch (IOException e) {
+      // It is closed already, and so delivers nothing more.
+    }
+    close();
   }
 
   private void closeSocket() {
@@ -240,6 +280,7 @@ public final class Connection {
       }
       if ((readiness & SelectionKey.OP_WRITE) != 0) {
         listener.onSignOfLife();
+        listener.onRoom();
         loop.flushAtEndOfTurn(this);
       }
       if ((readiness & SelectionKey.OP_READ) != 0) {

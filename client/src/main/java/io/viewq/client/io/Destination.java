@@ -80,6 +80,22 @@ final class Destination {
     }
   }
 
+  /** Has later connections try the present address last, even if it has answered. */
+  void shun() {
+    if (chosen != null) {
+      book.missed(host, chosen);
+    }
+  }
+
+  /** Returns the address that was tried last, if any was. */
+  @Nullable InetAddress address() {
+    return chosen;
+  }
+
+  int addressCount() {
+    return book.inOrder(host).size();
+  }
+
   private Optional<InetAddress> other() {
     return book.inOrder(host).stream()
         .filter(address -> !address.equals(chosen) && !failed.contains(address))

@@ -8,9 +8,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.PriorityQueue;
+import java.util.NavigableSet;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -41,12 +42,15 @@ public final class EventLoop {
 
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean asleep = new AtomicBoolean();
-  private final Queue<Timer> timers =
-      new PriorityQueue<>(Comparator.comparingLong(timer -> timer.dueAt));
+  private final NavigableSet<Timer> timers =
+      new TreeSet<>(
+          Comparator.<Timer>comparingLong(timer -> timer.dueAt)
+              .thenComparingLong(timer -> timer.number));
   private final Queue<Connection> unflushed = new ArrayDeque<>();
   private final Set<Runnable> stopHooks = new HashSet<>();
   private volatile boolean stopped;
   private long polledAt = now();
+  private long lastTimer;
 
   private EventLoop(Selector selector) {
     this.selector = selector;
@@ -90,8 +94,15 @@ public final class EventLoop {
     return true;
   }
 
-  public void schedule(long dueAt, Runnable task) {
-    timers.add(new Timer(dueAt, task));
+  public Timer schedule(long dueAt, Runnable task) {
+    Timer timer = new Timer(dueAt, ++lastTimer, task);
+    timers.add(timer);
+    return timer;
+  }
+
+  /** Forgets the timer, unless it has run. */
+  public void cancel(Timer timer) {
+    timers.remove(timer);
   }
 
   public void addStopHook(Runnable hook) {
@@ -132,8 +143,7 @@ public final class EventLoop {
   }
 
   private void poll() throws IOException {
-    Timer next = timers.peek();
-    long sleepMillis = next == null ? Integer.MAX_VALUE : next.dueAt - now();
+    long sleepMillis = timers.isEmpty() ? Integer.MAX_VALUE : timers.first().dueAt - now();
     // Set before looking at the tasks: one that is added later sees it and wakes the selector.
     asleep.set(true);
     if (sleepMillis > 0 && tasks.isEmpty()) {
@@ -152,8 +162,8 @@ public final class EventLoop {
   }
 
   private void runTimers() {
-    for (Timer next = timers.peek(); next != null && next.dueAt <= polledAt; next = timers.peek()) {
-      timers.remove().task.run();
+    while (!timers.isEmpty() && timers.first().dueAt <= polledAt) {
+      timers.pollFirst().task.run();
     }
   }
 
@@ -170,12 +180,15 @@ public final class EventLoop {
     }
   }
 
-  private static final class Timer {
-    final long dueAt;
-    final Runnable task;
+  /** A task that waits for its time. */
+  public static final class Timer {
+    private final long dueAt;
+    private final long number;
+    private final Runnable task;
 
-    Timer(long dueAt, Runnable task) {
+    private Timer(long dueAt, long number, Runnable task) {
       this.dueAt = dueAt;
+      this.number = number;
       this.task = task;
     }
   }

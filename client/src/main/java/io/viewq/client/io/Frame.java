@@ -1,6 +1,7 @@
 package io.viewq.client.io;
 
 import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.viewq.protocol.wire.Request;
 import java.io.IOException;
 
@@ -35,6 +36,27 @@ public final class Frame {
   /** Returns the request, without the id. */
   public Request request() {
     return request;
+  }
+
+  /**
+   * Whether the encoding has all of the request. Protobuf writes a question mark for half of a
+   * surrogate pair, so two different names would become one.
+   */
+  public boolean isFaithful() {
+    for (byte each : fields) {
+      if (each == '?') {
+        return decodesToRequest();
+      }
+    }
+    return true;
+  }
+
+  private boolean decodesToRequest() {
+    try {
+      return Request.parseFrom(fields).equals(request);
+    } catch (InvalidProtocolBufferException e) {
+      return false;
+    }
   }
 
   public int size() {

@@ -16,6 +16,12 @@ final class FrameReader {
   // The start of a frame whose end has not arrived.
   private byte[] partial = NOTHING;
   private int partialBytes;
+  private boolean isStopped;
+
+  /** Delivers no more frames, not even those that have arrived. */
+  void stop() {
+    isStopped = true;
+  }
 
   void accept(byte[] input, int count, Connection.Listener listener) throws IOException {
     byte[] bytes = input;
@@ -44,12 +50,13 @@ final class FrameReader {
       greeted = true;
       at = Integer.BYTES;
     }
-    while (end - at >= Integer.BYTES) {
+    while (!isStopped && end - at >= Integer.BYTES) {
       int length = view.getInt(at);
       if (length < 0 || length > MAX_FRAME_BYTES) {
         throw new ProtocolException("sent a frame of " + Integer.toUnsignedLong(length) + " bytes");
       }
       if (end - at - Integer.BYTES < length) {
+        listener.onPartOfFrame(length);
         break;
       }
       listener.onFrame(bytes, at + Integer.BYTES, length);

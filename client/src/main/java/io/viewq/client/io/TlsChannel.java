@@ -1,5 +1,6 @@
 package io.viewq.client.io;
 
+import io.viewq.protocol.Framing;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
@@ -90,6 +91,12 @@ final class TlsChannel implements WritableByteChannel {
       }
     }
     undecrypted = copyOf(records);
+    // It is all that such a node says, and too short for the engine to object to.
+    if (!established
+        && undecrypted.remaining() == Integer.BYTES
+        && undecrypted.getInt(0) == Framing.PREAMBLE) {
+      throw new SSLException("the node does not use TLS");
+    }
     if (count < 0 && !computing) {
       throw new IOException("closed by the other end");
     }

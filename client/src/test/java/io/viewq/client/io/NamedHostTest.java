@@ -7,8 +7,6 @@ import io.viewq.protocol.AddressBook;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.net.Socket;
-import java.net.SocketTimeoutException;
 import java.net.UnknownHostException;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,7 +74,7 @@ class NamedHostTest implements Connection.Listener {
 
   @Test
   void aSilentAddressIsLeftOnceTheNameHasAnother() throws Exception {
-    silence(OTHER);
+    opened.add(new DeafPort(OTHER, node.getLocalPort()));
     publish(OTHER);
     connect();
     while (book.best("node.test").isEmpty()) {
@@ -113,21 +111,6 @@ class NamedHostTest implements Connection.Listener {
   private void assertNodeIsCalled() throws IOException {
     opened.add(node.accept());
     assertThat(losses).isEmpty();
-  }
-
-  /** The kernel ignores callers once a listener's backlog is full. */
-  private void silence(InetAddress address) throws IOException {
-    ServerSocket full = new ServerSocket(node.getLocalPort(), 1, address);
-    opened.add(full);
-    try {
-      while (true) {
-        Socket caller = new Socket();
-        opened.add(caller);
-        caller.connect(full.getLocalSocketAddress(), 100);
-      }
-    } catch (SocketTimeoutException _) {
-      // That was the first to be ignored.
-    }
   }
 
   private InetAddress[] resolve(String host) throws UnknownHostException {

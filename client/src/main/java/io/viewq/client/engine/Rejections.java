@@ -1,0 +1,56 @@
+package io.viewq.client.engine;
+
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Judges whether a group's nodes and this client refuse each other. One node's bad certificate is
+ * only that node's failure, and a rejection from before a call began says nothing of its token.
+ */
+final class Rejections {
+  // One address may be a balancer's, which leads to another node at each connection.
+  private static final int LEAST_REJECTIONS = 6;
+
+  private final List<Link> all;
+  private final List<Link> voters;
+  private final List<Link> rejected;
+
+  /** Learned addresses that lead nowhere or astray have no say, or they would outvote a tunnel. */
+  Rejections(List<Link> replicas, List<Link> seeds, List<Link> all) {
+    this.all = all;
+    Stream<Link> nodes =
+        replicas.stream().anyMatch(link -> link.wasReached() && !link.isForeign())
+            ? replicas.stream()
+            : seeds.stream().filter(link -> link.isGiven() || link.wasReached());
+    this.voters = nodes.filter(link -> !link.isForeign()).collect(Collectors.toList());
+    this.rejected = voters.stream().filter(Link::isRejected).collect(Collectors.toList());
+  }
+
+  /** Returns why trying on is futile, if it is: half of the nodes say so, and the rest are down. */
+  @Nullable String endingCallOf(long startedAt) {
+    boolean isFutile =
+        2 * rejected.size() >= voters.size()
+            && rejected.stream().mapToInt(Link::rejections).sum() >= LEAST_REJECTIONS
+            && all.stream().allMatch(Link::isDown);
+    return isFutile ? causeSince(startedAt) : null;
+  }
+
+  /** Returns why a call has missed its deadline, if most nodes say so and none has let it in. */
+  @Nullable String explainingCallOf(long startedAt) {
+    List<Link> refusing =
+        voters.stream().filter(link -> link.rejections() > 0).collect(Collectors.toList());
+    boolean isCause =
+        2 * refusing.size() > voters.size() && all.stream().noneMatch(Link::isEstablished);
+    return isCause ? causeSince(startedAt) : null;
+  }
+
+  private @Nullable String causeSince(long startedAt) {
+    return voters.stream()
+        .filter(link -> link.rejections() > 0 && link.failedAt() >= startedAt)
+        .findFirst()
+        .map(Link::lastFailure)
+        .orElse(null);
+  }
+}

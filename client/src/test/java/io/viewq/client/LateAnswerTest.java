@@ -1,0 +1,75 @@
+package io.viewq.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.viewq.client.FakeNode.Received;
+import io.viewq.protocol.wire.Changed;
+import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Resolved;
+import io.viewq.protocol.wire.TaskState;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Answers that say that a worker holds a task which it has lost since. */
+class LateAnswerTest extends ScriptedTest {
+  private static final ClaimedTask TASK = ClaimedTask.newBuilder().setId("t").build();
+
+  @Test
+  void aReplayedExtensionOfALostTaskFails() {
+    cluster.script = copy -> copy.answer(extended().addRevoked("t"));
+    assertThatThrownBy(open(cluster.client()).extend(TASK)::run)
+        .isInstanceOfSatisfying(
+            TaskException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.STALE_TOKEN));
+  }
+
+  @Test
+  void aLateExtensionIsChecked() throws Exception {
+    assertThatThrownBy(answerLate(session().extend(TASK), extended())::get)
+        .hasCauseInstanceOf(TaskException.class);
+  }
+
+  @Test
+  void aLateClaimIsChecked() throws Exception {
+    var claim = session().claim(Duration.ofMinutes(1), "pick");
+    assertThat(answerLate(claim, claimed("kept", "t")).get())
+        .extracting(ClaimedTask::getId)
+        .containsExactly("kept");
+  }
+
+  @Test
+  void aResolvedClaimTellsWhatWasRevoked() {
+    Resolved.Builder resolved = Resolved.newBuilder().setOriginal(claimed("kept", "t"));
+    cluster.script = copy -> copy.answer(Reply.newBuilder().setResolved(resolved).addRevoked("t"));
+    Zone zone = cluster.client().build().zone("dock");
+    OperationId id = new OperationId("robot", 1);
+
+    assertThat(zone.resolve(id).run().orElseThrow().getRevokedList()).containsExactly("t");
+    assertThat(zone.operation(id).run().getOriginal().getRevokedList()).containsExactly("t");
+  }
+
+  private Session session() {
+    return open(cluster.client().minHedgeDelay(Duration.ofMillis(200)));
+  }
+
+  /** The network holds the first answer back, and meanwhile the task "t" is taken away. */
+  private <T> CompletableFuture<T> answerLate(Call<T> call, Reply.Builder reply) throws Exception {
+    IntStream.rangeClosed(1, 5).forEach(number -> cluster.node(number).silent = true);
+    CompletableFuture<T> result = call.start();
+    Received first = cluster.next();
+    Thread.sleep(2_500);
+    Reply original = reply.build();
+    first.answer(reply);
+    cluster.script = copy -> copy.answer(original.toBuilder().addRevoked("t"));
+    IntStream.rangeClosed(1, 5).forEach(number -> cluster.node(number).silent = false);
+    return result;
+  }
+
+  private static Reply.Builder extended() {
+    return Reply.newBuilder().setChanged(Changed.newBuilder().setState(TaskState.CLAIMED));
+  }
+}

@@ -1,0 +1,67 @@
+package io.viewq.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import javax.net.ssl.SSLContext;
+import org.junit.jupiter.api.Test;
+
+/** When nodes that turn the client away fail its calls, and when they must not. */
+class RejectionTest extends ScriptedTest {
+  private static final Duration HEDGE = Duration.ofMillis(20);
+
+  @Test
+  void anEarlierRefusalDoesNotFailACallToSlowNodes() {
+    cluster.identify("site");
+    cluster.placeOn(1, 2, 3, 4, 5);
+    cluster.script = copy -> copy.answer(cancelled());
+    Call<?> read = open(cluster.client().clusterId("site").minHedgeDelay(HEDGE)).zone().queues();
+    cluster.refusesTokens = true;
+    assertThatThrownBy(read::run).isInstanceOf(AccessException.class);
+    cluster.refusesTokens = false;
+    read.run();
+
+    IntStream.rangeClosed(1, 5).forEach(number -> cluster.node(number).silent = true);
+    cluster.script = _ -> {};
+
+    assertThatThrownBy(read.deadline(Duration.ofSeconds(1))::run)
+        .isInstanceOf(NoAnswerException.class);
+  }
+
+  @Test
+  void aSlowNodeBesideOneThatRefusesIsNotDown() {
+    cluster.node(1).refusals.set(Integer.MAX_VALUE);
+    cluster.node(2).silent = true;
+    List<String> nodes = List.of(cluster.node(1).address(), cluster.node(2).address());
+    try (ViewqClient client = ViewqClient.builder(nodes).minHedgeDelay(HEDGE).build()) {
+      assertThatThrownBy(client.describeCluster().deadline(Duration.ofSeconds(2))::run)
+          .isInstanceOf(NoAnswerException.class);
+    }
+  }
+
+  @Test
+  void oneAddressIsTriedAgainSinceItMayLeadToOtherNodes() {
+    cluster.node(1).refusals.set(3);
+    assertThat(open(cluster.client()).id()).isEqualTo("robot");
+  }
+
+  @Test
+  void aRefusalCountsIfOnlyTheGivenAddressCanBeReached() {
+    cluster.identify("site");
+    IntStream.rangeClosed(1, 4).mapToObj(cluster::node).forEach(FakeNode::kill);
+    Session session = open(cluster.client(cluster.node(5)).clusterId("site"));
+    cluster.refusesTokens = true;
+    assertThatThrownBy(session.zone().queues()::run).isInstanceOf(AccessException.class);
+  }
+
+  @Test
+  void tlsAtANodeWithoutItIsRefused() throws Exception {
+    ViewqClient client = cluster.client().tls(SSLContext.getDefault()).build();
+    assertThatThrownBy(client.describeCluster()::run)
+        .isInstanceOf(AccessException.class)
+        .hasMessageContaining("does not use TLS");
+  }
+}
