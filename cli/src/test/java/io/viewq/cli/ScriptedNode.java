@@ -14,6 +14,7 @@ import io.viewq.group.log.Mark;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Resolved;
 import io.viewq.protocol.wire.SessionOpened;
 import io.viewq.server.api.Administration;
 import io.viewq.server.api.Backend;
@@ -61,6 +62,9 @@ final class ScriptedNode implements Backend, AutoCloseable {
   /** The answer to all but the opening of a session; null for none. */
   volatile Reply reply;
 
+  /** If set, a {@code resolve} succeeds, and this becomes the {@link #reply}. */
+  volatile Reply afterResolving;
+
   /** Answers that come first, one for each request, openings included. */
   final Queue<Reply> firstReplies = new ConcurrentLinkedQueue<>();
 
@@ -86,6 +90,9 @@ final class ScriptedNode implements Backend, AutoCloseable {
     } else if (request.request().hasOpenSession()) {
       caller.reply(
           Reply.newBuilder().setSessionOpened(SessionOpened.newBuilder().setSession("s")).build());
+    } else if (request.request().hasResolve() && afterResolving != null) {
+      reply = afterResolving;
+      caller.reply(Reply.newBuilder().setResolved(Resolved.getDefaultInstance()).build());
     } else if (reply != null) {
       lastRequest = request.request();
       caller.reply(reply);

@@ -1,15 +1,24 @@
 package io.viewq.cli.zone;
 
+import io.viewq.cli.CommandException;
+import io.viewq.cli.ExitCode;
 import io.viewq.cli.NotEmpty;
 import io.viewq.cli.text.Parting;
 import io.viewq.client.Operation;
+import io.viewq.client.OutcomeUnknownException;
+import io.viewq.client.TaskException;
+import io.viewq.client.ViewqException;
 import io.viewq.client.Zone;
+import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Write;
+import java.time.Duration;
 import picocli.CommandLine.Option;
 
 /** A command that opens a session for one operation. */
 abstract class WriteCommand extends ZoneCommand {
+  private static final Duration TIME_TO_SETTLE = Duration.ofSeconds(2);
+
   @Option(
       names = "--worker",
       converter = NotEmpty.class,
@@ -28,7 +37,32 @@ abstract class WriteCommand extends ZoneCommand {
     String warning =
         "interrupted during operation " + operation.id() + ". " + howToResolve(operation.id());
     try (Parting _ = new Parting(spec.commandLine().getErr(), warning)) {
-      return operation.deadline(timeout.plusMillis(write.getWaitMs())).run();
+      try {
+        return operation.deadline(timeout.plusMillis(write.getWaitMs())).run();
+      } catch (OutcomeUnknownException unknown) {
+        return settle(operation, unknown);
+      }
+    }
+  }
+
+  /**
+   * A second run applies nothing, and tells what became of the first. A group that only kept
+   * refusing, as on a full disk, answers it at once.
+   */
+  private static Reply settle(Operation<Reply> operation, OutcomeUnknownException unknown) {
+    if (unknown.code() != ErrorCode.OUTCOME_UNKNOWN) {
+      throw unknown;
+    }
+    try {
+      return operation.deadline(TIME_TO_SETTLE).run();
+    } catch (TaskException refusal) {
+      throw refusal;
+    } catch (ViewqException e) {
+      throw e.code() == ErrorCode.OPERATION_ABORTED
+          ? new CommandException(
+              ExitCode.UNAVAILABLE,
+              unknown.reason().replaceFirst("\\.$", "") + ". No task changed; see 'viewq status'.")
+          : unknown;
     }
   }
 }
