@@ -1,7 +1,9 @@
 """The code of the manual's recipe for plain HTTP clients, against scripted nodes."""
 
 import re
+import socket
 import time
+import unittest.mock
 from pathlib import Path
 from typing import Any
 
@@ -61,6 +63,16 @@ class RecipeTest(ScriptedTest):
         self.nodes = [f"127.0.0.1:{self.start(handler=SlowLink)}"]
         self.play(Step())
         self.assertEqual(self.write("enqueue", tasks="x" * 3_000_000)[0], 200)
+
+    def test_its_connections_are_probed_and_close_with_a_reset(self) -> None:
+        self.play(Step())
+        with unittest.mock.patch("socket.socket.setsockopt") as set_option:
+            self.write("cancel")
+
+        options = {call.args[:2] for call in set_option.call_args_list}
+        self.assertIn((socket.SOL_SOCKET, socket.SO_LINGER), options)
+        self.assertIn((socket.SOL_SOCKET, socket.SO_KEEPALIVE), options)
+        self.assertIn((socket.IPPROTO_TCP, socket.TCP_KEEPIDLE), options)
 
     def test_an_oversized_batch_is_not_sent(self) -> None:
         seen = self.play(Step())
