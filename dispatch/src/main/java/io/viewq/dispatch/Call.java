@@ -25,10 +25,15 @@ final class Call {
   /** An enqueue of less work than this is a device's, or is little for the replicas. */
   private static final int LEAST_BATCH_WORK = 32;
 
+  /** A large request may need time to reach the sequencer, or no copy would ever be in time. */
+  private static final int LEAST_BYTES_PER_MILLI = 100;
+
   private final ValidRequest valid;
   private final Caller caller;
   private final Admission admission;
   private final long waitEndMillis;
+  private final long waitedMillis;
+  private final long askedMillis;
 
   private final int work;
   private boolean multicast;
@@ -40,6 +45,8 @@ final class Call {
     this.caller = caller;
     this.admission = admission;
     this.waitEndMillis = nowMillis + (isWaitingClaim(request()) ? write().getWaitMs() : 0);
+    this.waitedMillis = caller.waitedMillis();
+    this.askedMillis = nowMillis - waitedMillis;
     this.work = workOf(request());
     admission.take(request());
   }
@@ -115,6 +122,25 @@ final class Call {
 
   boolean isOverdue(long nowMillis) {
     return nowMillis >= deadlineMillis();
+  }
+
+  /** Returns the earliest time at which it may have reached the cluster. */
+  long askedMillis() {
+    return askedMillis;
+  }
+
+  /** Returns until when a copy that is sent now may be applied: while its client may be waiting. */
+  long expiryMillis(long nowMillis) {
+    return Math.min(deadlineMillis() - waitedMillis, nowMillis + PATIENCE_MILLIS)
+        + request().getSerializedSize() / LEAST_BYTES_PER_MILLI;
+  }
+
+  boolean isOver() {
+    return over;
+  }
+
+  boolean wasMulticast() {
+    return multicast;
   }
 
   void markMulticast() {

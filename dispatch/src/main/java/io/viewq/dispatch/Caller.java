@@ -10,6 +10,14 @@ public interface Caller {
   /** Whether the caller has left, so that its waiting claim must take no task. */
   boolean isGone();
 
+  /**
+   * Returns for how long the request may have waited in the cluster before it is submitted, as in a
+   * queue or in the socket of a node that was paused.
+   */
+  default long waitedMillis() {
+    return 0;
+  }
+
   /** Whether a reply of that size could be sent now. One that could not is not worth building. */
   default boolean hasRoomFor(int replyBytes) {
     return true;

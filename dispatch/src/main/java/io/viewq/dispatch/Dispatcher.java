@@ -267,6 +267,7 @@ public final class Dispatcher implements Application {
   private void advanceTo(Checkpoint next) {
     Invariant.check(!standing.isRestoring(), "a delivery arrived while a restore was committed");
     attester.beforeAdvancingTo(next);
+    service.beforeAdvancingTo(next);
     state.advanceTo(next);
   }
 

@@ -62,7 +62,7 @@ final class Flights {
     this.onLost = onLost;
   }
 
-  void send(LogMessage.Kind kind, Call call) {
+  void send(LogMessage.Kind kind, Call call, Terms terms) {
     call.markMulticast();
     Copy copy = call.request().hasWrite() ? copyOf(kind, call) : null;
     Flight flight =
@@ -86,15 +86,15 @@ final class Flights {
     window.take(flight.work());
     diskBytes += flight.diskBytes();
     LogMessage message =
-        new LogMessage(kind, ++sentTag, state.fingerprintOf(call.valid()), call.request());
+        new LogMessage(kind, ++sentTag, terms, state.fingerprintOf(call.valid()), call.request());
     group.multicast(message.encode(state.checkNovelty(call.request()), encoder));
   }
 
-  /** Multicasts a timer message, unless one is in flight. */
-  void sendTimer() {
+  /** Multicasts an {@link Ordered.Timer}, unless one is in flight. */
+  void sendTimer(long leasesDueByMillis, long graceEndMillis) {
     if (timerTag <= endedTag) {
       timerTag = ++sentTag;
-      group.multicast(LogMessage.timer(timerTag).encode());
+      group.multicast(LogMessage.timer(timerTag, leasesDueByMillis, graceEndMillis));
     }
   }
 

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tag rises with each message of one process, which alone uses it, to find who is waiting
  */
-record LogMessage(Kind kind, long tag, long fingerprint, Request request) {
+record LogMessage(Kind kind, long tag, Terms terms, long fingerprint, Request request) {
   private static final List<LogVersion> VERSIONS = List.of(LogVersion.values());
 
   private static final int OPERATION = 1;
@@ -30,13 +30,13 @@ record LogMessage(Kind kind, long tag, long fingerprint, Request request) {
     /** A write, a {@code resolve} or the opening of a session. */
     REQUEST,
     /** A claim that has time left to wait: if it finds no task, it stays undecided. */
-    PROBE,
-    /** Ends the delays and leases that are due. It has no request. */
-    TIMER
+    PROBE
   }
 
-  static LogMessage timer(long tag) {
-    return new LogMessage(Kind.TIMER, tag, 0, Request.getDefaultInstance());
+  /** Encodes an {@link Ordered.Timer}. */
+  static byte[] timer(long tag, long leasesDueByMillis, long graceEndMillis) {
+    RowWriter out = new RowWriter().unsigned(LogVersion.CURRENT.number).unsigned(TIMER);
+    return out.unsigned(tag).unsigned(leasesDueByMillis).unsigned(graceEndMillis).finish();
   }
 
   /** Encodes it without the sender's word on whether its ids are free. */
@@ -47,16 +47,14 @@ record LogMessage(Kind kind, long tag, long fingerprint, Request request) {
   /** Takes what {@link StateMachine#checkNovelty} said, and a writer to use and leave empty. */
   byte[] encode(Novelty novelty, RowWriter out) {
     out.unsigned(LogVersion.CURRENT.number);
-    if (kind == Kind.TIMER) {
-      out.unsigned(TIMER).unsigned(tag);
-    } else if (request.hasWrite()) {
+    if (request.hasWrite()) {
       Write write = request.getWrite();
       out.unsigned(kind == Kind.PROBE ? PROBING_OPERATION : OPERATION).unsigned(tag);
-      out.fixed(fingerprint).text(request.getZone()).text(request.getActingAs());
+      writeTerms(out).fixed(fingerprint).text(request.getZone()).text(request.getActingAs());
       out.text(write.getSession()).unsigned(write.getSeq()).unsigned(write.getAfter());
       Instructions.write(write, novelty, out);
     } else {
-      out.unsigned(ABOUT_SESSION).unsigned(tag).bytes(request.toByteString());
+      writeTerms(out.unsigned(ABOUT_SESSION).unsigned(tag)).bytes(request.toByteString());
     }
     return out.finish();
   }
@@ -106,6 +104,7 @@ record LogMessage(Kind kind, long tag, long fingerprint, Request request) {
           new Ordered.Operation(
               version,
               tag,
+              readTerms(version, in),
               form == PROBING_OPERATION,
               in.fixed(),
               in.text(),
@@ -114,14 +113,30 @@ record LogMessage(Kind kind, long tag, long fingerprint, Request request) {
               in.unsigned(),
               in.unsigned(),
               Instructions.read(version, in));
-      case TIMER -> new Ordered.Timer(version, tag);
+      case TIMER ->
+          version.isAtLeast(LogVersion.V5)
+              ? new Ordered.Timer(version, tag, in.unsigned(), in.unsigned())
+              : new Ordered.Timer(version, tag, Long.MAX_VALUE, 0);
       case ABOUT_SESSION -> {
+        Terms terms = readTerms(version, in);
         Request request = in.message(Request.parser());
         yield request.hasResolve() || request.hasOpenSession()
-            ? new Ordered.AboutSession(version, tag, request)
+            ? new Ordered.AboutSession(version, tag, terms, request)
             : null;
       }
       default -> null;
     };
+  }
+
+  private RowWriter writeTerms(RowWriter out) {
+    return out.unsigned(terms.askedMillis())
+        .unsigned(terms.expiresMillis())
+        .unsigned(terms.follows());
+  }
+
+  private static Terms readTerms(LogVersion version, RowReader in) {
+    return version.isAtLeast(LogVersion.V5)
+        ? new Terms(in.unsigned(), in.unsigned(), in.unsigned())
+        : Terms.NONE;
   }
 }

@@ -14,6 +14,7 @@ sealed interface Ordered {
   record Operation(
       LogVersion version,
       long tag,
+      Terms terms,
       boolean isProbe,
       long fingerprint,
       String zone,
@@ -25,7 +26,15 @@ sealed interface Ordered {
       implements Ordered {}
 
   /** A {@code resolve}, or the opening of a session. */
-  record AboutSession(LogVersion version, long tag, Request request) implements Ordered {}
+  record AboutSession(LogVersion version, long tag, Terms terms, Request request)
+      implements Ordered {}
 
-  record Timer(LogVersion version, long tag) implements Ordered {}
+  /**
+   * Ends the delays that are due, and marks the time. Its own times are group times.
+   *
+   * @param leasesDueByMillis it ends no lease that is due later
+   * @param graceEndMillis no lease may end before this
+   */
+  record Timer(LogVersion version, long tag, long leasesDueByMillis, long graceEndMillis)
+      implements Ordered {}
 }

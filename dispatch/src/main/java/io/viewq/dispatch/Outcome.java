@@ -11,8 +11,19 @@ interface Outcome {
   /** That of a timer, and of a probe that found no task. */
   Outcome NONE = () -> null;
 
-  /** That of an operation for which its entry had no room. It is undecided, and is sent again. */
+  /**
+   * That of an operation for which its entry had no room, or whose turn has not come. It is
+   * undecided, and is sent again.
+   */
   record Deferred() implements Outcome {
+    @Override
+    public @Nullable Reply reply() {
+      return null;
+    }
+  }
+
+  /** That of a copy that was ordered after it had {@linkplain Terms expired}, and did nothing. */
+  record Expired() implements Outcome {
     @Override
     public @Nullable Reply reply() {
       return null;

@@ -44,6 +44,17 @@ final class Refusals {
           200,
           ErrorCode.NO_QUORUM,
           "This node cannot reach a majority of the zone's group. Retry the same ID on any node.");
+  static final Reply STALE =
+      Replies.retryAfter(
+          100,
+          ErrorCode.NO_QUORUM,
+          "This node was held up, so the request may be an old one. Retry the same ID on any node.");
+  static final Reply OVERTAKEN =
+      Replies.retryAfter(
+          100,
+          ErrorCode.NO_QUORUM,
+          "The worker opened another session while this opening was held up. Send it again only if"
+              + " it is to supersede that one.");
   static final Reply DISK_FULL =
       Replies.retryAfter(
           1_000,

@@ -2,6 +2,7 @@ package io.viewq.dispatch;
 
 import io.viewq.dispatch.LogMessage.Kind;
 import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.group.Checkpoint;
 import io.viewq.group.Clock;
 import io.viewq.group.Group;
 import io.viewq.protocol.wire.Reply;
@@ -16,8 +17,9 @@ import java.util.function.Supplier;
 
 /**
  * Takes this replica's own requests from admission to their answers. A call is in one place at a
- * time: pending, queued, in flight, deferred, parked, or behind a barrier. What this class sees of
- * the state only steers calls; an operation is decided nowhere but at its delivery.
+ * time: pending, queued, in flight, deferred, held behind a deferred one, parked, or behind a
+ * barrier. What this class sees of the state only steers calls; an operation is decided nowhere but
+ * at its delivery.
  */
 final class Service {
   /** While there is no room to wait, how often to look for claims whose callers have left. */
@@ -29,8 +31,8 @@ final class Service {
   /** Once so much has been looked up for one entry, the rest is answered in turns, like reads. */
   private static final long LOOKUP_BYTES_PER_ENTRY = 1 << 20;
 
-  /** Timers should end within a second, so only a backlog that misses that anyway is slowed. */
-  private static final long TIMER_BURST_MILLIS = 1_000;
+  /** A write that may have waited so long would expire before it could be ordered. */
+  private static final long STALE_MILLIS = 3_000;
 
   private final Clock clock;
   private final Standing standing;
@@ -42,6 +44,7 @@ final class Service {
   private final Allotment allotment;
   private final Flights flights;
   private final Reads reads;
+  private final Timekeeper timekeeper;
 
   private final DiskGate disk;
   private final Runnable wake;
@@ -51,7 +54,7 @@ final class Service {
 
   private final FairQueue queue = new FairQueue();
   private final DeferredCalls deferred = new DeferredCalls();
-  private final Rest timerRest = new Rest(TIMER_BURST_MILLIS);
+  private final Pipelines pipelines = new Pipelines();
 
   private boolean diskLow;
   private boolean logCrowded;
@@ -80,6 +83,7 @@ final class Service {
     this.waiters = waiters;
     this.state = state;
     this.flights = new Flights(state, group, clock, this::lose);
+    this.timekeeper = new Timekeeper(state, standing, flights, clock);
     this.reads = new Reads(group, clock);
   }
 
@@ -98,6 +102,8 @@ final class Service {
   void submit(ValidRequest request, Caller caller) {
     if (standing.isOut()) {
       caller.reply(Refusals.NO_QUORUM);
+    } else if (caller.waitedMillis() >= STALE_MILLIS && !Call.isRead(request.request())) {
+      caller.reply(Refusals.STALE);
     } else if (!hasRoomFor(request.request())) {
       caller.reply(Refusals.OVERLOADED);
     } else if (diskLow && addsTasks(request.request())) {
@@ -107,6 +113,10 @@ final class Service {
     } else {
       pending.add(new Call(request, caller, admission, clock.monotonicMillis()));
     }
+  }
+
+  void beforeAdvancingTo(Checkpoint next) {
+    timekeeper.beforeAdvancingTo(next);
   }
 
   void beginEntry() {
@@ -120,7 +130,7 @@ final class Service {
       deferred.noteEntry(entryBeganMillis, clock.monotonicMillis());
     }
     if (hasTimer) {
-      timerRest.noteEntry(entryBeganMillis, clock.monotonicMillis());
+      timekeeper.noteEntry(entryBeganMillis, clock.monotonicMillis());
     }
   }
 
@@ -137,10 +147,16 @@ final class Service {
     }
     for (Call call : calls) {
       largeCalls.delivered(call, clock.monotonicMillis());
+      pipelines.land(call);
     }
     if (outcome instanceof Outcome.Deferred) {
       calls.forEach(waiters::leave); // Other claims may have the task that woke one of these.
+      calls.forEach(pipelines::defer);
       calls.forEach(deferred::add);
+      return;
+    }
+    if (outcome instanceof Outcome.Expired) {
+      calls.forEach(this::renew);
       return;
     }
     if (outcome instanceof Outcome.Lookup lookup && lookupBytes >= LOOKUP_BYTES_PER_ENTRY) {
@@ -216,11 +232,12 @@ final class Service {
     Consumer<Call> refuse = standing.isServing() ? this::shed : this::lose;
     queue.removeIf(isTooLate, refuse);
     largeCalls.removeIf(isTooLate, refuse);
+    pipelines.sweep(isTooLate, refuse, this::enqueue);
     if (!admission.hasRoomToWait() && nowMillis >= nextPurgeMillis) {
       nextPurgeMillis = nowMillis + PURGE_INTERVAL_MILLIS;
       waiters.endWaitsIf(Call::isAbandoned);
     }
-    sendTimerIfDueBy(standing.groupMillis());
+    timekeeper.sendIfDueBy(standing.groupMillis());
   }
 
   void drain() {
@@ -242,10 +259,11 @@ final class Service {
       }
       sendQueued(nowMillis);
       sendLarge(nowMillis);
+      sendQueued(nowMillis); // Those that were held behind the large ones.
       reads.requestBarrier();
       // One timer message does bounded work, so a backlog takes many, which must not wait for
       // ticks.
-      sendTimerIfDueBy(state.checkpoint().timeMillis());
+      timekeeper.sendIfDueBy(state.checkpoint().timeMillis());
     }
     largeCalls.endIdleTurn(standing.isServing());
     allotment.setClaimed(!flights.isEmpty());
@@ -338,16 +356,31 @@ final class Service {
   }
 
   private void sendNow(Call call) {
-    if (lacksRoomForAnswer(call)) {
+    if (pipelines.hold(call)) {
+      largeCalls.end(call);
+      return;
+    }
+    if (call.request().hasOpenSession() && call.isAbandoned()) {
+      endIfAbandoned(call); // Nobody would learn of the session, and it might end one in use.
+    } else if (lacksRoomForAnswer(call)) {
       shed(call);
     } else if (!disk.admit(call.request())) {
       refuse(call, call.write().hasEnqueue() ? Refusals.DISK_FULL : Refusals.DISK_RESERVE_USED);
     } else if (Call.isWaitingClaim(call.request())) {
       routeWaitingClaim(call);
     } else {
-      flights.send(Kind.REQUEST, call);
+      multicast(Kind.REQUEST, call);
     }
     disk.setReserved(flights.diskBytes());
+    pipelines.releaseAfter(call, this::enqueue);
+  }
+
+  private void multicast(Kind kind, Call call) {
+    long nowMillis = clock.monotonicMillis();
+    long offsetMillis = state.elapsedAt(groupMillis()) - nowMillis;
+    long askedMillis = Math.max(0, call.askedMillis() + offsetMillis);
+    long expiresMillis = Math.max(0, call.expiryMillis(nowMillis) + offsetMillis);
+    flights.send(kind, call, new Terms(askedMillis, expiresMillis, pipelines.send(call)));
   }
 
   /**
@@ -359,11 +392,11 @@ final class Service {
       return;
     }
     if (clock.monotonicMillis() >= call.waitEndMillis()) {
-      flights.send(Kind.REQUEST, call);
+      multicast(Kind.REQUEST, call);
     } else if (state.wouldFindNothing(call.request(), groupMillis())) {
       waitOn(call);
     } else {
-      flights.send(Kind.PROBE, call);
+      multicast(Kind.PROBE, call);
     }
   }
 
@@ -376,7 +409,23 @@ final class Service {
 
   private void sendAgain(Call call) {
     if (!endIfAbandoned(call)) {
-      queue.add(call, clock.monotonicMillis());
+      enqueue(call);
+    }
+  }
+
+  private void enqueue(Call call) {
+    queue.add(call, clock.monotonicMillis());
+  }
+
+  /** A call can outlast its copy if it is a claim that waits, or if group time has leapt. */
+  private void renew(Call call) {
+    long nowMillis = clock.monotonicMillis();
+    if (call.expiryMillis(nowMillis) > nowMillis) {
+      waiters.leave(call);
+      pipelines.defer(call);
+      sendAgain(call);
+    } else {
+      lose(call);
     }
   }
 
@@ -404,6 +453,7 @@ final class Service {
   }
 
   private void lose(Call call) {
+    pipelines.land(call);
     largeCalls.end(call);
     waiters.leave(call);
     call.giveUp();
@@ -430,15 +480,6 @@ final class Service {
             call.answerUndecided();
           }
         });
-  }
-
-  private void sendTimerIfDueBy(long groupMillis) {
-    if (standing.isServing()
-        && standing.isSequencer()
-        && state.nextTimerMillis() <= groupMillis
-        && timerRest.endMillis() <= clock.monotonicMillis()) {
-      flights.sendTimer();
-    }
   }
 
   /** A full disk must not keep the result of a finished enqueue from its retry. */

@@ -8,6 +8,7 @@ import io.viewq.dispatch.store.RowWriter;
 import io.viewq.dispatch.store.Store;
 import io.viewq.dispatch.tasks.Instruction;
 import io.viewq.dispatch.tasks.Instruction.Hold;
+import io.viewq.dispatch.tasks.LogVersion;
 import io.viewq.dispatch.tasks.Novelty;
 import io.viewq.dispatch.tasks.Result;
 import io.viewq.dispatch.tasks.StoredResult;
@@ -21,6 +22,7 @@ import io.viewq.group.View;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.GetOperation;
+import io.viewq.protocol.wire.OpenSession;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Resolve;
@@ -44,9 +46,18 @@ final class StateMachine {
   }
 
   /** After a longer outage, holders get {@link #LEASE_GRACE_MILLIS} to extend their leases. */
-  private static final long SHORT_OUTAGE_MILLIS = 5_000;
+  static final long SHORT_OUTAGE_MILLIS = 5_000;
 
-  private static final long LEASE_GRACE_MILLIS = 30_000;
+  static final long LEASE_GRACE_MILLIS = 30_000;
+
+  /** A read counts a lease down for this long after the last entry, by when another is due. */
+  private static final long UNLOGGED_MILLIS = Timekeeper.BEAT_MILLIS + 250;
+
+  /** A replica's estimate of group time is about this good. */
+  private static final long CLOCK_ERROR_MILLIS = 100;
+
+  /** An opening that is ordered sooner than this has not been held up. */
+  private static final long PROMPT_MILLIS = 250;
 
   /** Eras rise by one a second. Tokens stay below 2^53, where JSON's numbers are exact. */
   static final long NUMBERS_PER_ERA = 1 << 20;
@@ -62,6 +73,9 @@ final class StateMachine {
   private TaskBoard board;
   private Checkpoint checkpoint;
   private Checkpoint writtenBack;
+
+  /** Before the last restart of all replicas, reads may have counted leases down to this time. */
+  private long shownMillis;
 
   StateMachine(DispatchConfig config, Store store, Listener listener) {
     this.config = config;
@@ -96,10 +110,13 @@ final class StateMachine {
   Outcome apply(Ordered message, long position) {
     return switch (message) {
       case Ordered.Operation operation -> write(operation, position);
-      case Ordered.AboutSession(_, _, Request request) ->
-          request.hasResolve() ? resolve(request, position) : open(request, position);
+      case Ordered.AboutSession about when hasExpired(about.terms()) -> new Outcome.Expired();
+      case Ordered.AboutSession about ->
+          about.request().hasResolve() ? resolve(about.request(), position) : open(about, position);
       case Ordered.Timer timer -> {
-        board.runTimers(timer.version(), checkpoint.timeMillis());
+        long nowMillis = checkpoint.timeMillis();
+        board.holdLeasesUntil(timer.graceEndMillis());
+        board.runTimers(timer.version(), nowMillis, Math.min(nowMillis, timer.leasesDueByMillis()));
         yield Outcome.NONE;
       }
     };
@@ -110,6 +127,9 @@ final class StateMachine {
     if (view.outageMillis() > SHORT_OUTAGE_MILLIS) {
       board.holdLeasesUntil(checkpoint.timeMillis() + LEASE_GRACE_MILLIS);
     }
+    if (view.outageMillis() == Long.MAX_VALUE && board.hasRunningTimers()) {
+      shownMillis = checkpoint.timeMillis() + UNLOGGED_MILLIS;
+    }
   }
 
   /** Answers a read, with leases counted from that group time. */
@@ -117,7 +137,8 @@ final class StateMachine {
     if (request.hasGetOperation()) {
       return lookUp(request, elapsedAt(nowMillis));
     }
-    Reply.Builder reply = board.read(request, nowMillis);
+    Reply.Builder reply =
+        board.read(request, request.hasGetWorker() ? leaseClockAt(nowMillis) : nowMillis);
     ErrorCode code = reply.getFailure().getCode();
     boolean isResult = code != ErrorCode.INVALID_REQUEST && code != ErrorCode.TOO_LARGE;
     return Wording.explained(reply.setPosition(isResult ? checkpoint.position() : 0).build());
@@ -207,6 +228,11 @@ final class StateMachine {
     return Math.min(board.nextTimerMillis(), dropMillis);
   }
 
+  /** See {@link TaskBoard#hasRunningTimers}. */
+  boolean hasRunningTimers() {
+    return board.hasRunningTimers();
+  }
+
   void setCacheBytes(long cacheBytes) {
     this.cacheBytes = cacheBytes;
     sessions.resize(sessionsShare());
@@ -265,10 +291,8 @@ final class StateMachine {
       return () -> Refusals.FOREIGN_SESSION;
     }
     return switch (check(zone, operation.session(), operation.seq())) {
-      case Verdict.Undecided(Session session) ->
-          isInOrder(session, operation.after())
-              ? execute(session, operation, position)
-              : () -> Refusals.OUT_OF_ORDER;
+      case Verdict.Undecided _ when hasExpired(operation.terms()) -> new Outcome.Expired();
+      case Verdict.Undecided(Session session) -> execute(session, operation, position);
       case Verdict.Done done when done.fingerprint() != operation.fingerprint() ->
           () -> Refusals.MISMATCH;
       case Verdict.Done _ -> {
@@ -286,6 +310,16 @@ final class StateMachine {
   private Outcome execute(Session session, Ordered.Operation operation, long position) {
     if (Ownership.usesForeignClaim(operation, board)) {
       return () -> Refusals.FOREIGN_CLAIM;
+    }
+    boolean isInOrder = isInOrder(session, operation.after());
+    if (!isInOrder || !isInOrder(session, operation.terms().follows())) {
+      board.putOff(
+          operation.zone(),
+          session.worker(),
+          operation.instruction(),
+          operation.version(),
+          checkpoint.timeMillis());
+      return isInOrder ? new Outcome.Deferred() : () -> Refusals.OUT_OF_ORDER;
     }
     Result result =
         board.apply(
@@ -377,12 +411,19 @@ final class StateMachine {
   }
 
   /** A repeated opening tells what the worker holds now, so it has a position of its own. */
-  private Outcome open(Request request, long position) {
-    String zone = request.getZone();
+  private Outcome open(Ordered.AboutSession opening, long position) {
+    String zone = opening.request().getZone();
+    OpenSession request = opening.request().getOpenSession();
+    if (opening.version().isAtLeast(LogVersion.V5)
+        && sessions.isOvertaken(
+            zone, request, rivalsFromMillis(opening.terms()), checkpoint.elapsedMillis())) {
+      return () -> Refusals.OVERTAKEN;
+    }
     Opened opened =
         sessions.open(
             zone,
-            request.getOpenSession(),
+            request,
+            opening.version(),
             numbersPassedOverAt(checkpoint) + position,
             checkpoint.elapsedMillis());
     if (opened.superseded() != null) {
@@ -391,8 +432,26 @@ final class StateMachine {
     return new Outcome.Lookup(() -> describe(zone, opened, position));
   }
 
+  /**
+   * Returns after when another opening of the worker counts as the newer. Within the clocks' error,
+   * a prompt opening is taken to follow the other, and one that was held up to have been given up.
+   */
+  private long rivalsFromMillis(Terms terms) {
+    boolean isPrompt = checkpoint.elapsedMillis() - terms.askedMillis() < PROMPT_MILLIS;
+    return terms.askedMillis() + (isPrompt ? CLOCK_ERROR_MILLIS : -CLOCK_ERROR_MILLIS);
+  }
+
+  private boolean hasExpired(Terms terms) {
+    return checkpoint.elapsedMillis() > terms.expiresMillis();
+  }
+
+  /** Returns the time to count leases from, such that no restart can make one grow. */
+  private long leaseClockAt(long nowMillis) {
+    return Math.max(shownMillis, Math.min(nowMillis, checkpoint.timeMillis() + UNLOGGED_MILLIS));
+  }
+
   private Reply describe(String zone, Opened opened, long position) {
-    WorkerInfo worker = board.worker(zone, opened.worker(), checkpoint.timeMillis());
+    WorkerInfo worker = board.worker(zone, opened.worker(), leaseClockAt(checkpoint.timeMillis()));
     return Reply.newBuilder()
         .setPosition(position)
         .setReplayed(opened.replayed())

@@ -13,6 +13,7 @@ final class Client implements Caller {
   private boolean gone;
 
   int roomBytes = Integer.MAX_VALUE;
+  long waitedMillis;
 
   @Override
   public void reply(Reply reply) {
@@ -28,6 +29,11 @@ final class Client implements Caller {
   @Override
   public boolean hasRoomFor(int replyBytes) {
     return replyBytes <= roomBytes;
+  }
+
+  @Override
+  public long waitedMillis() {
+    return waitedMillis;
   }
 
   void leave() {

@@ -6,12 +6,14 @@ import com.google.protobuf.ByteString;
 import io.viewq.dispatch.tasks.EntryLimits;
 import io.viewq.protocol.Limits;
 import io.viewq.protocol.wire.Claim;
+import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.OnOverdue;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.TaskState;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -53,6 +55,65 @@ class DeferralTest extends GroupScenario {
 
     assertThat(client.error()).isEqualTo(ErrorCode.OPERATION_ABORTED);
     assertThat(stateOf("last")).isEqualTo(TaskState.READY);
+  }
+
+  @Test
+  void aSessionsLaterWritesDoNotPassADeferredOne() {
+    Request claim = robot.claim(0, holdLocksAheadOfTheLastTask());
+    c.sending = false;
+    List<Client> clients = new ArrayList<>(List.of(c.send(claim), c.send(robot.enqueue("x"))));
+    c.store.onWrite = () -> group.stall(200);
+    c.sending = true;
+    group.settle();
+    c.store.onWrite = () -> {};
+    int entries = group.logSize();
+    clients.add(c.send(robot.enqueue("y")));
+    clients.add(c.send(robot.enqueue("z")));
+    assertThat(group.logSize()).as("nothing is sent only to be deferred").isEqualTo(entries);
+    c.send(manager.enqueue("of another session")).result();
+
+    group.pass(1_000);
+
+    assertThat(clients.stream().map(it -> it.result().getPosition())).isSorted();
+  }
+
+  @Test
+  void aWriteGoesOnOnceTheDeferredOneBeforeItIsGivenUp() {
+    Request claim = robot.claim(0, holdLocksAheadOfTheLastTask());
+    c.store.onWrite = () -> group.stall(200);
+    Client deferred = c.send(claim);
+    c.store.onWrite = () -> {};
+    Client next = c.send(robot.enqueue("x"));
+
+    deferred.leave();
+    group.pass(1_000);
+
+    assertThat(next.result().hasEnqueued()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHolderThatWaitsItsTurnKeepsItsLease(boolean namesItsPredecessor) {
+    Claim.Builder slow = holdLocksAheadOfTheLastTask();
+    Configure.Builder requeue =
+        Configure.newBuilder().setQueue(Device.QUEUE).setOnOverdue(OnOverdue.REQUEUE);
+    a.send(Device.edit(manager.claim(), write -> write.setConfigure(requeue)));
+    a.send(manager.enqueue("x"));
+    ClaimedTask task =
+        a.send(robot.claim(0, Claim.newBuilder().addQueues(Device.QUEUE).setLeaseMs(2_000)))
+            .tasks()
+            .getFirst();
+    Request claim = robot.claim(0, slow);
+    long after = namesItsPredecessor ? claim.getWrite().getSeq() : 0;
+    c.store.onWrite = () -> group.stall(200);
+    c.send(claim);
+    c.store.onWrite = () -> {};
+    c.send(Device.edit(robot.extend(task), write -> write.setAfter(after)));
+    c.sending = false;
+
+    group.pass(2_500);
+
+    assertThat(stateOf("x")).isEqualTo(TaskState.CLAIMED);
   }
 
   @Test

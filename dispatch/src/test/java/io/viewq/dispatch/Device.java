@@ -9,6 +9,7 @@ import io.viewq.protocol.wire.Expected;
 import io.viewq.protocol.wire.Extend;
 import io.viewq.protocol.wire.GetOperation;
 import io.viewq.protocol.wire.GetTask;
+import io.viewq.protocol.wire.GetWorker;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.OpenSession;
 import io.viewq.protocol.wire.Release;
@@ -40,6 +41,10 @@ final class Device {
 
   static Request getTask(String id) {
     return inZone().setGetTask(GetTask.newBuilder().setTask(id)).build();
+  }
+
+  static Request getWorker(String worker) {
+    return inZone().setGetWorker(GetWorker.newBuilder().setWorker(worker)).build();
   }
 
   static Request resolve(Request operation) {

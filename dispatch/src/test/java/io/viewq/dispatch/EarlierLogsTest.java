@@ -114,7 +114,8 @@ class EarlierLogsTest {
     state.writeBack();
     state.reload();
     long fingerprint = state.fingerprintOf(ValidRequest.of(request));
-    byte[] message = new LogMessage(LogMessage.Kind.REQUEST, 1, fingerprint, request).encode();
+    byte[] message =
+        new LogMessage(LogMessage.Kind.REQUEST, 1, Terms.NONE, fingerprint, request).encode();
     return deliver(LogMessage.decode(ByteBuffer.wrap(message)), log.getLast().time()).reply();
   }
 

@@ -62,7 +62,7 @@ class ExtremeRequestsTest {
     for (int i = 0; i < REQUESTS; i++) {
       FakeGroup.Node node = group.nodes.get(random.nextInt(group.nodes.size()));
       Request request = requests.next();
-      assertThat(new LogMessage(LogMessage.Kind.REQUEST, 0, 0, request).encode())
+      assertThat(new LogMessage(LogMessage.Kind.REQUEST, 0, Terms.NONE, 0, request).encode())
           .hasSizeLessThan(Group.MAX_MESSAGE_BYTES);
       Client client = node.send(request);
       if (Call.isWaitingClaim(request)) {

@@ -122,6 +122,14 @@ final class FakeGroup implements Clock {
     settle();
   }
 
+  /** Restarts every replica at once, so that group time goes on from the last entry. */
+  void restartAll() {
+    groupMillis = log.getLast().after().timeMillis();
+    nodes.forEach(node -> node.outbox.clear());
+    nodes.forEach(Node::restart);
+    resume(Long.MAX_VALUE, 0);
+  }
+
   /** Orders and delivers until nothing more happens. All nodes send before any hears. */
   void settle() {
     boolean busy = true;

@@ -19,8 +19,10 @@ class LogMessageTest {
   @Test
   void keepsItsFormat() {
     Request claim = new Device("s").claim();
+    Terms terms = new Terms(4, 5, 6);
     String hex =
         "050203"
+            + "040506"
             + "feffffffffffffff"
             + "08667265657a6572"
             + "01"
@@ -29,12 +31,14 @@ class LogMessageTest {
             + "0201057069636b0100";
 
     assertThat(
-            HexFormat.of().formatHex(new LogMessage(LogMessage.Kind.PROBE, 3, -2, claim).encode()))
+            HexFormat.of()
+                .formatHex(new LogMessage(LogMessage.Kind.PROBE, 3, terms, -2, claim).encode()))
         .isEqualTo(hex);
     Instruction take = new Instruction.Take(List.of("pick"), 1, Instruction.QUEUES_LEASE);
     assertThat(LogMessage.decode(ByteBuffer.wrap(HexFormat.of().parseHex("ff" + hex)).position(1)))
         .isEqualTo(
-            new Ordered.Operation(LogVersion.V5, 3, true, -2, "freezer", "", "s", 1, 0, take));
+            new Ordered.Operation(
+                LogVersion.V5, 3, terms, true, -2, "freezer", "", "s", 1, 0, take));
   }
 
   static List<Request> requests() {
@@ -45,7 +49,7 @@ class LogMessageTest {
   @ParameterizedTest
   @MethodSource("requests")
   void aMangledMessageIsReadOrSkippedButNeverStopsAReplica(Request request) {
-    byte[] valid = new LogMessage(LogMessage.Kind.REQUEST, 3, -2, request).encode();
+    byte[] valid = new LogMessage(LogMessage.Kind.REQUEST, 3, Terms.NONE, -2, request).encode();
     Random random = new Random(1);
     int attempts = 20_000;
     int skipped = 0;
@@ -59,7 +63,7 @@ class LogMessageTest {
 
   @Test
   void refusesAnotherVersion() {
-    byte[] bytes = LogMessage.timer(1).encode();
+    byte[] bytes = LogMessage.timer(1, 0, 0);
     bytes[0] = 6;
 
     assertThatIllegalArgumentException()

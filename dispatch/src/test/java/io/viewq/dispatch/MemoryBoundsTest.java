@@ -9,6 +9,7 @@ import io.viewq.dispatch.store.Cursor;
 import io.viewq.dispatch.store.MemoryStore;
 import io.viewq.dispatch.store.RowWriter;
 import io.viewq.dispatch.store.Table;
+import io.viewq.dispatch.tasks.LogVersion;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Checkpoint;
@@ -109,7 +110,8 @@ class MemoryBoundsTest {
   void onlyTheReplicaThatAnswersARetryReadsALargeResult() {
     MemoryStore store = new MemoryStore();
     SessionTable table = new SessionTable(store, "", 600_000, 0);
-    String name = table.open("z", OpenSession.getDefaultInstance(), 1, 0).session();
+    String name =
+        table.open("z", OpenSession.getDefaultInstance(), LogVersion.CURRENT, 1, 0).session();
     ByteString large = LARGEST;
     for (long seq = 1; seq <= 2; seq++) {
       table.remember(
@@ -163,7 +165,8 @@ class MemoryBoundsTest {
       throws InvalidRequestException {
     long fingerprint = ValidRequest.of(request).fingerprint();
     byte[] message =
-        new LogMessage(LogMessage.Kind.REQUEST, position, fingerprint, request).encode();
+        new LogMessage(LogMessage.Kind.REQUEST, position, Terms.NONE, fingerprint, request)
+            .encode();
     return state.apply(LogMessage.decode(ByteBuffer.wrap(message)), position).reply();
   }
 }

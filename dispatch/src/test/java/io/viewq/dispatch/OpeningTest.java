@@ -8,6 +8,7 @@ import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Resolved;
 import io.viewq.protocol.wire.SessionOpened;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -46,7 +47,7 @@ class OpeningTest extends GroupScenario {
     assertThat(again.getSessionOpened().getHeldCount()).isEqualTo(1);
     assertThat(a.send(newer.claim()).answer().hasClaims()).isTrue();
 
-    group.leap(FakeGroup.RETRY_WINDOW_MILLIS + 2_000);
+    group.leap(Duration.ofHours(24).toMillis() + 1);
     assertThat(b.send(open).result().getSessionOpened().getSession()).isNotEqualTo(session);
   }
 

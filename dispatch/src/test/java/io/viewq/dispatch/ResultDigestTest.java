@@ -43,7 +43,7 @@ class ResultDigestTest extends GroupScenario {
             Device.QUEUE,
             Device.task("").clearId().setPriority(-1).setLock("pallet").setReplyTo("done")));
     ClaimedTask madeUp = a.send(robot.claim()).tasks().getFirst();
-    group.leap(1_000);
+    group.stall(1_000); // A tick would put a timer message in the workload.
     ClaimedTask x = a.send(robot.completeAndClaim(madeUp)).tasks().getFirst();
     send(Write.newBuilder().setExtend(Extend.newBuilder().setTask("x").setToken(x.getToken())));
     send(

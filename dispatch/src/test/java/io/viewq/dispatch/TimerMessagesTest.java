@@ -6,19 +6,26 @@ import io.viewq.dispatch.store.Table;
 import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.TaskState;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TimerMessagesTest extends GroupScenario {
   @Test
-  void anIdleGroupWritesNothingUntilATimerIsDue() {
+  void anIdleGroupMarksTheTimeEachSecondWhileATimerRunsAndNotOtherwise() {
     a.send(manager.enqueue("pick", Device.task("x").setDelayMs(5_000)));
     Client waiter = b.send(robot.claim(10_000));
     int logSize = group.logSize();
 
     group.pass(4_950);
-    assertThat(group.logSize()).isEqualTo(logSize);
+    assertThat(group.logSize()).isEqualTo(logSize + 4);
+    assertThat(waiter.isWaiting()).isTrue();
     group.pass(1_000);
-
     assertThat(waiter.taskIds()).containsExactly("x");
+
+    a.send(robot.completeAndClaim(waiter.tasks().getFirst()));
+    logSize = group.logSize();
+    group.pass(60_000);
+    assertThat(group.logSize()).isEqualTo(logSize);
   }
 
   @Test
@@ -66,6 +73,68 @@ class TimerMessagesTest extends GroupScenario {
     assertThat(stateOf("y")).isEqualTo(TaskState.CLAIMED);
     group.pass(1_000);
     assertThat(stateOf("y")).isEqualTo(TaskState.OVERDUE);
+  }
+
+  @Test
+  void aLeaseThatFallsDueAfterTheMajorityHasGoneGetsTheGrace() {
+    a.send(manager.enqueue("x"));
+    claimFor(200);
+    group.nodes.forEach(
+        node -> node.hearing = false); // The sequencer orders, and nothing is stable.
+    group.pass(12_000);
+    group.resume(12_000, 0);
+    group.nodes.forEach(node -> node.hearing = true);
+
+    assertGraceOf("x");
+  }
+
+  @Test
+  void aStallThatNoViewRecordsEarnsTheGraceToo() {
+    a.send(manager.enqueue("x"));
+    claimFor(3_000);
+    group.leap(5_001);
+
+    assertGraceOf("x");
+  }
+
+  @Test
+  void aQuietTimeWithoutTimersIsNoStall() {
+    a.send(manager.enqueue("x"));
+    group.pass(60_000);
+    claimFor(100);
+    group.pass(150);
+
+    assertThat(stateOf("x")).isEqualTo(TaskState.OVERDUE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 4_000})
+  void aRestartOfAllReplicasMakesNoLeaseGrow(long unloggedMillis) {
+    a.send(manager.enqueue("x"));
+    claimFor(100_000);
+    group.pass(85_900);
+    a.sending = unloggedMillis == 0;
+    group.pass(unloggedMillis);
+    long before = remainingLease();
+    assertThat(before).isBetween(13_000L, 14_100L);
+
+    a.sending = true;
+    group.restartAll();
+
+    assertThat(remainingLease()).isBetween(13_000L, before);
+    assertThat(b.send(Device.open("robot")).result().getSessionOpened().getHeld(0).getLeaseMs())
+        .isBetween(13_000L, before);
+  }
+
+  private long remainingLease() {
+    return b.send(Device.getWorker("robot")).result().getWorker().getHeld(0).getLeaseMs();
+  }
+
+  private void assertGraceOf(String task) {
+    group.pass(29_950);
+    assertThat(stateOf(task)).isEqualTo(TaskState.CLAIMED);
+    group.pass(1_000);
+    assertThat(stateOf(task)).isEqualTo(TaskState.OVERDUE);
   }
 
   @Test

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 class UnreadableMessagesTest extends GroupScenario {
   @Test
   void everyReplicaSkipsThemAndGoesOn() {
-    byte[] valid = new LogMessage(Kind.REQUEST, -1, 0, Device.open("w")).encode();
+    byte[] valid = new LogMessage(Kind.REQUEST, -1, Terms.NONE, 0, Device.open("w")).encode();
     byte[] ofUnknownKind = valid.clone();
     ofUnknownKind[1] = 99;
     Request noCommand = Request.newBuilder().setWrite(Write.newBuilder().setSeq(1)).build();
@@ -22,8 +22,8 @@ class UnreadableMessagesTest extends GroupScenario {
             Arrays.copyOf(valid, 1),
             Arrays.copyOf(valid, valid.length - 1),
             ofUnknownKind,
-            new LogMessage(Kind.REQUEST, -1, 0, Device.getTask("t")).encode(),
-            new LogMessage(Kind.PROBE, -1, 0, noCommand).encode());
+            new LogMessage(Kind.REQUEST, -1, Terms.NONE, 0, Device.getTask("t")).encode(),
+            new LogMessage(Kind.PROBE, -1, Terms.NONE, 0, noCommand).encode());
     int before = group.logSize();
     unreadable.forEach(b::multicast);
     group.settle();

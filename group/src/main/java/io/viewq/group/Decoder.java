@@ -39,6 +39,10 @@ public final class Decoder {
     return this;
   }
 
+  public boolean hasMore() {
+    return in.hasRemaining();
+  }
+
   public long number() {
     long value = 0;
     for (int shift = 0; ; shift += 7) {

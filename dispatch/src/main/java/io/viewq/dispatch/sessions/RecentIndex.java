@@ -12,7 +12,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Maps names to numbers for one retry window. Keys start with a generation as long as the window,
+ * Maps names to numbers for one window of time. Keys start with a generation as long as the window,
  * so a look-up tries two keys, and older generations are dropped whole.
  */
 final class RecentIndex {

@@ -8,6 +8,7 @@ import io.viewq.dispatch.store.RowReader;
 import io.viewq.dispatch.store.RowWriter;
 import io.viewq.dispatch.store.Store;
 import io.viewq.dispatch.store.Table;
+import io.viewq.dispatch.tasks.LogVersion;
 import io.viewq.protocol.wire.OpenSession;
 import org.jspecify.annotations.Nullable;
 
@@ -47,9 +48,16 @@ public final class SessionTable {
   }
 
   /** Opens a session that supersedes the worker's last, unless the request's key is remembered. */
-  public Opened open(String zone, OpenSession request, long number, long nowMillis) {
+  public Opened open(
+      String zone, OpenSession request, LogVersion version, long number, long nowMillis) {
     cache.trim();
-    return sessions.open(zone, request, number, nowMillis);
+    return sessions.open(zone, request, version, number, nowMillis);
+  }
+
+  /** Whether {@link #open} would supersede a session that was opened after that time. */
+  public boolean isOvertaken(String zone, OpenSession request, long sinceMillis, long nowMillis) {
+    cache.trim();
+    return sessions.isOvertaken(zone, request, sinceMillis, nowMillis);
   }
 
   /**

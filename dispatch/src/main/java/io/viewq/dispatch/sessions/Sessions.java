@@ -10,6 +10,7 @@ import io.viewq.dispatch.store.RowWriter;
 import io.viewq.dispatch.store.Rows;
 import io.viewq.dispatch.store.Store;
 import io.viewq.dispatch.store.Table;
+import io.viewq.dispatch.tasks.LogVersion;
 import io.viewq.protocol.wire.OpenSession;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,6 +35,11 @@ final class Sessions {
   private final Rows<String> newestOfWorker;
   private final RecentIndex openKeys;
 
+  /** The keys of named workers, whose sessions a late copy of an opening would supersede. */
+  private final RecentIndex lastingOpenKeys;
+
+  private final RecentIndex lastOpeningOfWorker;
+
   private Key sweepFrom = FIRST;
   private int openedSinceSweep;
 
@@ -43,20 +49,33 @@ final class Sessions {
     this.byName = cache.rows(Table.ROWS, Session.CODEC);
     this.newestOfWorker = cache.rows(Table.ROWS, new NameCodec());
     this.openKeys = new RecentIndex(Tags.OPEN_KEY, window, cache);
+    RetryWindow lifetime = new RetryWindow(lifetimeMillis);
+    this.lastingOpenKeys = new RecentIndex(Tags.LASTING_OPEN_KEY, lifetime, cache);
+    this.lastOpeningOfWorker = new RecentIndex(Tags.LAST_OPENING, lifetime, cache);
+  }
+
+  /** See {@link SessionTable#isOvertaken}. */
+  boolean isOvertaken(String zone, OpenSession request, long sinceMillis, long nowMillis) {
+    RecentIndex.Entry last = lastOpeningOfWorker.get(workerName(zone, request), nowMillis);
+    return last != null
+        && last.millis() > sinceMillis
+        && earlierCopyOf(zone, request, nowMillis) == null;
   }
 
   /** A new session is named after the number, which no other opening may ever have. */
-  Opened open(String zone, OpenSession request, long number, long nowMillis) {
+  Opened open(String zone, OpenSession request, LogVersion version, long number, long nowMillis) {
+    RecentIndex.Entry earlier = earlierCopyOf(zone, request, nowMillis);
+    if (earlier != null) {
+      String name = namePrefix + earlier.value();
+      return new Opened(name, workerOf(request, name), true, null);
+    }
+    RecentIndex.Entry opening = new RecentIndex.Entry(nowMillis, number);
+    boolean isLasting = version.isAtLeast(LogVersion.V5) && !request.getWorker().isEmpty();
+    if (isLasting) {
+      lastOpeningOfWorker.put(workerName(zone, request), opening);
+    }
     if (request.hasKey()) {
-      // The client's key may be of any length, so only a hash of it is stored.
-      UUID hash = UUID.nameUUIDFromBytes(request.getKeyBytes().toByteArray());
-      RecentIndex.Name key = to -> to.text(zone).text(request.getWorker()).text(hash.toString());
-      RecentIndex.Entry earlier = openKeys.get(key, nowMillis);
-      if (earlier != null) {
-        String name = namePrefix + earlier.value();
-        return new Opened(name, workerOf(request, name), true, null);
-      }
-      openKeys.put(key, new RecentIndex.Entry(nowMillis, number));
+      (isLasting ? lastingOpenKeys : openKeys).put(keyName(zone, request), opening);
     }
     String name = namePrefix + number;
     Session session = new Session(key(zone, name), workerOf(request, name), new Chain());
@@ -94,7 +113,29 @@ final class Sessions {
   }
 
   void dropExpiredKeys(Changes changes, long lastMillis, long nowMillis) {
-    openKeys.dropExpired(changes, lastMillis, nowMillis);
+    for (RecentIndex index : List.of(openKeys, lastingOpenKeys, lastOpeningOfWorker)) {
+      index.dropExpired(changes, lastMillis, nowMillis);
+    }
+  }
+
+  private RecentIndex.@Nullable Entry earlierCopyOf(
+      String zone, OpenSession request, long nowMillis) {
+    if (!request.hasKey()) {
+      return null;
+    }
+    RecentIndex.Name key = keyName(zone, request);
+    RecentIndex.Entry lasting = lastingOpenKeys.get(key, nowMillis);
+    return lasting != null ? lasting : openKeys.get(key, nowMillis);
+  }
+
+  /** The client's key may be of any length, so only a hash of it is stored. */
+  private static RecentIndex.Name keyName(String zone, OpenSession request) {
+    UUID hash = UUID.nameUUIDFromBytes(request.getKeyBytes().toByteArray());
+    return to -> to.text(zone).text(request.getWorker()).text(hash.toString());
+  }
+
+  private static RecentIndex.Name workerName(String zone, OpenSession request) {
+    return to -> to.text(zone).text(request.getWorker());
   }
 
   private @Nullable String supersedeEarlier(Session session) {

@@ -9,6 +9,8 @@ final class Tags {
   static final int STRAGGLER = 0x84;
   static final int RESULT_BLOCK = 0x85;
   static final int RESULT_TAIL = 0x86;
+  static final int LASTING_OPEN_KEY = 0x87;
+  static final int LAST_OPENING = 0x88;
 
   private Tags() {}
 }

@@ -19,7 +19,9 @@ public enum LogVersion {
   /**
    * That of release 0.2.0. Downtime counts towards forgetting finished tasks. A holder's command
    * that is deferred keeps its lease. Payloads are compared exactly. Freeing a lock without parked
-   * lanes earns no lanes, and claiming a task with long names costs more.
+   * lanes earns no lanes, and claiming a task with long names costs more. A request has terms, by
+   * which a late copy expires, a write waits its turn, and an opening yields to a newer one. A
+   * named worker's key outlasts the retry window. A timer says which leases may end.
    */
   V5(5);
 

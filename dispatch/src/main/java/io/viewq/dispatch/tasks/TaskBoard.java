@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The tasks, queues, locks and holders of one group's zones. What it answers depends only on the
- * calls of {@link #beginEntry}, {@link #apply}, {@link #runTimers}, {@link #noteDowntime} and
- * {@link #holdLeasesUntil}, never on what is cached or when it was written back. Its keys in the
- * store start with a byte below 0x80.
+ * calls of {@link #beginEntry}, {@link #apply}, {@link #putOff}, {@link #runTimers}, {@link
+ * #noteDowntime} and {@link #holdLeasesUntil}, never on what is cached or when it was written back.
+ * Its keys in the store start with a byte below 0x80.
  *
  * <p>Each call that may add to the cache trims it first, while no row is in use. The board may also
  * write to the store by itself, under the store's checkpoint: see {@link HeapRoom}.
@@ -90,6 +90,16 @@ public final class TaskBoard {
     }
   }
 
+  /** Keeps the lease of a holder whose command must wait its turn, as if it had been deferred. */
+  public void putOff(
+      String zone, String worker, Instruction instruction, LogVersion version, long nowMillis) {
+    if (version.isAtLeast(LogVersion.V5)) {
+      beginOperation(zone, version);
+      new Command(tables, lifecycle, zone, worker, version, nowMillis)
+          .keepLeaseOfDeferred(instruction);
+    }
+  }
+
   /**
    * Looks up the ids and locks of an enqueue that this replica is about to send, to spare the
    * others that.
@@ -145,10 +155,20 @@ public final class TaskBoard {
     return timers.nextMillis();
   }
 
-  /** Does a bounded part of the work of ending timers and reopening locks, and drops old tasks. */
-  public void runTimers(LogVersion version, long nowMillis) {
+  /** Whether any lease or delay has yet to end. */
+  public boolean hasRunningTimers() {
+    cache.trim();
+    return timers.areRunning();
+  }
+
+  /**
+   * Does a bounded part of the work of ending timers and reopening locks, and drops old tasks.
+   *
+   * @param leasesDueByMillis stands in for the present, at most, for leases
+   */
+  public void runTimers(LogVersion version, long nowMillis, long leasesDueByMillis) {
     beginOperation("", version); // Timers belong to no zone.
-    timers.run(nowMillis);
+    timers.run(nowMillis, leasesDueByMillis);
   }
 
   /** Takes the time that group time has missed in all. Must come before each entry. */

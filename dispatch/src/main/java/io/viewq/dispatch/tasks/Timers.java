@@ -26,22 +26,27 @@ final class Timers {
     if (tables.locks().hasLanesToReopen()) {
       return 0;
     }
-    long firstLeaseMillis =
-        Math.min(firstDueMillis(tables.leases()), tables.held().fresh.firstDueMillis());
-    long leaseMillis = Math.max(firstLeaseMillis, tables.ledger().leasesHeldUntilMillis);
+    long leaseMillis = Math.max(firstLeaseMillis(), tables.ledger().leasesHeldUntilMillis);
     return Math.min(
         Math.min(firstDueMillis(tables.delays()), leaseMillis), tables.finished().nextDropMillis());
   }
 
-  void run(long nowMillis) {
+  boolean areRunning() {
+    return Math.min(firstDueMillis(tables.delays()), firstLeaseMillis()) < Long.MAX_VALUE;
+  }
+
+  void run(long nowMillis, long leasesDueByMillis) {
     if (firstDueMillis(tables.delays()) <= nowMillis) {
       // This ends them all. The alarms only tell the claims that are waiting.
       tables.ledger().delaysEndedMillis = nowMillis;
       answerAlarms(tables.delays(), nowMillis, queue -> announceDelays(queue, nowMillis));
     }
-    if (nowMillis >= tables.ledger().leasesHeldUntilMillis) {
+    if (leasesDueByMillis >= tables.ledger().leasesHeldUntilMillis) {
       tables.room().settleClaims();
-      answerAlarms(tables.leases(), nowMillis, queue -> endLeases(queue, nowMillis));
+      answerAlarms(
+          tables.leases(),
+          leasesDueByMillis,
+          queue -> endLeases(queue, leasesDueByMillis, nowMillis));
     }
     tables.locks().reopenSome();
     tables.finished().dropExpired(nowMillis);
@@ -50,6 +55,10 @@ final class Timers {
   void holdLeasesUntil(long millis) {
     Ledger ledger = tables.ledger();
     ledger.leasesHeldUntilMillis = Math.max(ledger.leasesHeldUntilMillis, millis);
+  }
+
+  private long firstLeaseMillis() {
+    return Math.min(firstDueMillis(tables.leases()), tables.held().fresh.firstDueMillis());
   }
 
   private static long firstDueMillis(Timetable timers) {
@@ -76,14 +85,14 @@ final class Timers {
   }
 
   /** A requeue may free a lock, bury the task or send a reply, so each takes an alarm. */
-  private void endLeases(TaskQueue queue, long nowMillis) {
+  private void endLeases(TaskQueue queue, long dueByMillis, long nowMillis) {
     Timetable leases = tables.leases();
     if (queue.settings.getOnOverdue() == OnOverdue.REQUEUE) {
       Task task = tables.live().get(Linked.row(leases.next(queue), queue.key));
       lifecycle.requeue(task, new Lifecycle.Comeback(task.priority, 0, null), nowMillis);
     } else {
-      leases.pass(queue, nowMillis);
-      long lapsed = leases.countDueBy(queue, nowMillis) - queue.count(TaskState.OVERDUE);
+      leases.pass(queue, dueByMillis);
+      long lapsed = leases.countDueBy(queue, dueByMillis) - queue.count(TaskState.OVERDUE);
       tables.queues().addToCount(queue, TaskState.OVERDUE, lapsed);
     }
   }

@@ -90,7 +90,7 @@ class SessionTableModelTest {
     nowMillis += millis;
     tables.forEach(stored -> stored.nowMillis = nowMillis);
     sessions.values().removeIf(session -> nowMillis - session.activeMillis > DAY);
-    openings.values().removeIf(opening -> nowMillis - opening.millis() > KEPT_MILLIS);
+    openings.values().removeIf(opening -> nowMillis - opening.millis() > DAY);
     for (ModelSession session : sessions.values()) {
       for (long seq : List.copyOf(session.results.keySet())) {
         if (nowMillis - session.results.get(seq).millis() > KEPT_MILLIS) {
@@ -102,7 +102,7 @@ class SessionTableModelTest {
   }
 
   private void open() {
-    OpenKey key = new OpenKey("worker " + random.nextInt(4), "key " + random.nextInt(3));
+    OpenKey key = new OpenKey("worker " + random.nextInt(4), "key " + random.nextInt(30));
     OpenSession.Builder request =
         OpenSession.newBuilder().setWorker(key.worker()).setKey(key.key());
     String name = steady.open(request).session();

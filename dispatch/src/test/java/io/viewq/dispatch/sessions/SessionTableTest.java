@@ -80,10 +80,13 @@ class SessionTableTest {
     }
     stored.writeBack();
     assertThat(stored.store.contents.size(Table.RESULTS)).isPositive();
-    assertThat(stored.store.contents.size(Table.FINISHED)).isEqualTo(200);
+    assertThat(stored.store.contents.size(Table.FINISHED))
+        .isEqualTo(201); // One is for the named worker.
 
     stored.nowMillis += 3 * WINDOW;
     stored.decide(session, 1, RESULT);
+    stored.nowMillis += DAY;
+    stored.decide(session, 3, RESULT);
     stored.nowMillis += DAY;
     for (int i = 0; i < 10; i++) {
       stored.writeBack();
@@ -92,7 +95,7 @@ class SessionTableTest {
     assertThat(stored.store.contents.size(Table.RESULTS)).isZero();
     assertThat(stored.store.contents.size(Table.FINISHED)).isZero();
     assertThat(stored.store.contents.size(Table.ROWS)).isEqualTo(rowsOfOneSession);
-    assertThat(stored.check(session, 2)).isInstanceOf(Verdict.Undecided.class);
+    assertThat(stored.check(session, 4)).isInstanceOf(Verdict.Undecided.class);
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.viewq.dispatch.sessions;
 import com.google.protobuf.ByteString;
 import io.viewq.dispatch.WatchedStore;
 import io.viewq.dispatch.store.RowWriter;
+import io.viewq.dispatch.tasks.LogVersion;
 import io.viewq.group.Checkpoint;
 import io.viewq.protocol.wire.OpenSession;
 import io.viewq.protocol.wire.Reply;
@@ -25,7 +26,7 @@ final class StoredTable {
   }
 
   Opened open(OpenSession.Builder request) {
-    return table.open(ZONE, request.build(), ++position, nowMillis);
+    return table.open(ZONE, request.build(), LogVersion.CURRENT, ++position, nowMillis);
   }
 
   String open(String worker) {

@@ -123,7 +123,7 @@ final class TestBoard {
 
   void runTimers() {
     board.beginEntry();
-    board.runTimers(version, nowMillis);
+    board.runTimers(version, nowMillis, nowMillis);
   }
 
   /** Moves time on and runs the timers until none is due. */

@@ -6,6 +6,7 @@ import io.viewq.group.Status;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.Origin;
 import io.viewq.server.loop.IoLoop;
+import io.viewq.server.loop.Pauses;
 import io.viewq.server.peer.Connection;
 import io.viewq.server.peer.Identity;
 import io.viewq.server.peer.PeerPort;
@@ -39,7 +40,7 @@ import org.slf4j.LoggerFactory;
 public final class Directory implements AutoCloseable {
   private static final int TICK_MILLIS = 50;
   private static final int REPORT_MILLIS = 500;
-  private static final int PATIENCE_MILLIS = 3_000;
+  private static final int PATIENCE_MILLIS = Steward.PATIENCE_MILLIS;
 
   /** Proposals under way at this node. More are answered as unavailable. */
   private static final int MAX_PROPOSALS = 512;
@@ -60,6 +61,7 @@ public final class Directory implements AutoCloseable {
   private final MapCache cache;
   private final NodeStorage storage;
   private final Clock clock;
+  private final Pauses pauses;
   private final IoLoop loop;
   private final Uplink uplink;
   private final Visitor visitor;
@@ -88,6 +90,7 @@ public final class Directory implements AutoCloseable {
     this.cache = cache;
     this.storage = storage;
     this.clock = clock;
+    this.pauses = new Pauses(clock);
     this.loop = new IoLoop("directory", failed);
     this.uplink = new Uplink(identity, loop, clock, this::open);
     this.tree = Tree.of(cache.get(), cluster.directory());
@@ -239,6 +242,7 @@ public final class Directory implements AutoCloseable {
   }
 
   private void tick(Consumer<Topology> saved) {
+    pauses.tick();
     uplink.tick(tree);
     if (!map().isPublished()) {
       visitor.visitAbsent(rollCall.absent(), branches);
@@ -316,7 +320,9 @@ public final class Directory implements AutoCloseable {
 
     @Override
     public CompletableFuture<Verdict> pass(Proposal proposal, int hops) {
-      if (proposals >= MAX_PROPOSALS || hops > MAX_HOPS) {
+      if (proposals >= MAX_PROPOSALS
+          || hops > MAX_HOPS
+          || pauses.waitedMillis() >= PATIENCE_MILLIS) {
         return CompletableFuture.completedFuture(new Verdict.Unavailable());
       }
       CompletableFuture<Verdict> verdict = new CompletableFuture<>();
@@ -343,13 +349,18 @@ public final class Directory implements AutoCloseable {
   private final class Office implements Register.Listener {
     private final Steward steward;
     private volatile boolean isServing;
+    private volatile long clockOffsetMillis;
+    private volatile long downtimeMillis;
     private long firstVersionOfEra;
     private @Nullable Canvass canvass;
 
     Office(Register.Seat seat) {
       steward =
           new Steward(
-              new Editor(cluster), clock, call -> seat.execute(() -> call.accept(seat.group())));
+              new Editor(cluster),
+              clock,
+              () -> clock.monotonicMillis() + clockOffsetMillis + downtimeMillis,
+              call -> seat.execute(() -> call.accept(seat.group())));
     }
 
     void step() {
@@ -391,6 +402,11 @@ public final class Directory implements AutoCloseable {
     }
 
     @Override
+    public void afterDowntime(long millis) {
+      downtimeMillis = millis;
+    }
+
+    @Override
     public void changed(Register.Content content) {
       loop.execute(
           () -> {
@@ -410,6 +426,7 @@ public final class Directory implements AutoCloseable {
 
     @Override
     public void statusChanged(Status status) {
+      clockOffsetMillis = status.clockOffsetMillis();
       isServing = status.serving();
       isReady = status.ready();
     }

@@ -49,6 +49,24 @@ public final class Register implements Application {
     }
   }
 
+  /**
+   * A message: content that is taken only if it is ordered by that elapsed time. Later, those who
+   * proposed it have been told that the directory is down, and may have changed their minds.
+   */
+  record Offer(Content content, long expiresMillis) {
+    byte[] encode() {
+      Encoder out = new Encoder(content.map().length + 2 * Long.BYTES);
+      return out.number(content.version()).bytes(content.map()).number(expiresMillis).toArray();
+    }
+
+    /** Earlier releases logged the content alone. */
+    static Offer decode(ByteBuffer bytes) {
+      Decoder in = new Decoder(bytes);
+      Content content = new Content(in.natural(), in.bytes());
+      return in.end(new Offer(content, in.hasMore() ? in.number() : Long.MAX_VALUE));
+    }
+  }
+
   /** Hears what becomes of the register, in order. */
   interface Listener {
     void changed(Content content);
@@ -57,6 +75,9 @@ public final class Register implements Application {
      * Gives the {@link io.viewq.group.Epoch#era} of a new view, before anything that follows it.
      */
     default void inEra(long era) {}
+
+    /** Gives the {@link View#downtimeMillis} of a new view, likewise. */
+    default void afterDowntime(long millis) {}
 
     void barrierPassed(long barrier);
 
@@ -88,7 +109,7 @@ public final class Register implements Application {
     this.checkpoint = saved;
     this.content = content;
     this.savedIndex = saved.index();
-    tellEra();
+    tellOfView();
   }
 
   /**
@@ -121,9 +142,10 @@ public final class Register implements Application {
   @Override
   public void deliver(Delivery delivery) {
     for (ByteBuffer message : delivery.messages()) {
-      Content offered = Content.decode(message);
-      if (offered.version() > content.version()) {
-        content = offered;
+      Offer offer = Offer.decode(message);
+      if (offer.content().version() > content.version()
+          && delivery.after().elapsedMillis() <= offer.expiresMillis()) {
+        content = offer.content();
         listener.changed(content);
       }
     }
@@ -134,7 +156,7 @@ public final class Register implements Application {
   @Override
   public boolean canTake(ByteBuffer message) {
     try {
-      Content offered = Content.decode(message.duplicate());
+      Content offered = Offer.decode(message.duplicate()).content();
       Topology map = TopologyJson.unpack(offered.map(), Topology.class);
       return map != null && map.version() == offered.version();
     } catch (IOException | IllegalArgumentException _) {
@@ -145,7 +167,7 @@ public final class Register implements Application {
   @Override
   public void viewChanged(View view, Checkpoint after) {
     reached(after);
-    tellEra();
+    tellOfView();
   }
 
   @Override
@@ -169,8 +191,9 @@ public final class Register implements Application {
     return completedFuture(new Incoming(at));
   }
 
-  private void tellEra() {
+  private void tellOfView() {
     checkpoint.view().ifPresent(view -> listener.inEra(view.epoch().era()));
+    checkpoint.view().ifPresent(view -> listener.afterDowntime(view.downtimeMillis()));
   }
 
   private void reached(Checkpoint after) {
@@ -215,7 +238,7 @@ public final class Register implements Application {
       checkpoint = at;
       content = restored;
       savedIndex = at.index();
-      tellEra();
+      tellOfView();
       listener.changed(content);
       return vault.save(at, content);
     }

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * Turns proposals into versions of the map, at a replica of the directory. It offers the {@link
@@ -30,11 +31,16 @@ final class Steward {
   /** A version that has not come by now was given up with a snapshot, or waits for a majority. */
   private static final int REOFFER_MILLIS = 2_000;
 
+  /** How long a proposal waits for its verdict, and a version for its place in the order. */
+  static final int PATIENCE_MILLIS = 3_000;
+
   /** A proposal is judged only on a map as new as the directory's was when it arrived. */
-  private record Waiting(Proposal proposal, long barrier, CompletableFuture<Verdict> verdict) {}
+  private record Waiting(
+      Proposal proposal, long barrier, long takenMillis, CompletableFuture<Verdict> verdict) {}
 
   private final Editor editor;
   private final Clock clock;
+  private final LongSupplier elapsedMillis;
   private final Consumer<Consumer<Group>> group;
   // Bounded by the directory, which gives up on each after a few seconds.
   private final List<Waiting> waiting = new ArrayList<>();
@@ -45,17 +51,20 @@ final class Steward {
   private long offeredVersion;
   private long offeredMillis = Long.MIN_VALUE / 2;
 
-  /** {@code group} passes a call to the replica. */
-  Steward(Editor editor, Clock clock, Consumer<Consumer<Group>> group) {
+  /**
+   * {@code elapsedMillis} reads the group's clock, and {@code group} passes a call to the replica.
+   */
+  Steward(Editor editor, Clock clock, LongSupplier elapsedMillis, Consumer<Consumer<Group>> group) {
     this.editor = editor;
     this.clock = clock;
+    this.elapsedMillis = elapsedMillis;
     this.group = group;
   }
 
   /** Takes a proposal, until its verdict is complete, whoever completes it. */
   void take(Proposal proposal, CompletableFuture<Verdict> verdict) {
     long barrier = ++lastBarrier;
-    waiting.add(new Waiting(proposal, barrier, verdict));
+    waiting.add(new Waiting(proposal, barrier, clock.monotonicMillis(), verdict));
     group.accept(to -> to.barrier(barrier));
   }
 
@@ -70,7 +79,9 @@ final class Steward {
 
   /** Answers what the map settles, and offers a version with the rest if it is time for one. */
   void step(Topology map) {
-    waiting.removeIf(each -> each.verdict().isDone());
+    // After a pause, this may run before the timers that give proposals up.
+    long oldestMillis = clock.monotonicMillis() - PATIENCE_MILLIS;
+    waiting.removeIf(each -> each.verdict().isDone() || each.takenMillis() < oldestMillis);
     if (isOffering(map)) {
       return;
     }
@@ -138,7 +149,9 @@ final class Steward {
     offeredBarrier = passedBarrier;
     offeredVersion = next.version();
     offeredMillis = clock.monotonicMillis();
-    byte[] message = new Register.Content(next.version(), TopologyJson.pack(next)).encode();
+    Register.Content content = new Register.Content(next.version(), TopologyJson.pack(next));
+    byte[] message =
+        new Register.Offer(content, elapsedMillis.getAsLong() + PATIENCE_MILLIS).encode();
     group.accept(to -> to.multicast(message));
   }
 }

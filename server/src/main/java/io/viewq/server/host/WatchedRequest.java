@@ -43,6 +43,7 @@ final class WatchedRequest implements Caller {
 
   private volatile @Nullable Timeout deadline;
   private boolean isSubmitted;
+  private volatile long waitedMillis;
 
   private WatchedRequest(Request request, Caller caller, long nowMillis) {
     this.caller = caller;
@@ -63,7 +64,9 @@ final class WatchedRequest implements Caller {
       reply(Refusals.OVERLOADED);
     }
     synchronized (this) {
-      isSubmitted = caller != null;
+      Caller present = caller;
+      isSubmitted = present != null;
+      waitedMillis = nowMillis - arrivedMillis + (present == null ? 0 : present.waitedMillis());
       return isSubmitted;
     }
   }
@@ -92,6 +95,11 @@ final class WatchedRequest implements Caller {
       stopTimer(); // The dispatcher may now drop the request without a word.
     }
     return isGone;
+  }
+
+  @Override
+  public long waitedMillis() {
+    return waitedMillis;
   }
 
   @Override

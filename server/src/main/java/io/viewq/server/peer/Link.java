@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
@@ -130,6 +131,19 @@ public final class Link {
   }
 
   /**
+   * Closes the link and drops what the peer has not got. The kernel would otherwise go on sending
+   * that for minutes, and a request that was given up would arrive as if it were new.
+   */
+  public void abort() {
+    try {
+      channel.config().setOption(ChannelOption.SO_LINGER, 0);
+    } catch (ChannelException e) {
+      LOG.debug("the connection with {} has ended already", peer(), e);
+    }
+    close();
+  }
+
+  /**
    * Stops or resumes reading. TCP then holds the peer back, and its silence is not held against it.
    */
   void setReading(boolean reading) {
@@ -170,7 +184,7 @@ public final class Link {
     }
     silentMillis += channel.config().isAutoRead() ? CHECK_MILLIS : 0;
     if (silentMillis > theirs.purpose().silenceMillis) {
-      close();
+      abort();
     } else if (!sentSinceCheck) {
       send(0);
     }

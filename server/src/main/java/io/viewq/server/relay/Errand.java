@@ -2,12 +2,14 @@ package io.viewq.server.relay;
 
 import io.viewq.dispatch.Caller;
 import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.group.Clock;
 import io.viewq.group.NodeId;
 import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,21 +31,23 @@ final class Errand implements Caller {
   private final ValidRequest request;
   private final Caller caller;
   private final Runnable freeRoom;
+  private final Clock clock;
   private final long begunMillis;
   private final AtomicBoolean isOver = new AtomicBoolean();
   private List<NodeId> candidates = List.of();
-  private long heldUpMillis;
+  private final AtomicLong heldUpMillis = new AtomicLong();
   private int tried;
   private boolean insists;
   private volatile boolean mayBeApplied;
 
   /** Runs {@code freeRoom} when it is over. */
-  Errand(int group, ValidRequest request, Caller caller, Runnable freeRoom, long nowMillis) {
+  Errand(int group, ValidRequest request, Caller caller, Runnable freeRoom, Clock clock) {
     this.group = group;
     this.request = request;
     this.caller = caller;
     this.freeRoom = freeRoom;
-    this.begunMillis = nowMillis;
+    this.clock = clock;
+    this.begunMillis = clock.monotonicMillis();
   }
 
   static int bytesOf(ValidRequest request) {
@@ -93,7 +97,7 @@ final class Errand implements Caller {
 
   /** Notes time in which its link was carrying bulk, and which does not count against it. */
   void heldUp(long millis) {
-    heldUpMillis += millis;
+    heldUpMillis.addAndGet(millis);
   }
 
   boolean isWaitingClaim() {
@@ -101,7 +105,7 @@ final class Errand implements Caller {
   }
 
   boolean isOverdue(long nowMillis) {
-    return nowMillis - begunMillis - heldUpMillis > waitMillis() + PATIENCE_MILLIS;
+    return nowMillis - begunMillis - heldUpMillis.get() > waitMillis() + PATIENCE_MILLIS;
   }
 
   /**
@@ -131,6 +135,13 @@ final class Errand implements Caller {
   @Override
   public boolean isGone() {
     return isOver.get() || caller.isGone();
+  }
+
+  /** Leaves out a claim's wait, and time behind bulk, in which its caller is kept waiting too. */
+  @Override
+  public long waitedMillis() {
+    long ownMillis = clock.monotonicMillis() - begunMillis - heldUpMillis.get() - waitMillis();
+    return caller.waitedMillis() + Math.max(0, ownMillis);
   }
 
   /** Ends the errand with no answer. Returns false if it was over already. */

@@ -5,6 +5,7 @@ import io.viewq.protocol.Zones;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.server.loop.IoLoop;
+import io.viewq.server.loop.Pauses;
 import io.viewq.server.loop.ReplyBacklog;
 import io.viewq.server.peer.BadFrameException;
 import io.viewq.server.peer.Link;
@@ -20,6 +21,7 @@ final class Guest implements Link.Listener {
   private final Replicas replicas;
   private final int groups;
   private final ReplyBacklog backlog;
+  private final Pauses pauses;
   // Bounded by the dispatchers, which refuse claims when too many wait.
   private final Map<Long, RemoteCaller> waitingClaims = new HashMap<>();
 
@@ -29,7 +31,8 @@ final class Guest implements Link.Listener {
   private int otherRequests;
   private volatile boolean hasLeft;
 
-  Guest(IoLoop loop, Replicas replicas, int groups, ReplyBacklog backlog) {
+  Guest(IoLoop loop, Replicas replicas, int groups, ReplyBacklog backlog, Pauses pauses) {
+    this.pauses = pauses;
     this.backlog = backlog;
     this.loop = loop;
     this.replicas = replicas;
@@ -95,7 +98,8 @@ final class Guest implements Link.Listener {
       } else {
         otherRequests++;
       }
-      replicas.submit(group, ask.request(), caller);
+      long waitedMillis = ask.waitedMillis() + pauses.waitedMillis();
+      replicas.submit(group, ask.request(), DelayedCaller.of(caller, waitedMillis));
     }
   }
 

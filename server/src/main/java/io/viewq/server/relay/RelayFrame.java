@@ -20,8 +20,10 @@ sealed interface RelayFrame {
    * Passes a request on.
    *
    * @param insists whether the replica should take it even though it is not serving
+   * @param waitedMillis see {@link io.viewq.dispatch.Caller#waitedMillis}
    */
-  record Ask(long id, boolean insists, ValidRequest request) implements RelayFrame {}
+  record Ask(long id, boolean insists, long waitedMillis, ValidRequest request)
+      implements RelayFrame {}
 
   /** Says that the caller of a waiting claim has left. */
   record Cancel(long id) implements RelayFrame {}
@@ -36,9 +38,12 @@ sealed interface RelayFrame {
 
   default void sendOn(Link link) {
     switch (this) {
-      case Ask(_, boolean insists, ValidRequest request) -> {
+      case Ask(_, boolean insists, long waitedMillis, ValidRequest request) -> {
         byte[] body = request.request().toByteArray();
-        begin(link, 1, 1 + body.length).writeBoolean(insists).writeBytes(body);
+        begin(link, 1, 1 + Long.BYTES + body.length)
+            .writeBoolean(insists)
+            .writeLong(waitedMillis)
+            .writeBytes(body);
       }
       case Cancel _ -> begin(link, 2, 0);
       case Answer(_, int sequencer, Reply reply) -> {
@@ -56,7 +61,12 @@ sealed interface RelayFrame {
       byte kind = frame.get();
       long id = frame.getLong();
       return switch (kind) {
-        case 1 -> new Ask(id, frame.get() != 0, decodeRequest(frame));
+        case 1 ->
+            new Ask(
+                id,
+                frame.get() != 0,
+                Math.clamp(frame.getLong(), 0, Integer.MAX_VALUE),
+                decodeRequest(frame));
         case 2 -> new Cancel(id);
         case 3 -> new Answer(id, frame.getInt(), Reply.parseFrom(frame));
         case 4 -> new Decline(id);

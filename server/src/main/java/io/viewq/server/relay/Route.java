@@ -1,5 +1,6 @@
 package io.viewq.server.relay;
 
+import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Clock;
 import io.viewq.group.NodeId;
 import io.viewq.server.peer.BadFrameException;
@@ -91,7 +92,7 @@ final class Route implements Dialer.Outcome, Link.Listener {
     errands.entrySet().removeIf(entry -> dropIfOver(entry.getKey(), entry.getValue(), nowMillis));
     boolean isIdle = errands.isEmpty() && !isDialling && nowMillis - usedMillis > IDLE_MILLIS;
     if (link != null && (isSuspected || isIdle)) {
-      link.close();
+      link.abort();
     } else if (isSuspected || nowMillis - usedMillis > WATCH_MILLIS) {
       isDown = false;
     } else if (isDown && nowMillis - failedMillis >= REDIAL_MILLIS) {
@@ -158,7 +159,8 @@ final class Route implements Dialer.Outcome, Link.Listener {
   }
 
   private void send(Link to, long id, Errand errand) {
-    new RelayFrame.Ask(id, errand.insists(), errand.request(clock.monotonicMillis())).sendOn(to);
+    ValidRequest request = errand.request(clock.monotonicMillis());
+    new RelayFrame.Ask(id, errand.insists(), errand.waitedMillis(), request).sendOn(to);
   }
 
   /**

@@ -11,6 +11,7 @@ import io.viewq.protocol.Zones;
 import io.viewq.server.config.MemoryPlan;
 import io.viewq.server.loop.Budget;
 import io.viewq.server.loop.IoLoop;
+import io.viewq.server.loop.Pauses;
 import io.viewq.server.loop.ReplyBacklog;
 import io.viewq.server.peer.Dialer;
 import io.viewq.server.peer.Identity;
@@ -46,6 +47,7 @@ public final class Router implements AutoCloseable {
   private final Supplier<Topology> map;
   private final Replicas replicas;
   private final Clock clock;
+  private final Pauses pauses;
   private final IoLoop loop;
   private final Dialer dialer;
   private final Budget budget;
@@ -74,10 +76,12 @@ public final class Router implements AutoCloseable {
     this.waitingRoom = new WaitingRoom(Integer.MAX_VALUE, memory.relayedBytes());
     this.backlog = new ReplyBacklog(memory.relayedBytes());
     this.clock = clock;
+    this.pauses = new Pauses(clock);
     this.loop = new IoLoop("relay", failed);
     this.dialer = new Dialer(identity, Purpose.RELAY, loop);
     this.sequencersSeen = new AtomicIntegerArray(groups);
     loop.every(SWEEP_MILLIS, this::sweep);
+    loop.every(SWEEP_MILLIS, pauses::tick);
   }
 
   public void start() {
@@ -86,18 +90,20 @@ public final class Router implements AutoCloseable {
 
   public PeerPort.Acceptor acceptor() {
     return new PeerPort.Acceptor(
-        loop, connection -> connection.open(new Guest(loop, replicas, groups, backlog)));
+        loop, connection -> connection.open(new Guest(loop, replicas, groups, backlog, pauses)));
   }
 
   /** See {@link io.viewq.server.api.Backend#submit}. */
   public void submit(ValidRequest request, Caller caller) {
     int group = Zones.groupOf(request.request(), groups);
+    Caller dated =
+        caller instanceof Errand ? caller : DelayedCaller.of(caller, pauses.waitedMillis());
     if (replicas.serves(group)) {
-      replicas.submit(group, request, caller);
+      replicas.submit(group, request, dated);
     } else if (caller instanceof Errand returned) {
       loop.execute(() -> beginAgain(returned));
     } else {
-      passOn(group, request, caller);
+      passOn(group, request, dated);
     }
   }
 
@@ -121,7 +127,7 @@ public final class Router implements AutoCloseable {
     if (freeRoom == null) {
       caller.reply(Refusals.OVERLOADED);
     } else {
-      Errand errand = new Errand(group, request, caller, freeRoom, clock.monotonicMillis());
+      Errand errand = new Errand(group, request, caller, freeRoom, clock);
       loop.execute(() -> begin(errand));
     }
   }

@@ -62,6 +62,37 @@ class StewardTest implements Group, Register.Seat, Register.Listener {
   }
 
   @Test
+  void aChangeThatIsOrderedAfterItWasGivenUpIsNotMade() {
+    var _ = drain(first, 1);
+    step();
+    Topology before = map;
+
+    nowMillis += Steward.PATIENCE_MILLIS + 1;
+    deliverAll();
+
+    assertThat(map).isEqualTo(before);
+  }
+
+  @Test
+  void aProposalThatHasWaitedOutAPauseIsNotOffered() {
+    var _ = drain(first, 1);
+    nowMillis += Steward.PATIENCE_MILLIS + 1;
+    step();
+
+    assertThat(multicasts).isEmpty();
+  }
+
+  @Test
+  void aMapThatAnEarlierReleaseLoggedNeverExpires() {
+    Topology logged = Editor.publish(map);
+    multicasts.add(new Register.Content(logged.version(), TopologyJson.pack(logged)).encode());
+    nowMillis += 86_400_000;
+    deliverAll();
+
+    assertThat(map).isEqualTo(logged);
+  }
+
+  @Test
   void aReportIsAnsweredWithoutTheMap() {
     CompletableFuture<Verdict> verdict = new CompletableFuture<>();
     first.take(Proposal.of(new Change.Started(new NodeId(1))), verdict);
@@ -146,7 +177,11 @@ class StewardTest implements Group, Register.Seat, Register.Listener {
   }
 
   private Steward steward(ClusterConfig of) {
-    return new Steward(new Editor(of), Clock.following(() -> nowMillis), call -> call.accept(this));
+    return new Steward(
+        new Editor(of),
+        Clock.following(() -> nowMillis),
+        () -> nowMillis,
+        call -> call.accept(this));
   }
 
   /** Returns how long the report waits for its verdict. */
@@ -170,7 +205,7 @@ class StewardTest implements Group, Register.Seat, Register.Listener {
             new NodeId(1),
             false,
             multicasts.stream().map(ByteBuffer::wrap).toList(),
-            Checkpoint.ORIGIN));
+            new Checkpoint(0, 0, nowMillis, 0, List.of())));
     multicasts.clear();
   }
 

@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import io.viewq.dispatch.Caller;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.group.Clock;
 import io.viewq.group.NodeId;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.wire.Claim;
@@ -38,11 +39,14 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One group, on n1, n2 and n3, whose replicas the test plays. n4 has none. */
 class RouterTest {
@@ -59,6 +63,7 @@ class RouterTest {
 
   private final class FakeNode implements Replicas {
     final int number;
+    final AtomicLong pausedMillis = new AtomicLong();
     final Router router;
     final PeerPort port;
     final Set<NodeId> suspected = ConcurrentHashMap.newKeySet();
@@ -72,7 +77,8 @@ class RouterTest {
     FakeNode(int number, ClusterConfig known, MemoryPlan memory) throws IOException {
       Identity identity = TestClusters.identity(known, number);
       this.number = number;
-      router = new Router(identity, this, memory, new SystemClock(), failures::add);
+      Clock clock = Clock.following(() -> new SystemClock().monotonicMillis() + pausedMillis.get());
+      router = new Router(identity, this, memory, clock, failures::add);
       port = PeerPort.open(identity, _ -> router.acceptor(), failures::add);
       router.start();
     }
@@ -139,6 +145,19 @@ class RouterTest {
 
     node(4).ask(claim(0));
     arrivalAt(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1", "4, 4", "4, 3"})
+  void aReplicaHearsOfAPauseAnywhereOnTheWay(int asked, int paused) throws Exception {
+    node(4).ask(claim(0));
+    arrivalAt(1).caller.reply(RESULT);
+    Thread.sleep(500); // Until n4 knows the sequencer, and every router has ticked.
+
+    node(paused).pausedMillis.set(20_000);
+    node(asked).ask(claim(0));
+
+    assertThat(arrivalAt(asked == 1 ? 1 : 3).caller.waitedMillis()).isGreaterThanOrEqualTo(20_000);
   }
 
   @Test

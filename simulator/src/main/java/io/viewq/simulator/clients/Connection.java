@@ -18,6 +18,7 @@ public final class Connection implements Caller {
   private final Clients clients;
   private final Attempt attempt;
   private final Consumer<Answered> listener;
+  private long arrivalMillis;
   private boolean answered;
   private boolean closed;
 
@@ -30,7 +31,7 @@ public final class Connection implements Caller {
   /** Hands the request to its node, which must answer in time unless it or the caller stops. */
   void arrive(ValidRequest request) {
     Scheduler scheduler = clients.world.scheduler();
-    long arrivalMillis = scheduler.nowMillis();
+    arrivalMillis = scheduler.nowMillis();
     Node node = clients.cluster.node(attempt.node());
     node.submit(attempt.operation().group(), request, this);
     scheduler.afterMillis(
@@ -63,6 +64,11 @@ public final class Connection implements Caller {
   @Override
   public boolean isGone() {
     return closed;
+  }
+
+  @Override
+  public long waitedMillis() {
+    return clients.world.scheduler().nowMillis() - arrivalMillis;
   }
 
   public void close() {

@@ -22,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -35,8 +36,11 @@ final class ScaleRun {
   /** Long enough for the silent nodes to be removed from their views. */
   private static final int OUTAGE_MILLIS = 8_000;
 
-  /** Long enough for them to be admitted again, and to get their groups back. */
+  /** Long enough for them to be admitted again. */
   private static final int RETURN_MILLIS = 15_000;
+
+  /** A sequencer hands a group back at a random moment, which may be this much later still. */
+  private static final int HANDOVER_SECONDS = 10;
 
   /** The nodes' peers, and what they send in a second. */
   record Traffic(
@@ -122,11 +126,18 @@ final class ScaleRun {
     changedGroups.clear();
     failoverMillis.clear();
     long beganMillis = world.scheduler().nowMillis();
+    List<Optional<Node>> sequencers = sequencers();
     victims.forEach(victim -> cluster.node(victim).reboot());
     world.scheduler().runFor(OUTAGE_MILLIS);
     long mostSequenced = mostSequenced();
     victims.forEach(victim -> cluster.node(victim).start());
     awaitWhole(RETURN_MILLIS);
+    for (int seconds = 0; !sequencers().equals(sequencers); seconds++) {
+      if (seconds == HANDOVER_SECONDS) {
+        throw new CheckFailure("nodes did not get their groups back", victims + "");
+      }
+      awaitWhole(1_000);
+    }
 
     List<Integer> hit =
         groups()
@@ -140,6 +151,10 @@ final class ScaleRun {
     long lastMillis = failoverMillis.values().stream().max(Long::compare).orElse(beganMillis);
     return new Outage(
         victims.size(), hit.size(), failoverMillis.size(), lastMillis - beganMillis, mostSequenced);
+  }
+
+  private List<Optional<Node>> sequencers() {
+    return groups().mapToObj(cluster::sequencer).toList();
   }
 
   private long mostSequenced() {

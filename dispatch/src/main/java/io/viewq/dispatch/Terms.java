@@ -1,0 +1,15 @@
+package io.viewq.dispatch;
+
+/**
+ * What a request's sender knew of its age and its turn. It is logged with the request, since a copy
+ * can be ordered any time later, when its client has long given it up and done something else.
+ * Times are the group's elapsed time.
+ *
+ * @param askedMillis the earliest time at which the request may have reached the cluster
+ * @param expiresMillis the copy does nothing if it is ordered later than this
+ * @param follows if not 0, the copy is deferred while that SEQ of its session is undecided
+ */
+record Terms(long askedMillis, long expiresMillis, long follows) {
+  /** Those of the messages that earlier releases logged. */
+  static final Terms NONE = new Terms(0, Long.MAX_VALUE, 0);
+}

@@ -1,0 +1,70 @@
+package io.viewq.dispatch;
+
+import io.viewq.group.Checkpoint;
+import io.viewq.group.Clock;
+
+/**
+ * Sends the timer messages, while this replica is the sequencer.
+ *
+ * <p>One ends only the leases that were due by an entry that has been delivered. A sequencer goes
+ * on ordering for a moment after its majority has gone, and only a delivery shows that the holders
+ * could still have been served.
+ *
+ * <p>While any lease or delay runs, one is sent each second in which nothing else is logged. After
+ * a restart of all replicas, group time goes on from the last entry, so that is all that it can
+ * lose. And a longer gap in the log then shows a stall, whether or not a view records one.
+ */
+final class Timekeeper {
+  static final long BEAT_MILLIS = 1_000;
+
+  /** Timers should end within a second, so only a backlog that misses that anyway is slowed. */
+  private static final long BURST_MILLIS = 1_000;
+
+  private final StateMachine state;
+  private final Standing standing;
+  private final Flights flights;
+  private final Clock clock;
+  private final Rest rest = new Rest(BURST_MILLIS);
+
+  private long graceEndMillis;
+
+  Timekeeper(StateMachine state, Standing standing, Flights flights, Clock clock) {
+    this.state = state;
+    this.standing = standing;
+    this.flights = flights;
+    this.clock = clock;
+  }
+
+  /** Must hear of every entry, since this replica may be the next sequencer. */
+  void beforeAdvancingTo(Checkpoint next) {
+    noteGapUntil(next.timeMillis());
+  }
+
+  /** Must hear of each entry that ran timers. */
+  void noteEntry(long beganMillis, long endedMillis) {
+    rest.noteEntry(beganMillis, endedMillis);
+  }
+
+  void sendIfDueBy(long groupMillis) {
+    if (standing.isServing()
+        && standing.isSequencer()
+        && isDueBy(groupMillis)
+        && rest.endMillis() <= clock.monotonicMillis()) {
+      noteGapUntil(standing.groupMillis());
+      flights.sendTimer(state.checkpoint().timeMillis(), graceEndMillis);
+    }
+  }
+
+  private void noteGapUntil(long groupMillis) {
+    long gapMillis = groupMillis - state.checkpoint().timeMillis();
+    if (gapMillis > StateMachine.SHORT_OUTAGE_MILLIS && state.hasRunningTimers()) {
+      graceEndMillis = Math.max(graceEndMillis, groupMillis + StateMachine.LEASE_GRACE_MILLIS);
+    }
+  }
+
+  private boolean isDueBy(long groupMillis) {
+    return state.nextTimerMillis() <= groupMillis
+        || (groupMillis - state.checkpoint().timeMillis() >= BEAT_MILLIS
+            && state.hasRunningTimers());
+  }
+}

@@ -1,0 +1,165 @@
+package io.viewq.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.protocol.wire.Configure;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.TaskState;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Copies of requests that are held up until their clients have gone on to something else. */
+class LateCopiesTest extends GroupScenario {
+  private static final long AFTER_THE_WINDOW = FakeGroup.RETRY_WINDOW_MILLIS + 5_000;
+
+  @Test
+  void writesThatGotNoAnswerDoNothingWhenTheirReplicaReturns() {
+    a.send(manager.enqueue("held", "ready"));
+    a.send(robot.claim());
+    Configure.Builder pause = Configure.newBuilder().setQueue(Device.QUEUE).setPaused(true);
+    Request claim = robot.claim();
+    c.sending = false;
+    List<Client> clients =
+        List.of(
+            c.send(manager.release("held")),
+            c.send(claim),
+            c.send(robot.claim(60_000)),
+            c.send(Device.edit(manager.claim(), write -> write.setConfigure(pause))));
+    c.setServing(false);
+    group.pass(4_000);
+    assertThat(clients).extracting(Client::error).containsOnly(ErrorCode.OUTCOME_UNKNOWN);
+
+    letSend(c);
+
+    assertThat(stateOf("held")).isEqualTo(TaskState.CLAIMED);
+    assertThat(stateOf("ready")).isEqualTo(TaskState.READY);
+    assertThat(a.send(claim).taskIds()).containsExactly("ready");
+  }
+
+  @Test
+  void aWriteIsAppliedForAsLongAsItsCallerWaits() {
+    c.sending = false;
+    Client client = c.send(manager.enqueue("x"));
+    group.pass(3_850);
+    letSend(c);
+
+    assertThat(client.result().getEnqueued().getTasks(0).getCreated()).isTrue();
+  }
+
+  @Test
+  void aWaitingClaimOutlastsACopyThatExpires() {
+    a.send(manager.enqueue("x"));
+    c.sending = false;
+    Client client = c.send(robot.claim(60_000));
+    group.pass(10_000);
+    letSend(c);
+
+    assertThat(client.taskIds()).containsExactly("x");
+  }
+
+  @Test
+  void downtimeThatASenderHasNotHeardOfFailsNoWrite() {
+    c.hearing = false;
+    group.resume(Long.MAX_VALUE, 60_000);
+    Client client = c.send(manager.enqueue("x"));
+    c.hearing = true;
+    group.settle();
+
+    assertThat(client.result().getEnqueued().getTasks(0).getCreated()).isTrue();
+  }
+
+  @Test
+  void aWriteThatHasWaitedOutAPauseIsRefusedAndAReadIsNot() {
+    assertThat(sendAfterWaiting(3_000, manager.enqueue("x")).error())
+        .isEqualTo(ErrorCode.NO_QUORUM);
+    assertThat(sendAfterWaiting(3_000, Device.getTask("x")).error())
+        .isEqualTo(ErrorCode.TASK_NOT_FOUND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 150, 3_000})
+  void anOpeningThatWasGivenUpDoesNotEndTheNextSession(long patienceMillis) {
+    c.sending = false;
+    Client first = c.send(Device.open("scanner", "first"));
+    group.pass(patienceMillis);
+    Device scanner = open(Device.open("scanner", "second"));
+    group.pass(patienceMillis == 0 ? 250 : 0);
+    letSend(c);
+
+    assertThat(first.error()).isEqualTo(ErrorCode.NO_QUORUM);
+    assertIsLive(scanner);
+  }
+
+  @Test
+  void norDoesOneThatHasWaitedInASocket() {
+    group.pass(1_000);
+    Device scanner = open(Device.open("scanner", "second"));
+    group.pass(500);
+
+    sendAfterWaiting(1_000, Device.open("scanner", "first"));
+
+    assertIsLive(scanner);
+  }
+
+  @Test
+  void norDoesOneWhoseCallerHasHungUp() {
+    c.submit(Device.open("robot", "first")).leave();
+    group.settle();
+
+    assertIsLive(robot);
+  }
+
+  @Test
+  void anOpeningThatWasOvertakenSupersedesIfItIsSentAgain() {
+    Request open = Device.open("robot", "key");
+    c.sending = false;
+    c.send(open);
+    group.pass(1_000);
+    Device rival = group.open("robot");
+    letSend(c);
+
+    assertIsLive(open(open));
+    assertThat(a.send(rival.claim()).error()).isEqualTo(ErrorCode.SESSION_SUPERSEDED);
+  }
+
+  @Test
+  void aCopyOfAnyEarlierOpeningIsRecognisedLongAfterTheWindow() {
+    List<Request> openings =
+        List.of(Device.open("scanner", "first"), Device.open("scanner", "second"));
+    open(openings.getFirst());
+    Device scanner = open(openings.getLast());
+    group.leap(AFTER_THE_WINDOW);
+    b.dispatcher.writeBack();
+    b.restart();
+
+    for (Request opening : openings) {
+      assertThat(b.send(opening).result().getReplayed()).isTrue();
+    }
+    assertIsLive(scanner);
+  }
+
+  private Client sendAfterWaiting(long millis, Request request) {
+    Client client = new Client();
+    client.waitedMillis = millis;
+    c.submit(request, client);
+    group.settle();
+    return client;
+  }
+
+  private Device open(Request opening) {
+    return new Device(a.send(opening).result().getSessionOpened().getSession());
+  }
+
+  private void letSend(FakeGroup.Node node) {
+    node.setServing(true);
+    node.sending = true;
+    group.settle();
+  }
+
+  private void assertIsLive(Device device) {
+    assertThat(a.send(device.claim()).result().hasClaims()).isTrue();
+  }
+}
