@@ -55,7 +55,7 @@ final class FakeCluster implements AutoCloseable {
 
   /** Names the cluster. Nodes then check ids, and leave out a map that the client has. */
   void identify(String id) {
-    map = map.toBuilder().setClusterId(id).setVersion(1).build();
+    map = map.toBuilder().setClusterId(id).setVersion(1).setKnowsAfterApplied(true).build();
   }
 
   /** Has the map give these HTTP ports for the first nodes. */

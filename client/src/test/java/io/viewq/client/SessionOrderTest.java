@@ -130,6 +130,33 @@ class SessionOrderTest extends ScriptedTest {
   }
 
   @Test
+  void anOperationThatAnotherProcessResolvedLetsNoSuccessorPass() throws Exception {
+    cluster.identify("site");
+    Session session = open(cluster.client());
+    for (String task : List.of("a", "b", "c")) {
+      var _ = session.cancel(task).start();
+    }
+    Received first = expect(1, 0);
+    expect(2, 1).refuse(ErrorCode.OPERATION_ABORTED);
+    Received last = expect(3, 2);
+    assertThat(last.write().getAfterApplied()).isTrue();
+
+    last.refuse(ErrorCode.OUT_OF_ORDER);
+    first.refuse(ErrorCode.DISK_FULL);
+    expect(1, 0);
+    expect(3, 1);
+  }
+
+  @Test
+  void aClusterOfAnEarlierReleaseIsSentNoFieldThatItWouldRefuse() throws Exception {
+    Session session = open(cluster.client());
+    var _ = session.cancel("a").start();
+    var _ = session.cancel("b").start();
+    expect(1, 0);
+    assertThat(expect(2, 1).write().getAfterApplied()).isFalse();
+  }
+
+  @Test
   void pipelinedOperationsAreAppliedOnceAndInOrderByUnreliableNodes() {
     UnreliableGroup group = new UnreliableGroup();
     cluster.script = group::receive;

@@ -34,6 +34,7 @@ final class Flights {
       String session,
       long seq,
       long after,
+      boolean afterApplied,
       long fingerprint) {}
 
   private record Flight(
@@ -180,6 +181,7 @@ final class Flights {
         write.getSession(),
         write.getSeq(),
         write.getAfter(),
+        write.getAfterApplied(),
         call.fingerprint());
   }
 }

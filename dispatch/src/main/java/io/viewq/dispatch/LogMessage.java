@@ -52,6 +52,7 @@ record LogMessage(Kind kind, long tag, Terms terms, long fingerprint, Request re
       out.unsigned(kind == Kind.PROBE ? PROBING_OPERATION : OPERATION).unsigned(tag);
       writeTerms(out).fixed(fingerprint).text(request.getZone()).text(request.getActingAs());
       out.text(write.getSession()).unsigned(write.getSeq()).unsigned(write.getAfter());
+      out.flag(write.getAfterApplied());
       Instructions.write(write, novelty, out);
     } else {
       writeTerms(out.unsigned(ABOUT_SESSION).unsigned(tag)).bytes(request.toByteString());
@@ -112,6 +113,7 @@ record LogMessage(Kind kind, long tag, Terms terms, long fingerprint, Request re
               in.text(),
               in.unsigned(),
               in.unsigned(),
+              version.isAtLeast(LogVersion.V5) && in.flag(),
               Instructions.read(version, in));
       case TIMER ->
           version.isAtLeast(LogVersion.V5)

@@ -22,6 +22,7 @@ sealed interface Ordered {
       String session,
       long seq,
       long after,
+      boolean afterApplied,
       Instruction instruction)
       implements Ordered {}
 

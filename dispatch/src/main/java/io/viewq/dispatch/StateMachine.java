@@ -174,7 +174,7 @@ final class StateMachine {
         && !isForeign(request.getActingAs(), zone, claim.getSession())
         && sessions.check(zone, claim.getSession(), claim.getSeq(), elapsedAt(nowMillis))
             instanceof Verdict.Undecided(Session session)
-        && isInOrder(session, claim.getAfter());
+        && isInOrder(session, claim.getAfter(), claim.getAfterApplied());
   }
 
   /** Returns the elapsed time that goes with a group time at or after the checkpoint. */
@@ -311,7 +311,7 @@ final class StateMachine {
     if (Ownership.usesForeignClaim(operation, board)) {
       return () -> Refusals.FOREIGN_CLAIM;
     }
-    boolean isInOrder = isInOrder(session, operation.after());
+    boolean isInOrder = isInOrder(session, operation.after(), operation.afterApplied());
     if (!isInOrder || !isInOrder(session, operation.terms().follows())) {
       board.putOff(
           operation.zone(),
@@ -479,6 +479,11 @@ final class StateMachine {
   private boolean isForeign(String actingAs, String zone, String session) {
     return Ownership.usesForeignSession(
         actingAs, zone, session, sessions, checkpoint.elapsedMillis());
+  }
+
+  private boolean isInOrder(Session session, long after, boolean afterApplied) {
+    return isInOrder(session, after)
+        && !(afterApplied && sessions.isAborted(session, after, checkpoint.elapsedMillis()));
   }
 
   private boolean isInOrder(Session session, long after) {

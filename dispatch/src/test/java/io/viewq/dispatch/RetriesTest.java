@@ -213,6 +213,22 @@ class RetriesTest extends GroupScenario {
   }
 
   @Test
+  void anAbortedOperationLetsNoSuccessorPassThatNeedsItApplied() {
+    Request first = manager.enqueue("x");
+    Request aborted = manager.enqueue("y");
+    Request last = Device.edit(manager.enqueue("z"), write -> write.setAfterApplied(true));
+    b.send(Device.resolve(aborted));
+
+    assertThat(a.send(Device.edit(last, write -> write.setAfter(2))).error())
+        .isEqualTo(ErrorCode.OUT_OF_ORDER);
+    a.send(first);
+    assertThat(a.send(Device.edit(last, write -> write.setAfter(1))).result().hasEnqueued())
+        .isTrue();
+    Request plain = Device.edit(manager.enqueue("w"), write -> write.setAfter(2));
+    assertThat(a.send(plain).result().hasEnqueued()).isTrue();
+  }
+
+  @Test
   void theDigestTellsDifferentResultsApart() {
     FakeGroup other = new FakeGroup();
     Device otherManager = other.open("manager");

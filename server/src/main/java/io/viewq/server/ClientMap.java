@@ -54,6 +54,7 @@ final class ClientMap {
         ClusterMap.newBuilder()
             .setClusterId(cluster.name())
             .setNode(config.self().number())
+            .setKnowsAfterApplied(true)
             .setRetryWindowMs(cluster.retryWindow().toMillis())
             .setKeepFinishedMs(cluster.keepFinished().toMillis())
             .setVersion(source.version());

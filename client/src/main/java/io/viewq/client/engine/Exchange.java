@@ -151,16 +151,16 @@ public final class Exchange {
     return request.hasWrite() && !isWaitingClaim();
   }
 
-  Frame nextCopy() {
+  Frame nextCopy(boolean knowsAfterApplied) {
     long copyNumber = copies++ & ((1 << COPY_BITS) - 1);
-    Request next = updatedRequest();
+    Request next = updatedRequest(knowsAfterApplied);
     Frame frame = encoded != null && encoded.request().equals(next) ? encoded : new Frame(next);
     encoded = null;
     return frame.withId(number << COPY_BITS | copyNumber);
   }
 
   /** Returns the request with what is left of the wait, and the present predecessor. */
-  private Request updatedRequest() {
+  private Request updatedRequest(boolean knowsAfterApplied) {
     Write write = request.getWrite();
     long after = predecessor == null ? 0 : predecessor.seq();
     // The first copy keeps the caller's wait, even an invalid one, for the node to judge.
@@ -169,7 +169,7 @@ public final class Exchange {
       return with(write.toBuilder().setWaitMs((int) Math.max(0, leftMillis)).setAfter(after));
     }
     return request.hasWrite() && after != write.getAfter()
-        ? with(write.toBuilder().setAfter(after))
+        ? with(write.toBuilder().setAfter(after).setAfterApplied(knowsAfterApplied))
         : request;
   }
 

@@ -42,6 +42,7 @@ final class Router {
   private final int lot = ThreadLocalRandom.current().nextInt(1 << 16);
   private final KnownMap map = new KnownMap();
   private int mapVersion;
+  private boolean knowsAfterApplied;
 
   Router(EventLoop loop, Settings settings, HedgeDelay hedgeDelay, Link.Listener listener) {
     this.loop = loop;
@@ -88,7 +89,13 @@ final class Router {
     return map.question();
   }
 
+  /** Whether the nodes' release takes {@code Write.after_applied}. */
+  boolean knowsAfterApplied() {
+    return knowsAfterApplied;
+  }
+
   void onMap(Link from, ClusterMap received) {
+    knowsAfterApplied = received.getKnowsAfterApplied();
     boolean isNewCluster = map.isOfAnotherCluster(received);
     if (isNewCluster) {
       forgetCluster();

@@ -120,7 +120,7 @@ final class Sender {
     if (exchange.copy != null) {
       exchange.copy.abandon();
     }
-    Copy copy = Copy.send(exchange.nextCopy(), route, link);
+    Copy copy = Copy.send(exchange.nextCopy(router.knowsAfterApplied()), route, link);
     exchange.setCopy(copy);
     exchange.isTurnedAway = false;
     exchange.state = State.SENT;

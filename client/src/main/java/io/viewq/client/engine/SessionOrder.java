@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>That keeps the order only if none is decided before those ahead of it. So an operation that is
  * run again, and may be decided already, is sent only from the head of the line, and the same goes
- * for a {@code resolve}.
+ * for a {@code resolve}. Against another process's, {@code after_applied} has the cluster refuse a
+ * copy that names an aborted predecessor, which then leaves the line with its answer.
  */
 final class SessionOrder {
   /** One session's undecided operations; never empty. */

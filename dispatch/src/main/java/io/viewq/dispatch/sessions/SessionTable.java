@@ -85,6 +85,11 @@ public final class SessionTable {
     return session == null ? null : session.worker();
   }
 
+  /** Whether the SEQ is remembered as aborted. 0 never is. */
+  public boolean isAborted(Session session, long seq, long nowMillis) {
+    return seq != 0 && results.find(session, seq, nowMillis) == Verdict.Barred.ABORTED;
+  }
+
   /** Whether the SEQ has been applied or aborted, or has expired. */
   public boolean isDecided(Session session, long seq, long nowMillis) {
     return seq == session.highestSeq() || results.find(session, seq, nowMillis) != null;

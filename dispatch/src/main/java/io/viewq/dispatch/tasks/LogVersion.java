@@ -21,7 +21,8 @@ public enum LogVersion {
    * that is deferred keeps its lease. Payloads are compared exactly. Freeing a lock without parked
    * lanes earns no lanes, and claiming a task with long names costs more. A request has terms, by
    * which a late copy expires, a write waits its turn, and an opening yields to a newer one. A
-   * named worker's key outlasts the retry window. A timer says which leases may end.
+   * named worker's key outlasts the retry window. A timer says which leases may end. A write can
+   * ask that an aborted operation does not satisfy its {@code after}.
    */
   V5(5);
 
