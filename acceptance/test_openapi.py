@@ -129,8 +129,9 @@ class OpenApiTest(unittest.TestCase):
                 self.call(name)
         eventually(lambda: "rates" in self.call("getOverview"))
         self.call("getZone")
-        self.call("getReplica", group=0)
+        shown = {"group": 0, "log_end": self.call("getReplica", group=0)["log_end"]}
         self.call("recover", {})
+        self.call("recover", {"groups": [shown], "start_empty": False})
         self.call("readBackup", {}, cursor=self.call("beginBackup", {}, group=0)["next"])
         self.call("recoverDirectory", {})
         rehearsal = {"change": {"action": "rebalance"}, "dry_run": True, "force": False}

@@ -789,6 +789,7 @@ paths:
                 start_empty:
                   description: Whether a group of which no replica has any data may lose all its tasks.
                   type: [boolean, "null"]
+            example: { groups: [{ group: 0 }] }
       responses:
         "200":
           description: The groups that this node is recovering.
