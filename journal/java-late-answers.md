@@ -19,7 +19,8 @@ at each check, so the slowest network still gets an answer. A revoked `extend` f
 
 A connection with unanswered requests is reset instead of closed, and so is each that may still hold an opening which was given up.
 
-No check closes the last moment: a release can follow any answer. Nor does the monotonic clock count the time for which a device is suspended.
+The monotonic clock stands still while a device is suspended, so whatever the wall clock gains on it during a call is added to the age.
+No check closes the last moment: a release can follow any answer.
 
 ## Cost
 
@@ -27,4 +28,4 @@ A round trip after a late answer, and after most waiting claims if `pingInterval
 
 ## Test
 
-`LateAnswerTest`, and `FailoverTest.anOpeningThatWasGivenUpStaysOnNoConnection`.
+`LateAnswerTest`, `LateGrantsTest`, and `FailoverTest.anOpeningThatWasGivenUpStaysOnNoConnection`.

@@ -13,7 +13,7 @@ A link's refusal was cleared only by an answer on that link, which was never dia
 
 ## Fix
 
-Any node's acceptance clears all refusals, and a call fails only after one that came since it began. An open connection counts as down after 10 s. A name refuses once each address has had
+Any node's acceptance clears all refusals, and a call fails only after one that came since it began. A silent node counts as down once the refusals have lasted for 10 s of the call. A name refuses once each address has had
 a turn and half have refused, and it takes six refusals in all, since a balancer shows no addresses.
 
 The opposite fault was there too, by reading: behind a balancer the unreachable replicas outvoted the one address that refused, and a bad token was tried for ever. They now have no say.

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** When nodes that turn the client away fail its calls, and when they must not. */
@@ -39,6 +40,17 @@ class RejectionTest extends ScriptedTest {
     try (ViewqClient client = ViewqClient.builder(nodes).minHedgeDelay(HEDGE).build()) {
       assertThatThrownBy(client.describeCluster().deadline(Duration.ofSeconds(2))::run)
           .isInstanceOf(NoAnswerException.class);
+    }
+  }
+
+  @Test
+  @Tag("slow")
+  void nodesThatStaySilentDoNotKeepARefusedCallWaiting() {
+    IntStream.rangeClosed(1, 3).forEach(n -> cluster.node(n).refusals.set(Integer.MAX_VALUE));
+    IntStream.rangeClosed(4, 5).forEach(n -> cluster.node(n).silent = true);
+    var nodes = IntStream.rangeClosed(1, 5).mapToObj(n -> cluster.node(n).address()).toList();
+    try (ViewqClient client = ViewqClient.builder(nodes).minHedgeDelay(HEDGE).build()) {
+      assertThatThrownBy(client.describeCluster()::run).isInstanceOf(AccessException.class);
     }
   }
 

@@ -69,7 +69,8 @@ class RobotTest extends ScriptedTest {
     command.environment().put("VIEWQ_NODES", cluster.node(1).address());
     Process robot = command.start();
     try {
-      List<String> lines = robot.inputReader().lines().toList();
+      List<String> lines = robot.inputReader().lines().limit(10).toList();
+      assertThat(lines).last().isEqualTo("SESSION_SUPERSEDED");
       assertThat(robot.waitFor()).isEqualTo(1);
       return lines;
     } finally {

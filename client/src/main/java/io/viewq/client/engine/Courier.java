@@ -213,8 +213,8 @@ final class Courier implements Link.Listener {
     long askedAt = latest.id == reply.getId() ? latest.sentAt : exchange.startedAt();
     long ageMillis = EventLoop.now() - Math.max(askedAt, from.provenAt());
     if (!exchange.isReported()
-        && LateGrants.needsCheck(exchange, reply, ageMillis, hedgeDelay.millis())) {
-      exchange.checks++;
+        && exchange.lateGrants.needsCheck(
+            exchange.request(), reply, ageMillis, hedgeDelay.millis())) {
       sender.send(exchange);
     } else if (Canvass.isCalledFor(reply)) {
       Canvass canvass = new Canvass(exchange, latest.route, from, reply);

@@ -62,14 +62,13 @@ public final class Exchange {
   final @Nullable Reply defect;
 
   final Fate fate;
+  final LateGrants lateGrants = new LateGrants();
   State state = State.HELD;
   long deadline = EventLoop.NEVER;
   long restUntil;
   @Nullable Copy copy;
   int hedges;
   int refusals;
-  // How often it was sent again because an answer had come late.
-  int checks;
   @Nullable Canvass canvass;
   @Nullable String lastRefusal;
   @Nullable Reply finalRefusal;

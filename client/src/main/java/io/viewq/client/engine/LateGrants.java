@@ -1,28 +1,58 @@
 package io.viewq.client.engine;
 
+import io.viewq.client.io.EventLoop;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import java.util.function.LongSupplier;
 
 /**
  * Tells which answers are too old to act on. One that says that the worker holds a task may have
- * waited in the network, or for a paused process, while the task went to another. The request is
+ * waited in the network, or for a paused device, while the task went to another. The request is
  * then sent again, and the replay says what has been revoked.
  */
 final class LateGrants {
   private static final long FRESH_MILLIS = 2_000;
   // A large answer's replay would be as long on its way.
   private static final int SLOWEST_BYTES_PER_MILLI = 64;
-  // Each check of one call allows twice the age, so that it ends on the slowest network too.
+  // Each check allows twice the age, so that a call ends on the slowest network too.
   private static final int MAX_DOUBLINGS = 8;
 
-  private LateGrants() {}
+  private final LongSupplier sleepClock;
+  private long sleptBefore;
+  private int checks;
 
-  /** Takes the most time that can have passed since the node wrote the reply. */
-  static boolean needsCheck(Exchange exchange, Reply reply, long ageMillis, long usualMillis) {
-    long allowedMillis = (FRESH_MILLIS + usualMillis) << Math.min(exchange.checks, MAX_DOUBLINGS);
-    return ageMillis > allowedMillis
-        && isGrant(exchange.request(), reply)
-        && ageMillis > allowedMillis + reply.getSerializedSize() / SLOWEST_BYTES_PER_MILLI;
+  /** For one call, from now on. */
+  LateGrants() {
+    // The monotonic clock stands still while a device is suspended, and the wall clock goes on.
+    this(() -> System.currentTimeMillis() - EventLoop.now());
+  }
+
+  LateGrants(LongSupplier sleepClock) {
+    this.sleepClock = sleepClock;
+    this.sleptBefore = sleepClock.getAsLong();
+  }
+
+  /**
+   * Whether the request must go again, which is then counted.
+   *
+   * @param awakeMillis the most monotonic time that can have passed since the node wrote the reply
+   */
+  boolean needsCheck(Request request, Reply reply, long awakeMillis, long usualMillis) {
+    if (!isGrant(request, reply)) {
+      return false;
+    }
+    long slept = sleepClock.getAsLong();
+    long excessMillis =
+        awakeMillis
+            + Math.max(0, slept - sleptBefore)
+            - ((FRESH_MILLIS + usualMillis) << Math.min(checks, MAX_DOUBLINGS));
+    // A reply's size takes work to find, and is seldom needed.
+    if (excessMillis <= 0 || excessMillis <= reply.getSerializedSize() / SLOWEST_BYTES_PER_MILLI) {
+      return false;
+    }
+    sleptBefore = slept;
+    checks++;
+    return true;
   }
 
   private static boolean isGrant(Request request, Reply reply) {

@@ -200,6 +200,10 @@ final class Link implements Connection.Listener {
     return setbacks.rejections();
   }
 
+  long rejectedSince() {
+    return setbacks.rejectedSince();
+  }
+
   void forgetRejections() {
     setbacks.forgetRejections();
   }
@@ -212,11 +216,6 @@ final class Link implements Connection.Listener {
   /** Whether nothing is to be hoped of the node for now. */
   boolean isFailing() {
     return isOpen() ? isSilent() : hasFailed();
-  }
-
-  /** Likewise, but a node that may only be slow does not count. */
-  boolean isDown() {
-    return isOpen() ? owedMillis() >= DEAD_AFTER_MILLIS : hasFailed();
   }
 
   /** Whether it has failed since the node last answered, or is silent now. */

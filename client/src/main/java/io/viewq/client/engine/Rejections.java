@@ -1,6 +1,8 @@
 package io.viewq.client.engine;
 
+import io.viewq.client.io.EventLoop;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 final class Rejections {
   // One address may be a balancer's, which leads to another node at each connection.
   private static final int LEAST_REJECTIONS = 6;
+  // Until then, a node that has not answered a new connection may only be slow.
+  private static final long SILENCE_MILLIS = 10_000;
 
   private final List<Link> all;
   private final List<Link> voters;
@@ -30,10 +34,14 @@ final class Rejections {
 
   /** Returns why trying on is futile, if it is: half of the nodes say so, and the rest are down. */
   @Nullable String endingCallOf(long startedAt) {
+    long rejectedSince = rejected.stream().mapToLong(Link::rejectedSince).min().orElse(startedAt);
+    boolean countsSilence = EventLoop.now() - Math.max(startedAt, rejectedSince) >= SILENCE_MILLIS;
+    Predicate<Link> isDown =
+        link -> link.isFailing() && !link.isEstablished() && (countsSilence || !link.isOpen());
     boolean isFutile =
         2 * rejected.size() >= voters.size()
             && rejected.stream().mapToInt(Link::rejections).sum() >= LEAST_REJECTIONS
-            && all.stream().allMatch(Link::isDown);
+            && all.stream().allMatch(isDown);
     return isFutile ? causeSince(startedAt) : null;
   }
 

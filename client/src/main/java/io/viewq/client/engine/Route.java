@@ -213,7 +213,11 @@ final class Route {
    */
   void turnFrom(Link link) {
     avoid(link);
-    if (link.isGiven() && !hasReplica(link) && first(this::isReady) == null && link.redial()) {
+    boolean isOnlyWayIn =
+        link.isGiven()
+            && first(replicas, Link::isEstablished) == null
+            && first(this::isReady) == null;
+    if (isOnlyWayIn && link.redial()) {
       avoidedUntil.remove(link);
     }
   }

@@ -21,6 +21,7 @@ final class Setbacks {
   private long reconnectAt;
   private @Nullable String lastCause;
   private int rejections;
+  private long rejectedSince;
   private final Set<InetAddress> rejectingAddresses = new HashSet<>();
   private boolean isRejected;
 
@@ -32,7 +33,7 @@ final class Setbacks {
   /** A name's addresses may be different nodes, so it takes a try of each, and half of them. */
   void onRejection(String cause, Connection rejected) {
     note(cause);
-    rejections++;
+    rejectedSince = rejections++ == 0 ? failedAt : rejectedSince;
     InetAddress address = rejected.address();
     int addresses = rejected.addressCount();
     if (address != null && rejectingAddresses.size() < addresses) {
@@ -66,6 +67,11 @@ final class Setbacks {
   /** Returns how many of the latest failures were rejections. */
   int rejections() {
     return rejections;
+  }
+
+  /** Returns when the first of those was. */
+  long rejectedSince() {
+    return rejectedSince;
   }
 
   /** Null if there has been no failure. */

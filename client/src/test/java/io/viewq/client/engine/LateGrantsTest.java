@@ -1,0 +1,46 @@
+package io.viewq.client.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.Claims;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+class LateGrantsTest {
+  private final AtomicLong slept = new AtomicLong();
+  private final LateGrants grants = new LateGrants(slept::get);
+
+  @Test
+  void aSlowNetworkGetsItsAnswerInTheEnd() {
+    assertThat(needsCheck(claimOf("t"), 1_900)).isFalse();
+    assertThat(needsCheck(claimOf("t"), 5_000)).isTrue();
+    assertThat(needsCheck(claimOf("t"), 5_000)).isTrue();
+    assertThat(needsCheck(claimOf("t"), 5_000)).isFalse();
+  }
+
+  @Test
+  void aLargeAnswerMayTakeLongerAndAnEmptyOneAnyTime() {
+    assertThat(needsCheck(claimOf("t".repeat(1_000_000)), 15_000)).isFalse();
+    assertThat(needsCheck(Reply.getDefaultInstance(), 60_000)).isFalse();
+  }
+
+  @Test
+  void theTimeForWhichADeviceWasSuspendedCountsOnce() {
+    slept.set(600_000);
+    assertThat(needsCheck(claimOf("t"), 5)).isTrue();
+    assertThat(needsCheck(claimOf("t"), 5)).isFalse();
+  }
+
+  private boolean needsCheck(Reply reply, long awakeMillis) {
+    return grants.needsCheck(Request.getDefaultInstance(), reply, awakeMillis, 0);
+  }
+
+  private static Reply claimOf(String task) {
+    return Reply.newBuilder()
+        .setClaims(Claims.newBuilder().addTasks(ClaimedTask.newBuilder().setId(task)))
+        .build();
+  }
+}
