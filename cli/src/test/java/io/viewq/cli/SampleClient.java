@@ -40,6 +40,11 @@ final class SampleClient implements AutoCloseable {
     /** Returns it without what a restart, or other wording, may change. */
     Answer essence() {
       ObjectNode rest = (ObjectNode) body.deepCopy();
+      // Releases before 0.2.0 gave no episode with a task.
+      rest.findParents("episode").forEach(task -> ((ObjectNode) task).remove("episode"));
+      if (rest.has("outcome")) {
+        rest.remove("revoked"); // Nor did they list these when an operation was looked up.
+      }
       // Only a replayed write keeps its first position.
       if (!rest.has("replayed") || rest.has("session")) {
         rest.remove("position");
