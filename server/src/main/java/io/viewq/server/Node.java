@@ -3,9 +3,6 @@ package io.viewq.server;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.viewq.dispatch.store.ChangedSettingException;
 import io.viewq.group.Clock;
@@ -159,7 +156,7 @@ public final class Node implements AutoCloseable {
     backend = new NodeBackend(config, host, router, directory, sizing.memory(), takesTokens);
 
     closers.push(PeerPort.open(identity, this::acceptorFor, failed)::close);
-    EventLoopGroup loops = clientLoops(sizing);
+    EventLoopGroup loops = Threads.startLoops("client", sizing.clientThreads());
     closers.push(() -> loops.shutdownGracefully(0, 0, MILLISECONDS).awaitUninterruptibly());
     Address address = config.address();
     String listenHost = config.local(address.port()).getHostString();
@@ -283,13 +280,6 @@ public final class Node implements AutoCloseable {
       case RELAY -> router.acceptor();
       case DIRECTORY -> directory.acceptor();
     };
-  }
-
-  private static EventLoopGroup clientLoops(Sizing sizing) {
-    return new MultiThreadIoEventLoopGroup(
-        sizing.clientThreads(),
-        new DefaultThreadFactory("client", /* daemon= */ true),
-        EpollIoHandler.newFactory());
   }
 
   private static boolean await(BooleanSupplier condition, int limitMillis) {

@@ -1,5 +1,9 @@
 package io.viewq.server.loop;
 
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.function.Consumer;
 
 /** Makes and ends a node's own threads. */
@@ -13,6 +17,17 @@ public final class Threads {
         .daemon()
         .uncaughtExceptionHandler((_, thrown) -> failed.accept(thrown))
         .unstarted(body);
+  }
+
+  /**
+   * Returns running event loops. Netty would start each at its first use, which might then fail.
+   */
+  public static EventLoopGroup startLoops(String name, int count) {
+    EventLoopGroup loops =
+        new MultiThreadIoEventLoopGroup(
+            count, new DefaultThreadFactory(name, /* daemon= */ true), EpollIoHandler.newFactory());
+    loops.forEach(loop -> loop.execute(() -> {}));
+    return loops;
   }
 
   /** Waits for a thread to end, through interrupts: what it uses is about to be freed. */

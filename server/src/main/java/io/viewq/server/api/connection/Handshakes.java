@@ -10,15 +10,13 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.ReferenceCountUtil;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Future;
+import io.viewq.server.loop.Threads;
 import io.viewq.server.security.Tls;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -55,11 +53,7 @@ public final class Handshakes implements Executor, AutoCloseable {
   public Handshakes(Tls tls, int threadCount, Connections connections, PortLimits limits) {
     this.tls = tls;
     this.connections = connections;
-    this.threads =
-        new MultiThreadIoEventLoopGroup(
-            threadCount,
-            new DefaultThreadFactory("handshake", /* daemon= */ true),
-            EpollIoHandler.newFactory());
+    this.threads = Threads.startLoops("handshake", threadCount);
     this.maxPerThread = Math.ceilDiv(limits.handshakes(), threadCount);
     this.patience = limits.handshakePatience();
     threads.forEach(
