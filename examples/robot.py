@@ -8,12 +8,12 @@ It finds the cluster by VIEWQ_NODES, VIEWQ_CLUSTER_ID, VIEWQ_CA and VIEWQ_TOKEN.
 
 import argparse
 import contextlib
+import hashlib
 import os
 import sys
 import tempfile
 import time
 from pathlib import Path
-from urllib.parse import quote
 
 import viewq
 
@@ -31,8 +31,8 @@ class Robot:
         # It goes by its id and attempt, since a restore of the cluster gives it another token.
         self.picked: tuple[str, int] | None = None
         # A real robot keeps this file on a disk that outlasts its reboots.
-        name = quote(f"viewq-robot-{zone.name}-{worker}", safe="")
-        self.resumptions = Path(tempfile.gettempdir(), name)
+        name = hashlib.sha256(f"{zone.name}\n{worker}".encode()).hexdigest()
+        self.resumptions = Path(tempfile.gettempdir(), f"viewq-robot-{name}")
 
     def work(self) -> None:
         tasks = list(self.session.held)  # What it was doing before its reboot.

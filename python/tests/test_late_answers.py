@@ -44,7 +44,8 @@ class LateAnswersTest(ScriptedTest):
 
     def test_what_is_held_is_read_again_if_it_came_late(self) -> None:
         opened = {"session": "t", "worker": "w", "held": [CLAIM]}
-        self.play(late(opened), Step(body=opened | {"replayed": True}), Step(body={"held": []}))
+        replay = opened | {"replayed": True}
+        self.play(late(opened), Step(body=replay), Step(body=replay | {"held": []}))
         self.assertEqual(self.zone.open_session("w").held, [])
 
         self.play(late({"held": [CLAIM]}), Step(body={"held": []}))

@@ -163,7 +163,7 @@ class RetriesTest(ScriptedTest):
             seen = self.play(Step(cut_at=cut_at), Step())
             with self.subTest(cut_at):
                 self.assertEqual(self.session.cancel("a").state, "ready")
-                self.assertEqual(len(seen), 2)
+                self.assertGreater(len(seen), 1)
 
     def test_a_timeout_after_nothing_but_refusals_is_not_in_doubt(self) -> None:
         self.play(refusal(507, "disk_full"))

@@ -21,7 +21,7 @@ class RobotTest(ScriptedTest):
         self.enterContext(unittest.mock.patch("tempfile.tempdir", scratch))
 
     def run_robot(self, until: str = "session_superseded") -> str:
-        robot = runpy.run_path(str(ROBOT))["Robot"](self.zone, "w")
+        robot = runpy.run_path(str(ROBOT))["Robot"](self.zone, "倉" * 66)
         with contextlib.redirect_stdout(io.StringIO()) as said:
             self.assertRaisesRegex(viewq.ViewqError, f"^{until}", robot.work)
         return said.getvalue()
