@@ -31,6 +31,8 @@ public final class Checkers implements Observer {
             new ExactlyOnceChecker(history),
             new SingleHolderChecker(history),
             new DeadlineChecker(history),
+            new LeaseChecker(history),
+            new LateCopyChecker(history),
             new ConvergenceChecker(history));
   }
 

@@ -23,6 +23,7 @@ public final class Call {
   private int patienceMillis;
   private int copies;
   private boolean resolving;
+  private boolean isGivenUp;
   private @Nullable Call predecessor;
   private @Nullable Answered decision;
 
@@ -55,10 +56,17 @@ public final class Call {
     predecessor = earlier;
   }
 
-  /** Drops the connections, as a rebooting device does, and from now on only asks what happened. */
+  /**
+   * Drops the connections, as a rebooting device does, and from now on only asks what happened. An
+   * opening is given up altogether.
+   */
   void abandon() {
     connections.forEach(Connection::close);
     resolving = true;
+    if (operation.request().hasOpenSession() && !isDecided()) {
+      isGivenUp = true;
+      clients.noteGivenUp();
+    }
   }
 
   void send() {
@@ -81,7 +89,7 @@ public final class Call {
   }
 
   private void retry(int copy) {
-    if (isDecided() || copy != copies) {
+    if (isDecided() || isGivenUp || copy != copies) {
       return;
     }
     Habits habits = clients.habits();

@@ -49,6 +49,10 @@ public final class Clients {
     return undecided;
   }
 
+  void noteGivenUp() {
+    undecided--;
+  }
+
   /** Begins an operation, and keeps at it until it is decided, trying that node first. */
   public Call call(Request request, NodeId node) {
     Call call = new Call(this, number(request), node);

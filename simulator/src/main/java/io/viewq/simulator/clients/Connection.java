@@ -8,6 +8,7 @@ import io.viewq.simulator.cluster.Node;
 import io.viewq.simulator.core.Scheduler;
 import io.viewq.simulator.observe.Attempt;
 import io.viewq.simulator.observe.Observation.Answered;
+import io.viewq.simulator.observe.Observation.Arrived;
 import java.util.function.Consumer;
 
 /** The way back for the reply to one attempt. */
@@ -33,6 +34,7 @@ public final class Connection implements Caller {
     Scheduler scheduler = clients.world.scheduler();
     arrivalMillis = scheduler.nowMillis();
     Node node = clients.cluster.node(attempt.node());
+    clients.world.report(new Arrived(attempt));
     node.submit(attempt.operation().group(), request, this);
     scheduler.afterMillis(
         request.request().getWrite().getWaitMs() + ANSWER_MILLIS,

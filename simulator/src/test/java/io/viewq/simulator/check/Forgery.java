@@ -20,6 +20,7 @@ import io.viewq.simulator.observe.MessageId;
 import io.viewq.simulator.observe.Observation;
 import io.viewq.simulator.observe.Observation.Acknowledged;
 import io.viewq.simulator.observe.Observation.Answered;
+import io.viewq.simulator.observe.Observation.Arrived;
 import io.viewq.simulator.observe.Observation.Delivered;
 import io.viewq.simulator.observe.Observation.Logged;
 import io.viewq.simulator.observe.Observation.Multicast;
@@ -135,6 +136,7 @@ final class Forgery {
   Attempt askAgain(Operation operation) {
     Attempt attempt = new Attempt(attempts++, operation, A.node(), false);
     see(new Requested(attempt));
+    see(new Arrived(attempt));
     return attempt;
   }
 

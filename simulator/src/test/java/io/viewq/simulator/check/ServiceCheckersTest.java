@@ -12,20 +12,25 @@ import io.viewq.protocol.wire.Enqueued;
 import io.viewq.protocol.wire.EnqueuedTask;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.GetTask;
+import io.viewq.protocol.wire.GetWorker;
 import io.viewq.protocol.wire.ListQueues;
 import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.OpenSession;
 import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.QueueList;
 import io.viewq.protocol.wire.Release;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.SessionOpened;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskState;
+import io.viewq.protocol.wire.WorkerInfo;
 import io.viewq.protocol.wire.Write;
 import io.viewq.simulator.clients.Queues;
 import io.viewq.simulator.observe.Attempt;
 import io.viewq.simulator.observe.Observation.Answered;
 import io.viewq.simulator.observe.Operation;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Each checker of what clients see accepts a history up to its one wrong step. */
@@ -157,6 +162,58 @@ final class ServiceCheckersTest {
   }
 
   @Test
+  void aLeaseThatGetsNoGrace() {
+    Forgery run = new Forgery(LeaseChecker::new);
+    run.apply(claim(), claimed("x", 1));
+    run.nowMillis = 12_000;
+    run.deliver(A, run.multicast(A));
+    run.answer(run.ask(getTask()), task(TaskState.CLAIMED));
+    run.assertBreaks(
+        "without its grace", () -> run.answer(run.ask(getTask()), task(TaskState.OVERDUE)));
+  }
+
+  @Test
+  void aLeaseThatGrows() {
+    Forgery run = new Forgery(LeaseChecker::new);
+    run.apply(claim(), claimed("x", 1));
+    showLease(run, 9_000);
+    showLease(run, 2_000);
+    showLease(run, 2_100);
+    run.assertBreaks("a lease grew", () -> showLease(run, 9_000));
+  }
+
+  @Test
+  void aWriteThatIsAppliedLongAfterItArrived() {
+    Forgery run = new Forgery(LateCopyChecker::new);
+    Attempt retried = run.ask(enqueue());
+    Attempt givenUp = run.ask(enqueue());
+    run.nowMillis = 5_000;
+    run.apply(claim(), claimed("x", 1));
+    run.askAgain(retried.operation());
+    run.deliver(A, run.multicast(A));
+    run.answer(retried, enqueued());
+    run.finish();
+    run.deliver(A, run.multicast(A));
+    run.answer(givenUp, enqueued());
+    run.assertBreaks("long after", run::finish);
+  }
+
+  @Test
+  void anOlderOpeningThatEndsASession() {
+    Forgery run = new Forgery(LateCopyChecker::new);
+    for (String session : List.of("first", "second")) {
+      run.nowMillis += 1_000;
+      run.answer(
+          run.ask(Request.newBuilder().setOpenSession(OpenSession.newBuilder().setWorker("robot"))),
+          Reply.newBuilder().setSessionOpened(SessionOpened.newBuilder().setSession(session)));
+    }
+    run.refuse(run.ask(claim().setSession("first")), ErrorCode.SESSION_SUPERSEDED);
+    run.assertBreaks(
+        "an older opening",
+        () -> run.refuse(run.ask(claim().setSession("second")), ErrorCode.SESSION_SUPERSEDED));
+  }
+
+  @Test
   void aDelayThatEndsEarly() {
     Forgery run = new Forgery(DeadlineChecker::new);
     run.apply(enqueueDelayed(500), enqueued());
@@ -172,6 +229,14 @@ final class ServiceCheckersTest {
     run.answer(run.ask(getTask()), task(TaskState.READY));
     run.assertBreaks(
         "different states", () -> run.answer(run.ask(getTask()), task(TaskState.DEAD)));
+  }
+
+  private static void showLease(Forgery run, long millis) {
+    run.nowMillis++;
+    ClaimedTask.Builder held = ClaimedTask.newBuilder().setId("x").setToken(1).setLeaseMs(millis);
+    run.answer(
+        run.ask(Request.newBuilder().setGetWorker(GetWorker.getDefaultInstance())),
+        Reply.newBuilder().setWorker(WorkerInfo.newBuilder().addHeld(held)));
   }
 
   private static void countReady(Forgery run, int ready) {

@@ -4,6 +4,7 @@ import static io.viewq.simulator.script.Scenario.A;
 import static io.viewq.simulator.script.Scenario.B;
 import static io.viewq.simulator.script.Scenario.C;
 import static io.viewq.simulator.script.Scenario.D;
+import static io.viewq.simulator.script.Scenario.E;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.group.View;
@@ -43,6 +44,20 @@ final class LeaseGraceScenariosTest extends DeviceStory {
     Stream.of(ALL).forEach(node -> story.node(node).setPaused(false));
 
     assertGrace(View.Cause.RESUMED);
+  }
+
+  /** The sequencer goes on ordering for a moment, and its entries survive. */
+  @Test
+  void afterAnOutageThatBeganJustBeforeItWasDue() {
+    runTo(dueAt.minusMillis(100));
+    Stream.of(B, C, D, E).forEach(node -> story.node(node).setPaused(true));
+    story.runFor(Duration.ofSeconds(12));
+    Stream.of(B, C, D, E).forEach(node -> story.node(node).setPaused(false));
+
+    story.runUntil("the group resumes", () -> causes().contains(View.Cause.RESUMED));
+    story.runFor(GRACE.minusSeconds(1));
+    assertThat(story.stateOf("x", D)).isEqualTo(TaskState.CLAIMED);
+    story.finish();
   }
 
   @Test

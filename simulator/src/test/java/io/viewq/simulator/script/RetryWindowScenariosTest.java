@@ -18,8 +18,12 @@ import io.viewq.simulator.clients.Call;
 import io.viewq.simulator.clients.Queues;
 import io.viewq.simulator.cluster.Interception;
 import java.time.Duration;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A claim is retried around the end of its ten minutes, long after its task was completed. */
 final class RetryWindowScenariosTest extends DeviceStory {
@@ -74,6 +78,42 @@ final class RetryWindowScenariosTest extends DeviceStory {
     coldStartAfter(JUST_OUTSIDE);
 
     assertRefusedEverywhere(ErrorCode.OPERATION_EXPIRED);
+  }
+
+  @ExpectedToFail(
+      value = "while every replica is down only wall clocks run, and a jump looks like downtime",
+      withExceptions = AssertionError.class)
+  @Test
+  void afterAColdStartInWhichAllWallClocksJumpedForward() {
+    story.dismissCheckers();
+    jumpWallClocksInAPowerCut(Duration.ofHours(1));
+    coldStartAfter(Duration.ZERO);
+
+    assertThat(story.resend(claim, A).getReplayed()).isTrue();
+  }
+
+  @ExpectedToFail(
+      value = "while every replica is down only wall clocks run, and a jump hides the downtime",
+      withExceptions = AssertionError.class)
+  @Test
+  void afterALongColdStartInWhichAllWallClocksJumpedBack() {
+    story.dismissCheckers();
+    jumpWallClocksInAPowerCut(Duration.ofHours(-1));
+    coldStartAfter(JUST_OUTSIDE);
+
+    assertThat(story.resend(claim, A).getFailure().getCode())
+        .isEqualTo(ErrorCode.OPERATION_EXPIRED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, -1})
+  void howeverWallClocksJumpNothingIsAppliedAgain(int hours) {
+    story.dismissCheckers();
+    jumpWallClocksInAPowerCut(Duration.ofHours(hours));
+    coldStartAfter(JUST_OUTSIDE);
+
+    story.resend(claim, A);
+    assertThat(story.stateOf("y", A)).isEqualTo(TaskState.READY);
   }
 
   /** The new epoch has lasted too short a time for any replica's timers to have run. */
@@ -168,5 +208,10 @@ final class RetryWindowScenariosTest extends DeviceStory {
     assertThat(story.stateOf("x", A)).isEqualTo(TaskState.COMPLETED);
     assertThat(story.stateOf("y", A)).isEqualTo(TaskState.READY);
     story.finish();
+  }
+
+  private void jumpWallClocksInAPowerCut(Duration jump) {
+    story.reboot(ALL);
+    Stream.of(ALL).forEach(node -> story.node(node).jumpWallClock(jump.toMillis()));
   }
 }
