@@ -84,6 +84,7 @@ paths:
                 required: [outcome]
                 properties:
                   outcome: { enum: [done, aborted] }
+                  revoked: { $ref: "#/components/schemas/Revoked" }
                   status: { type: integer }
                   result: { type: object }
         default: { $ref: "#/components/responses/Error" }
@@ -524,6 +525,7 @@ paths:
                 required: [outcome]
                 properties:
                   outcome: { enum: [done, aborted, undecided] }
+                  revoked: { $ref: "#/components/schemas/Revoked" }
                   status: { type: integer }
                   result: { type: object }
         default: { $ref: "#/components/responses/Error" }
@@ -984,6 +986,7 @@ components:
             allOf: [$ref: "#/components/schemas/Changed"]
             required: [cancel_requested]
             properties:
+              revoked: { $ref: "#/components/schemas/Revoked" }
               cancel_requested: { type: boolean }
     Error:
       description: |
@@ -1093,10 +1096,13 @@ components:
       type: object
       properties:
         tasks: { type: array, items: { $ref: "#/components/schemas/Claim" } }
-        revoked:
-          description: In a replay, the tasks that the worker no longer holds. Skip them.
-          type: array
-          items: { type: string }
+        revoked: { $ref: "#/components/schemas/Revoked" }
+    Revoked:
+      description: >-
+        In a replayed or resolved claim, or a replayed extension, the tasks that the worker no
+        longer holds. Skip them.
+      type: array
+      items: { type: string }
     Claim:
       type: object
       required: [id, queue, payload, priority, attempt, token, lease_ms]

@@ -37,7 +37,7 @@ final class Timekeeper {
 
   /** Must hear of every entry, since this replica may be the next sequencer. */
   void beforeAdvancingTo(Checkpoint next) {
-    noteGapUntil(next.timeMillis());
+    noteGapUntil(next.timeMillis(), next.elapsedMillis());
   }
 
   /** Must hear of each entry that ran timers. */
@@ -50,13 +50,14 @@ final class Timekeeper {
         && standing.isSequencer()
         && isDueBy(groupMillis)
         && rest.endMillis() <= clock.monotonicMillis()) {
-      noteGapUntil(standing.groupMillis());
+      noteGapUntil(standing.groupMillis(), state.elapsedAt(standing.groupMillis()));
       flights.sendTimer(state.checkpoint().timeMillis(), graceEndMillis);
     }
   }
 
-  private void noteGapUntil(long groupMillis) {
-    long gapMillis = groupMillis - state.checkpoint().timeMillis();
+  /** Goes by elapsed time, since a flush can lose group time without knowing it. */
+  private void noteGapUntil(long groupMillis, long elapsedMillis) {
+    long gapMillis = elapsedMillis - state.checkpoint().elapsedMillis();
     if (gapMillis > StateMachine.SHORT_OUTAGE_MILLIS && state.hasRunningTimers()) {
       graceEndMillis = Math.max(graceEndMillis, groupMillis + StateMachine.LEASE_GRACE_MILLIS);
     }

@@ -98,6 +98,15 @@ class TimerMessagesTest extends GroupScenario {
   }
 
   @Test
+  void soDoesAnOutageThatOnlyWallClocksShow() {
+    a.send(manager.enqueue("x"));
+    claimFor(3_000);
+    group.resume(0, 12_000);
+
+    assertGraceOf("x");
+  }
+
+  @Test
   void aQuietTimeWithoutTimersIsNoStall() {
     a.send(manager.enqueue("x"));
     group.pass(60_000);

@@ -9,9 +9,11 @@ import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.simulator.observe.Operation;
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A request reaches a node that has just been cut off or paused, and its client goes on. */
 final class GivenUpScenariosTest extends DeviceStory {
@@ -45,6 +47,22 @@ final class GivenUpScenariosTest extends DeviceStory {
     story.finish();
     assertThat(wasApplied).isFalse();
     assertThat(story.stateOf("x", A)).isEqualTo(TaskState.CLAIMED);
+  }
+
+  @ExpectedToFail(
+      value =
+          "an opening with an unknown key that has only just arrived is a rebooted device's, for all that a node can tell",
+      withExceptions = AssertionError.class)
+  @Test
+  void anOpeningThatWasHeldUpOutsideTheClusterDoesNotEndTheNextSession() {
+    OpenSession.Builder open = OpenSession.newBuilder().setWorker("scanner").setKey("given up");
+    Operation inAProxy = story.prepare(Request.newBuilder().setOpenSession(open));
+    Session scanner = story.openSession("scanner");
+    story.runFor(Duration.ofSeconds(30));
+
+    story.send(inAProxy, E).await();
+
+    succeed(scanner, A, Verbs.claim());
   }
 
   private void loseE(boolean isPaused) {
