@@ -17,12 +17,14 @@ A timer message names the time of the last entry that its sender has delivered, 
 In a quiet group the first message marks the time, and a second ends the lease.
 
 While timers run there is [an entry each second](quiet-time.md), so a gap of over 5 s is a stall, whatever its cause. The next timer message then grants the grace.
-The gap is in elapsed time. The new checker found a run in which a restarted replica took its clock from a late message, so that a flush saw no outage of 12 s, though wall clocks did.
-The sender decides on the grace, since whether a replica knows of running timers can depend on when it last wrote back.
+The gap is in elapsed time, so downtime counts. The sender decides on the grace, since whether a replica knows of running timers can depend on when it last wrote back.
+
+The new checker found a third way: after a power cut a replica took its clock from a late message, and the flush believed it that the group had just served.
+A flush now records an outage of unknown length unless a majority have a running clock (`GroupClock`).
 
 ## Cost
 
-In a quiet group a lease ends one round trip later, with one more entry. If only the sequencer's apply thread stalls in such a group, leases get a grace that they did not need.
+In a quiet group a lease ends one round trip later, with one more entry. If only the sequencer's apply thread stalls in such a group, leases get a grace that they did not need. So they do if a failover needs a replica that has only just restarted.
 
 ## Test
 

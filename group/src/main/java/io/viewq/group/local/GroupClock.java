@@ -120,6 +120,10 @@ public final class GroupClock {
       }
       elapsed.add(new Reading(report.elapsed().epoch(), report.elapsed().timeMillis() + ageMillis));
     }
+    // The few that have a clock may have it from a late message, and then see no outage.
+    if (answers.stream().filter(it -> !it.report.time().equals(Reading.NONE)).count() < majority) {
+      servedMillis = NEVER;
+    }
     View last = adopted.lastView();
     long missedMillis =
         Math.max(

@@ -1,5 +1,6 @@
 package io.viewq.simulator.script;
 
+import static io.viewq.simulator.script.Packets.packets;
 import static io.viewq.simulator.script.Scenario.A;
 import static io.viewq.simulator.script.Scenario.B;
 import static io.viewq.simulator.script.Scenario.C;
@@ -8,7 +9,9 @@ import static io.viewq.simulator.script.Scenario.E;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.group.View;
+import io.viewq.group.message.Message;
 import io.viewq.protocol.wire.TaskState;
+import io.viewq.simulator.cluster.Interception;
 import java.time.Duration;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -66,6 +69,25 @@ final class LeaseGraceScenariosTest extends DeviceStory {
     story.start(ALL);
 
     assertGrace(View.Cause.COLD_START, View.Cause.RESUMED);
+  }
+
+  /** A replica takes its clock from such a message, and with it that the group has just served. */
+  @Test
+  void afterAColdStartInWhichMessagesFromBeforeArrive() {
+    Interception late = story.intercept(packets().from(A).to(C).of(Message.Append.class));
+    story.runFor(Duration.ofMillis(300));
+    story.reboot(ALL);
+    story.runFor(Duration.ofSeconds(2));
+    story.start(C);
+    late.release();
+    story.runFor(Duration.ofMillis(100));
+    story.start(A, B, D, E);
+
+    story.awaitView(ALL);
+    story.runFor(Duration.ofSeconds(5));
+    assertThat(causes()).contains(View.Cause.RESUMED);
+    assertThat(story.stateOf("x", D)).isEqualTo(TaskState.CLAIMED);
+    story.finish();
   }
 
   @Test
