@@ -9,6 +9,7 @@ import io.viewq.group.View.Cause;
 import io.viewq.group.flush.FlushRules.Cut;
 import io.viewq.group.local.GroupClock.Answer;
 import io.viewq.group.local.Local;
+import io.viewq.group.local.Silence;
 import io.viewq.group.log.GroupLog;
 import io.viewq.group.log.Mark;
 import io.viewq.group.message.Message;
@@ -34,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Flush {
   private static final long RESEND_MILLIS = 100;
+
+  /** Long enough for a link that carries a large answer to show that it is behind. */
+  private static final long FETCH_AGAIN_MILLIS = 300;
 
   /** This doubles with each of the first failures, in case all the disks are slow. */
   private static final long GIVE_UP_MILLIS = 1_000;
@@ -67,6 +71,8 @@ public final class Flush {
   private final Epoch epoch;
   private final Intent intent;
   private final long patienceMillis;
+  private final Silence sinceProgress;
+  private final Silence sinceFetch;
 
   private NavigableMap<NodeId, Answer> answers = new TreeMap<>();
   private NavigableMap<NodeId, Answer> firstAnswers = new TreeMap<>();
@@ -74,7 +80,7 @@ public final class Flush {
   private @Nullable Cut cut;
   private boolean fetching;
   private long resendAt;
-  private long progressAt;
+  private long wedgedAt;
 
   /** Begins; {@code failures} counts this replica's flushes that have failed in a row. */
   public Flush(Local local, Epoch epoch, Intent intent, int failures) {
@@ -83,6 +89,8 @@ public final class Flush {
     this.epoch = epoch;
     this.intent = intent;
     patienceMillis = GIVE_UP_MILLIS << Math.min(failures, MOST_DOUBLINGS);
+    sinceProgress = new Silence(local, this::awaitsSlowLink);
+    sinceFetch = new Silence(local, this::awaitsSlowLink);
     local.state().promise(epoch);
     wedge();
   }
@@ -94,8 +102,17 @@ public final class Flush {
 
   /** Whether it has stalled, or has lost the replica whose log it must fetch. */
   public boolean hasFailed() {
-    return local.awake().since(progressAt) > patienceMillis
+    return sinceProgress.exceeds(patienceMillis)
         || (cut != null && !local.suspicions().trusts(cut.holder()));
+  }
+
+  /** Whether an answer that it needs may be waiting behind other messages. */
+  private boolean awaitsSlowLink() {
+    return cut != null
+        ? local.isLinkBehind(cut.holder())
+        : local.whereabouts().peers().stream()
+            .filter(peer -> !answers.containsKey(peer) && local.suspicions().trusts(peer))
+            .anyMatch(local::isLinkBehind);
   }
 
   /** Goes as far as the answers allow, and returns the new epoch's sequencer at the end. */
@@ -110,7 +127,6 @@ public final class Flush {
       fetch(cut);
     }
     if (local.awake().now() >= resendAt) {
-      fetching = false;
       sendWedge();
     }
     return null;
@@ -119,7 +135,8 @@ public final class Flush {
   // Step 2: wedge.
 
   private void wedge() {
-    progressAt = local.awake().now();
+    sinceProgress.restart();
+    wedgedAt = local.awake().now();
     sendWedge();
     int asked = asking;
     local
@@ -179,7 +196,7 @@ public final class Flush {
   /** One whose disk is slow is left out in the end, unless it may have the only current log. */
   private boolean awaitsStraggler(Cut possible) {
     return !answers.keySet().containsAll(intent.expected)
-        && (local.awake().since(progressAt) <= STRAGGLER_MILLIS
+        && (local.awake().since(wedgedAt) <= STRAGGLER_MILLIS
             || intent.seenEnd.isAfter(possible.log().end()));
   }
 
@@ -190,8 +207,10 @@ public final class Flush {
   }
 
   private void fetch(Cut cut) {
-    if (!fetching && log.bytesAfter(log.synced()) <= local.tuning().windowBytes()) {
+    if ((!fetching || sinceFetch.exceeds(FETCH_AGAIN_MILLIS))
+        && log.bytesAfter(log.synced()) <= local.tuning().windowBytes()) {
       fetching = true;
+      sinceFetch.restart();
       local.send(cut.holder(), new Message.Fetch(epoch, cut.log().end(), log.summary()));
     }
   }
@@ -206,7 +225,7 @@ public final class Flush {
       log.stabilize(Math.min(cut.log().stable(), copied));
       if (!log.outline().end().equals(endBefore)) {
         fetching = false;
-        progressAt = local.awake().now();
+        sinceProgress.restart();
       }
     }
   }

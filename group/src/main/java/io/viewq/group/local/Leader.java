@@ -13,8 +13,8 @@ public final class Leader {
   private final Local local;
   private final NodeId node;
   private final Epoch epoch;
+  private final Silence silence;
 
-  private long heardAt;
   private boolean resigned;
   private @Nullable String suspicion;
 
@@ -22,6 +22,7 @@ public final class Leader {
     this.local = local;
     this.node = node;
     this.epoch = epoch;
+    silence = new Silence(local, node);
     heard();
   }
 
@@ -34,7 +35,7 @@ public final class Leader {
   }
 
   public void heard() {
-    heardAt = local.awake().now();
+    silence.restart();
     suspicion = null;
     resigned = false;
     checkSuspicion();
@@ -63,6 +64,6 @@ public final class Leader {
     if (resigned) {
       return node + " resigned";
     }
-    return local.awake().since(heardAt) > SILENCE_MILLIS ? local.suspicions().describe(node) : null;
+    return silence.exceeds(SILENCE_MILLIS) ? local.suspicions().describe(node) : null;
   }
 }

@@ -60,6 +60,11 @@ public record Local(
     environment.transport().send(to, message);
   }
 
+  /** See {@link Silence}. */
+  public boolean isLinkBehind(NodeId peer) {
+    return !peer.equals(self) && environment.transport().isBehind(peer);
+  }
+
   public void sendToPeers(Message message) {
     whereabouts.peers().forEach(peer -> send(peer, message));
   }

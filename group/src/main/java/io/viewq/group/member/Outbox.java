@@ -5,6 +5,7 @@ import io.viewq.group.Group;
 import io.viewq.group.Invariant;
 import io.viewq.group.NodeId;
 import io.viewq.group.local.Local;
+import io.viewq.group.local.Silence;
 import io.viewq.group.log.Bundle;
 import io.viewq.group.log.Entry;
 import io.viewq.group.message.Message;
@@ -26,6 +27,7 @@ public final class Outbox {
   private static final long RESEND_BYTES_PER_MILLI = 2 << 10;
 
   private final Local local;
+  private final Silence sinceProgress;
   private final Deque<byte[]> unbundled = new ArrayDeque<>();
   private final Deque<Bundle> unstable = new ArrayDeque<>();
 
@@ -34,12 +36,14 @@ public final class Outbox {
   private long unstableBytes;
 
   private Epoch epoch = Epoch.NONE;
+  private NodeId sequencer;
   private long inherited;
   private boolean mustResend;
-  private long progressAt;
 
   public Outbox(Local local) {
     this.local = local;
+    sequencer = local.self();
+    sinceProgress = new Silence(local, () -> local.isLinkBehind(sequencer));
     sender = local.environment().random().nextLong();
   }
 
@@ -56,15 +60,16 @@ public final class Outbox {
     if (!route.view().epoch().equals(epoch)) {
       // This log now holds the whole cut, so it shows exactly which bundles survived the flush.
       epoch = route.view().epoch();
+      sequencer = route.view().sequencer();
       inherited = lastOrdered();
       mustResend = true;
     }
-    if (mustResend || seemsLost(route)) {
+    if (mustResend || seemsLost()) {
       resend(route);
     }
     while (!unbundled.isEmpty() && unstableBytes < local.tuning().windowBytes()) {
       if (unstable.isEmpty()) {
-        progressAt = local.awake().now();
+        sinceProgress.restart();
       }
       Bundle bundle = nextBundle();
       unstable.add(bundle);
@@ -88,7 +93,7 @@ public final class Outbox {
       Bundle oldest = unstable.remove();
       Invariant.check(oldest.number() == bundle.number(), "a bundle was ordered out of turn");
       unstableBytes -= oldest.size();
-      progressAt = local.awake().now();
+      sinceProgress.restart();
     }
   }
 
@@ -106,10 +111,9 @@ public final class Outbox {
   }
 
   /** While the link is full, what was sent is most likely still in it. */
-  private boolean seemsLost(Route route) {
-    NodeId sequencer = route.view().sequencer();
+  private boolean seemsLost() {
     return !unstable.isEmpty()
-        && local.awake().since(progressAt) > RESEND_MILLIS + unstableBytes / RESEND_BYTES_PER_MILLI
+        && sinceProgress.exceeds(RESEND_MILLIS + unstableBytes / RESEND_BYTES_PER_MILLI)
         && (sequencer.equals(local.self()) || local.environment().transport().hasRoom(sequencer));
   }
 
@@ -121,7 +125,7 @@ public final class Outbox {
       }
     }
     mustResend = false;
-    progressAt = local.awake().now();
+    sinceProgress.restart();
   }
 
   private long lastOrdered() {

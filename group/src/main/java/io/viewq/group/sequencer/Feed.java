@@ -68,6 +68,9 @@ final class Feed {
 
   /** Returns the index after which this replica still needs the log. */
   long wantedIndex() {
+    if (!replica.hasAnswered()) {
+      return 0; // It may be in the middle of a snapshot from an earlier epoch.
+    }
     if (needsSnapshot) {
       return snapshotIndex != 0 ? snapshotIndex : log.stable();
     }

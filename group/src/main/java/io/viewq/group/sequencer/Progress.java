@@ -5,6 +5,7 @@ import io.viewq.group.NodeId;
 import io.viewq.group.Roster;
 import io.viewq.group.View;
 import io.viewq.group.local.Local;
+import io.viewq.group.local.Silence;
 import io.viewq.group.message.Message;
 import io.viewq.group.message.Report;
 import io.viewq.group.message.Standing;
@@ -16,8 +17,12 @@ final class Progress {
   /** A replica that lags and acknowledges nothing new for this long is not waited for. */
   private static final long PATIENCE_MILLIS = 100;
 
+  /** So long may one be silent that is catching up, or each hiccup would spoil its snapshot. */
+  private static final long ABSENCE_MILLIS = 10_000;
+
   private final Local local;
   private final NodeId node;
+  private final Silence silence;
 
   private Incarnation incarnation = Incarnation.NONE;
   private Standing standing = Standing.BLANK;
@@ -25,17 +30,17 @@ final class Progress {
   private long round;
   private int reach;
 
-  private long heardAt;
   private long advancedAt;
   private long healthyAt;
   private long absentAt = Integer.MIN_VALUE;
   private boolean inStep;
+  private boolean wasInStep;
 
   Progress(Local local, NodeId node) {
     this.local = local;
     this.node = node;
-    heardAt = local.awake().now();
-    healthyAt = heardAt;
+    silence = new Silence(local, node);
+    healthyAt = local.awake().now();
   }
 
   NodeId node() {
@@ -79,10 +84,10 @@ final class Progress {
     if (ack.standing() == Standing.VOTER) {
       standing = Standing.VOTER;
     }
-    heardAt = local.awake().now();
+    silence.restart();
     if (ack.match() > match) {
       match = ack.match();
-      advancedAt = heardAt;
+      advancedAt = local.awake().now();
     }
     round = Math.max(round, ack.round());
     reach = ack.reach();
@@ -102,6 +107,19 @@ final class Progress {
     } else if (local.awake().since(advancedAt) > PATIENCE_MILLIS) {
       inStep = false;
     }
+    if (isResponsive()) {
+      wasInStep = inStep;
+    }
+  }
+
+  /** Whether the log is to be kept for it. */
+  boolean isWaitedFor() {
+    return isResponsive() || (!wasInStep && unresponsiveMillis() < ABSENCE_MILLIS);
+  }
+
+  /** Whether it has acknowledged anything in this epoch. */
+  boolean hasAnswered() {
+    return round > 0;
   }
 
   boolean isAdmittedIn(Roster roster) {
@@ -118,7 +136,7 @@ final class Progress {
   }
 
   boolean isResponsive() {
-    return local.suspicions().trusts(node) && local.awake().since(heardAt) <= RESPONSIVE_MILLIS;
+    return !silence.exceeds(RESPONSIVE_MILLIS) && local.suspicions().trusts(node);
   }
 
   /** Whether it has caught up, and has kept moving since. */

@@ -115,11 +115,11 @@ final class Replicas {
     return null;
   }
 
-  /** Returns the index after which some responsive replica still needs the log. */
+  /** Returns the index after which some replica that is waited for still needs the log. */
   long wantedIndex() {
     long wanted = local.log().stable();
     for (Feed feed : feeds) {
-      if (feed.replica().isResponsive()) {
+      if (feed.replica().isWaitedFor()) {
         wanted = Math.min(wanted, feed.wantedIndex());
       }
     }

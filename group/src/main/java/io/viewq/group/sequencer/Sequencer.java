@@ -57,7 +57,7 @@ public final class Sequencer {
     service = new ServiceWatch(local, rounds);
   }
 
-  /** Returns the index after which some responsive replica still needs the log. */
+  /** See {@link Replicas#wantedIndex}. */
   public long wantedIndex() {
     return replicas.wantedIndex();
   }

@@ -6,6 +6,7 @@ import io.viewq.group.Application;
 import io.viewq.group.NodeId;
 import io.viewq.group.Snapshot;
 import io.viewq.group.local.Local;
+import io.viewq.group.local.Silence;
 import io.viewq.group.message.Message.Chunk;
 import io.viewq.group.message.Message.ChunkRequest;
 import java.util.ArrayList;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * state, so it stays good through any view change and any replica may give one.
  */
 public final class SnapshotDonor {
-  private static final long IDLE_MILLIS = 10_000;
+  static final long IDLE_MILLIS = 10_000;
 
   /**
    * A receiver wants only one. But a first request may be a late copy from a transfer that it has
@@ -54,7 +55,7 @@ public final class SnapshotDonor {
 
   public void tick() {
     for (Donation donation : donations) {
-      if (local.awake().since(donation.askedAt) > IDLE_MILLIS) {
+      if (donation.sinceRequest.exceeds(IDLE_MILLIS)) {
         donation.close();
       }
     }
@@ -70,6 +71,7 @@ public final class SnapshotDonor {
     private final NodeId receiver;
     private final long transfer;
     private final long id = local.environment().random().nextLong();
+    private final Silence sinceRequest;
 
     private @Nullable Snapshot snapshot;
     private @Nullable Chunk sent;
@@ -81,6 +83,7 @@ public final class SnapshotDonor {
     Donation(NodeId receiver, long transfer) {
       this.receiver = receiver;
       this.transfer = transfer;
+      sinceRequest = new Silence(local, receiver);
       local.await(application.snapshot(), this::opened, _ -> close());
     }
 
@@ -95,6 +98,7 @@ public final class SnapshotDonor {
 
     void onRequest(long chunk) {
       askedAt = local.awake().now();
+      sinceRequest.restart();
       asked = Math.max(asked, chunk);
       if (sent != null && sent.chunk() == chunk) {
         send(sent);

@@ -6,6 +6,7 @@ import io.viewq.group.Invariant;
 import io.viewq.group.NodeId;
 import io.viewq.group.Restore;
 import io.viewq.group.local.Local;
+import io.viewq.group.local.Silence;
 import io.viewq.group.log.LogOutline;
 import io.viewq.group.log.Mark;
 import io.viewq.group.member.Deliverer;
@@ -47,8 +48,9 @@ public final class SnapshotReceiver {
     Step step = Step.AWAITING_CHUNK;
     long snapshot;
     long chunk;
-    long askedAt;
-    long progressAt = local.awake().now();
+    long progressAt = startedAt;
+    final Silence sinceRequest;
+    final Silence sinceProgress;
     Checkpoint checkpoint = Checkpoint.ORIGIN;
     @Nullable Restore restore;
 
@@ -58,6 +60,15 @@ public final class SnapshotReceiver {
     Transfer(NodeId donor, long logLength) {
       this.donor = donor;
       this.logLength = logLength;
+      sinceRequest = new Silence(local, donor);
+      sinceProgress = new Silence(local, donor);
+    }
+
+    /** The more has been copied, the longer it is worth waiting for the donor. */
+    boolean hasStalled(long leastMillis) {
+      long investedMillis = progressAt - startedAt;
+      return sinceProgress.exceeds(
+          Math.clamp(investedMillis, leastMillis, SnapshotDonor.IDLE_MILLIS));
     }
   }
 
@@ -87,9 +98,15 @@ public final class SnapshotReceiver {
     return transfer != null && transfer.step == Step.COMMITTING;
   }
 
-  /** Returns the place of the snapshot being received, or 0. */
+  /**
+   * Returns the place of the snapshot being received, or 0. Until its first chunk has come, which
+   * can take long, that is about where the log ended when it was asked for.
+   */
   public long snapshotIndex() {
-    return transfer == null ? 0 : transfer.checkpoint.index();
+    if (transfer == null) {
+      return 0;
+    }
+    return transfer.checkpoint.index() > 0 ? transfer.checkpoint.index() : transfer.logLength;
   }
 
   /**
@@ -165,6 +182,8 @@ public final class SnapshotReceiver {
       current.step = Step.AWAITING_CHUNK;
       current.chunk++;
       current.progressAt = local.awake().now();
+      current.sinceProgress.restart();
+      current.sinceRequest.restart();
       Chunk early = current.early;
       current.early = null;
       if (early != null) {
@@ -183,7 +202,7 @@ public final class SnapshotReceiver {
   }
 
   private void ask(Transfer current, long chunk) {
-    current.askedAt = local.awake().now();
+    current.sinceRequest.restart();
     local.send(current.donor, new ChunkRequest(current.id, chunk));
   }
 
@@ -198,11 +217,15 @@ public final class SnapshotReceiver {
     } else if (current.step == Step.AWAITING_APPLICATION && deliverer.pause()) {
       commit(current);
     } else if (current.step == Step.AWAITING_CHUNK) {
-      if (local.awake().since(current.progressAt) > GIVE_UP_MILLIS) {
+      if (current.hasStalled(GIVE_UP_MILLIS)) {
         abandon();
-      } else if (local.awake().since(current.askedAt) > RESEND_MILLIS) {
+      } else if (current.sinceRequest.exceeds(RESEND_MILLIS)) {
         ask(current, current.chunk);
       }
+    } else if (current.step == Step.WRITING
+        && current.sinceRequest.exceeds(SnapshotDonor.IDLE_MILLIS / 3)) {
+      // The donor has gone on to the next chunk, and takes this only as a sign of life.
+      ask(current, current.chunk);
     }
   }
 
@@ -211,7 +234,7 @@ public final class SnapshotReceiver {
     if (transfer != null
         && transfer.step == Step.AWAITING_CHUNK
         && !local.suspicions().trusts(transfer.donor)
-        && local.awake().since(transfer.progressAt) > 2 * RESEND_MILLIS) {
+        && transfer.hasStalled(2 * RESEND_MILLIS)) {
       abandon();
     }
   }

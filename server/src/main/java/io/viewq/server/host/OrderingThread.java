@@ -139,6 +139,12 @@ final class OrderingThread {
         Link link = mesh.linkTo(to);
         return link != null && link.hasRoom();
       }
+
+      @Override
+      public boolean isBehind(NodeId peer) {
+        Link link = mesh.linkTo(peer);
+        return link != null && link.isBehind();
+      }
     };
   }
 

@@ -68,6 +68,7 @@ public final class Link {
   private final Incumbents incumbents;
   private final Listener listener;
   private final Agenda.Item flush;
+  private final Echoes echoes = new Echoes();
   private Future<?> checks;
   private boolean isResting;
   private boolean isAmidFrame;
@@ -104,6 +105,11 @@ public final class Link {
     return channel.isWritable();
   }
 
+  /** Whether frames wait behind others, in either direction. Only a data link finds that out. */
+  public boolean isBehind() {
+    return echoes.isLate();
+  }
+
   /** Whether a frame from the peer has begun to arrive, and is not yet whole. */
   public boolean isAmidFrame() {
     return isAmidFrame;
@@ -115,7 +121,14 @@ public final class Link {
    * @return where the caller must write exactly that many bytes, at once
    */
   public ByteBuf send(int bytes) {
-    int needed = Integer.BYTES + bytes;
+    return reserve(Integer.BYTES + bytes).writeInt(bytes);
+  }
+
+  private void signal(int signal) {
+    reserve(Integer.BYTES).writeInt(signal);
+  }
+
+  private ByteBuf reserve(int needed) {
     if (chunk == null || chunk.writableBytes() < needed) {
       writeChunk();
       chunk = channel.alloc().directBuffer(Math.max(CHUNK_BYTES, needed));
@@ -123,7 +136,7 @@ public final class Link {
     sentSinceCheck = true;
     endRest();
     flush.markDue();
-    return chunk.writeInt(bytes);
+    return chunk;
   }
 
   public void close() {
@@ -185,10 +198,16 @@ public final class Link {
     silentMillis += channel.config().isAutoRead() ? CHECK_MILLIS : 0;
     if (silentMillis > theirs.purpose().silenceMillis) {
       abort();
+    } else if (isData() && echoes.check()) {
+      signal(Echoes.CALL);
     } else if (!sentSinceCheck) {
       send(0);
     }
     sentSinceCheck = false;
+  }
+
+  private boolean isData() {
+    return theirs.purpose() == Purpose.DATA;
   }
 
   /** A peer that still shows signs of life is waiting for what was sent before the rest began. */
@@ -225,6 +244,10 @@ public final class Link {
       silentMillis = 0;
       while (channel.isActive() && in.readableBytes() >= Integer.BYTES) {
         int bytes = in.getInt(in.readerIndex());
+        if (isData() && (bytes == Echoes.CALL || bytes == Echoes.ECHO)) {
+          onSignal(in.readInt());
+          continue;
+        }
         if (bytes < 0 || bytes > maxFrameBytes()) {
           throw new BadFrameException("it sent a frame of " + bytes + " bytes");
         }
@@ -239,6 +262,14 @@ public final class Link {
           endRest();
           listener.received(Link.this, in.nioBuffer(start, bytes));
         }
+      }
+    }
+
+    private void onSignal(int signal) {
+      if (signal == Echoes.CALL) {
+        signal(Echoes.ECHO);
+      } else {
+        echoes.heard();
       }
     }
 

@@ -64,6 +64,18 @@ class MeshTest {
       loop.execute(() -> mesh.linkTo(new NodeId(to)).send(bytes.length).writeBytes(bytes));
     }
 
+    void awaitBehind(int peer, boolean expected) throws InterruptedException {
+      BlockingQueue<Boolean> seen = new LinkedBlockingQueue<>();
+      for (int looks = 0; looks < 3_000; looks++) {
+        loop.execute(() -> seen.add(mesh.linkTo(new NodeId(peer)).isBehind()));
+        if (next(seen) == expected) {
+          return;
+        }
+        Thread.sleep(10);
+      }
+      throw new AssertionError("isBehind never became " + expected);
+    }
+
     void close() {
       port.close();
       loop.close();
@@ -111,6 +123,21 @@ class MeshTest {
       assertThat(next(one.events).equals("n2: " + text)).isTrue();
       assertThat(next(two.events).equals("n1: " + text)).isTrue();
     }
+  }
+
+  @Test
+  void aLinkIsBehindWhileItsFramesWait() throws Exception {
+    Peer one = new Peer(1);
+    Peer two = new Peer(2);
+    assertThat(next(one.events)).isEqualTo("connected n2");
+    assertThat(next(two.events)).isEqualTo("connected n1");
+
+    two.loop.execute(() -> two.mesh.setReading(false));
+    one.awaitBehind(2, true);
+    two.loop.execute(() -> two.mesh.setReading(true));
+    one.awaitBehind(2, false);
+
+    assertThat(one.events).as("the link stayed open").isEmpty();
   }
 
   @ParameterizedTest

@@ -23,6 +23,8 @@ public final class Network {
   private static final int LINK_BUFFER_BYTES = 32 << 10;
   private static final int REORDER_MICROS = 30_000;
 
+  private static final int BEHIND_MICROS = 100_000;
+
   /** Sees each packet as it is sent. */
   public interface Interceptor {
     /** Returns whether it has taken the packet off the network. */
@@ -38,6 +40,10 @@ public final class Network {
     int generation;
     int bytesInFlight;
     long lastArrivalMicros;
+
+    /** When all that it has been given will have left, if the bandwidth is limited. */
+    long idleMicros;
+
     long messages;
     long heartbeats;
   }
@@ -50,6 +56,9 @@ public final class Network {
   private final Link[][] links;
   private final List<Interceptor> interceptors = new ArrayList<>();
   private Weather weather = Weather.FAIR;
+
+  /** Of each link in each direction; 0 for no limit. */
+  private int bytesPerSecond;
 
   Network(Cluster cluster) {
     this.cluster = cluster;
@@ -66,6 +75,11 @@ public final class Network {
   public void setWeather(Weather changed) {
     trace.print("net", changed::toString);
     weather = changed;
+  }
+
+  /** Has messages take time for their size. Heartbeats still pass at once. */
+  public void limitBandwidth(int bytesPerSecond) {
+    this.bytesPerSecond = bytesPerSecond;
   }
 
   public void intercept(Interceptor interceptor) {
@@ -92,6 +106,7 @@ public final class Network {
   /** Ends every fault. What is already on its way may still be late. */
   public void heal() {
     setWeather(Weather.FAIR);
+    bytesPerSecond = 0;
     interceptors.clear();
     mendAll();
   }
@@ -132,6 +147,13 @@ public final class Network {
       @Override
       public boolean hasRoom(NodeId to) {
         return link(sender.node(), to).bytesInFlight < LINK_BUFFER_BYTES;
+      }
+
+      @Override
+      public boolean isBehind(NodeId peer) {
+        long idleMicros =
+            Math.max(link(sender.node(), peer).idleMicros, link(peer, sender.node()).idleMicros);
+        return idleMicros > scheduler.nowMicros() + BEHIND_MICROS;
       }
     };
   }
@@ -201,8 +223,9 @@ public final class Network {
     printer.print(packet, "");
     int generation = link.generation;
     link.bytesInFlight += bytes.length;
-    link.lastArrivalMicros =
-        Math.max(link.lastArrivalMicros, scheduler.nowMicros() + latencyMicros());
+    long wireMicros = bytesPerSecond == 0 ? 0 : 1_000_000L * bytes.length / bytesPerSecond;
+    link.idleMicros = Math.max(link.idleMicros, scheduler.nowMicros()) + wireMicros;
+    link.lastArrivalMicros = Math.max(link.lastArrivalMicros, link.idleMicros + latencyMicros());
     scheduler.afterMicros(
         link.lastArrivalMicros - scheduler.nowMicros(),
         () -> {

@@ -134,6 +134,11 @@ public final class Scenario {
     cluster.network().cut(from, to);
   }
 
+  /** See {@link io.viewq.simulator.cluster.Network#limitBandwidth}. */
+  public void limitBandwidth(int bytesPerSecond) {
+    cluster.network().limitBandwidth(bytesPerSecond);
+  }
+
   /** Mends every cut. */
   public void mend() {
     cluster.network().mendAll();

@@ -69,6 +69,23 @@ final class CrowdedLogScenariosTest extends DeviceStory {
     story.finish();
   }
 
+  @Test
+  void aCopyThatOutlastsItsReprieveEndsAtALaterTry() {
+    beginTransfer(Duration.ofMillis(1_100));
+    while (!story.isReady(C) && story.now().compareTo(REPRIEVE.multipliedBy(10)) < 0) {
+      int before = tasks;
+      offerTask();
+      if (tasks > before) {
+        succeed(manager, A, Verbs.cancel("t" + before)); // Or each copy would be longer.
+      }
+    }
+
+    assertThat(snapshotsInstalledOn(C)).hasSizeGreaterThan(1);
+    assertThat(story.isReady(C)).as("C has caught up under the load").isTrue();
+    nextChunkAt = Duration.ofDays(-1);
+    story.finish();
+  }
+
   private void beginTransfer(Duration chunkGap) {
     outgrowTheLog();
     story.intercept(packets().of(Chunk.class, _ -> !isChunkDue(chunkGap)));

@@ -94,6 +94,34 @@ final class TransferScenariosTest extends DeviceStory {
   }
 
   @Test
+  void theLogIsKeptForAReceiverThatIsSilentForAMoment() {
+    beginTransfer();
+    fill(A, (int) (2 * LogLimits.TINY.softBytes() / KIBIBYTE));
+
+    Interception answers =
+        story.intercept(it -> it.from().equals(C) && it.message() instanceof Message.Mismatch);
+    story.runFor(Duration.ofSeconds(2));
+    answers.lift();
+
+    assertItEndsAfter(1);
+  }
+
+  @Test
+  void aNewSequencerKeepsTheLogUntilTheReceiverHasAnswered() {
+    beginTransfer();
+    fill(A, (int) (2 * LogLimits.TINY.softBytes() / KIBIBYTE));
+
+    Interception answers =
+        story.intercept(it -> it.from().equals(C) && it.message() instanceof Message.Mismatch);
+    story.crash(A);
+    story.runFor(Duration.ofMillis(700));
+    answers.lift();
+    story.start(A);
+
+    assertItEndsAfter(1);
+  }
+
+  @Test
   void aTransferOutlivesItsDonor() {
     beginTransfer();
     NodeId donor = chunks.getFirst().from();

@@ -136,7 +136,9 @@ public final class SharedLog {
     }
     if (choresDue) {
       choresMillis = nowMillis + CHORES_MILLIS;
-      trimmer.trim(isSpaceShort());
+      if (trimmer.trim(isSpaceShort())) {
+        reprieve.fellShort(nowMillis);
+      }
       crowded = reprieve.isOverdrawn(nowMillis) && trimmer.isOldestWanted();
       chain.maintain();
       sizeBytes = chain.sizeBytes();

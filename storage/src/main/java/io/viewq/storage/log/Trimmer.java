@@ -25,15 +25,23 @@ final class Trimmer {
     this.limits = limits;
   }
 
-  /** When space is short, nothing is kept on the mere chance that a replica will miss it. */
-  void trim(boolean spaceShort) {
+  /**
+   * When space is short, nothing is kept on the mere chance that a replica will miss it.
+   *
+   * @return whether entries went that a replica still wanted
+   */
+  boolean trim(boolean spaceShort) {
     long softBytes = spaceShort ? 0 : limits.softBytes();
     long hardBytes = spaceShort ? limits.softBytes() : limits.hardBytes();
     boolean trimmed = true;
+    boolean tookWanted = false;
     while (trimmed && chain.sizeBytes() > softBytes) {
       boolean sparingWanted = chain.sizeBytes() <= hardBytes;
+      boolean isWanted = !sparingWanted && isOldestWanted();
       trimmed = chain.oldestSealed().map(oldest -> tryToTrim(oldest, sparingWanted)).orElse(false);
+      tookWanted |= trimmed && isWanted;
     }
+    return tookWanted;
   }
 
   /** Whether a replica that is catching up needs the oldest segment. */
