@@ -20,6 +20,7 @@ import io.viewq.server.topology.Topology;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.Socket;
+import java.net.SocketException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -193,11 +194,12 @@ class MeshTest {
   }
 
   @Test
-  void aSilentLinkIsClosed() throws Exception {
+  void aSilentLinkIsResetSoThatNothingOfItArrivesLater() throws Exception {
     Peer two = new Peer(2);
-    try (Socket _ = connect(2, hello(identity(cluster, 1), 2))) {
+    try (Socket socket = connect(2, hello(identity(cluster, 1), 2))) {
       assertThat(next(two.events)).isEqualTo("connected n1");
       assertThat(next(two.events)).isEqualTo("disconnected n1");
+      assertThatThrownBy(socket.getInputStream()::readAllBytes).isInstanceOf(SocketException.class);
     }
   }
 

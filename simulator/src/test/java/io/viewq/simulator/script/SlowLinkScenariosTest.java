@@ -7,7 +7,6 @@ import static io.viewq.simulator.script.Scenario.C;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.viewq.group.View;
 import io.viewq.group.message.Message;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Write;
