@@ -4,6 +4,7 @@ import static io.viewq.server.TestClusters.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -289,10 +290,12 @@ class NodeTest {
 
     start(1, "second");
 
-    Thread.sleep(AMPLE_MILLIS);
-
-    assertThat(send(1, countTasks()))
-        .matches(reply -> reply.hasFailure() || reply.getQueue().getReady() == 1);
+    long endNanos = System.nanoTime() + MILLISECONDS.toNanos(AMPLE_MILLIS);
+    while (System.nanoTime() - endNanos < 0) {
+      assertThat(send(1, countTasks()))
+          .matches(reply -> reply.hasFailure() || reply.getQueue().getReady() == 1);
+      Thread.sleep(20);
+    }
     assertThat(decide(2, countTasks()).getQueue().getReady()).isOne();
   }
 

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.util.HashedWheelTimer;
 import io.netty.util.Timeout;
-import io.netty.util.Timer;
 import io.netty.util.TimerTask;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.viewq.dispatch.RequestMemory;
@@ -21,7 +20,8 @@ import java.util.function.Consumer;
  * @param admitted bounds those that the dispatchers have under way
  * @param deadlines has a thread that no disk can block; see {@link WatchedRequest}
  */
-record Applying(Workers workers, Budget waiting, RequestMemory admitted, Timer deadlines) {
+record Applying(
+    Workers workers, Budget waiting, RequestMemory admitted, HashedWheelTimer deadlines) {
   private static final int DEADLINE_TICK_MILLIS = 50;
 
   Applying(Sizing sizing, int groups, Consumer<Throwable> failed) {
@@ -36,7 +36,7 @@ record Applying(Workers workers, Budget waiting, RequestMemory admitted, Timer d
   }
 
   /** The timer would only log a task's failure. */
-  private static Timer newTimer(Consumer<Throwable> failed) {
+  private static HashedWheelTimer newTimer(Consumer<Throwable> failed) {
     return new HashedWheelTimer(
         new DefaultThreadFactory("deadlines", /* daemon= */ true),
         DEADLINE_TICK_MILLIS,

@@ -82,6 +82,8 @@ public final class Host implements AutoCloseable {
 
   public void start() {
     applying.workers().start();
+    // It would start at the first request, and never work again if it then got no thread.
+    applying.deadlines().start();
     ordering.loop().start();
     detector.start();
   }
