@@ -14,10 +14,13 @@ The client tries again after that refusal, and any operation that meets its dead
 
 The command resolves the operation itself. It prints the result if there is one, and exits with 4 and the last refusal if there is none. It exits with 5 only if that fails too.
 
+On a real full disk that was not enough. A second run resolved the operation and then sent it again to fetch the verdict, and the node refused that copy for its disk too, for as long as it stayed full.
+The Java client now reports `OPERATION_ABORTED` from the `resolve` itself.
+
 ## Cost
 
 Where the group is down, a command takes 2 s longer to exit with 5.
 
 ## Test
 
-`ZoneCommandsTest.anOperationThatWasRefusedUntilTheTimeoutIsNotCalledUnknown`.
+`ZoneCommandsTest.anOperationThatWasRefusedUntilTheTimeoutIsNotCalledUnknown`, and `RunningAgainTest.aFullDiskDoesNotHoldUpTheNewsThatAnOperationWasAborted`.

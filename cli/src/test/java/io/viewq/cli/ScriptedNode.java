@@ -62,8 +62,8 @@ final class ScriptedNode implements Backend, AutoCloseable {
   /** The answer to all but the opening of a session; null for none. */
   volatile Reply reply;
 
-  /** If set, a {@code resolve} succeeds, and this becomes the {@link #reply}. */
-  volatile Reply afterResolving;
+  /** Whether a {@code resolve} says "not applied", instead of getting the {@link #reply}. */
+  volatile boolean abortsOnResolve;
 
   /** Answers that come first, one for each request, openings included. */
   final Queue<Reply> firstReplies = new ConcurrentLinkedQueue<>();
@@ -90,8 +90,7 @@ final class ScriptedNode implements Backend, AutoCloseable {
     } else if (request.request().hasOpenSession()) {
       caller.reply(
           Reply.newBuilder().setSessionOpened(SessionOpened.newBuilder().setSession("s")).build());
-    } else if (request.request().hasResolve() && afterResolving != null) {
-      reply = afterResolving;
+    } else if (request.request().hasResolve() && abortsOnResolve) {
       caller.reply(Reply.newBuilder().setResolved(Resolved.getDefaultInstance()).build());
     } else if (reply != null) {
       lastRequest = request.request();

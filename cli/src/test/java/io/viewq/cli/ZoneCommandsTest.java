@@ -194,7 +194,7 @@ class ZoneCommandsTest extends CommandTest {
   @Test
   void anOperationThatWasRefusedUntilTheTimeoutIsNotCalledUnknown() {
     node.reply = Replies.failure(ErrorCode.DISK_FULL, "The disk is full.");
-    node.afterResolving = Replies.failure(ErrorCode.OPERATION_ABORTED, "Aborted.");
+    node.abortsOnResolve = true;
     Outcome outcome = viewq("enqueue dock pick {} --timeout 2s");
     assertThat(outcome.exitCode()).isEqualTo(4);
     assertThat(outcome.err()).contains("The disk is full.", "No task changed");

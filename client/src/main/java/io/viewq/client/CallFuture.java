@@ -7,6 +7,7 @@ import io.viewq.protocol.Replies;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Resolved;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BooleanSupplier;
@@ -15,6 +16,15 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of a call. It turns the end of the run's exchange into a typed result or exception. */
 final class CallFuture<T> extends ResultFuture<T> implements Exchange.Listener {
+  private static final Reply ABORTED =
+      Replies.failure(
+          ErrorCode.OPERATION_ABORTED,
+          "The operation was given up, and was not applied. Make a new one if you still want it.");
+  private static final Reply LOST_SINCE =
+      Replies.failure(
+          ErrorCode.STALE_TOKEN,
+          "The lease was extended, but the claim has ended since. Stop work on the task.");
+
   private final Engine engine;
   private final Request request;
   private final Fate fate;
@@ -34,7 +44,7 @@ final class CallFuture<T> extends ResultFuture<T> implements Exchange.Listener {
     this.result = result;
     this.dueAt = Engine.dueAt(deadline);
     // An abandoned operation must not be applied now, behind those that were started since. Once it
-    // is resolved, sending it can only fetch its original result or OPERATION_ABORTED.
+    // is resolved, sending it can only fetch its original result.
     boolean resolvesFirst = request.hasWrite() && fate.isAbandoned();
     this.exchange = new Exchange(resolvesFirst ? Exchange.resolving(request) : request, fate, this);
   }
@@ -46,21 +56,11 @@ final class CallFuture<T> extends ResultFuture<T> implements Exchange.Listener {
   @Override
   public void onReply(Reply reply) {
     if (reply.hasFailure()) {
-      super.completeExceptionally(ViewqException.of(reply));
-    } else if (request.getWrite().hasExtend()
-        && reply.hasChanged()
-        && reply.getRevokedCount() > 0) {
-      // A device asks this in order to know that it may move.
-      super.completeExceptionally(
-          ViewqException.of(
-              Replies.failure(
-                  ErrorCode.STALE_TOKEN,
-                  "The lease was extended, but the claim has ended since. Stop work on the task.")));
+      fail(reply);
     } else if (request.hasWrite() && reply.hasResolved()) {
-      exchange = new Exchange(request, fate, this);
-      if (!isDone()) {
-        send();
-      }
+      onResolved(reply.getResolved());
+    } else if (request.getWrite().hasExtend() && reply.getRevokedCount() > 0) {
+      fail(LOST_SINCE); // A device asks this in order to know that it may move.
     } else {
       try {
         super.complete(result.apply(reply));
@@ -68,6 +68,22 @@ final class CallFuture<T> extends ResultFuture<T> implements Exchange.Listener {
         super.completeExceptionally(e);
       }
     }
+  }
+
+  private void onResolved(Resolved resolved) {
+    if (!resolved.hasOriginal()) {
+      // A node would say the same of a copy, but with a full disk it refuses that unseen.
+      fail(ABORTED);
+      return;
+    }
+    exchange = new Exchange(request, fate, this);
+    if (!isDone()) {
+      send();
+    }
+  }
+
+  private void fail(Reply failure) {
+    super.completeExceptionally(ViewqException.of(failure));
   }
 
   @Override

@@ -55,6 +55,23 @@ class RunningAgainTest extends ScriptedTest {
   }
 
   @Test
+  void aFullDiskDoesNotHoldUpTheNewsThatAnOperationWasAborted() {
+    cluster.script =
+        copy -> {
+          if (copy.request().hasResolve()) {
+            decide(copy);
+          } else {
+            copy.refuse(ErrorCode.DISK_FULL);
+          }
+        };
+    Operation<?> enqueue = open(cluster.client()).enqueue("pick", "{}");
+    enqueue.start().cancel(true);
+
+    assertThat(catchThrowableOfType(ViewqException.class, enqueue::run).code())
+        .isEqualTo(ErrorCode.OPERATION_ABORTED);
+  }
+
+  @Test
   void anAbandonedClaimThatWasAppliedIsReplayedWithoutItsRevokedTasks() throws Exception {
     var claim = open(cluster.client()).claim(Duration.ofMinutes(1), "pick");
     var first = claim.start();

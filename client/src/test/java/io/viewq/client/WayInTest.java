@@ -14,7 +14,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -44,8 +43,9 @@ class WayInTest extends ScriptedTest {
       // Each client draws its own order.
       var builder = ViewqClient.builder(nodes).threads(thread).minHedgeDelay(HEDGE);
       var maps = Stream.generate(() -> builder.build().describeCluster().start()).limit(20);
-      assertThat(maps.toList().stream().map(CompletableFuture::join))
-          .allMatch(map -> map.getNodesCount() == 5);
+      for (var map : maps.toList()) {
+        assertThat(map.get().getNodesCount()).isEqualTo(5);
+      }
     }
   }
 
