@@ -13,7 +13,6 @@ import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Requeue;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,6 +21,7 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 
 /**
  * A robot that carries out the tasks in the queue {@code pick}, whichever servers fail.
@@ -45,7 +45,8 @@ public final class Robot {
 
   private Robot(Session session) {
     this.session = session;
-    String name = URLEncoder.encode(session.zone().name() + " " + session.worker(), UTF_8);
+    UUID name =
+        UUID.nameUUIDFromBytes((session.zone().name() + "\n" + session.worker()).getBytes(UTF_8));
     this.resumptions = Path.of(System.getProperty("java.io.tmpdir"), "viewq-robot-" + name);
   }
 

@@ -46,7 +46,7 @@ class RobotTest extends ScriptedTest {
     cluster.script =
         copy -> {
           if (copy.request().hasOpenSession()) {
-            var opened = SessionOpened.newBuilder().setSession("s").setWorker("robot");
+            var opened = SessionOpened.newBuilder().setSession("s").setWorker("倉".repeat(40));
             opened.addAllHeld(claimed("t").getClaims().getTasksList());
             copy.answer(Reply.newBuilder().setSessionOpened(opened));
           } else if (copy.write().getRequeue().hasReason()) {
