@@ -63,6 +63,7 @@ class OpenApiTest(unittest.TestCase):
     def test_every_answer_is_described_and_everything_described_occurs(self) -> None:
         self.tour_writes()
         self.tour_retries()
+        self.tour_a_lost_task()
         self.tour_reads()
         self.tour_inspection()
         self.tour_outage()
@@ -106,6 +107,17 @@ class OpenApiTest(unittest.TestCase):
             self.call("getOperation", operation=key)
         self.call("resolve", {})
         self.call("openSession", {"worker": "robot"}, key="boot")
+
+    def tour_a_lost_task(self) -> None:
+        self.call("enqueue", {"queue": "lost", "tasks": [{"id": "lost", "payload": None}]})
+        claim, extend = (f"{self.session}:{next(SEQS)}" for _ in range(2))
+        (task,) = self.call("claim", {"task": "lost"}, claim)["tasks"]
+        held = {"task": "lost", "token": task["token"]}
+        self.call("extend", held, extend)
+        self.call("release", {"task": "lost", "expect": {"holder": "robot"}})
+        self.assertEqual(self.call("extend", held, extend)["revoked"], ["lost"])
+        self.assertEqual(self.call("resolve", {}, claim)["revoked"], ["lost"])
+        self.assertEqual(self.call("getOperation", operation=claim)["revoked"], ["lost"])
 
     def tour_reads(self) -> None:
         for task in "abcz":
