@@ -55,6 +55,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -254,21 +255,16 @@ class SecureClusterTest {
 
   @Test
   void aNodeMustHaveTheNameByWhichItWasDialled() throws IOException {
-    Address first = cluster.nodes().getFirst();
-    try (ServerSocket proxy = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"));
-        Socket toNode = new Socket(first.host(), first.nativePort())) {
+    try (ServerSocket proxy = new ServerSocket(0, 50, InetAddress.ofLiteral("127.0.0.1"))) {
+      Thread.startVirtualThread(new FutureTask<>(() -> passOn(proxy, cluster.nodes().getFirst())));
       String alias = "127.0.0.1:" + (proxy.getLocalPort() - Framing.PORT_OFFSET);
       clients.add(credentials(token("admin", "a")).javaClient(List.of(alias)).build());
       CompletableFuture<ClusterMap> answer = clients.getLast().describeCluster().start();
-      try (Socket fromClient = proxy.accept()) {
-        forward(fromClient, toNode);
-        forward(toNode, fromClient);
 
-        assertThatThrownBy(answer::join)
-            .cause()
-            .isInstanceOf(AccessException.class)
-            .hasMessageContaining("No subject alternative names matching IP address 127.0.0.1");
-      }
+      assertThatThrownBy(() -> answer.get(1, TimeUnit.MINUTES))
+          .cause()
+          .isInstanceOf(AccessException.class)
+          .hasMessageContaining("No subject alternative names matching IP address 127.0.0.1");
     }
   }
 
@@ -325,9 +321,24 @@ class SecureClusterTest {
     int status(String verb, String key, String body) throws Exception;
   }
 
+  /** Takes every connection until it is closed, since a client tries a lone address again. */
+  private static Void passOn(ServerSocket proxy, Address node) throws IOException {
+    while (true) {
+      Socket fromClient = proxy.accept();
+      Socket toNode = new Socket(node.host(), node.nativePort());
+      forward(fromClient, toNode);
+      forward(toNode, fromClient);
+    }
+  }
+
   private static void forward(Socket from, Socket to) {
     Thread.startVirtualThread(
-        new FutureTask<>(() -> from.getInputStream().transferTo(to.getOutputStream())));
+        new FutureTask<>(
+            () -> {
+              try (to) {
+                return from.getInputStream().transferTo(to.getOutputStream());
+              }
+            }));
   }
 
   private static boolean isAllowed(Supplier<Call<?>> call) {
