@@ -29,6 +29,7 @@ import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Date;
 import java.util.List;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -113,6 +114,7 @@ public final class Tls implements AutoCloseable {
     List<X509Certificate> authorities = Pem.readCertificates(authority);
     List<X509Certificate> certificates = Pem.readCertificates(chain);
     PrivateKey privateKey = Pem.readAnyPrivateKey(key);
+    Instant began = Instant.now();
     String problem;
     try {
       Tls tls = new Tls(node.cluster(), authorities, certificates, privateKey);
@@ -130,6 +132,8 @@ public final class Tls implements AutoCloseable {
     // The handshake's failure does not tell reliably whether a date is at fault.
     for (X509Certificate certificate : certificates) {
       try {
+        // It may have become valid during the handshake.
+        certificate.checkValidity(Date.from(began));
         certificate.checkValidity();
       } catch (CertificateExpiredException | CertificateNotYetValidException e) {
         throw new ConfigException(refusal + ". " + describeDates(certificate), e);
