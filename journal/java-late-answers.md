@@ -15,7 +15,9 @@ The client passed on whatever answer came, however old, and a replayed `extend` 
 
 An answer was written after its request was sent, and after the last ping that has been answered on its connection. That bounds its age without comparing clocks, and a node that owes an answer is now
 pinged each second even while it talks. If an answer that grants a task may be over 2 s old, the request goes again, and the replay's `revoked` decides. The limit grows with the answer's size and doubles
-at each check, so the slowest network still gets an answer. A revoked `extend` fails as `STALE_TOKEN`, and `resolve` passes `revoked` on.
+at each check, so the slowest network still gets an answer. A session's revoked `extend` fails as `STALE_TOKEN`, and `resolve` passes `revoked` on.
+`ViewqClient.call` gives the node's own reply: at first it failed too, and the audit of a fault run rightly saw two answers to one operation.
+That audit now checks `revoked` of replayed extensions and resolved claims as well.
 
 A connection with unanswered requests is reset instead of closed, and so is each that may still hold an opening which was given up.
 

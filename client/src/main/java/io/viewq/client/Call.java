@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,13 +20,24 @@ public class Call<T> {
   private final Engine engine;
   private final Supplier<Request> request;
   private final Fate fate;
+  private final UnaryOperator<Reply> check;
   private final Function<Reply, T> result;
   private final @Nullable Duration deadline;
 
   Call(Engine engine, Supplier<Request> request, Function<Reply, T> result) {
+    this(engine, request, UnaryOperator.identity(), result);
+  }
+
+  /** Creates a call that fails if {@code check} throws, in whatever form its result is wanted. */
+  Call(
+      Engine engine,
+      Supplier<Request> request,
+      UnaryOperator<Reply> check,
+      Function<Reply, T> result) {
     this.engine = engine;
     this.request = request;
     this.fate = new Fate();
+    this.check = check;
     this.result = result;
     this.deadline = null;
   }
@@ -34,6 +46,7 @@ public class Call<T> {
     this.engine = call.engine;
     this.request = call.request;
     this.fate = call.fate;
+    this.check = call.check;
     this.result = result;
     this.deadline = deadline;
   }
@@ -81,7 +94,8 @@ public class Call<T> {
   }
 
   private CallFuture<T> send() {
-    CallFuture<T> future = new CallFuture<>(engine, request(), fate, result, deadline);
+    CallFuture<T> future =
+        new CallFuture<>(engine, request(), fate, check.andThen(result), deadline);
     future.send();
     return future;
   }

@@ -20,10 +20,6 @@ final class CallFuture<T> extends ResultFuture<T> implements Exchange.Listener {
       Replies.failure(
           ErrorCode.OPERATION_ABORTED,
           "The operation was given up, and was not applied. Make a new one if you still want it.");
-  private static final Reply LOST_SINCE =
-      Replies.failure(
-          ErrorCode.STALE_TOKEN,
-          "The lease was extended, but the claim has ended since. Stop work on the task.");
 
   private final Engine engine;
   private final Request request;
@@ -59,8 +55,6 @@ final class CallFuture<T> extends ResultFuture<T> implements Exchange.Listener {
       fail(reply);
     } else if (request.hasWrite() && reply.hasResolved()) {
       onResolved(reply.getResolved());
-    } else if (request.getWrite().hasExtend() && reply.getRevokedCount() > 0) {
-      fail(LOST_SINCE); // A device asks this in order to know that it may move.
     } else {
       try {
         super.complete(result.apply(reply));

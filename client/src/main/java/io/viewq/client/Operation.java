@@ -1,6 +1,8 @@
 package io.viewq.client;
 
 import io.viewq.client.engine.Engine;
+import io.viewq.protocol.Replies;
+import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 import java.util.function.Function;
 
@@ -10,8 +12,21 @@ import java.util.function.Function;
  * the original result, or fails as {@code OPERATION_ABORTED}.
  */
 public final class Operation<T> extends Call<T> {
+  private static final Reply LOST_SINCE =
+      Replies.failure(
+          ErrorCode.STALE_TOKEN,
+          "The lease was extended, but the claim has ended since. Stop work on the task.");
+
   Operation(Engine engine, NumberedOnce request, Function<Reply, T> result) {
-    super(engine, request, result);
+    super(engine, request, Operation::unlessExtendedAndLost, result);
+  }
+
+  // A device extends its lease in order to know that it may move.
+  private static Reply unlessExtendedAndLost(Reply reply) {
+    if (reply.hasChanged() && reply.getRevokedCount() > 0) {
+      throw ViewqException.of(LOST_SINCE);
+    }
+    return reply;
   }
 
   /**

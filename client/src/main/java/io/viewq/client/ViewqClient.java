@@ -87,7 +87,8 @@ public final class ViewqClient implements AutoCloseable {
 
   /**
    * Prepares any request, for tools that build their own. It is routed and repeated like every
-   * other. The client sets {@code id} and {@code Write.after}; the caller answers for the rest.
+   * other. The client sets {@code id} and {@code Write.after}; the caller answers for the rest, and
+   * gets the node's reply as it is, {@code revoked} and all.
    */
   public Call<Reply> call(Request request) {
     Request withoutId = request.toBuilder().clearId().build();

@@ -7,9 +7,12 @@ import io.viewq.client.FakeNode.Received;
 import io.viewq.protocol.wire.Changed;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Extend;
 import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Resolved;
 import io.viewq.protocol.wire.TaskState;
+import io.viewq.protocol.wire.Write;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -25,6 +28,22 @@ class LateAnswerTest extends ScriptedTest {
     assertThatThrownBy(open(cluster.client()).extend(TASK)::run)
         .isInstanceOfSatisfying(
             TaskException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.STALE_TOKEN));
+  }
+
+  @Test
+  void aReplayedExtensionOfALostTaskFailsThoughItsWholeReplyIsWanted() {
+    cluster.script = copy -> copy.answer(extended().addRevoked("t"));
+    assertThatThrownBy(open(cluster.client()).extend(TASK).wholeReply()::run)
+        .isInstanceOf(TaskException.class);
+  }
+
+  @Test
+  void aToolThatBuildsItsOwnExtensionGetsTheNodesReply() {
+    cluster.script = copy -> copy.answer(extended().addRevoked("t"));
+    Write.Builder extension =
+        Write.newBuilder().setSession("s").setSeq(1).setExtend(Extend.newBuilder().setTask("t"));
+    Request request = Request.newBuilder().setZone("z").setWrite(extension).build();
+    assertThat(cluster.client().build().call(request).run().getRevokedList()).containsExactly("t");
   }
 
   @Test

@@ -49,9 +49,7 @@ final class GroupAudit {
     for (int i = 0; i < steps.size(); i++) {
       replay(steps.get(i), knownByNanos[i]);
     }
-    exchanges.stream()
-        .filter(exchange -> exchange.request().hasWrite() && exchange.reply().getReplayed())
-        .forEach(this::checkRevoked);
+    exchanges.stream().filter(GroupAudit::tellsAResultAgain).forEach(this::checkRevoked);
     history.notes(Blackout.class).forEach(this::checkNoneServed);
     history.notes(Settled.class).forEach(this::checkDelaysEnded);
   }
@@ -137,6 +135,11 @@ final class GroupAudit {
       findings.violation(objection.rule(), objection.getMessage() + ", but " + step);
       unknownFromNanos.put(zone, Long.MIN_VALUE);
     }
+  }
+
+  private static boolean tellsAResultAgain(Exchange exchange) {
+    return (exchange.request().hasWrite() && exchange.reply().getReplayed())
+        || exchange.reply().getResolved().hasOriginal();
   }
 
   private void checkRevoked(Exchange replay) {

@@ -22,14 +22,18 @@ import io.viewq.fleet.history.Entry.Settled;
 import io.viewq.fleet.history.Entry.View;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.wire.Cancel;
+import io.viewq.protocol.wire.Changed;
 import io.viewq.protocol.wire.Claims;
 import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Extend;
 import io.viewq.protocol.wire.ListTasks;
 import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Resolved;
 import io.viewq.protocol.wire.TaskPage;
+import io.viewq.protocol.wire.TaskState;
+import io.viewq.protocol.wire.Write;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -326,6 +330,41 @@ class AuditTest {
           } else {
             s.replay(claim, "t");
           }
+        });
+  }
+
+  @Test
+  void catchesAReplayedExtensionThatHidesItsLostTask() throws IOException {
+    assertCaught(
+        Rule.REVOKED,
+        (s, lie) -> {
+          s.enqueue(task("t"));
+          s.claim("a", grant("t", 1));
+          Exchange extension =
+              s.write(
+                  "a",
+                  Write.newBuilder().setExtend(Extend.newBuilder().setTask("t").setToken(1)),
+                  Reply.newBuilder()
+                      .setChanged(
+                          Changed.newBuilder()
+                              .setState(TaskState.CLAIMED)
+                              .setCancelRequested(false)));
+          s.complete("a", "t", 1);
+          s.replay(extension, lie ? new String[0] : new String[] {"t"});
+        });
+  }
+
+  @Test
+  void catchesAResolvedClaimThatHidesItsLostTask() throws IOException {
+    assertCaught(
+        Rule.REVOKED,
+        (s, lie) -> {
+          s.enqueue(task("t"));
+          Exchange claim = s.claim("a", grant("t", 1));
+          if (lie) {
+            s.complete("a", "t", 1);
+          }
+          s.resolve(claim.request(), Resolved.newBuilder().setOriginal(claim.reply()));
         });
   }
 

@@ -2,10 +2,10 @@ package io.viewq.fleet.audit.model;
 
 import io.viewq.fleet.audit.model.Board.Span;
 import io.viewq.fleet.history.Entry.Exchange;
-import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Claims;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Write;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -48,17 +48,24 @@ public final class ZoneModel {
     }
   }
 
-  /** Checks the {@code revoked} of a replayed claim, once all steps have been taken. */
+  /** Checks the {@code revoked} of a result that was told again, once all steps have been taken. */
   public void checkRevoked(Exchange replay) {
     Reply reply = replay.reply();
-    Claims claims = reply.hasCompleted() ? reply.getCompleted().getNext() : reply.getClaims();
-    for (ClaimedTask task : claims.getTasksList()) {
-      Span end = board.endOfHold(task.getToken());
-      boolean revoked = reply.getRevokedList().contains(task.getId());
-      if (revoked ? end.fromNanos() > replay.receivedNanos() : end.toNanos() < replay.sentNanos()) {
-        throw new Objection(
-            Rule.REVOKED, task.getId() + (revoked ? " was still held" : " was no longer held"));
-      }
+    Reply result = reply.hasResolved() ? reply.getResolved().getOriginal() : reply;
+    Claims claims = result.hasCompleted() ? result.getCompleted().getNext() : result.getClaims();
+    claims.getTasksList().forEach(task -> checkRevoked(replay, task.getId(), task.getToken()));
+    Write write = replay.request().getWrite();
+    if (write.hasExtend() && result.hasChanged()) {
+      checkRevoked(replay, write.getExtend().getTask(), write.getExtend().getToken());
+    }
+  }
+
+  private void checkRevoked(Exchange replay, String task, long token) {
+    Span end = board.endOfHold(token);
+    boolean revoked = replay.reply().getRevokedList().contains(task);
+    if (revoked ? end.fromNanos() > replay.receivedNanos() : end.toNanos() < replay.sentNanos()) {
+      throw new Objection(
+          Rule.REVOKED, task + (revoked ? " was still held" : " was no longer held"));
     }
   }
 
