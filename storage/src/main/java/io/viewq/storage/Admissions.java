@@ -1,33 +1,54 @@
 package io.viewq.storage;
 
 import io.viewq.storage.identity.DeferredWitness;
+import io.viewq.storage.identity.Witness.Testimony;
 import io.viewq.storage.log.LogSetup;
 import io.viewq.storage.log.SharedLog;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.Set;
 
-/** The groups that have admitted the node's incarnation. For the ordering thread. */
+/** The groups that have admitted the node's incarnation. */
 public final class Admissions {
   private final DeferredWitness witness;
   private final SharedLog log;
   private final LogSetup setup;
   private final Set<Integer> groups = new HashSet<>();
+  private volatile boolean hasAny;
+  private volatile long completeGroups;
 
   Admissions(DeferredWitness witness, SharedLog log, LogSetup setup) {
     this.witness = witness;
     this.log = log;
     this.setup = setup;
+    hasAny = !setup.disk().exists(Layout.UNADMITTED_MARK);
   }
 
-  /** Call it before the group's replica notes in its journal that it has been admitted. */
+  /**
+   * Call it on the ordering thread, before the group's replica notes in its journal that it has
+   * been admitted.
+   */
   public void add(int group) {
     if (groups.isEmpty()) {
       setup.host().janitor().execute(this::deleteMark);
     }
     groups.add(group);
-    witness.admit(
-        log.groups(), groups.containsAll(log.groups()), setup.host().clock().wallMillis());
+    boolean isComplete = groups.containsAll(log.groups());
+    witness.admit(log.groups(), isComplete, setup.host().clock().wallMillis());
+    hasAny = true;
+    if (isComplete) {
+      completeGroups = Testimony.digestOf(log.groups());
+    }
+  }
+
+  /** Whether any group has ever admitted the disk. For any thread. */
+  boolean hasAny() {
+    return hasAny;
+  }
+
+  /** Returns the groups' digest once all have admitted it, and 0 until then. For any thread. */
+  long completeGroups() {
+    return completeGroups;
   }
 
   /**

@@ -2,6 +2,7 @@ package io.viewq.storage;
 
 import io.viewq.group.Incarnation;
 import io.viewq.storage.disk.Disk;
+import io.viewq.storage.identity.DiskHistory;
 import io.viewq.storage.identity.Owner;
 import io.viewq.storage.identity.RefusedException;
 import io.viewq.storage.identity.Standing;
@@ -11,7 +12,6 @@ import io.viewq.storage.log.LogHost;
 import io.viewq.storage.log.LogLimits;
 import io.viewq.storage.log.SharedLog;
 import java.io.IOException;
-import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 
@@ -38,20 +38,20 @@ public record DataDirectory(
       LogLimits limits,
       LogHost host) {}
 
-  /** Like {@link #open(Setup, Executor, Optional)}, on the caller's thread alone. */
+  /** Like {@link #open(Setup, Executor, DiskHistory)}, on the caller's thread alone. */
   public static DataDirectory open(Setup setup) throws IOException {
-    return open(setup, Runnable::run, Optional.empty());
+    return open(setup, Runnable::run, DiskHistory.EMPTY);
   }
 
   /**
    * Recovers the log and opens the state, blocking.
    *
    * @param readers reads the log's segments, several at once if it can
-   * @param markCopy what the node last noted of its log outside the data directory
+   * @param history what the node has noted of its disks outside the data directory
    * @throws RefusedException if the directory is another node's, or in an unknown format
    */
-  public static DataDirectory open(Setup setup, Executor readers, Optional<SyncMark.Note> markCopy)
+  public static DataDirectory open(Setup setup, Executor readers, DiskHistory history)
       throws IOException {
-    return new Startup(setup, readers, markCopy).run();
+    return new Startup(setup, readers, history).run();
   }
 }

@@ -1,7 +1,7 @@
 package io.viewq.storage;
 
-import io.viewq.group.Incarnation;
 import io.viewq.storage.disk.DamageException;
+import io.viewq.storage.identity.DiskHistory;
 import io.viewq.storage.identity.SyncMark.Note;
 import io.viewq.storage.identity.Witness.Admission;
 import io.viewq.storage.identity.Witness.Testimony;
@@ -14,34 +14,57 @@ import java.util.Set;
  * counts against the disk only where it is ahead of it.
  *
  * @param mark the one in the data directory
- * @param markCopy the one in the node's own directory
  */
-record Evidence(Optional<Testimony> testimony, Optional<Note> mark, Optional<Note> markCopy) {
+record Evidence(Optional<Testimony> testimony, Optional<Note> mark, DiskHistory history) {
   /**
-   * Checks a disk whose log ends at that batch, and holds those groups.
+   * What is in the data directory.
    *
+   * @param lastBatch where its log ends
    * @param isAdmitted whether any group has ever admitted the disk
+   * @param isOfEarlierRelease whether only releases that keep no marks have made its log
+   * @param hasSetAside whether anything has been set aside there, and so may have been put back
+   */
+  record Found(
+      long disk,
+      long lastBatch,
+      Set<Integer> groups,
+      boolean isAdmitted,
+      boolean isOfEarlierRelease,
+      boolean hasSetAside) {}
+
+  /**
+   * Returns the {@link Note#since} of the disk's further notes.
+   *
    * @throws DamageException if the node has said things that the disk does not remember
    */
-  void check(Incarnation found, long lastBatch, Set<Integer> groups, boolean isAdmitted)
-      throws DamageException {
-    Optional<Note> own = mark.filter(note -> note.disk() == found.disk());
+  long check(Found found) throws DamageException {
     if (testimony.isPresent()) {
-      Testimony seen = testimony.get();
-      if (seen.incarnation().disk() == found.disk()) {
-        // The numbers go on from start to start, and every start adds a batch.
-        requireReached(seen.syncs(), lastBatch);
-      } else if (isAdmitted && isReplaced(seen, own, groups)) {
-        throw new DamageException(
-            "the disk is old: the node's groups have since admitted another data directory");
+      checkWitness(testimony.get(), found);
+    }
+    Optional<Note> own = ownMark(found);
+    if (own.isPresent()) {
+      requireReached(own.get().batch(), found);
+    }
+    Optional<Note> copy = history.noteOn(found.disk());
+    long since = own.map(Note::since).orElseGet(() -> sinceWithoutMark(found, copy));
+    if (copy.isPresent() && since <= copy.get().since()) {
+      requireReached(copy.get().batch(), found);
+      long groups = Testimony.digestOf(found.groups());
+      if (history
+          .since(found.disk())
+          .anyMatch(it -> it.groups() == groups && isIdleSince(it.note().wallMillis(), found))) {
+        throw replaced();
       }
     }
-    // A disk without a mark may have run under an earlier release, which does not renew the copy.
-    if (own.isPresent()) {
-      requireReached(own.get().batch(), lastBatch);
-      if (markCopy.isPresent() && markCopy.get().disk() == found.disk()) {
-        requireReached(markCopy.get().batch(), lastBatch);
-      }
+    return since;
+  }
+
+  private void checkWitness(Testimony seen, Found found) throws DamageException {
+    if (seen.incarnation().disk() == found.disk()) {
+      // The numbers go on from start to start, and every start adds a batch.
+      requireReached(seen.syncs(), found);
+    } else if (found.isAdmitted() && isReplaced(seen, found)) {
+      throw replaced();
     }
   }
 
@@ -49,17 +72,46 @@ record Evidence(Optional<Testimony> testimony, Optional<Note> mark, Optional<Not
    * Whether the other disk that the witness speaks for is the later one, and stands in for all of
    * this one. It may have started from an outdated map, and never heard of some of these groups.
    */
-  private static boolean isReplaced(Testimony other, Optional<Note> own, Set<Integer> groups) {
+  private boolean isReplaced(Testimony other, Found found) {
     return other.admission() != Admission.PARTIAL
-        && (other.groups() == 0 || other.groups() == Testimony.digestOf(groups))
-        && own.filter(note -> note.wallMillis() > other.swornMillis()).isEmpty();
+        && (other.groups() == 0 || other.groups() == Testimony.digestOf(found.groups()))
+        && isIdleSince(other.swornMillis(), found);
   }
 
-  private static void requireReached(long syncedBatch, long lastBatch) throws DamageException {
-    if (syncedBatch > lastBatch) {
+  /**
+   * The copy's notes hold for a disk without a mark too, unless somebody has gone back on purpose.
+   * Contents that were put back lie beside the mark of the disk that they replace. And a log from
+   * before the upgrade can have passed that point only if an earlier release has run on it again.
+   */
+  private long sinceWithoutMark(Found found, Optional<Note> copy) {
+    if (copy.isEmpty()) {
+      return found.lastBatch();
+    }
+    long since = copy.get().since();
+    if (mark.isPresent() && found.hasSetAside()) {
+      return Math.max(found.lastBatch(), since + 1);
+    }
+    return found.isOfEarlierRelease() ? Math.max(found.lastBatch(), since) : since;
+  }
+
+  private Optional<Note> ownMark(Found found) {
+    return mark.filter(note -> note.disk() == found.disk());
+  }
+
+  private boolean isIdleSince(long wallMillis, Found found) {
+    return ownMark(found).filter(note -> note.wallMillis() > wallMillis).isEmpty();
+  }
+
+  private static DamageException replaced() {
+    return new DamageException(
+        "the disk is old: the node's groups have since admitted another data directory");
+  }
+
+  private static void requireReached(long syncedBatch, Found found) throws DamageException {
+    if (syncedBatch > found.lastBatch()) {
       throw new DamageException(
           "the disk is old or damaged: its log ends at batch %d, but batch %d was synced"
-              .formatted(lastBatch, syncedBatch));
+              .formatted(found.lastBatch(), syncedBatch));
     }
   }
 }

@@ -1,22 +1,22 @@
 package io.viewq.storage;
 
 import io.viewq.storage.disk.RealDisk;
+import io.viewq.storage.identity.DiskHistory;
 import io.viewq.storage.identity.SyncMark;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes the {@link SyncMark} durable soon after each write, and keeps a copy in the node's own
- * directory, which stays as it is when the data directory is replaced by an old one. Each job has a
- * thread, so no answer waits for either, and neither waits for the other's disk.
+ * Makes the {@link SyncMark} durable soon after each write, and copies it to the {@link
+ * DiskHistory}. Each job has a thread, so no answer waits for either, and neither waits for the
+ * other's disk.
  */
 final class MarkKeeper implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(MarkKeeper.class);
@@ -27,20 +27,22 @@ final class MarkKeeper implements Closeable {
   private static final Duration COPY_INTERVAL = Duration.ofSeconds(1);
 
   private final SyncMark mark;
+  private final Admissions admissions;
   private final CountDownLatch closed = new CountDownLatch(1);
   private boolean hasCopyFailed;
 
-  MarkKeeper(SyncMark mark) {
+  MarkKeeper(SyncMark mark, Admissions admissions) {
     this.mark = mark;
+    this.admissions = admissions;
   }
 
-  /** The copy is only further evidence, so a node whose directory is unusable goes without. */
-  static Optional<SyncMark.Note> readCopy(Path home) {
+  /** It is only further evidence, so a node whose directory is unusable goes without. */
+  static DiskHistory readHistory(Path home) {
     try (RealDisk disk = new RealDisk(home)) {
-      return new SyncMark(disk).read();
+      return DiskHistory.read(disk);
     } catch (IOException e) {
       LOG.warn("cannot read {}: {}", home.resolve(SyncMark.FILE), e.toString());
-      return Optional.empty();
+      return DiskHistory.EMPTY;
     }
   }
 
@@ -57,17 +59,19 @@ final class MarkKeeper implements Closeable {
         });
   }
 
-  /** Likewise. */
+  /** Likewise. Starts on empty directories may be many, and must not crowd out the real disk. */
   void keepCopied(Path home) {
-    repeat(COPY_INTERVAL, () -> mark.latest().ifPresent(note -> copy(note, home)));
+    repeat(
+        COPY_INTERVAL,
+        () -> mark.latest().filter(_ -> admissions.hasAny()).ifPresent(note -> copy(note, home)));
   }
 
   private void copy(SyncMark.Note note, Path home) {
     try (RealDisk disk = new RealDisk(home)) {
-      SyncMark copy = new SyncMark(disk);
-      if (!copy.read().equals(Optional.of(note))) {
-        copy.write(note);
-        copy.sync();
+      DiskHistory stored = DiskHistory.read(disk);
+      DiskHistory next = stored.with(note, admissions.completeGroups());
+      if (!next.equals(stored)) {
+        next.write(disk);
       }
       hasCopyFailed = false;
     } catch (IOException e) {

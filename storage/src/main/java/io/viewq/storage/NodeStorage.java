@@ -5,6 +5,7 @@ import io.viewq.group.Clock;
 import io.viewq.storage.disk.Disk;
 import io.viewq.storage.disk.IoThreads;
 import io.viewq.storage.disk.RealDisk;
+import io.viewq.storage.identity.DiskHistory;
 import io.viewq.storage.identity.MappedWitness;
 import io.viewq.storage.identity.ProcessLock;
 import io.viewq.storage.identity.Witness;
@@ -89,10 +90,10 @@ public final class NodeStorage implements AutoCloseable {
           DataDirectory.open(
               setup,
               recovery.start("log-scanner", readers),
-              config.home().flatMap(MarkKeeper::readCopy));
+              config.home().map(MarkKeeper::readHistory).orElse(DiskHistory.EMPTY));
     }
     headroom.takeBack();
-    MarkKeeper marks = own(new MarkKeeper(directory.mark()));
+    MarkKeeper marks = own(new MarkKeeper(directory.mark(), directory.admissions()));
     threads.start("mark-sync", 1).execute(marks::keepSynced);
     config
         .home()

@@ -4,6 +4,7 @@ import io.viewq.group.Incarnation;
 import io.viewq.storage.disk.DamageException;
 import io.viewq.storage.disk.Disk;
 import io.viewq.storage.identity.DeferredWitness;
+import io.viewq.storage.identity.DiskHistory;
 import io.viewq.storage.identity.Identity;
 import io.viewq.storage.identity.Owner;
 import io.viewq.storage.identity.Standing;
@@ -28,14 +29,14 @@ final class Startup {
   private final Disk disk;
   private final DeferredWitness witness;
   private final SyncMark mark;
-  private final Optional<SyncMark.Note> markCopy;
+  private final DiskHistory history;
   private final SavedState state;
   private final LogSetup logSetup;
   private final Executor readers;
 
-  Startup(DataDirectory.Setup setup, Executor readers, Optional<SyncMark.Note> markCopy) {
+  Startup(DataDirectory.Setup setup, Executor readers, DiskHistory history) {
     this.readers = readers;
-    this.markCopy = markCopy;
+    this.history = history;
     owner = setup.owner();
     disk = setup.disk();
     witness = new DeferredWitness(setup.witness());
@@ -69,27 +70,36 @@ final class Startup {
       return startBlank("the last start was blank, and did not finish");
     }
     LogRecovery recovery = new LogRecovery(logSetup);
+    long notedSince;
     try {
-      verify(identity.get().incarnation(), recovery);
+      notedSince = verifyLog(identity.get().incarnation(), recovery);
+      openState(recovery);
     } catch (DamageException e) {
       recovery.abandon();
       state.close();
       return distrust(String.valueOf(e.getMessage()));
     }
-    return resume(identity.get().incarnation(), recovery);
+    return resume(identity.get().incarnation(), recovery, notedSince);
   }
 
-  private void verify(Incarnation incarnation, LogRecovery recovery) throws IOException {
+  /** Returns what {@link Evidence#check} does. */
+  private long verifyLog(Incarnation incarnation, LogRecovery recovery) throws IOException {
     if (disk.exists(Layout.DAMAGE_MARK)) {
       throw new DamageException("the last run found damage");
     }
     recovery.scan(readers);
-    new Evidence(witness.testimony(), mark.read(), markCopy)
+    return new Evidence(witness.testimony(), mark.read(), history)
         .check(
-            incarnation,
-            recovery.lastBatch(),
-            recovery.firstIndexes().keySet(),
-            !disk.exists(Layout.UNADMITTED_MARK));
+            new Evidence.Found(
+                incarnation.disk(),
+                recovery.lastBatch(),
+                recovery.firstIndexes().keySet(),
+                !disk.exists(Layout.UNADMITTED_MARK),
+                recovery.isOfEarlierRelease(),
+                disk.exists(SetAside.DIRECTORY)));
+  }
+
+  private void openState(LogRecovery recovery) throws IOException {
     if (Headroom.isExhausted(disk)) {
       recovery.freeUnusedSpace();
     }
@@ -104,7 +114,8 @@ final class Startup {
     }
   }
 
-  private DataDirectory resume(Incarnation found, LogRecovery recovery) throws IOException {
+  private DataDirectory resume(Incarnation found, LogRecovery recovery, long notedSince)
+      throws IOException {
     Optional<Testimony> seen = witness.testimony();
     Optional<Testimony> proof = seen.filter(testimony -> testimony.incarnation().equals(found));
     boolean proven = proof.isPresent();
@@ -114,6 +125,7 @@ final class Startup {
     }
     SharedLog log = recovery.resume();
     Admission admission = proof.map(Testimony::admission).orElse(Admission.PARTIAL);
+    beginMark(incarnation, log, notedSince);
     swear(incarnation, log, admission, proof.map(Testimony::groups).orElse(0L));
     if (proven) {
       return judged(incarnation, Standing.PROVEN, "the witness vouches for the disk", log);
@@ -138,20 +150,23 @@ final class Startup {
     disk.create(Layout.UNADMITTED_MARK).close();
     disk.syncDirectory(Disk.ROOT);
     Incarnation incarnation = new Incarnation(newId(), newId());
+    beginMark(incarnation, log, 0);
     swear(incarnation, log, Admission.PARTIAL, 0);
     new Identity(owner, incarnation).write(disk);
     return judged(incarnation, Standing.BLANK, reason, log);
   }
 
-  private void swear(Incarnation incarnation, SharedLog log, Admission admission, long groups)
-      throws IOException {
-    mark.write(new SyncMark.Note(incarnation.disk(), log.syncs(), wallMillis()));
+  private void beginMark(Incarnation incarnation, SharedLog log, long since) throws IOException {
+    mark.write(new SyncMark.Note(incarnation.disk(), since, log.syncs(), wallMillis()));
+  }
+
+  private void swear(Incarnation incarnation, SharedLog log, Admission admission, long groups) {
     witness.swear(new Testimony(incarnation, log.syncs(), admission, groups, wallMillis()));
   }
 
   private void noteSynced(long batch) throws IOException {
     witness.advance(batch);
-    mark.write(new SyncMark.Note(mark.latest().orElseThrow().disk(), batch, wallMillis()));
+    mark.write(mark.latest().orElseThrow().advanced(batch, wallMillis()));
   }
 
   private long wallMillis() {

@@ -3,14 +3,19 @@ package io.viewq.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.group.NodeId;
+import io.viewq.storage.disk.Checksums;
+import io.viewq.storage.disk.RealDisk;
 import io.viewq.storage.identity.MappedWitness;
 import io.viewq.storage.identity.Owner;
 import io.viewq.storage.identity.Standing;
 import io.viewq.storage.identity.SyncMark;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -37,8 +42,14 @@ class OldDiskTest {
   }
 
   private void append(int index) throws Exception {
-    try (RealNode node = start("home", "data")) {
+    serve("home", "data", index);
+  }
+
+  /** Runs the node until its one group has admitted it, and it has logged an entry. */
+  private void serve(String home, String data, int index) throws Exception {
+    try (RealNode node = start(home, data)) {
       node.journal(0).append(index, new byte[1]);
+      node.storage.directory().admissions().add(0);
       node.sync();
     }
   }
@@ -57,13 +68,143 @@ class OldDiskTest {
   void anOldDataDirectoryIsSetAsideAndCanBePutBack() throws IOException {
     assertThat(standingWith("home", "old-data")).isEqualTo(Standing.BLANK);
 
-    Path data = root.resolve("old-data");
-    for (String name : Layout.CONTENTS) {
-      Files.move(data.resolve(name), root.resolve(name));
-      Files.move(data.resolve("set-aside/1").resolve(name), data.resolve(name));
+    putBack("old-data");
+    assertThat(standingWith("home", "old-data")).isEqualTo(Standing.UNPROVEN);
+    assertThat(standingWith("home", "old-data")).isEqualTo(Standing.PROVEN);
+  }
+
+  private void putBack(String name) throws IOException {
+    Path data = root.resolve(name);
+    for (String part : Layout.CONTENTS) {
+      Files.move(data.resolve(part), root.resolve(part));
+      Files.move(data.resolve("set-aside/1").resolve(part), data.resolve(part));
     }
     reboot();
-    assertThat(standingWith("home", "old-data")).isEqualTo(Standing.UNPROVEN);
+  }
+
+  @Test
+  void anOldDataDirectoryWithoutItsMarkIsSetAside() throws IOException {
+    Files.delete(root.resolve("old-data").resolve(SyncMark.FILE));
+
+    assertThat(standingWith("home", "old-data")).isEqualTo(Standing.BLANK);
+  }
+
+  @Test
+  void aCopyFromBeforeTheUpgradeIsSetAsideAndCanBePutBack() throws Exception {
+    upgradeAndGoOn();
+    assertThat(standingWith("upgraded-home", "before")).isEqualTo(Standing.BLANK);
+
+    putBack("before");
+    assertThat(standingWith("upgraded-home", "before")).isEqualTo(Standing.UNPROVEN);
+  }
+
+  @Test
+  void aCopyOnWhichTheEarlierReleaseHasRunAgainMayBeUpgradedAgain() throws Exception {
+    upgradeAndGoOn();
+    standingWith("elsewhere", "before");
+    leaveAsAnEarlierReleaseWould("before");
+    RealNode.copyTree(root.resolve("upgraded-home"), root.resolve("never-renewed"));
+
+    assertThat(standingWith("upgraded-home", "before")).isEqualTo(Standing.UNPROVEN);
+    reboot();
+    assertThat(standingWith("never-renewed", "before")).isEqualTo(Standing.UNPROVEN);
+  }
+
+  /** Keeps a copy of the data directory as "before". */
+  private void upgradeAndGoOn() throws Exception {
+    leaveAsAnEarlierReleaseWould("data");
+    RealNode.copyTree(root.resolve("data"), root.resolve("before"));
+    for (int index = 3; index < 8; index++) {
+      serve("upgraded-home", "data", index);
+    }
+    reboot();
+  }
+
+  private void leaveAsAnEarlierReleaseWould(String data) throws IOException {
+    Files.delete(root.resolve(data).resolve(SyncMark.FILE));
+    try (Stream<Path> segments = Files.list(root.resolve(data).resolve("log"))) {
+      for (Path segment : segments.filter(it -> it.toString().endsWith(".segment")).toList()) {
+        ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(segment)).putInt(8, 1).putInt(12, 0);
+        Files.write(segment, bytes.putInt(28, Checksums.crc(bytes.array(), 0, 28)).array());
+      }
+    }
+    reboot();
+  }
+
+  @Test
+  void startsOnEmptyDirectoriesHideNoOldDiskAndCondemnNoCurrentOne() throws IOException {
+    for (int boot = 0; boot < 13; boot++) {
+      assertThat(standingWith("home", "unmounted")).isEqualTo(Standing.BLANK);
+      try (RealDisk disk = new RealDisk(root)) {
+        disk.delete("unmounted");
+      }
+      reboot();
+    }
+    RealNode.copyTree(root.resolve("home"), root.resolve("same-home"));
+
+    assertThat(standingWith("home", "old-data")).isEqualTo(Standing.BLANK);
+    reboot();
+    assertThat(standingWith("same-home", "data")).isEqualTo(Standing.UNPROVEN);
+  }
+
+  @Test
+  void anOldCopyIsSetAsideBesideTheMarkOfAnEmptyDirectory() throws IOException {
+    standingWith("home", "unmounted");
+    Files.move(
+        root.resolve("unmounted").resolve(SyncMark.FILE),
+        root.resolve("old-data").resolve(SyncMark.FILE),
+        StandardCopyOption.REPLACE_EXISTING);
+    reboot();
+
+    assertThat(standingWith("home", "old-data")).isEqualTo(Standing.BLANK);
+  }
+
+  @Test
+  void anOldCopyIsSetAsideAgainIfItIsRestoredAgain() throws IOException {
+    RealNode.copyTree(root.resolve("old-data"), root.resolve("again"));
+    assertThat(standingWith("home", "old-data")).isEqualTo(Standing.BLANK);
+    reboot();
+
+    assertThat(standingWith("home", "again")).isEqualTo(Standing.BLANK);
+  }
+
+  @Test
+  void aDiskIsSetAsideOnceEveryGroupHasAdmittedAnotherAndCanBePutBack() throws Exception {
+    serve("home", "other", 1);
+    reboot();
+    standingWith("home", "other");
+    reboot();
+    assertThat(standingWith("home", "data")).isEqualTo(Standing.BLANK);
+
+    putBack("data");
+    assertThat(standingWith("home", "data")).isEqualTo(Standing.UNPROVEN);
+  }
+
+  @Test
+  void onceSomeGroupHasAdmittedAnotherDiskBothAreKeptButNoOldCopy() throws Exception {
+    try (RealNode node = start("home", "other")) {
+      node.journal(0).append(1, new byte[1]);
+      node.journal(1).append(1, new byte[1]);
+      node.storage.directory().admissions().add(1);
+      node.sync();
+    }
+    reboot();
+    assertThat(standingWith("home", "old-data")).isEqualTo(Standing.BLANK);
+
+    for (String data : new String[] {"data", "other", "data"}) {
+      reboot();
+      assertThat(standingWith("home", data)).isEqualTo(Standing.UNPROVEN);
+    }
+  }
+
+  @Test
+  void aDiskThatTheNodeHasNeverUsedIsKept() throws Exception {
+    serve("elsewhere", "restored", 1);
+    reboot();
+    append(3);
+    reboot();
+
+    assertThat(standingWith("home", "restored")).isEqualTo(Standing.UNPROVEN);
   }
 
   @Test

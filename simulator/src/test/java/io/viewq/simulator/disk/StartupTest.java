@@ -218,16 +218,34 @@ class StartupTest {
 
   @Test
   @ExpectedToFail(
-      value = "until its mark is durable, a damaged last batch is bit for bit a torn one",
+      value = "a recycled segment's sector that did not land may hold any bytes, even these",
       withExceptions = AssertionError.class)
   void damageToABatchThatWasSyncedJustBeforeAPowerCutIsNoticed() throws IOException {
+    appendJustBeforeAPowerCut();
+    machine.flipBit(machine.segments().getFirst(), IN_FIRST_ENTRY + 2000);
+
+    assertStartsBlank("was synced");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "until its mark is durable, such a batch is bit for bit a torn one",
+      withExceptions = AssertionError.class)
+  void aLostSectorOfABatchThatWasSyncedJustBeforeAPowerCutIsNoticed() throws IOException {
+    appendJustBeforeAPowerCut();
+    String segment = machine.segments().getFirst();
+    byte[] bytes = machine.contents(segment);
+    Arrays.fill(bytes, 3072, 3584, (byte) 0);
+    replace(segment, bytes);
+
+    assertStartsBlank("was synced");
+  }
+
+  private void appendJustBeforeAPowerCut() throws IOException {
     byte[] durableMark = machine.contents(SyncMark.FILE);
     machine.append(0, 2000);
     replace(SyncMark.FILE, durableMark);
     machine.witness.reboot();
-    machine.flipBit(machine.segments().getFirst(), IN_FIRST_ENTRY + 2000);
-
-    assertStartsBlank("was synced");
   }
 
   @Test

@@ -1,8 +1,6 @@
 package io.viewq.storage.identity;
 
-import io.viewq.storage.disk.Checksums;
 import io.viewq.storage.disk.Disk;
-import io.viewq.storage.disk.DiskFile;
 import io.viewq.storage.disk.DiskFullException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -19,55 +17,49 @@ import org.jspecify.annotations.Nullable;
 public final class SyncMark {
   public static final String FILE = "synced";
 
-  private static final int VERSION = 1;
-  private static final int CRC_OFFSET = Integer.BYTES + 3 * Long.BYTES;
-  private static final int BYTES = CRC_OFFSET + Integer.BYTES;
+  /**
+   * The log of the disk with that id had synced that batch, at that time.
+   *
+   * @param since where the log was when notes on it began. It rises if the log is taken back on
+   *     purpose, which outdates the notes from before
+   */
+  public record Note(long disk, long since, long batch, long wallMillis) {
+    static final int BYTES = 4 * Long.BYTES;
 
-  /** The log of the disk with that id had synced that batch, at that time. */
-  public record Note(long disk, long batch, long wallMillis) {}
+    static Note decode(ByteBuffer from) {
+      return new Note(from.getLong(), from.getLong(), from.getLong(), from.getLong());
+    }
 
-  private final Disk disk;
-  private volatile @Nullable DiskFile file;
+    void encode(ByteBuffer into) {
+      into.putLong(disk).putLong(since).putLong(batch).putLong(wallMillis);
+    }
+
+    public Note advanced(long newBatch, long newWallMillis) {
+      return new Note(disk, since, newBatch, newWallMillis);
+    }
+  }
+
+  private final SectorFile file;
   private volatile @Nullable Note latest;
   private @Nullable Note durable;
 
   public SyncMark(Disk disk) {
-    this.disk = disk;
+    file = new SectorFile(disk, FILE, Note.BYTES);
   }
 
   /** Returns what the file holds, unless it is missing, unfinished or in another format. */
   public Optional<Note> read() throws IOException {
-    if (!disk.exists(FILE)) {
-      return Optional.empty();
-    }
-    try (DiskFile found = disk.open(FILE)) {
-      if (found.size() != BYTES) {
-        return Optional.empty();
-      }
-      ByteBuffer bytes = ByteBuffer.wrap(found.readAll());
-      boolean isIntact = bytes.getInt(CRC_OFFSET) == Checksums.crc(bytes.array(), 0, CRC_OFFSET);
-      return isIntact && bytes.getInt() == VERSION
-          ? Optional.of(new Note(bytes.getLong(), bytes.getLong(), bytes.getLong()))
-          : Optional.empty();
-    }
+    return file.read().map(Note::decode);
   }
 
   /** Overwrites the file's one sector, without syncing it. On a full disk it may leave it as is. */
   public void write(Note note) throws IOException {
-    latest = note;
-    ByteBuffer bytes = ByteBuffer.allocate(BYTES).putInt(VERSION);
-    bytes.putLong(note.disk()).putLong(note.batch()).putLong(note.wallMillis());
-    bytes.putInt(Checksums.crc(bytes.array(), 0, CRC_OFFSET));
     try {
-      DiskFile open = file;
-      if (open == null) {
-        open = read().isPresent() ? disk.open(FILE) : disk.create(FILE);
-        file = open;
-      }
-      open.write(bytes.flip(), 0);
+      file.write(note::encode);
     } catch (DiskFullException _) {
       // The log must go on, as only that can free space. Its next batch tries again.
     }
+    latest = note;
   }
 
   /** Returns what was last given to {@link #write}. */
@@ -78,12 +70,7 @@ public final class SyncMark {
   /** Makes the last write durable, unless it is so already. */
   public void sync() throws IOException {
     Note note = latest;
-    DiskFile open = file;
-    if (open != null && note != null && !note.equals(durable)) {
-      open.sync();
-      if (durable == null) {
-        disk.syncDirectory(Disk.ROOT);
-      }
+    if (note != null && !note.equals(durable) && file.sync()) {
       durable = note;
     }
   }

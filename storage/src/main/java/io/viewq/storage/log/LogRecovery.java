@@ -144,6 +144,11 @@ public final class LogRecovery {
     return lastBatch;
   }
 
+  /** Whether earlier releases made all its segments. This one adds a segment as it starts. */
+  public boolean isOfEarlierRelease() {
+    return segments.stream().noneMatch(Segment::isSizeChecked);
+  }
+
   /** Returns the oldest index that the log still holds, by group. */
   public SortedMap<Integer, Long> firstIndexes() {
     SortedMap<Integer, Long> firstIndexes = new TreeMap<>();

@@ -1,0 +1,83 @@
+package io.viewq.storage.identity;
+
+import io.viewq.storage.disk.Disk;
+import io.viewq.storage.identity.SyncMark.Note;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * The last {@link SyncMark} of each disk that a node has served from, kept in the node's own
+ * directory. That stays as it is when the data directory is replaced by an old one.
+ *
+ * @param entries one for each disk id, the most recently used first
+ */
+public record DiskHistory(List<Entry> entries) {
+  public static final DiskHistory EMPTY = new DiskHistory(List.of());
+
+  /** So many fit in a sector. */
+  private static final int MOST_DISKS = 12;
+
+  /**
+   * One disk.
+   *
+   * @param groups the {@linkplain Witness.Testimony#digestOf digest} of its groups if all have
+   *     admitted it since the node last used another disk, and otherwise 0
+   */
+  public record Entry(Note note, long groups) {
+    private static final int BYTES = Note.BYTES + Long.BYTES;
+  }
+
+  public static DiskHistory read(Disk home) throws IOException {
+    return fileIn(home).read().map(DiskHistory::decode).orElse(EMPTY);
+  }
+
+  private static DiskHistory decode(ByteBuffer from) {
+    List<Entry> entries = new ArrayList<>();
+    while (from.hasRemaining()) {
+      entries.add(new Entry(Note.decode(from), from.getLong()));
+    }
+    return new DiskHistory(entries.stream().filter(entry -> entry.note().disk() != 0).toList());
+  }
+
+  /** Replaces the file, durably. */
+  public void write(Disk home) throws IOException {
+    SectorFile file = fileIn(home);
+    file.write(
+        into -> {
+          for (Entry entry : entries) {
+            entry.note().encode(into);
+            into.putLong(entry.groups());
+          }
+        });
+    file.sync();
+  }
+
+  private static SectorFile fileIn(Disk home) {
+    return new SectorFile(home, SyncMark.FILE, MOST_DISKS * Entry.BYTES);
+  }
+
+  public Optional<Note> noteOn(long disk) {
+    return entries.stream().map(Entry::note).filter(note -> note.disk() == disk).findFirst();
+  }
+
+  /** Returns the disks that the node has used since it last used that one, which it must have. */
+  public Stream<Entry> since(long disk) {
+    return entries.stream().takeWhile(entry -> entry.note().disk() != disk);
+  }
+
+  /**
+   * Returns the history with that note on the disk in use.
+   *
+   * @param groups see {@link Entry}. It is 0 also while the groups have yet to admit this start
+   */
+  public DiskHistory with(Note note, long groups) {
+    boolean goesOn = !entries.isEmpty() && entries.getFirst().note().disk() == note.disk();
+    Entry newest = new Entry(note, groups == 0 && goesOn ? entries.getFirst().groups() : groups);
+    Stream<Entry> others = entries.stream().filter(entry -> entry.note().disk() != note.disk());
+    return new DiskHistory(Stream.concat(Stream.of(newest), others).limit(MOST_DISKS).toList());
+  }
+}
