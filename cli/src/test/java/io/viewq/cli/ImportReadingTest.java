@@ -159,6 +159,14 @@ class ImportReadingTest extends CommandTest {
             "line 2: A quote",
             "--quotes none"),
         arguments("id,item\no1,\"\no2,\"\n", "line 2: A quote", "--quotes none"),
+        arguments("id\titem\tn\no1\t\"Shelf\no2\tNut\t2\no3\tPipe 3\"\t3\n", "line 2: A quote", ""),
+        arguments("id\tn\titem\no1\t1\t\"Shelf\no2\tPipe 3\"\n", "line 2: A quote", ""),
+        arguments("id,item,n\no1,\"Shelf\no2,Pipe 3\",3\n", "line 2: A quote", ""),
+        arguments("id, item, n\no1, \"Shelf\no2, Pipe 3\", 3\n", "line 2: A quote", ""),
+        arguments("item,lock\n\"Shelf,\nPipe 3\",p2\n", "line 2: A quote", ""),
+        arguments("pick,pallet,north\nmove,crate,south\n", "line 1 may be a task", "--columns"),
+        arguments("Title,Picks\nsku,qty\nS-1,4\n", "line 2 looks like the header", ""),
+        arguments("move,bin,shelf\nload,box,dock\n", "line 1 may be a task", "--columns"),
         arguments(
             "cd613e30-d8f1-4adf,Blue widget\n1e2feb89-414c-443c,Bolt M8\n",
             "line 1 may be a task",
@@ -282,6 +290,14 @@ class ImportReadingTest extends CommandTest {
         "id,lock,note\no1,p1,\"Two\nlines, here\"\no2,p2,x\n",
         "sku,qty,lock\nColgate Total,4,p1\nNut,5,\n",
         "sku,qty\nTotal,1\nShell,2\n",
+        "sku,qty,lock\nColgate Total,4,\nNut,5,p1\n",
+        "sku,qty,lock\nNut,4,p1\nColgate Total,4,\n",
+        "type,bin,lock\nPick,12-03,P1\nCycle count,12-04,\n",
+        "pallet,robot\nP 17,Ada\nP 2 left,Bob\n",
+        "order,customer\nbolts,Ada\nnuts,Bob\n",
+        "id,address\no1,\"12 Main St\nSpringfield, IL\"\no2,x\n",
+        "id,address,lock\no1,\"12 Main St,\nSpringfield, IL\",p1\no2,x,p2\n",
+        "payload\n\"{\n\"\"a\"\": 1\n}\"\n2\n",
         "payload\n\"{\"\"id\"\": 1, \"\"lock\"\": 2}\"\n\"[1, 2]\"\n"
       })
   void anOrdinaryTableIsNotRefused(String table) {
@@ -308,6 +324,7 @@ class ImportReadingTest extends CommandTest {
     assertThat(check(table, "--header-line=3").err())
         .contains(
             "above the header, passed over: 2, the first on line 1",
+            "read as the header: 1, the first on line 3",
             "dashes, passed over: 1, the first on line 4",
             "quoted cell: 1, the first on line 6",
             "Blank lines, passed over: 2, the first on line 7",
@@ -328,6 +345,70 @@ class ImportReadingTest extends CommandTest {
   void numbersThatAddUpByChanceAreNoTotal() {
     assertThat(check("id,lock\n1,p1\n2,p2\n3,\n").exitCode()).isZero();
     assertThat(check("sku,qty,lock\n1001,1,p1\n1002,2,p2\n1003,3,\n").exitCode()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "lock,sku,priority\nP-1,100234,0\nP-2,100871,0\n,100555,0\n",
+        "lock,priority\nP-1,0\nP-2,0\n,0\n",
+        "lock,sku,qty\nP-1,100234,1\nP-2,100871,1\n,100555,2\n",
+        "lock,sku,qty\nP-1,100234,1\nP-2,100234,1\n,100234,2\n",
+        "type,qty,lock\nPick,1,P1\nPick,1,P2\nCycle count,2,\n",
+        "id,item,lock\n1,Nut,P1\n2,Bolt,P2\n3,Colgate Total,\n",
+        "bin,lock\nBIN 1,P1\nBIN 2,P2\nBIN 3,\n"
+      })
+  void aRowWithoutALockIsNoTotal(String table) {
+    Outcome outcome = check(table);
+
+    assertThat(outcome.out()).as(outcome.err()).contains("3 tasks were valid");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "1,200|300|1,500",
+        "1.200|300|1.500",
+        "1,200.50|1,000,000|1,001,200.50",
+        "1 200,5|300|1\u00A0500,5",
+        "$2.50|$3.00|$5.50",
+        "-$2.50|($3.00)|$-5.50",
+        "2,50 €|3,00 €|5,50 €",
+        "CHF 1'200.00|CHF 5.00|CHF 1'205.00",
+        "2 kg|3kg|5 kg",
+        "10.33|10.33|20.67"
+      })
+  void aBareSumIsFoundHoweverItsNumbersAreWritten(String first, String second, String sum) {
+    String table = "sku;value\nS-1;%s\nS-2;%s\n;%s\n".formatted(first, second, sum);
+
+    assertRefused(check(table), "line 4: It looks like a total");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "S-1 Result,,5,",
+        "Total Result,,,",
+        "S-1 Count,,2,",
+        "Total qty,,5,",
+        "Subtotal,2,5,3.5",
+        "S-1,A Total,5,",
+        ",2,5,1.75",
+        "-,-,5,-"
+      })
+  void aTotalIsFoundAmongTheRows(String total) {
+    String table = "sku,bin,qty,price\nS-1,A,2,1.5\nS-1,A,3,2\n%s\nS-2,B,4,1\n".formatted(total);
+
+    assertRefused(check(table), "line 4: It looks like a total", "1 row is bad");
+  }
+
+  @Test
+  void aSubtotalIsFoundAboveItsRows() {
+    String table = "sku,bin,qty\nS-1 Total,,5\nS-1,A,2\nS-1,B,3\n";
+
+    assertRefused(check(table), "Line 2 above it looks like a total", "--literal 'S-1 Total'");
+    assertThat(check(table, "--literal=S-1 Total").exitCode()).isZero();
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.viewq.cli;
 
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.protocol.Replies;
@@ -7,26 +9,35 @@ import io.viewq.protocol.wire.Enqueued;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junitpioneer.jupiter.RestoreSystemProperties;
 
 /** Rows without an id get theirs from the whole file, so an edit would make them all new. */
 class InterruptedImportTest extends CommandTest {
   private static final String ROWS = "sku\na\nb\n";
   private static final String EDITED = ROWS + "c\n";
   private static final Reply FAILS = Replies.failure(ErrorCode.SESSION_SUPERSEDED, "Ended.");
+  private static final Reply DENIED = Replies.failure(ErrorCode.FORBIDDEN, "Not allowed.");
   private static final Reply SUCCEEDS =
       Reply.newBuilder().setEnqueued(Enqueued.getDefaultInstance()).build();
 
+  @TempDir private Path files;
   @TempDir private Path scratch;
+  private ScriptedNode node;
 
   @BeforeEach
   void start() throws IOException {
     startNodes(1);
+    node = nodes.getFirst();
   }
 
   @Test
@@ -42,25 +53,119 @@ class InterruptedImportTest extends CommandTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "nothing tells an edited copy from the next day's file",
-      withExceptions = AssertionError.class)
-  void anEditedCopyUnderAnotherNameAddsNoRowAgain() throws IOException {
+  void aFileThatIsGivenIdsIsRefusedToo() throws IOException {
     load("orders.csv", ROWS, FAILS);
-    String before = firstIdSent();
 
-    load("edited.csv", EDITED, SUCCEEDS);
-
-    assertThat(firstIdSent()).isEqualTo(before);
+    assertRefused(load("orders.csv", "id,sku,qty\no1,a,1\no2,b,2\n", SUCCEEDS), "this file");
+    assertRefused(load("copy.csv", "id,sku\no1,a\no2,b\n", SUCCEEDS), "line 2");
   }
 
-  private String firstIdSent() {
-    return nodes.getFirst().lastRequest.getWrite().getEnqueue().getTasks(0).getId();
+  @Test
+  void anEditIsRefusedUnderAnotherNameAndOnStandardInput() throws IOException {
+    load("-", ROWS, FAILS);
+
+    assertRefused(load("-", EDITED, SUCCEEDS), "line 2");
+    assertRefused(load("copy.csv", "sku\nc\nb\n", SUCCEEDS), "line 3");
+    assertThat(load("copy.csv", ROWS, SUCCEEDS).exitCode()).isZero();
+    assertThat(load("-", EDITED, SUCCEEDS).exitCode()).isZero();
   }
 
-  private Outcome load(String name, String rows, Reply answer) throws IOException {
-    nodes.getFirst().reply = answer;
-    Path file = Files.writeString(scratch.resolve(name), rows);
-    return viewq("import %s --zone z --queue q --scratch %s".formatted(file, scratch));
+  @Test
+  void theEndOfALongFileIsKnownToo() throws IOException {
+    load("-", "sku\n" + numbers(0, 70_000), FAILS);
+
+    assertRefused(load("-", "sku\n" + numbers(69_998, 70_000), SUCCEEDS), "line 2");
+  }
+
+  @Test
+  void otherRowsAndLabelsAreNotHeldUp() throws IOException {
+    load("orders.csv", ROWS, FAILS);
+
+    assertThat(load("other.csv", "sku\nc\n", SUCCEEDS).exitCode()).isZero();
+    assertThat(load("other.csv", EDITED, SUCCEEDS, "--label=new").exitCode()).isZero();
+  }
+
+  @Test
+  void anImportThatStillRunsHoldsUpNoOther() throws IOException {
+    load("orders.csv", ROWS, FAILS);
+
+    try (Stream<Path> marks = Files.list(scratch);
+        FileChannel mark = FileChannel.open(marks.findFirst().orElseThrow(), WRITE);
+        FileLock _ = mark.lock()) {
+      assertThat(load("other.csv", EDITED, FAILS).exitCode()).isEqualTo(5);
+    }
+
+    // Now both are interrupted, and neither may wait for the other.
+    assertThat(load("orders.csv", ROWS, SUCCEEDS).exitCode()).isZero();
+    assertThat(load("other.csv", EDITED, SUCCEEDS).exitCode()).isZero();
+  }
+
+  @Test
+  void aRunThatWasDeniedLeavesNoMarkButKeepsAnEarlierOne() throws IOException {
+    assertThat(load("orders.csv", ROWS, DENIED).exitCode()).isEqualTo(6);
+    assertThat(load("orders.csv", EDITED, FAILS).exitCode()).isEqualTo(5);
+    assertThat(load("orders.csv", EDITED, DENIED).exitCode()).isEqualTo(6);
+
+    assertRefused(load("orders.csv", ROWS, SUCCEEDS), "this file");
+  }
+
+  @Test
+  @RestoreSystemProperties
+  void theMarkOutlastsTheScratchFolder(@TempDir Path afterReboot) throws IOException {
+    System.setProperty("viewq.state", files.resolve("state").toString());
+    load("orders.csv", ROWS, FAILS);
+    scratch = afterReboot;
+
+    assertRefused(load("orders.csv", EDITED, SUCCEEDS), "this file");
+  }
+
+  @Test
+  @RestoreSystemProperties
+  void aUserWithoutAHomeHasTheMarkInTheScratchFolder() throws IOException {
+    System.setProperty("viewq.state", "/dev/null/viewq");
+    assertThat(load("orders.csv", ROWS, FAILS).exitCode()).isEqualTo(5);
+
+    assertRefused(load("orders.csv", EDITED, SUCCEEDS), "this file");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the mark is kept on the machine that imports, and not in the cluster",
+      withExceptions = AssertionError.class)
+  void anEditIsRefusedOnAnotherMachine(@TempDir Path elsewhere) throws IOException {
+    load("orders.csv", ROWS, FAILS);
+    scratch = elsewhere;
+
+    assertRefused(load("orders.csv", EDITED, SUCCEEDS), "did not finish");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "with a new path and every payload changed, nothing is left to know the file by",
+      withExceptions = AssertionError.class)
+  void aCopyInWhichEveryRowHasChangedIsRefused() throws IOException {
+    load("orders.csv", ROWS, FAILS);
+
+    assertRefused(load("copy.csv", "sku,qty\na,1\nb,1\n", SUCCEEDS), "did not finish");
+  }
+
+  private static String numbers(int from, int to) {
+    return IntStream.range(from, to).mapToObj(number -> number + "\n").collect(joining());
+  }
+
+  private static void assertRefused(Outcome outcome, String cause) {
+    assertThat(outcome.exitCode()).isEqualTo(2);
+    assertThat(outcome.err()).contains("did not finish", cause);
+  }
+
+  private Outcome load(String name, String rows, Reply answer, String... options)
+      throws IOException {
+    node.reply = answer;
+    type(rows);
+    Object file = name.equals("-") ? name : Files.writeString(files.resolve(name), rows);
+    return viewq(
+        "import %s --format csv --zone z --queue q --scratch %s %s"
+            .formatted(file, scratch, String.join(" ", options))
+            .strip());
   }
 }

@@ -77,8 +77,9 @@ final class Columns {
     return List.copyOf(payloadFields.keySet());
   }
 
-  boolean hasId(List<String> cells) {
-    return cell(Field.ID, cells) != null;
+  /** Returns the row's id, or an empty one. */
+  String idOf(List<String> cells) {
+    return Objects.requireNonNullElse(cell(Field.ID, cells), "");
   }
 
   Source.Parsed parse(List<String> cells, Values values) throws InvalidRequestException {

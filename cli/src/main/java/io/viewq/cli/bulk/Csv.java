@@ -51,7 +51,8 @@ final class Csv implements Source {
     passedOver.add(Kind.ABOVE_HEADER, 1, skipped);
     this.values = values;
     this.delimiter = options.delimiter().orElseGet(top::delimiter);
-    this.records = new Records(text, delimiter, options.quotes, skipped, passedOver);
+    this.records =
+        new Records(text, delimiter, top.pads(delimiter), options.quotes, skipped, passedOver);
     boolean hasHeader = options.names.isEmpty() || options.headerLine.isPresent();
     Unparsed first = hasHeader ? records.next() : new Unparsed(skipped + 1, options.names);
     if (first == null) {
@@ -59,6 +60,9 @@ final class Csv implements Source {
     }
     if (mustFindHeader) {
       top.checkIsHeader(first, delimiter);
+    }
+    if (hasHeader) {
+      passedOver.add(Kind.HEADER, first.line(), 1);
     }
     this.header = first.cells().stream().map(Spelling::visible).toList();
     headings.addAll(header);
@@ -99,8 +103,15 @@ final class Csv implements Source {
 
   private @Nullable String problemOf(Unparsed row) {
     List<String> cells = row.cells();
-    if (totals.mayBeTotal(row, columns.hasId(cells)) && !values.isLiteral(label(cells))) {
+    if (totals.mayBeTotal(row, columns.idOf(cells)) && !values.isLiteral(label(cells))) {
       return "It looks like a total, not a task. " + removeOrKeep(cells);
+    }
+    if (last != null
+        && last.problem() == null
+        && Totals.isSubtotalOf(last.cells(), cells)
+        && !values.isLiteral(label(last.cells()))) {
+      return "Line %d above it looks like a total, not a task. %s"
+          .formatted(last.line(), removeOrKeep(last.cells()));
     }
     return widths.problemOf(row);
   }

@@ -36,9 +36,13 @@ final class Header {
 
   private static final Pattern USUAL_HEADING =
       Pattern.compile(
-          "sku|bin|qty|quantity|item|product|article|name|notes?|comment|description|text|order|task"
-              + "|location|pallet|from|to|source|destination|action|type|customer|value|data"
-              + "|status|category|colou?r|size|title|address|area|aisle|shelf|owner|user|job|message");
+          "sku|qty|quantity|item|product|article|name|notes?|comment|description|text|task"
+              + "|location|from|to|source|destination|action|type|value|data"
+              + "|status|category|colou?r|size|title|address|owner|user|job");
+
+  /** These head columns of codes, but are as likely a task's word among other words. */
+  private static final Pattern THING =
+      Pattern.compile("bin|pallet|shelf|aisle|area|order|customer|message");
 
   private final int linesSkipped;
   private final List<String> lines;
@@ -99,12 +103,16 @@ final class Header {
     long known = most(filled.getFirst(), isKnown);
     Predicate<String> isNear = isKnown.or(cell -> !Field.resembledBy(cell).isEmpty());
     long near = most(filled.getFirst(), isNear);
+    Predicate<String> isLabel = isNear.or(Header::isUsual);
+    long labels = most(filled.getFirst(), isLabel);
     for (String line : filled) {
       // A task may have a cell such as lock, but hardly two, or one and no digit anywhere.
       boolean namesMore =
           Spelling.hasDigit(line)
               ? most(line, isKnown) > Math.max(known, 1)
-              : most(line, isKnown) > known || (near == 0 && most(line, isNear) > 1);
+              : most(line, isKnown) > known
+                  || (near == 0
+                      && (most(line, isNear) > 1 || most(line, isLabel) > Math.max(labels, 1)));
       if (namesMore) {
         throw titleAbove(line);
       }
@@ -128,7 +136,7 @@ final class Header {
             .toList();
     long known = headings.stream().filter(isKnown).count();
     long likeValues = 0;
-    boolean hasLabel = known > 0;
+    boolean hasLabel = known > 0 || headings.stream().allMatch(Header::isThing);
     for (int i = 0; i < headings.size(); i++) {
       int column = i;
       String heading = headings.get(column);
@@ -145,14 +153,15 @@ final class Header {
           && !Spelling.hasDigit(heading)
           && !Values.isPlaceholder(heading)) {
         hasLabel |=
-            USUAL_HEADING.matcher(Spelling.letters(heading)).matches()
+            isUsual(heading)
                 || !Field.resembledBy(heading).isEmpty()
+                || (isThing(heading) && values.stream().allMatch(Spelling::hasDigit))
                 || areCodes(values);
       }
     }
     if (likeValues > known || !hasLabel) {
       throw usage(
-          "line %1$d may be a task, not a header that names the columns. Name them, such as with --columns id,priority,lock,sku, or give --header-line %1$d if it is the header."
+          "line %1$d may be a task, not a header that names the columns. Name them, such as with --columns id,priority,lock,sku, or give --header-line %1$d if it is the header, or the header's line if that is further down."
               .formatted(first.line()));
     }
   }
@@ -160,6 +169,22 @@ final class Header {
   /** Returns whether each line below the first has a comma that may be part of a cell. */
   boolean mayAllRowsHaveStrayCommas() {
     return filled().skip(1).allMatch(line -> COMMA_IN_TEXT.matcher(line).find());
+  }
+
+  /** Returns whether the header or the first row has a space after its first delimiter. */
+  boolean pads(char delimiter) {
+    return filled()
+        .limit(2)
+        .map(line -> QUOTED.matcher(line).replaceAll(""))
+        .anyMatch(line -> line.startsWith(delimiter + " ", line.indexOf(delimiter)));
+  }
+
+  private static boolean isUsual(String heading) {
+    return USUAL_HEADING.matcher(Spelling.letters(heading)).matches();
+  }
+
+  private static boolean isThing(String heading) {
+    return THING.matcher(Spelling.letters(heading)).matches();
   }
 
   private boolean isLikeValues(String heading, List<String> values) {

@@ -22,7 +22,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -99,14 +98,13 @@ public final class ImportCommand implements Callable<Integer> {
       List<ViewqClient> clients = Stream.generate(cluster::client).limit(CLIENTS).toList();
       try {
         Intake.Contents contents = check(bytes, spool);
-        Optional<UnfinishedImports> unfinished =
-            input.identity().map(file -> new UnfinishedImports(scratch, file + '\n' + label));
-        if (unfinished.isPresent() && contents.counts().withId() < contents.counts().valid()) {
-          unfinished.get().begin(contents.digest());
-        }
-        Tally.Totals totals = send(clients, spool, contents);
-        if (unfinished.isPresent()) {
-          unfinished.get().finish(contents.digest());
+        Tally.Totals totals;
+        String scope = cluster.credentials().source().clusterId() + '\n' + label;
+        try (var unfinished =
+            new UnfinishedImports(scratch, scope, input.identity(), contents.digest())) {
+          unfinished.begin(spool, contents.counts().valid() - contents.counts().withId());
+          totals = send(clients, spool, contents, unfinished);
+          unfinished.finish();
         }
         print(new Result(totals, contents.counts()), describe(totals));
         return reportLeftOut(totals).number();
@@ -146,7 +144,11 @@ public final class ImportCommand implements Callable<Integer> {
     return contents;
   }
 
-  private Tally.Totals send(List<ViewqClient> clients, Spool spool, Intake.Contents contents)
+  private Tally.Totals send(
+      List<ViewqClient> clients,
+      Spool spool,
+      Intake.Contents contents,
+      UnfinishedImports unfinished)
       throws IOException, InterruptedException {
     try (ProgressBar bar = new ProgressBar(err(), "Sending");
         Parting _ = new Parting(() -> onInterrupt(bar))) {
@@ -163,6 +165,9 @@ public final class ImportCommand implements Callable<Integer> {
         return upload.tally().totals();
       } catch (ViewqException | CommandException e) {
         boolean isDenied = e instanceof AccessException;
+        if (upload.stopAndAddedNothing(isDenied ? timeout : Duration.ZERO)) {
+          unfinished.withdraw();
+        }
         throw new CommandException(
             isDenied ? ExitCode.DENIED : ExitCode.OUTCOME_UNKNOWN,
             "%s At least %d of %d tasks are in. %s"

@@ -5,10 +5,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 
-/** Counts the lines that are neither the header nor a row's first, so that none goes unseen. */
+/** Counts the lines that are not a row's first, so that none goes unseen. */
 final class PassedOver {
   enum Kind {
     ABOVE_HEADER("Lines above the header, passed over"),
+    HEADER("Lines read as the header"),
     BLANK("Blank lines, passed over"),
     REPEATED_HEADER("Lines that repeat the header, passed over"),
     RULE("Lines of dashes, passed over"),

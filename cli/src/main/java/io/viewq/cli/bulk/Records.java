@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -21,8 +22,16 @@ import tools.jackson.dataformat.csv.CsvSchema;
 
 /** Divides a table's text into rows of cells. */
 final class Records {
+  private static final Pattern LINE_END = Pattern.compile("\r\n|\r|\n");
+
   private final JsonParser parser;
   private final char delimiter;
+
+  /**
+   * In running text a space follows the delimiter. Between cells none does, unless it is padded.
+   */
+  private final Pattern betweenCells;
+
   private final boolean areQuotesSettled;
   private final long linesSkipped;
   private final PassedOver passedOver;
@@ -30,6 +39,7 @@ final class Records {
   Records(
       Reader text,
       char delimiter,
+      boolean isPadded,
       Optional<Quotes> quotes,
       long linesSkipped,
       PassedOver passedOver) {
@@ -40,6 +50,10 @@ final class Records {
             .with(CsvReadFeature.TRIM_SPACES)
             .createParser(new ControlShield(text, delimiter));
     this.delimiter = delimiter;
+    this.betweenCells =
+        Pattern.compile(
+            Pattern.quote(String.valueOf(delimiter))
+                + (isPadded || delimiter == '\t' ? "" : "(?! )"));
     this.areQuotesSettled = quotes.isPresent();
     this.linesSkipped = linesSkipped;
     this.passedOver = passedOver;
@@ -89,18 +103,28 @@ final class Records {
 
   /** In a file that quotes nothing, a stray quote swallows the rows up to the next inch mark. */
   private void checkSpan(long line, List<String> cells) {
-    String[] lines = String.join(String.valueOf(delimiter), cells).split("\r\n|\r|\n", -1);
+    List<String> lines = List.of(LINE_END.split(String.join(String.valueOf(delimiter), cells), -1));
     if (!areQuotesSettled
-        && width(lines[0]) >= cells.size()
-        && width(lines[lines.length - 1]) >= cells.size()) {
+        && cells.stream().anyMatch(cell -> mayHoldRows(cell, lines, cells.size()))) {
       throw usage(
           "line %d: A quote opens a cell that runs to line %d, but those lines could be rows of their own. Give --quotes none if they are, or --quotes csv if they are one row."
-              .formatted(line, line + lines.length - 1));
+              .formatted(line, line + lines.size() - 1));
     }
-    passedOver.add(Kind.WITHIN_CELL, line + 1, lines.length - 1);
+    passedOver.add(Kind.WITHIN_CELL, line + 1, lines.size() - 1);
+  }
+
+  /**
+   * Swallowed rows leave their delimiters in the cell. Text has commas too, so there a later line
+   * must also be as wide as a row. A quote within the cell was doubled, so its writer does quote.
+   */
+  private boolean mayHoldRows(String cell, List<String> lines, int width) {
+    return LINE_END.matcher(cell).find()
+        && cell.indexOf('"') < 0
+        && (width == 1 || width(cell) > 1)
+        && (delimiter == '\t' || lines.stream().skip(1).anyMatch(each -> width(each) >= width));
   }
 
   private long width(String line) {
-    return 1 + line.chars().filter(each -> each == delimiter).count();
+    return 1 + betweenCells.matcher(line).results().count();
   }
 }

@@ -1,147 +1,167 @@
 package io.viewq.cli.bulk;
 
+import io.viewq.cli.bulk.ColumnSums.Amount;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/** Tells the rows with which a spreadsheet or a database shell sums up those above them. */
+/**
+ * Tells the rows with which a spreadsheet or a database shell sums up others. A word such as count
+ * proves nothing within a longer cell, so the rows beside it must bear it out.
+ */
 final class Totals {
   private static final String TOTAL =
       "(grand |sub-? ?|sous-)?(totals?|totaal|totale)|sum|(zwischen|gesamt)?summe|gesamt(ergebnis)?";
 
+  private static final String SUM = TOTAL + "|somme|result|résultat|resultado|risultato|ergebnis";
+  private static final String FUNCTION = SUM + "|count|average";
+
   private static final Pattern BARE =
       Pattern.compile(
-          "(?iu)(%s)( général| general)?( ?:.*)?|\\(\\d+ rows?( affected)?\\)".formatted(TOTAL));
+          "(?iu)(%s|(grand|total) (%s))( général| general)?( ?:.*)?|\\(\\d+ rows?( affected)?\\)"
+              .formatted(TOTAL, FUNCTION));
 
   /** Subtotals and pivot tables put such a word beside the value that they sum up. */
   private static final Pattern OF_A_VALUE =
       Pattern.compile(
-          "(?iu)(?<before>.+) (%1$s|ergebnis|count|average)|(%1$s|somme)( of| for)? (?<after>.+)"
-              .formatted(TOTAL));
+          "(?iu)(?<before>.+?)( -)? (%1$s)|(%1$s)( of| for)? (?<after>.+)".formatted(FUNCTION));
 
-  /** A sum is shown rounded to two places or so. */
-  private static final double ROUNDING = 0.0051;
+  private static final Pattern NAMES_A_SUM =
+      Pattern.compile("(?iu)(.* )?(%s)([ :].*)?".formatted(SUM));
 
-  /** A column's sums from the first row, and from the last gap or total. */
-  private static final class Sums {
-    double whole;
-    double block;
+  /** Some rows that a total could be of. */
+  private static final class Range {
+    final List<ColumnSums> columns = new ArrayList<>();
+    long rows;
+
+    ColumnSums column(int index) {
+      while (columns.size() <= index) {
+        columns.add(new ColumnSums());
+      }
+      return columns.get(index);
+    }
   }
 
-  private final List<Sums> sums = new ArrayList<>();
+  private final Range whole = new Range();
+
+  /** Since the last blank line or total. */
+  private Range block = new Range();
+
   private List<String> previous = List.of();
   private long previousLine;
-  private long rows;
-  private long blockRows;
 
   /** Returns whether the label is only a word such as Total. */
   static boolean isBare(String label) {
     return BARE.matcher(label).matches();
   }
 
+  /** Returns whether the first row is labelled as the subtotal of a value in the second. */
+  static boolean isSubtotalOf(List<String> cells, List<String> neighbour) {
+    String label = onlyWords(cells, neighbour);
+    Matcher words = OF_A_VALUE.matcher(label);
+    return label.indexOf(' ') > 0
+        && words.matches()
+        && neighbour.contains(words.group(words.group("before") != null ? "before" : "after"));
+  }
+
   /**
-   * Takes each row in turn, and returns whether it may be a total.
+   * Takes each row in turn, and returns whether it may be a total of those above.
    *
-   * @param hasId a row with an id is no bare sum, though 3 is that of the ids 1 and 2
+   * @param id a row that has one is no sum, though 3 is that of the ids 1 and 2
    */
-  boolean mayBeTotal(Source.Unparsed row, boolean hasId) {
+  boolean mayBeTotal(Source.Unparsed row, String id) {
     List<String> cells = row.cells();
-    String label = Records.label(cells);
-    while (sums.size() < cells.size()) {
-      sums.add(new Sums());
+    List<@Nullable Amount> amounts = Arrays.asList(new Amount[cells.size()]);
+    for (int i = 0; i < cells.size(); i++) {
+      amounts.set(i, Amount.of(cells.get(i)));
     }
+    String label = onlyWords(cells, previous);
+    boolean isLabelled = NAMES_A_SUM.matcher(label).matches();
+    boolean mayBeSum = (isVoid(id) || id.equals(label)) && (isLabelled || hasNewGap(cells));
     boolean isTotal =
-        (cells.contains("") && isBare(label))
-            || sumsUpAValue(label, cells)
-            || (!hasId && hasNewGap(cells) && hasOnlySums(cells));
+        (cells.contains("") && isBare(Records.label(cells)))
+            || isSubtotalOf(cells, previous)
+            || (mayBeSum
+                && (sumsUp(whole, cells, amounts, isLabelled)
+                    || sumsUp(block, cells, amounts, isLabelled)));
     if (isTotal || row.line() > previousLine + 1) {
-      sums.forEach(column -> column.block = 0);
-      blockRows = 0;
+      block = new Range();
     }
     previousLine = row.line();
     if (!isTotal) {
-      add(cells);
+      add(whole, amounts);
+      add(block, amounts);
+      previous = cells;
     }
     return isTotal;
   }
 
-  private boolean sumsUpAValue(String label, List<String> cells) {
-    if (label.indexOf(' ') < 0) {
-      return false;
+  /** Returns the row's one cell of words that its neighbour lacks, or else an empty one. */
+  private static String onlyWords(List<String> cells, List<String> neighbour) {
+    String words = "";
+    for (int i = 0; i < cells.size(); i++) {
+      String cell = cells.get(i);
+      if (!repeats(cells, neighbour, i) && hasLetter(cell) && Amount.of(cell) == null) {
+        if (!words.isEmpty()) {
+          return "";
+        }
+        words = cell;
+      }
     }
-    Matcher words = OF_A_VALUE.matcher(label);
-    if (!words.matches()) {
-      return false;
-    }
-    String value = words.group("before") != null ? words.group("before") : words.group("after");
-    return previous.contains(value)
-        || ((previous.isEmpty() ? cells.contains("") : hasNewGap(cells))
-            && cells.stream().allMatch(cell -> cell.equals(label) || isNumberOrEmpty(cell)));
+    return words;
   }
 
   private boolean hasNewGap(List<String> cells) {
     for (int i = 0; i < Math.min(cells.size(), previous.size()); i++) {
-      if (cells.get(i).isEmpty() && !previous.get(i).isEmpty()) {
+      if (isVoid(cells.get(i)) && !isVoid(previous.get(i))) {
         return true;
       }
     }
     return false;
   }
 
-  /** Without a first cell, one sum is enough, since an average may stand beside it. */
-  private boolean hasOnlySums(List<String> cells) {
-    int filled = 0;
-    int summing = 0;
+  /** With a label, one sum is enough. Without, the row must also hold nothing of its own. */
+  private boolean sumsUp(
+      Range range, List<String> cells, List<@Nullable Amount> amounts, boolean isLabelled) {
+    boolean hasSum = false;
     for (int i = 0; i < cells.size(); i++) {
-      String cell = cells.get(i);
-      if (!isNumberOrEmpty(cell)) {
+      Amount amount = amounts.get(i);
+      ColumnSums column = range.column(i);
+      if (amount != null && column.addUpTo(amount)) {
+        hasSum = true;
+      } else if (!isLabelled
+          && !isVoid(cells.get(i))
+          && (amount == null
+              || !column.fitsBesideASum(amount, repeats(cells, previous, i), range.rows))) {
         return false;
       }
-      filled += cell.isEmpty() ? 0 : 1;
-      Sums column = sums.get(i);
-      if ((rows > 1 && shows(cell, column.whole)) || (blockRows > 1 && shows(cell, column.block))) {
-        summing++;
+    }
+    return hasSum;
+  }
+
+  private static void add(Range range, List<@Nullable Amount> amounts) {
+    for (int i = 0; i < amounts.size(); i++) {
+      Amount amount = amounts.get(i);
+      if (amount != null) {
+        range.column(i).add(amount);
       }
     }
-    return summing == filled || (summing > 0 && cells.getFirst().isEmpty());
+    range.rows++;
   }
 
-  private void add(List<String> cells) {
-    for (int i = 0; i < cells.size(); i++) {
-      double number = numberOf(cells.get(i));
-      if (!Double.isNaN(number)) {
-        sums.get(i).whole += number;
-        sums.get(i).block += number;
-      }
-    }
-    previous = cells;
-    rows++;
-    blockRows++;
+  private static boolean repeats(List<String> cells, List<String> neighbour, int column) {
+    return column < neighbour.size() && cells.get(column).equals(neighbour.get(column));
   }
 
-  /** A sum may be the first number of its column that has a mark for thousands. */
-  private static boolean shows(String cell, double sum) {
-    return Math.abs(numberOf(cell) - sum) < ROUNDING
-        || Math.abs(numberOf(cell.replaceAll("[.,' \u00A0](?=\\d{3}\\b)", "")) - sum) < ROUNDING;
+  private static boolean hasLetter(String cell) {
+    return cell.chars().anyMatch(Character::isLetter);
   }
 
-  private static boolean isNumberOrEmpty(String cell) {
-    return cell.chars().noneMatch(Character::isLetter);
-  }
-
-  /** Reads digits with at most one point or comma, and returns NaN for anything else. */
-  private static double numberOf(String cell) {
-    int digits = 0;
-    int marks = 0;
-    for (int i = cell.startsWith("-") ? 1 : 0; i < cell.length(); i++) {
-      char next = cell.charAt(i);
-      if (next >= '0' && next <= '9') {
-        digits++;
-      } else if ((next != '.' && next != ',') || ++marks > 1) {
-        return Double.NaN;
-      }
-    }
-    return digits == 0 ? Double.NaN : Double.parseDouble(cell.replace(',', '.'));
+  /** An accountant's zero is a dash. */
+  private static boolean isVoid(String cell) {
+    return cell.chars().noneMatch(Character::isLetterOrDigit);
   }
 }

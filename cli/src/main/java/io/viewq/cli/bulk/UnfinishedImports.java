@@ -3,52 +3,213 @@ package io.viewq.cli.bulk;
 import static io.viewq.cli.CommandException.usage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Remembers, with an empty file, what a file held when its import began and did not end. Made-up
- * ids depend on all its rows, so a rerun after an edit would add again those that are in.
+ * Remembers the imports that began and did not end. Made-up ids depend on all of a file's rows, so
+ * a rerun after an edit would add again those that are in.
+ *
+ * <p>Each has a mark: a file that is named after its digest, and holds hashes of its path and of
+ * its rows without an id. It is locked while the import runs, so that files which are imported side
+ * by side may have equal rows.
  */
-final class UnfinishedImports {
-  private final Path directory;
+final class UnfinishedImports implements Closeable {
+  /** The launcher names a directory that, unlike /tmp, outlasts a reboot. */
+  private static final String STATE_PROPERTY = "viewq.state";
+
+  /** Of a file with more, evenly spaced ones are marked. */
+  private static final int MARKED_ROWS = 1 << 16;
+
+  /** Marks are written to the first of these that takes them. */
+  private final List<Path> directories = new ArrayList<>();
+
   private final String prefix;
+  private final String digest;
+  private final Optional<Long> path;
+
+  /** The mark that this run made, if it made one, and its lock. */
+  private @Nullable Path made;
+
+  private @Nullable FileChannel locked;
 
   /**
-   * Looks after the imports of one file.
+   * Looks after one run.
    *
-   * @param command what stays the same from an import to its rerun
+   * @param scope what an import shares with every run that could repeat its rows
+   * @param identity of the file, unless it is a stream
    */
-  UnfinishedImports(Path directory, String command) {
-    String whose = System.getProperty("user.name") + '\n' + command;
-    this.directory = directory;
-    this.prefix = "viewq-import-" + UUID.nameUUIDFromBytes(whose.getBytes(UTF_8)) + '-';
+  UnfinishedImports(Path scratch, String scope, Optional<String> identity, String digest) {
+    Optional.ofNullable(System.getProperty(STATE_PROPERTY))
+        .map(Path::of)
+        .ifPresent(directories::add);
+    directories.add(scratch);
+    this.prefix = "viewq-import-" + hashOf(System.getProperty("user.name") + '\n' + scope) + '-';
+    this.digest = digest;
+    this.path = identity.map(file -> hashOf(file).getMostSignificantBits());
   }
 
-  /** Refuses to go on if an import of other contents is unfinished. */
-  void begin(String digest) throws IOException {
-    try (DirectoryStream<Path> marks = Files.newDirectoryStream(directory, prefix + '*')) {
-      for (Path mark : marks) {
-        if (!mark.equals(markOf(digest))) {
-          throw usage(
-              "an import of this file did not finish, and its tasks have changed since, so the rows without an id that are in would be added again. Finish that import with the file as it was. To add all these rows all the same, delete "
-                  + mark);
+  /** Refuses what may be an edit of an interrupted import, and marks this one. */
+  void begin(Spool spool, long rowsWithoutId) throws IOException, InterruptedException {
+    if (directories.stream().map(this::markIn).anyMatch(Files::exists)) {
+      return; // Finishing an import is always allowed.
+    }
+    refuseIfAnyIsIn(interrupted(), spool);
+    if (rowsWithoutId > 0) {
+      mark(hashes(spool, rowsWithoutId));
+    }
+  }
+
+  /** Every row is in. */
+  void finish() throws IOException {
+    for (Path directory : directories) {
+      if (Files.exists(markIn(directory))) {
+        Files.deleteIfExists(markIn(directory));
+      }
+    }
+  }
+
+  /** This run added nothing, though an earlier one may have. */
+  void withdraw() throws IOException {
+    if (made != null) {
+      Files.deleteIfExists(made);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (locked != null) {
+      locked.close();
+    }
+  }
+
+  /** Returns the hashes in the marks of imports that no longer run, each with its mark. */
+  private Map<Long, Path> interrupted() throws IOException {
+    Map<Long, Path> marked = new HashMap<>();
+    for (Path directory : directories.stream().filter(Files::isDirectory).toList()) {
+      try (DirectoryStream<Path> marks = Files.newDirectoryStream(directory, prefix + '*')) {
+        for (Path mark : marks) {
+          for (ByteBuffer hashes = unlessRunning(mark); hashes.remaining() >= Long.BYTES; ) {
+            marked.put(hashes.getLong(), mark);
+          }
         }
       }
     }
-    if (Files.notExists(markOf(digest))) {
-      Files.createFile(markOf(digest));
+    return marked;
+  }
+
+  private static ByteBuffer unlessRunning(Path mark) throws IOException {
+    try (FileChannel file = FileChannel.open(mark)) {
+      boolean isFree = file.tryLock(0, Long.MAX_VALUE, /* shared= */ true) != null;
+      return isFree ? ByteBuffer.wrap(Files.readAllBytes(mark)) : ByteBuffer.allocate(0);
+    } catch (NoSuchFileException | OverlappingFileLockException endedOrRunning) {
+      return ByteBuffer.allocate(0);
     }
   }
 
-  void finish(String digest) throws IOException {
-    Files.deleteIfExists(markOf(digest));
+  private void refuseIfAnyIsIn(Map<Long, Path> marked, Spool spool)
+      throws IOException, InterruptedException {
+    if (marked.isEmpty()) {
+      return;
+    }
+    Optional<Path> atThisPath = path.map(marked::get);
+    if (atThisPath.isPresent()) {
+      throw refusal(
+          "an import of this file did not finish, and its tasks have changed since",
+          atThisPath.get());
+    }
+    spool.forEach(
+        batch -> {
+          for (Batch.Row row : batch.rows()) {
+            Path mark = marked.get(hashOf(batch.destination(), row));
+            if (mark != null) {
+              throw refusal(
+                  "line %d is also a row of an import that did not finish".formatted(row.line()),
+                  mark);
+            }
+          }
+        });
   }
 
-  private Path markOf(String digest) {
+  private static RuntimeException refusal(String cause, Path mark) {
+    return usage(
+        "%s, so rows that are in could be added again. Finish that import with its rows as they were. To add all these rows all the same, give a new --label, or delete %s"
+            .formatted(cause, mark));
+  }
+
+  private ByteBuffer hashes(Spool spool, long rowsWithoutId)
+      throws IOException, InterruptedException {
+    ByteBuffer hashes = ByteBuffer.allocate((MARKED_ROWS + 1) * Long.BYTES);
+    path.ifPresent(hashes::putLong);
+    long stride = Math.ceilDiv(rowsWithoutId, MARKED_ROWS);
+    long[] seen = {0};
+    spool.forEach(
+        batch -> {
+          for (Batch.Row row : batch.rows()) {
+            if (!row.task().hasId() && seen[0]++ % stride == 0) {
+              hashes.putLong(hashOf(batch.destination(), row));
+            }
+          }
+        });
+    return hashes.flip();
+  }
+
+  private void mark(ByteBuffer hashes) throws IOException {
+    try {
+      write(Files.createDirectories(directories.getFirst()), hashes.duplicate());
+    } catch (IOException noHome) {
+      write(directories.getLast(), hashes);
+    }
+  }
+
+  /** The mark gets its name once it is whole and locked, and is on the disk before any row goes. */
+  private void write(Path directory, ByteBuffer hashes) throws IOException {
+    Path draft = Files.createTempFile(directory, "viewq-mark", ".tmp");
+    try {
+      close();
+      FileChannel file = FileChannel.open(draft, StandardOpenOption.WRITE);
+      locked = file;
+      var _ = file.lock();
+      while (hashes.hasRemaining()) {
+        file.write(hashes);
+      }
+      file.force(true);
+      made = Files.move(draft, markIn(directory), StandardCopyOption.ATOMIC_MOVE);
+      try (FileChannel names = FileChannel.open(directory)) {
+        names.force(true);
+      }
+    } finally {
+      Files.deleteIfExists(draft);
+    }
+  }
+
+  private Path markIn(Path directory) {
     return directory.resolve(prefix + digest);
+  }
+
+  /** A row that has been given an id, a priority or a delay is still the same row. */
+  private static long hashOf(Destination to, Batch.Row row) {
+    String task = row.task().getLock() + '\n' + row.task().getPayload().toStringUtf8();
+    return hashOf(to.zone() + '\n' + to.queue() + '\n' + task).getMostSignificantBits();
+  }
+
+  private static UUID hashOf(String text) {
+    return UUID.nameUUIDFromBytes(text.getBytes(UTF_8));
   }
 }

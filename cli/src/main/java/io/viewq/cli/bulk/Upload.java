@@ -2,6 +2,7 @@ package io.viewq.cli.bulk;
 
 import io.viewq.cli.CommandException;
 import io.viewq.cli.ExitCode;
+import io.viewq.client.AccessException;
 import io.viewq.client.Session;
 import io.viewq.client.ViewqClient;
 import io.viewq.client.ViewqException;
@@ -52,6 +53,11 @@ final class Upload {
   private volatile long lastAnswerNanos = System.nanoTime();
   private volatile @Nullable Throwable failure;
 
+  /** Completes once it is known whether every batch that was started was denied. */
+  private CompletableFuture<Boolean> allDenied = CompletableFuture.completedFuture(true);
+
+  private boolean isStopped;
+
   Upload(
       List<ViewqClient> clients,
       String digest,
@@ -90,6 +96,17 @@ final class Upload {
     reserve(WINDOW_BYTES);
   }
 
+  /** Starts no more batches, and returns whether those that were started surely added no task. */
+  boolean stopAndAddedNothing(Duration wait) {
+    CompletableFuture<Boolean> verdict;
+    synchronized (this) {
+      isStopped = true;
+      verdict = allDenied;
+    }
+    return tally.present() == 0
+        && verdict.completeOnTimeout(false, wait.toNanos(), TimeUnit.NANOSECONDS).join();
+  }
+
   private CompletableFuture<Session> open(String zone) {
     return clients.get(turns.size() % clients.size()).zone(zone).openSession().start();
   }
@@ -105,14 +122,18 @@ final class Upload {
         batch.destination().zone(), Write.newBuilder().setEnqueue(enqueue).build(), rows);
   }
 
-  private Session start(Session session, Prepared batch, int weight) {
-    var _ =
+  private synchronized Session start(Session session, Prepared batch, int weight) {
+    if (isStopped) {
+      return session;
+    }
+    CompletableFuture<Boolean> denied =
         session
             .write(batch.enqueue())
             .start()
             .thenAccept(reply -> count(batch, reply.getEnqueued().getTasksList()))
             .thenRun(() -> window.release(weight))
-            .whenComplete((_, refusal) -> noteFailure(refusal));
+            .handle((_, refusal) -> noteFailure(refusal) instanceof AccessException);
+    allDenied = allDenied.thenCombine(denied, Boolean::logicalAnd);
     return session;
   }
 
@@ -144,9 +165,12 @@ final class Upload {
     lastAnswerNanos = System.nanoTime();
   }
 
-  private void noteFailure(@Nullable Throwable cause) {
+  /** Returns the cause, if there is one. */
+  private @Nullable Throwable noteFailure(@Nullable Throwable thrown) {
+    Throwable cause = thrown instanceof CompletionException ? thrown.getCause() : thrown;
     if (cause != null) {
-      failure = cause instanceof CompletionException ? cause.getCause() : cause;
+      failure = cause;
     }
+    return cause;
   }
 }
