@@ -5,8 +5,27 @@ Known from the manual. A row without an id gets one from a hash of the whole fil
 **Ids from the row alone** would mend that, but tomorrow's file would then lose each row that today's also had, without a word. The cluster sees the same requests
 in both cases, so no choice of ids tells an edit from another file. Only the knowledge that an import did not finish does.
 
-So `import` now leaves an empty file in `--scratch` while it sends, named after the input's path and its hash. A later run on that path with other contents is refused
-until the first is finished, or the mark is deleted (`InterruptedImportTest`). That covers the usual case. It costs a refusal of the next day's file after an import that nobody finished.
+So `import` leaves a mark while it sends, and refuses what may be an edit until that import is finished. The first mark was an empty file in `--scratch`, named
+after the input's path. A model that reviewed it found these faults. Each has a test in `InterruptedImportTest`.
 
-What stays open: standard input, a copy under another name, another machine, or a scratch folder that a reboot has emptied. A mark in the cluster would cover
-the last two, but not the first two, which have nothing in common with the interrupted run but some rows. `anEditedCopyUnderAnotherNameAddsNoRowAgain` shows it.
+| what happened | cause | fix |
+|---|---|---|
+| A file that was given ids made 269,000 tasks of 200,000 rows | Marks were read only for a file with a row that had no id | They are always read |
+| A run that was denied blocked the corrected file | The mark stayed after any failure | A run takes its own mark back if it started no batch, or all were denied |
+| Standard input and renamed copies were added again | The mark knew only the path. That they had nothing else to be known by was wrong: they have their rows | The mark holds hashes of up to 65,536 rows, without their ids, priorities and delays |
+| A reboot emptied `/tmp` | The mark was in `--scratch` | It is synced to the user's state directory, if that can be written |
+
+Files that are imported side by side may well share rows, so a running import locks its mark, and a locked mark refuses nothing. Nor is the rerun of a marked
+import ever refused, or two interrupted ones would wait for each other.
+
+The cost: after an import that nobody finished, a later file at that path or with an equal row needs a `--label`, or the mark deleted. A file with rows that have
+no id is read from the spool once more.
+
+## What stays open
+
+Both have an expected failure.
+
+- **Another machine or user, or a container that keeps no files.** This has a fix, which is not built: a mark in the cluster. A producer can store nothing there but tasks, so it takes a new
+  operation and a new kind of record.
+- **A new path or a stream, with every marked row changed,** as by a new column. It then shares only its queues with the interrupted run. Refusing on those alone is possible, and was not
+  chosen: one abandoned import would stop all others into its queues.

@@ -19,6 +19,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Files as people save them are read as they were meant, or refused with the cause. */
 class ImportReadingTest extends CommandTest {
@@ -409,6 +410,22 @@ class ImportReadingTest extends CommandTest {
 
     assertRefused(check(table), "Line 2 above it looks like a total", "--literal 'S-1 Total'");
     assertThat(check(table, "--literal=S-1 Total").exitCode()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the same text is a table whose header names an item",
+      withExceptions = AssertionError.class)
+  void aFirstTaskWithTheWordOfAHeadingIsRefused() {
+    assertRefused(check("move,item,north\nload,crate,south\n"), "line 1 may be a task");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the same text is a task with an empty cell",
+      withExceptions = AssertionError.class)
+  void aBareSumThatNoLongerAddsUpIsRefused() {
+    assertRefused(check("sku,qty\nS-1,4\nS-2,5\n,12\n"), "line 4");
   }
 
   @Test
