@@ -52,8 +52,8 @@ class CompatibilityTest {
       node.forgetWitness();
       cluster.start();
       try (SampleClient client = new SampleClient(site, node.address())) {
-        replay(sample.transcript().tasks(), client);
-        replay(sample.transcript().rest(), client);
+        replay(release, sample.transcript().tasks(), client);
+        replay(release, sample.transcript().rest(), client);
         // The directory would mend an unreadable map, so only the log shows one.
         assertThat(Files.readString(node.log())).contains("(UNPROVEN").doesNotContain("unreadable");
 
@@ -84,7 +84,7 @@ class CompatibilityTest {
       cluster.start();
       try (SampleClient client = new SampleClient(site, node.address())) {
         viewq("resume --cluster", site);
-        replay(sample.transcript().tasks(), client);
+        replay(release, sample.transcript().tasks(), client);
       } finally {
         discard(node);
       }
@@ -104,12 +104,14 @@ class CompatibilityTest {
     assertThat(Path.of("pom.xml")).content().contains("<version>" + versions.getFirst() + "<");
   }
 
-  private static void replay(List<Exchange> exchanges, SampleClient client) throws Exception {
+  private static void replay(Path release, List<Exchange> exchanges, SampleClient client)
+      throws Exception {
+    String name = release.getFileName().toString().replace(".zip", "");
     assertThat(exchanges).isNotEmpty();
     for (Exchange exchange : exchanges) {
-      assertThat(client.ask(exchange.question()).essence())
+      assertThat(client.ask(exchange.question()).essence(name))
           .as("%s", exchange.question())
-          .isEqualTo(exchange.answer().essence());
+          .isEqualTo(exchange.answer().essence(name));
     }
   }
 

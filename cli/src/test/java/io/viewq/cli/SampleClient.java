@@ -37,19 +37,22 @@ final class SampleClient implements AutoCloseable {
   }
 
   record Answer(int status, JsonNode body) {
-    /** Returns it without what a restart, or other wording, may change. */
-    Answer essence() {
+    /** Returns it without what a restart or other wording may change, or that release left out. */
+    Answer essence(String release) {
       ObjectNode rest = (ObjectNode) body.deepCopy();
-      // Releases before 0.2.0 gave no episode with a task.
-      rest.findParents("episode").forEach(task -> ((ObjectNode) task).remove("episode"));
-      if (rest.has("outcome")) {
-        rest.remove("revoked"); // Nor did they list these when an operation was looked up.
+      if (release.equals("0.1.0") || release.equals("6ff92d9")) {
+        rest.findParents("episode").forEach(task -> ((ObjectNode) task).remove("episode"));
+        if (rest.has("outcome")) {
+          rest.remove("revoked"); // They did not list these when an operation was looked up.
+        }
       }
       // Only a replayed write keeps its first position.
       if (!rest.has("replayed") || rest.has("session")) {
         rest.remove("position");
-        // Release 0.1.0 gave no state with a repeated id.
-        rest.findParents("created").forEach(task -> ((ObjectNode) task).remove("state"));
+        if (release.equals("0.1.0")) {
+          // It gave no state with a repeated id.
+          rest.findParents("created").forEach(task -> ((ObjectNode) task).remove("state"));
+        }
       }
       if (rest.path("error") instanceof ObjectNode error) {
         error.remove("message");

@@ -107,6 +107,17 @@ class NameSearchTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"order", "robot", "pallet", "all"})
+  void anExactNameIsListedOnceThoughALookUpAndTwoIndexesFindIt(String name) {
+    for (ClaimedTask held : List.of(hold("order", "robot", "pallet"), hold("all", "all", "all"))) {
+      board.apply(extension(held).setLeaseMs(200_000));
+      board.apply(extension(held).setLeaseMs(1_000));
+    }
+
+    assertThat(find(name, 100)).containsExactly(name.equals("all") ? "all" : "order");
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "İZMİR-7, İzmir-7", "İZMİR-7, izmir-7", "ışık, IŞIK", "STRAẞE, strasse",
         "pallet-7, pallet-7\ufe0f", "pallet-7\u3164, pallet-7",
