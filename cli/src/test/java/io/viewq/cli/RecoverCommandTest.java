@@ -95,6 +95,22 @@ class RecoverCommandTest extends CommandTest {
   }
 
   @Test
+  void aDirectoryWithoutDataNeedsNoConsentToLoseTasks() {
+    nodes.forEach(node -> node.isDirectoryEmpty = true);
+    wordsNeeded = 2;
+
+    Outcome outcome = viewq("recover --yes");
+
+    assertThat(outcome.exitCode()).as(outcome.err()).isZero();
+    assertThat(outcome.out()).contains("newest map").doesNotContain("given up");
+    assertThat(words.stream().flatMap(word -> word.order().consentFor(0).stream()))
+        .extracting(Consent::leastEnd)
+        .containsOnly(NEWEST);
+    assertThat(words.stream().flatMap(word -> word.order().consentFor(DIRECTORY).stream()))
+        .containsOnly(Consent.TO_ANY_LOG);
+  }
+
+  @Test
   void doesNotSuggestStartingEmptyWhileMostNodesAreMissing() {
     nodes.get(1).close();
     nodes.get(2).close();

@@ -53,6 +53,7 @@ final class ScriptedNode implements Backend, AutoCloseable {
   volatile ClusterMap map = ClusterMap.newBuilder().setClusterId(CLUSTER_ID).build();
   volatile Status status = Status.STARTING;
   volatile boolean isDirectoryBehind;
+  volatile boolean isDirectoryEmpty;
   volatile Optional<Mark> logEnd = Optional.empty();
   volatile Function<RecoveryOrder, List<Integer>> onRecover = _ -> List.of();
   volatile Runnable onReadingMap = () -> {};
@@ -166,7 +167,7 @@ final class ScriptedNode implements Backend, AutoCloseable {
                   1,
                   isDirectoryBehind ? Status.STARTING : status,
                   Checkpoint.ORIGIN,
-                  logEnd,
+                  logEnd.filter(_ -> !isDirectoryEmpty),
                   List.of())));
     }
 

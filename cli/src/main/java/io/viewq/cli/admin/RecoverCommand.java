@@ -11,6 +11,7 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.PrintWriter;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -92,10 +93,15 @@ public final class RecoverCommand implements Callable<Integer> {
   }
 
   private void requireConsentToStartEmpty(RecoveryPlan plan, PrintWriter out) {
-    if (plan.withoutData().isEmpty()) {
+    if (plan.withoutData().contains(plan.directory())) {
+      out.printf("The directory holds no tasks. It goes on from the nodes' newest map.%n%n");
+    }
+    List<Integer> emptied =
+        plan.withoutData().stream().filter(it -> it != plan.directory()).toList();
+    if (emptied.isEmpty()) {
       return;
     }
-    String groups = plan.describe(plan.withoutData());
+    String groups = plan.describe(emptied);
     if (!mayStartEmpty) {
       throw usage(
           "no node that answers has any data of "
