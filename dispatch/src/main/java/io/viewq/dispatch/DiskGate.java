@@ -25,6 +25,9 @@ final class DiskGate {
   /** A claim ends with the task that takes its payloads to the size of the largest request. */
   private static final long MOST_CLAIMED_BYTES = Limits.REQUEST_BYTES + Limits.PAYLOAD_BYTES;
 
+  /** A claimed task may have index pages of its own, which are stored again with their undo. */
+  private static final long PAGE_BYTES = 64 << 10;
+
   private final StateMachine state;
   private DiskRoom room = DiskRoom.UNLIMITED;
   private long reservedBytes;
@@ -33,12 +36,28 @@ final class DiskGate {
     this.state = state;
   }
 
-  /** Returns the most that a request can add to a disk. */
-  static long mostBytesOf(Request request) {
-    Write write = request.getWrite();
+  /**
+   * Returns what a request that was just admitted reserves in flight. Index pages take the disk
+   * only until they are merged, so they refuse no claim. But one with too many for the room goes
+   * alone.
+   */
+  long reservationFor(Request request) {
+    long mostBytes = mostBytesOf(request);
+    long furtherBytes = PAGE_BYTES * mostTasksOf(request.getWrite()) - mostBytes;
+    return furtherBytes <= 0
+        ? mostBytes
+        : mostBytes + Math.clamp(room.unreservedBytes(), 0, furtherBytes);
+  }
+
+  private static long mostTasksOf(Write write) {
     Claim claim = claimIn(write);
-    long tasks =
-        claim.getQueuesCount() > 0 || write.hasClaimTask() ? Math.max(1, claim.getMax()) : 0;
+    return claim.getQueuesCount() > 0 || write.hasClaimTask() ? Math.max(1, claim.getMax()) : 0;
+  }
+
+  /** Returns the most that a request can add to a disk for longer. */
+  private static long mostBytesOf(Request request) {
+    Write write = request.getWrite();
+    long tasks = mostTasksOf(write);
     return Math.min(tasks * Limits.PAYLOAD_BYTES, MOST_CLAIMED_BYTES)
         + OVERHEAD_BYTES * (1 + tasks + write.getEnqueue().getTasksCount())
         + (long) COPIES * request.getSerializedSize();

@@ -42,6 +42,7 @@ final class Flights {
 
   private final StateMachine state;
   private final Group group;
+  private final DiskGate disk;
   private final Clock clock;
   private final Consumer<Call> onLost;
   private final ArrayDeque<Flight> inOrder = new ArrayDeque<>();
@@ -56,9 +57,10 @@ final class Flights {
   private long resumedTag;
 
   /** Takes what to do with a call whose message this replica will never see delivered. */
-  Flights(StateMachine state, Group group, Clock clock, Consumer<Call> onLost) {
+  Flights(StateMachine state, Group group, DiskGate disk, Clock clock, Consumer<Call> onLost) {
     this.state = state;
     this.group = group;
+    this.disk = disk;
     this.clock = clock;
     this.onLost = onLost;
   }
@@ -71,7 +73,7 @@ final class Flights {
             sentTag + 1,
             clock.monotonicMillis(),
             call.isBatch() ? 0 : call.work(), // The node's BulkPace bounds batches.
-            DiskGate.mostBytesOf(call.request()),
+            disk.reservationFor(call.request()),
             copy,
             new ArrayList<>(1));
     Flight earlier = copy == null ? null : byCopy.putIfAbsent(copy, flight);

@@ -82,7 +82,7 @@ final class Service {
     this.standing = standing;
     this.waiters = waiters;
     this.state = state;
-    this.flights = new Flights(state, group, clock, this::lose);
+    this.flights = new Flights(state, group, disk, clock, this::lose);
     this.timekeeper = new Timekeeper(state, standing, flights, clock);
     this.reads = new Reads(group, clock);
   }

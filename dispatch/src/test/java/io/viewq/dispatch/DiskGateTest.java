@@ -128,6 +128,24 @@ class DiskGateTest extends GroupScenario {
   }
 
   @Test
+  void aClaimWhoseIndexPagesCouldTakeTheRoomGoesAlone() {
+    b.send(manager.enqueue("1", "2"));
+    room.limitBytes = 32 << 20;
+    b.hearing = false;
+    int entries = group.logSize();
+
+    Claim.Builder many = Claim.newBuilder().addQueues(Device.QUEUE).setMax(1_000);
+    List<Client> claims = Stream.generate(() -> b.send(robot.claim(0, many))).limit(3).toList();
+    assertThat(group.logSize()).isEqualTo(entries + 1);
+    assertThat(room.reservedBytes).isEqualTo(room.limitBytes);
+
+    b.hearing = true;
+    group.settle();
+    assertThat(claims).extracting(claim -> claim.tasks().size()).containsExactly(2, 0, 0);
+    assertThat(room.reservedBytes).isZero();
+  }
+
+  @Test
   void anEmptyClaimDoesNotWaitForOtherGroups() {
     room.limitBytes = 0;
 

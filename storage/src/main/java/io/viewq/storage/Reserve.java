@@ -32,14 +32,22 @@ record Reserve(long bytes, long mostBytes) {
   /** The default retry window. */
   private static final long RATION_MILLIS = 600_000;
 
+  /** A merge takes its rows again, and their former versions, and the next claim adds as much. */
+  private static final int UNMERGED_WEIGHT = 4;
+
+  /** One entry's pages and their merge have been seen to take 80 MiB for some seconds. */
+  private static final long BURST_BYTES = 128 << 20;
+
   /**
    * What has used the reserve.
    *
    * @param resultBytes the results on this disk, which the retry window will give back
    * @param groupResultBytes the part of them that is the asking group's
    * @param rationedMillis for how long the room has been less than claims may take at once
+   * @param unmergedBytes the changed rows and pages whose former versions still take space
    */
-  record Pressure(long resultBytes, long groupResultBytes, long rationedMillis) {}
+  record Pressure(
+      long resultBytes, long groupResultBytes, long rationedMillis, long unmergedBytes) {}
 
   static Reserve ofDisk(long totalBytes) {
     long mostBytes = Math.clamp(totalBytes / LARGE_DISK_SHARE, LARGE_BYTES, MAX_BYTES);
@@ -61,22 +69,36 @@ record Reserve(long bytes, long mostBytes) {
 
   /**
    * Returns the room below which such operations wait. Waiting helps only as far as results will
-   * expire. So claims may go further while few are remembered, as when another program has filled
-   * the disk, and in a group that has had little part in the shortage.
+   * expire or rows be merged.
    */
   long stopBytes(Growth growth, Pressure pressure) {
     return switch (growth) {
       case LASTING -> roomAt(1);
       case SESSION -> bytes / 12;
-      case PAYLOADS ->
-          Math.min(
-              rationedBytes(pressure.rationedMillis()),
-              Math.min(
-                  bytes / 16 + pressure.resultBytes(),
-                  bytes / 4 + GROUP_WEIGHT * pressure.groupResultBytes()));
+      case PAYLOADS -> Math.max(stopForResults(pressure), stopForMerges(pressure));
       // After a failed flush RocksDB waits for room for a memtable, which is up to 1/32.
       case SLIGHT -> bytes / 24;
     };
+  }
+
+  /**
+   * Claims may go further while few results are remembered, as when another program has filled the
+   * disk, and in a group that has had little part in the shortage.
+   */
+  private long stopForResults(Pressure pressure) {
+    return Math.min(
+        rationedBytes(pressure.rationedMillis()),
+        Math.min(
+            bytes / 16 + pressure.resultBytes(),
+            bytes / 4 + GROUP_WEIGHT * pressure.groupResultBytes()));
+  }
+
+  /**
+   * Claims can outrun the merges until none fits, and RocksDB then frees nothing more. A large
+   * disk, whose merges take minutes, keeps that much from claims anyway.
+   */
+  private long stopForMerges(Pressure pressure) {
+    return Math.min(UNMERGED_WEIGHT * pressure.unmergedBytes(), Math.min(bytes, BURST_BYTES));
   }
 
   /**

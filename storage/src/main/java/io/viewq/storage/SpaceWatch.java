@@ -40,7 +40,12 @@ public final class SpaceWatch implements Closeable {
 
   /** The room was {@code roomBytes} when {@link #writtenBytes} returned {@code writtenBytes}. */
   private record Measurement(
-      long freeBytes, long roomBytes, long writtenBytes, StoreUsage store, boolean isStoreLarge) {}
+      long freeBytes,
+      long roomBytes,
+      long writtenBytes,
+      long unmergedBytes,
+      StoreUsage store,
+      boolean isStoreLarge) {}
 
   private final Disk disk;
   private final SharedLog log;
@@ -85,10 +90,12 @@ public final class SpaceWatch implements Closeable {
     long unsavedBytes = log.bytesSinceCheckpoint();
     StoreUsage store = stores.usage();
     long freeBytes = disk.freeBytes();
+    long roomBytes = freeBytes - unsavedBytes - store.unflushedBytes();
     return new Measurement(
         freeBytes,
-        freeBytes - unsavedBytes - store.unflushedBytes(),
+        roomBytes,
         writtenBytes,
+        roomBytes < 2 * reserve.bytes() ? stores.unmergedBytes() : 0, // It lists every file.
         store,
         store.fileBytes() > disk.totalBytes() / CULPRIT_SHARE);
   }
@@ -178,10 +185,16 @@ public final class SpaceWatch implements Closeable {
       }
 
       private long spareBytes(Growth growth) {
+        Measurement measured = last;
+        long unmeasuredBytes = writtenBytes() - measured.writtenBytes();
         Reserve.Pressure pressure =
             new Reserve.Pressure(
-                last.store().resultBytes(), groupResultBytes.getAsLong(), rationedMillis);
-        return Math.min(roomBytes(), otherRoomBytes) - reserve.stopBytes(growth, pressure);
+                measured.store().resultBytes(),
+                groupResultBytes.getAsLong(),
+                rationedMillis,
+                measured.unmergedBytes() + unmeasuredBytes);
+        return Math.min(measured.roomBytes() - unmeasuredBytes, otherRoomBytes)
+            - reserve.stopBytes(growth, pressure);
       }
     };
   }

@@ -17,7 +17,7 @@ class ReserveTest {
   void whatAddsMostStopsFirstAndSomethingIsAlwaysLeft() {
     assertThat(
             Stream.of(Growth.SLIGHT, Growth.SESSION, Growth.PAYLOADS, Growth.LASTING)
-                .map(growth -> reserve.stopBytes(growth, new Pressure(MANY, MANY, 0))))
+                .map(growth -> reserve.stopBytes(growth, new Pressure(MANY, MANY, 0, 0))))
         .isSorted()
         .allSatisfy(bytes -> assertThat(bytes).isStrictlyBetween(0L, reserve.lowBytes(0, 0)));
   }
@@ -38,7 +38,7 @@ class ReserveTest {
 
   @Test
   void claimsDoNotWaitForResultsThatAreNotThere() {
-    Pressure none = new Pressure(0, 0, 0);
+    Pressure none = new Pressure(0, 0, 0, 0);
 
     assertThat(reserve.stopBytes(Growth.PAYLOADS, none))
         .isLessThan(reserve.stopBytes(Growth.SESSION, none))
@@ -47,13 +47,32 @@ class ReserveTest {
 
   @Test
   void theGroupThatFilledTheDiskIsRationedAndAQuietOneGoesFurther() {
-    long atOnce = reserve.stopBytes(Growth.PAYLOADS, new Pressure(MANY, MANY, 0));
-    long later = reserve.stopBytes(Growth.PAYLOADS, new Pressure(MANY, MANY, 60_000));
-    long atLast = reserve.stopBytes(Growth.PAYLOADS, new Pressure(MANY, MANY, Long.MAX_VALUE));
-    long quiet = reserve.stopBytes(Growth.PAYLOADS, new Pressure(MANY, MIB, 0));
+    long atOnce = reserve.stopBytes(Growth.PAYLOADS, new Pressure(MANY, MANY, 0, 0));
+    long later = reserve.stopBytes(Growth.PAYLOADS, new Pressure(MANY, MANY, 60_000, 0));
+    long atLast = reserve.stopBytes(Growth.PAYLOADS, new Pressure(MANY, MANY, Long.MAX_VALUE, 0));
+    long quiet = reserve.stopBytes(Growth.PAYLOADS, new Pressure(MANY, MIB, 0, 0));
 
     assertThat(later).isStrictlyBetween(atLast, atOnce);
     assertThat(quiet).isStrictlyBetween(reserve.bytes() / 4, atLast);
+  }
+
+  @Test
+  void claimsWaitForMergesOnASmallDiskButNeverAboveItsReserve() {
+    Reserve small = Reserve.ofDisk(400 * MIB);
+
+    assertThat(small.stopBytes(Growth.PAYLOADS, new Pressure(0, 0, 0, 20 * MIB)))
+        .isEqualTo(80 * MIB);
+    assertThat(small.stopBytes(Growth.PAYLOADS, new Pressure(0, 0, 0, MANY)))
+        .isEqualTo(small.bytes());
+    assertThat(small.stopBytes(Growth.SLIGHT, new Pressure(0, 0, 0, MANY))).isLessThan(5 * MIB);
+  }
+
+  @Test
+  void aLargeDisksClaimsNeverWaitForItsLongMerges() {
+    Reserve large = Reserve.ofDisk(8_192 * MIB);
+
+    assertThat(large.stopBytes(Growth.PAYLOADS, new Pressure(0, 0, 0, 10 * MANY)))
+        .isEqualTo(large.stopBytes(Growth.PAYLOADS, new Pressure(0, 0, 0, 0)));
   }
 
   @Test

@@ -167,6 +167,13 @@ public final class RocksStores implements AutoCloseable {
     return new StoreUsage(fileBytes, unflushedBytes, resultBytes, tasks, taskBytes);
   }
 
+  /** Returns the size of the rows and pages that have yet to reach their tables' last level. */
+  public long unmergedBytes() {
+    return threads.writers().pendingBytes()
+        + database.files().bytesAboveLastLevel(Table.ROWS)
+        + database.files().bytesAboveLastLevel(Table.INDEXES);
+  }
+
   /** Says what each table takes of the disk, in an indented line each. */
   public String describeTables() {
     return Arrays.stream(Table.values())

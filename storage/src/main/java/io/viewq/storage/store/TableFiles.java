@@ -125,6 +125,10 @@ final class TableFiles {
     return database.rocks().getColumnFamilyMetaData(database.family(table)).levels();
   }
 
+  long bytesAboveLastLevel(Table table) {
+    return levels(table).stream().limit(LAST_LEVEL).mapToLong(LevelMetaData::size).sum();
+  }
+
   /**
    * The counts in {@link #levels} may be 0, as RocksDB fills them in for only 20 files at a time.
    */
