@@ -12,6 +12,7 @@ import io.viewq.group.local.Local;
 import io.viewq.group.local.Silence;
 import io.viewq.group.log.GroupLog;
 import io.viewq.group.log.Mark;
+import io.viewq.group.message.Flow;
 import io.viewq.group.message.Message;
 import io.viewq.group.message.Report;
 import io.viewq.group.sequencer.Sequencer;
@@ -89,8 +90,8 @@ public final class Flush {
     this.epoch = epoch;
     this.intent = intent;
     patienceMillis = GIVE_UP_MILLIS << Math.min(failures, MOST_DOUBLINGS);
-    sinceProgress = new Silence(local, this::awaitsSlowLink);
-    sinceFetch = new Silence(local, this::awaitsSlowLink);
+    sinceProgress = new Silence(local, this::awaitedFlow);
+    sinceFetch = new Silence(local, this::awaitedFlow);
     local.state().promise(epoch);
     wedge();
   }
@@ -106,13 +107,16 @@ public final class Flush {
         || (cut != null && !local.suspicions().trusts(cut.holder()));
   }
 
-  /** Whether an answer that it needs may be waiting behind other messages. */
-  private boolean awaitsSlowLink() {
-    return cut != null
-        ? local.isLinkBehind(cut.holder())
-        : local.whereabouts().peers().stream()
+  /** It is behind if an answer that the flush needs may be waiting behind other messages. */
+  private Flow awaitedFlow() {
+    if (cut != null) {
+      return local.links().flowTo(cut.holder());
+    }
+    boolean isAnyBehind =
+        local.whereabouts().peers().stream()
             .filter(peer -> !answers.containsKey(peer) && local.suspicions().trusts(peer))
-            .anyMatch(local::isLinkBehind);
+            .anyMatch(peer -> local.links().flowTo(peer) == Flow.BEHIND);
+    return isAnyBehind ? Flow.BEHIND : Flow.CLEAR;
   }
 
   /** Goes as far as the answers allow, and returns the new epoch's sequencer at the end. */

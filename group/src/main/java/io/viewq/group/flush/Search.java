@@ -45,6 +45,9 @@ public final class Search {
    */
   private static final long LAG_MILLIS = 1_000;
 
+  /** One that lost the lead on slow links waits longer: its probes must first reach the others. */
+  private static final long SLOW_LINKS_MILLIS = 5_000;
+
   /** With all five disks, a cold start masks two old ones instead of one. */
   private static final long COLD_START_WAIT_MILLIS = 3_000;
 
@@ -245,6 +248,7 @@ public final class Search {
     long turnMillis = cut.isWide() ? WIDE_TURN_MILLIS : TURN_MILLIS;
     return ahead * turnMillis
         + (lags ? LAG_MILLIS : 0)
+        + (local.links().wasSlow(local.self()) ? SLOW_LINKS_MILLIS : 0)
         + backoffMillis
         + (awaitsMore ? COLD_START_WAIT_MILLIS : 0);
   }

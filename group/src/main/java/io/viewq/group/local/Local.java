@@ -24,6 +24,7 @@ public record Local(
     GroupClock groupClock,
     AwakeClock awake,
     Suspicions suspicions,
+    LinkWatch links,
     Outranked outranked) {
 
   public static Local recover(GroupConfig config, Environment environment, Checkpoint saved) {
@@ -37,6 +38,7 @@ public record Local(
     state.promise(log.outline().end().epoch());
     Clock clock = environment.clock();
     AwakeClock awake = new AwakeClock(clock);
+    Suspicions suspicions = new Suspicions(config.self());
     return new Local(
         config.self(),
         config.tuning(),
@@ -47,7 +49,8 @@ public record Local(
         state,
         new GroupClock(clock, state),
         awake,
-        new Suspicions(config.self()),
+        suspicions,
+        new LinkWatch(config.self(), environment.transport(), awake, suspicions),
         new Outranked(environment, log, state, awake));
   }
 
@@ -58,11 +61,6 @@ public record Local(
 
   public void send(NodeId to, Message message) {
     environment.transport().send(to, message);
-  }
-
-  /** See {@link Silence}. */
-  public boolean isLinkBehind(NodeId peer) {
-    return !peer.equals(self) && environment.transport().isBehind(peer);
   }
 
   public void sendToPeers(Message message) {

@@ -13,11 +13,10 @@ public interface Transport {
   boolean hasRoom(NodeId to);
 
   /**
-   * Whether messages to or from the peer are waiting behind others, for over a tenth of a second.
-   * Such time does not count as the peer's silence, so this must be false now and then: at least
-   * once in each round trip, and whenever the link is down.
+   * Time in which a link is {@link Flow#BEHIND} does not count as the peer's silence. So it must be
+   * {@link Flow#CLEAR} for a moment in each round trip, and when it is new.
    */
-  default boolean isBehind(NodeId peer) {
-    return false;
+  default Flow flowTo(NodeId peer) {
+    return Flow.CLEAR;
   }
 }

@@ -21,6 +21,7 @@ import io.viewq.group.replica.Phase.Wedged;
 import io.viewq.group.sequencer.Sequencer;
 import io.viewq.group.transfer.SnapshotReceiver;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Which epoch a replica serves, and in what {@link Phase}. Every change of phase is made here. */
 final class Allegiance {
@@ -92,7 +93,7 @@ final class Allegiance {
       leader.onProbe(from, probe);
     }
     if (probe.asks()) {
-      local.send(from, new Probe(local.report(isWilling()), phase.loss() != null, false));
+      local.send(from, new Probe(local.report(isWilling()), grievance() != null, false));
     }
   }
 
@@ -161,12 +162,33 @@ final class Allegiance {
   }
 
   void tick() {
+    watchLeader();
+    local.links().tick(local.whereabouts().latest());
     if (phase instanceof Sequencing(Sequencer sequencer)) {
       sequencer.tick(retiring);
-      if (sequencer.mustResign()) {
+      String complaint = local.links().complaint();
+      if (complaint != null) {
+        giveUp(complaint);
+      } else if (sequencer.mustResign()) {
         giveUp(local.self() + " resigned");
       }
     }
+  }
+
+  private void watchLeader() {
+    Leader leader = phase.leader();
+    NodeId node = phase instanceof Sequencing ? local.self() : null;
+    local.links().watch(leader == null ? node : leader.node(), local.state().promised());
+  }
+
+  /**
+   * Says why this replica wants another sequencer, if it does. It goes on serving under one that is
+   * only slow, since the slow link may be its own.
+   */
+  private @Nullable String grievance() {
+    watchLeader();
+    String loss = phase.loss();
+    return loss != null ? loss : local.links().complaint();
   }
 
   /** Looks for a sequencer if there is none, and takes this replica's own flush further. */
@@ -181,7 +203,7 @@ final class Allegiance {
   }
 
   private void seekSequencer() {
-    String loss = phase.loss();
+    String loss = grievance();
     if (loss == null) {
       search.end();
       return;

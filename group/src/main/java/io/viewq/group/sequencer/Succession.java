@@ -64,7 +64,9 @@ final class Succession {
     }
     if (punctuality.staysLateFor(replicas.own(), SLOW_MILLIS)) {
       Stream<Progress> punctual =
-          replicas.seatedIn(view).filter(it -> !punctuality.wasLateWithin(it, SLOW_MILLIS));
+          replicas
+              .seatedIn(view)
+              .filter(it -> !punctuality.wasLateWithin(it, SLOW_MILLIS) && !hadSlowLinks(it));
       Optional<NodeId> heir = heir(view, punctual, local.reach());
       if (heir.isPresent()) {
         handOver(
@@ -81,8 +83,7 @@ final class Succession {
             .seatedIn(view)
             .takeWhile(replica -> !replica.node().equals(local.self()))
             .filter(replica -> view.lineup().wish().wants(replica.node()))
-            .filter(
-                replica -> mustLeave(view) || !punctuality.wasLateWithin(replica, LATELY_MILLIS));
+            .filter(replica -> mustLeave(view) || isFit(replica));
     NodeId heir = heir(view, ahead, local.reach()).orElse(null);
     if (heir == null || !heir.equals(preferred)) {
       preferred = heir;
@@ -93,6 +94,15 @@ final class Succession {
       handOver(
           heir, view, local.self() + " handed over, to even out the load", /* mayDecline= */ true);
     }
+  }
+
+  private boolean isFit(Progress replica) {
+    return !punctuality.wasLateWithin(replica, LATELY_MILLIS) && !hadSlowLinks(replica);
+  }
+
+  /** A follower sends little, so a slow uplink does not make it late. */
+  private boolean hadSlowLinks(Progress replica) {
+    return local.links().wasSlow(replica.node());
   }
 
   /** Whether a move has come to the step that releases this replica. */
@@ -108,7 +118,9 @@ final class Succession {
   private Stream<Progress> settledFirst(View view) {
     return replicas
         .seatedIn(view)
-        .sorted(comparing(replica -> replica.wasAbsentWithin(SETTLE_MILLIS)));
+        .sorted(
+            comparing(this::hadSlowLinks)
+                .thenComparing(replica -> replica.wasAbsentWithin(SETTLE_MILLIS)));
   }
 
   private Optional<NodeId> heir(View view, Stream<Progress> candidates, int reach) {

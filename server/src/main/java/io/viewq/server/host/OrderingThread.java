@@ -4,6 +4,7 @@ import io.viewq.group.Encoder;
 import io.viewq.group.EntryMemory;
 import io.viewq.group.NodeId;
 import io.viewq.group.TransferSlots;
+import io.viewq.group.message.Flow;
 import io.viewq.group.message.Message;
 import io.viewq.group.message.Transport;
 import io.viewq.group.replica.Replica;
@@ -141,9 +142,9 @@ final class OrderingThread {
       }
 
       @Override
-      public boolean isBehind(NodeId peer) {
+      public Flow flowTo(NodeId peer) {
         Link link = mesh.linkTo(peer);
-        return link != null && link.isBehind();
+        return link == null ? Flow.STUCK : link.flow();
       }
     };
   }

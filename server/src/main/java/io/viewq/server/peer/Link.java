@@ -9,6 +9,7 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
 import io.viewq.group.NodeId;
+import io.viewq.group.message.Flow;
 import io.viewq.server.loop.Agenda;
 import io.viewq.server.loop.IoLoop;
 import io.viewq.server.security.Tls;
@@ -34,6 +35,9 @@ public final class Link {
 
   private static final int CHUNK_BYTES = 32 << 10;
   private static final int CHECK_MILLIS = 100;
+
+  /** A peer sends something in every second check at least, whatever it is waiting for. */
+  private static final int STUCK_MILLIS = 3 * CHECK_MILLIS;
 
   /** A link that has rested for so long is closed, since its peer may have vanished unnoticed. */
   private static final int MAX_REST_MILLIS = 60_000;
@@ -105,9 +109,12 @@ public final class Link {
     return channel.isWritable();
   }
 
-  /** Whether frames wait behind others, in either direction. Only a data link finds that out. */
-  public boolean isBehind() {
-    return echoes.isLate();
+  /** Says how frames are getting through. Only a data link finds that out. */
+  public Flow flow() {
+    if (!echoes.isLate()) {
+      return Flow.CLEAR;
+    }
+    return silentMillis > STUCK_MILLIS ? Flow.STUCK : Flow.BEHIND;
   }
 
   /** Whether a frame from the peer has begun to arrive, and is not yet whole. */

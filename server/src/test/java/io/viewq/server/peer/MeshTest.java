@@ -11,6 +11,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.viewq.group.NodeId;
+import io.viewq.group.message.Flow;
 import io.viewq.server.TestClusters;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterConfig;
@@ -65,16 +66,16 @@ class MeshTest {
       loop.execute(() -> mesh.linkTo(new NodeId(to)).send(bytes.length).writeBytes(bytes));
     }
 
-    void awaitBehind(int peer, boolean expected) throws InterruptedException {
-      BlockingQueue<Boolean> seen = new LinkedBlockingQueue<>();
+    void awaitFlow(int peer, Flow expected) throws InterruptedException {
+      BlockingQueue<Flow> seen = new LinkedBlockingQueue<>();
       for (int looks = 0; looks < 3_000; looks++) {
-        loop.execute(() -> seen.add(mesh.linkTo(new NodeId(peer)).isBehind()));
+        loop.execute(() -> seen.add(mesh.linkTo(new NodeId(peer)).flow()));
         if (next(seen) == expected) {
           return;
         }
         Thread.sleep(10);
       }
-      throw new AssertionError("isBehind never became " + expected);
+      throw new AssertionError("the flow never became " + expected);
     }
 
     void close() {
@@ -134,11 +135,22 @@ class MeshTest {
     assertThat(next(two.events)).isEqualTo("connected n1");
 
     two.loop.execute(() -> two.mesh.setReading(false));
-    one.awaitBehind(2, true);
+    one.awaitFlow(2, Flow.BEHIND);
     two.loop.execute(() -> two.mesh.setReading(true));
-    one.awaitBehind(2, false);
+    one.awaitFlow(2, Flow.CLEAR);
 
     assertThat(one.events).as("the link stayed open").isEmpty();
+  }
+
+  @Test
+  void aLinkThatStopsAmidAFrameIsStuck() throws Exception {
+    Peer two = new Peer(2);
+    try (Socket socket = connect(2, hello(identity(cluster, 1), 2))) {
+      assertThat(next(two.events)).isEqualTo("connected n1");
+      new DataOutputStream(socket.getOutputStream()).writeInt(2_000);
+
+      two.awaitFlow(1, Flow.STUCK);
+    }
   }
 
   @ParameterizedTest

@@ -2,6 +2,7 @@ package io.viewq.simulator.cluster;
 
 import io.viewq.group.NodeId;
 import io.viewq.group.detector.Heartbeat;
+import io.viewq.group.message.Flow;
 import io.viewq.group.message.Message;
 import io.viewq.group.message.Standing;
 import io.viewq.group.message.Transport;
@@ -25,6 +26,9 @@ public final class Network {
 
   private static final int BEHIND_MICROS = 100_000;
 
+  /** A real link is replaced after this much silence. */
+  private static final int STUCK_MICROS = 2_000_000;
+
   /** Sees each packet as it is sent. */
   public interface Interceptor {
     /** Returns whether it has taken the packet off the network. */
@@ -41,6 +45,14 @@ public final class Network {
     int bytesInFlight;
     long lastArrivalMicros;
 
+    /** 0 for no limit. */
+    int bytesPerSecond;
+
+    /** A larger message never arrives, and holds up the rest until the link is replaced. */
+    int mostBytes = Integer.MAX_VALUE;
+
+    boolean isStuck;
+
     /** When all that it has been given will have left, if the bandwidth is limited. */
     long idleMicros;
 
@@ -56,9 +68,6 @@ public final class Network {
   private final Link[][] links;
   private final List<Interceptor> interceptors = new ArrayList<>();
   private Weather weather = Weather.FAIR;
-
-  /** Of each link in each direction; 0 for no limit. */
-  private int bytesPerSecond;
 
   Network(Cluster cluster) {
     this.cluster = cluster;
@@ -79,7 +88,17 @@ public final class Network {
 
   /** Has messages take time for their size. Heartbeats still pass at once. */
   public void limitBandwidth(int bytesPerSecond) {
-    this.bytesPerSecond = bytesPerSecond;
+    cluster.setup().nodes().forEach(node -> limitBandwidth(node, bytesPerSecond));
+  }
+
+  /** Limits only the links from that node. */
+  public void limitBandwidth(NodeId from, int bytesPerSecond) {
+    forPeersOf(from, to -> link(from, to).bytesPerSecond = bytesPerSecond);
+  }
+
+  /** Has a node's links stick at each larger message, as they do with a wrong MTU. */
+  public void limitSize(NodeId from, int mostBytes) {
+    forPeersOf(from, to -> link(from, to).mostBytes = mostBytes);
   }
 
   public void intercept(Interceptor interceptor) {
@@ -106,7 +125,8 @@ public final class Network {
   /** Ends every fault. What is already on its way may still be late. */
   public void heal() {
     setWeather(Weather.FAIR);
-    bytesPerSecond = 0;
+    limitBandwidth(0);
+    cluster.setup().nodes().forEach(node -> limitSize(node, Integer.MAX_VALUE));
     interceptors.clear();
     mendAll();
   }
@@ -150,10 +170,15 @@ public final class Network {
       }
 
       @Override
-      public boolean isBehind(NodeId peer) {
-        long idleMicros =
-            Math.max(link(sender.node(), peer).idleMicros, link(peer, sender.node()).idleMicros);
-        return idleMicros > scheduler.nowMicros() + BEHIND_MICROS;
+      public Flow flowTo(NodeId peer) {
+        Link out = link(sender.node(), peer);
+        Link in = link(peer, sender.node());
+        if (in.isStuck) {
+          return Flow.STUCK;
+        }
+        long idleMicros = Math.max(out.idleMicros, in.idleMicros);
+        boolean isLate = out.isStuck || idleMicros > scheduler.nowMicros() + BEHIND_MICROS;
+        return isLate ? Flow.BEHIND : Flow.CLEAR;
       }
     };
   }
@@ -186,7 +211,11 @@ public final class Network {
     trace.mix(Arrays.hashCode(bytes));
     Link link = link(packet.from(), packet.to());
     link.messages++;
+    if (bytes.length > link.mostBytes && !link.isStuck) {
+      stick(packet.from(), packet.to());
+    }
     if (isIntercepted(packet)
+        || link.isStuck
         || !isOpen(packet.from(), packet.to())
         || dice.chance(weather.lossRate())) {
       printer.print(packet, " (lost)");
@@ -202,6 +231,17 @@ public final class Network {
     if (dice.chance(weather.duplicateRate())) {
       carryLate(packet, bytes, strayMicros());
     }
+  }
+
+  private void stick(NodeId from, NodeId to) {
+    link(from, to).isStuck = true;
+    scheduler.afterMicros(
+        STUCK_MICROS,
+        () -> {
+          link(from, to).isStuck = false;
+          reconnect(from, to);
+          reconnect(to, from);
+        });
   }
 
   private boolean isOpen(NodeId from, NodeId to) {
@@ -223,7 +263,8 @@ public final class Network {
     printer.print(packet, "");
     int generation = link.generation;
     link.bytesInFlight += bytes.length;
-    long wireMicros = bytesPerSecond == 0 ? 0 : 1_000_000L * bytes.length / bytesPerSecond;
+    long wireMicros =
+        link.bytesPerSecond == 0 ? 0 : 1_000_000L * bytes.length / link.bytesPerSecond;
     link.idleMicros = Math.max(link.idleMicros, scheduler.nowMicros()) + wireMicros;
     link.lastArrivalMicros = Math.max(link.lastArrivalMicros, link.idleMicros + latencyMicros());
     scheduler.afterMicros(

@@ -134,9 +134,19 @@ public final class Scenario {
     cluster.network().cut(from, to);
   }
 
-  /** See {@link io.viewq.simulator.cluster.Network#limitBandwidth}. */
+  /** See {@link io.viewq.simulator.cluster.Network#limitBandwidth(int)}. */
   public void limitBandwidth(int bytesPerSecond) {
     cluster.network().limitBandwidth(bytesPerSecond);
+  }
+
+  /** Limits only what that node sends. */
+  public void limitBandwidth(NodeId from, int bytesPerSecond) {
+    cluster.network().limitBandwidth(from, bytesPerSecond);
+  }
+
+  /** See {@link io.viewq.simulator.cluster.Network#limitSize}. */
+  public void limitSize(NodeId from, int mostBytes) {
+    cluster.network().limitSize(from, mostBytes);
   }
 
   /** Mends every cut. */

@@ -4,17 +4,24 @@ import static io.viewq.simulator.script.Packets.packets;
 import static io.viewq.simulator.script.Scenario.A;
 import static io.viewq.simulator.script.Scenario.B;
 import static io.viewq.simulator.script.Scenario.C;
+import static io.viewq.simulator.script.Scenario.D;
+import static io.viewq.simulator.script.Scenario.E;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.viewq.group.View;
 import io.viewq.group.message.Message;
+import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Write;
 import io.viewq.simulator.clients.Queues;
 import io.viewq.simulator.cluster.Interception;
 import io.viewq.simulator.cluster.Packet;
+import io.viewq.simulator.observe.Operation;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One message takes longer on the wire than any of the protocol's waits. */
 final class SlowLinkScenariosTest extends DeviceStory {
@@ -72,9 +79,88 @@ final class SlowLinkScenariosTest extends DeviceStory {
     story.finish();
   }
 
+  @Test
+  void aSequencerWhoseLargePacketsAreLostIsReplacedAndNotPreferredAgain() {
+    story.limitSize(A, LARGE_BYTES);
+
+    story.send(manager.prepare(largeEnqueue()), B);
+    story.runFor(Duration.ofSeconds(2));
+
+    assertThat(story.stateOf("large", C)).isEqualTo(TaskState.READY);
+    story.runFor(Duration.ofSeconds(60));
+    assertThat(story.views().getLast().sequencer()).isEqualTo(B);
+    story.finish();
+  }
+
+  @Test
+  void aSequencerWithASlowUplinkIsReplacedUntilThatIsLongPast() {
+    story.limitBandwidth(A, BYTES_PER_SECOND);
+
+    story.send(robot.prepare(enqueueOf(12)), B);
+    story.runFor(Duration.ofSeconds(6));
+
+    assertThat(story.views()).extracting(View::reason).contains("n1 has slow links");
+    succeed(manager, C, enqueueOf(12));
+    story.limitBandwidth(0);
+    story.runFor(Duration.ofMinutes(4));
+    assertThat(story.sequencer()).contains(B);
+    story.runFor(Duration.ofMinutes(2));
+    assertThat(story.sequencer()).contains(A);
+    story.finish();
+  }
+
+  @Test
+  void aSlowSequencerThatTheMajorityNeedsStandsBack() {
+    story.crash(D, E);
+    story.limitBandwidth(A, BYTES_PER_SECOND);
+
+    story.send(manager.prepare(enqueueOf(6)), B);
+    story.runFor(Duration.ofSeconds(30));
+
+    assertThat(story.sequencer()).contains(B);
+    assertThat(story.stateOf("large", C)).isEqualTo(TaskState.READY);
+    story.finish();
+  }
+
+  @Test
+  void oneSlowFollowerChangesNoSequencer() {
+    story.limitBandwidth(B, BYTES_PER_SECOND);
+
+    story.send(manager.prepare(enqueueOf(12)), B);
+    story.runFor(Duration.ofSeconds(15));
+
+    assertThat(causes()).doesNotContain(View.Cause.FAILOVER);
+    story.finish();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"12, 1", "30, 2"})
+  void theChangesEndOnANetworkThatIsSlowForAll(int secondsOnTheWire, int mostChanges) {
+    story.limitBandwidth(BYTES_PER_SECOND);
+
+    Operation enqueue = manager.prepare(enqueueOf(secondsOnTheWire));
+    for (int tries = 0; tries < 4; tries++) {
+      story.send(enqueue, story.sequencer().orElseThrow());
+      story.runFor(Duration.ofSeconds(3L * secondsOnTheWire));
+    }
+
+    assertThat(story.stateOf("large", C)).isEqualTo(TaskState.READY);
+    assertThat(causes()).filteredOn(View.Cause.FAILOVER::equals).hasSizeBetween(1, mostChanges);
+    story.finish();
+  }
+
   private static Write.Builder largeEnqueue() {
+    return enqueueOf(3);
+  }
+
+  /** Its first task is called "large". */
+  private static Write.Builder enqueueOf(int secondsOnTheWire) {
     ByteString payload = ByteString.copyFromUtf8('"' + "x".repeat(LARGE_BYTES) + '"');
-    return Verbs.enqueue(Queues.PICK, Verbs.task("large").setPayload(payload));
+    Enqueue.Builder enqueue = Enqueue.newBuilder().setQueue(Queues.PICK);
+    for (int i = 0; i < secondsOnTheWire * BYTES_PER_SECOND / LARGE_BYTES; i++) {
+      enqueue.addTasks(Verbs.task(i == 0 ? "large" : "large" + i).setPayload(payload));
+    }
+    return Write.newBuilder().setEnqueue(enqueue);
   }
 
   private static boolean isLarge(Packet packet) {

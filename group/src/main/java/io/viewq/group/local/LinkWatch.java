@@ -1,0 +1,118 @@
+package io.viewq.group.local;
+
+import io.viewq.group.AwakeClock;
+import io.viewq.group.Epoch;
+import io.viewq.group.Lineup;
+import io.viewq.group.NodeId;
+import io.viewq.group.message.Flow;
+import io.viewq.group.message.Transport;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Notices a leader whose heartbeats pass, but whose messages keep taking seconds.
+ *
+ * <p>Idle links show nothing, so only another leader can show whether the fault is this one's or
+ * the whole network's. Each that is replaced in such a spell makes the next one's allowance longer,
+ * so the changes end on a network that is slow for all.
+ */
+public final class LinkWatch {
+  /** A link is slow if one round trip takes this long. */
+  private static final long SLOW_MILLIS = 1_000;
+
+  /** A spell of slowness ends after this long without a slow round trip. */
+  private static final long RESPITE_MILLIS = 2_000;
+
+  private static final long FIRST_ALLOWANCE_MILLIS = 5_000;
+  private static final int ALLOWANCE_GROWTH = 4;
+  private static final long LONGEST_ALLOWANCE_MILLIS = 3_600_000;
+  private static final long MEMORY_MILLIS = 300_000;
+
+  private final NodeId self;
+  private final Transport transport;
+  private final AwakeClock awake;
+  private final Suspicions suspicions;
+  private final Map<NodeId, Long> replacedAt = new TreeMap<>();
+
+  private @Nullable NodeId leader;
+  private Epoch epoch = Epoch.NONE;
+  private long allowanceMillis = FIRST_ALLOWANCE_MILLIS;
+  private long clearAt;
+  private boolean isInSpell;
+  private long spellBeganAt;
+  private long slowAt;
+
+  LinkWatch(NodeId self, Transport transport, AwakeClock awake, Suspicions suspicions) {
+    this.self = self;
+    this.transport = transport;
+    this.awake = awake;
+    this.suspicions = suspicions;
+  }
+
+  public Flow flowTo(NodeId peer) {
+    return peer.equals(self) ? Flow.CLEAR : transport.flowTo(peer);
+  }
+
+  /** Says whom the replica now serves: another, itself as the sequencer, or nobody. */
+  public void watch(@Nullable NodeId next, Epoch nextEpoch) {
+    if (leader != null && leader.equals(next) && epoch.equals(nextEpoch)) {
+      return;
+    }
+    if (leader != null && isInSpell) {
+      replacedAt.values().removeIf(at -> awake.since(at) > MEMORY_MILLIS);
+      replacedAt.put(leader, awake.now());
+      allowanceMillis = Math.min(ALLOWANCE_GROWTH * allowanceMillis, LONGEST_ALLOWANCE_MILLIS);
+    }
+    leader = next;
+    epoch = nextEpoch;
+    clearAt = awake.now();
+    isInSpell = false;
+  }
+
+  public void tick(Lineup lineup) {
+    if (leader == null || !isTrusted(leader, lineup)) {
+      // That is the failure detector's case, and ends when it says so.
+      clearAt = awake.now();
+      isInSpell = false;
+    } else if (isClear(leader, lineup)) {
+      clearAt = awake.now();
+    } else if (awake.since(clearAt) >= SLOW_MILLIS) {
+      spellBeganAt = isInSpell ? spellBeganAt : clearAt;
+      isInSpell = true;
+      slowAt = awake.now();
+    }
+    isInSpell &= awake.since(slowAt) <= RESPITE_MILLIS;
+    if (awake.since(slowAt) > MEMORY_MILLIS) {
+      allowanceMillis = FIRST_ALLOWANCE_MILLIS;
+    }
+  }
+
+  private boolean isTrusted(NodeId node, Lineup lineup) {
+    return node.equals(self)
+        ? suspicions.trustedAmong(lineup.replicas()) >= lineup.majority()
+        : suspicions.trusts(node);
+  }
+
+  private boolean isClear(NodeId node, Lineup lineup) {
+    if (!node.equals(self)) {
+      return flowTo(node) == Flow.CLEAR;
+    }
+    int clear = 0;
+    for (NodeId replica : lineup.replicas()) {
+      clear += suspicions.trusts(replica) && flowTo(replica) == Flow.CLEAR ? 1 : 0;
+    }
+    return clear >= lineup.majority();
+  }
+
+  /** Says why the leader should be replaced, if it has used up its allowance. */
+  public @Nullable String complaint() {
+    return isInSpell && slowAt - spellBeganAt > allowanceMillis ? leader + " has slow links" : null;
+  }
+
+  /** Whether the node's links were slow when it lost the lead, in the last few minutes. */
+  public boolean wasSlow(NodeId node) {
+    Long at = replacedAt.get(node);
+    return at != null && awake.since(at) <= MEMORY_MILLIS;
+  }
+}
