@@ -22,6 +22,9 @@ final class Errand implements Caller {
   /** Later than a dispatcher's own answer, and earlier than the API's limit. */
   private static final int PATIENCE_MILLIS = 4_600;
 
+  /** A request has as long to arrive from its client. */
+  private static final int MOST_HELD_UP_MILLIS = 60_000;
+
   private static final int OVERHEAD_BYTES = 1 << 10;
 
   /** A larger request may be long on its way, and keeps those behind it waiting too. */
@@ -97,7 +100,7 @@ final class Errand implements Caller {
 
   /** Notes time in which its link was carrying bulk, and which does not count against it. */
   void heldUp(long millis) {
-    heldUpMillis.addAndGet(millis);
+    heldUpMillis.updateAndGet(sum -> Math.min(sum + millis, MOST_HELD_UP_MILLIS));
   }
 
   boolean isWaitingClaim() {
