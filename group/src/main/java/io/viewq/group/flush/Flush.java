@@ -90,8 +90,8 @@ public final class Flush {
     this.epoch = epoch;
     this.intent = intent;
     patienceMillis = GIVE_UP_MILLIS << Math.min(failures, MOST_DOUBLINGS);
-    sinceProgress = new Silence(local, this::awaitedFlow);
-    sinceFetch = new Silence(local, this::awaitedFlow);
+    sinceProgress = new Silence(local.awake(), this::awaitedFlow);
+    sinceFetch = new Silence(local.awake(), this::awaitedFlow);
     local.state().promise(epoch);
     wedge();
   }

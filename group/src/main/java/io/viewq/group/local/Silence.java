@@ -24,12 +24,12 @@ public final class Silence {
   private long stuckMillis;
 
   public Silence(Local local, NodeId peer) {
-    this(local, () -> local.links().flowTo(peer));
+    this(local.awake(), () -> local.links().flowTo(peer));
   }
 
   /** For a wait whose peer changes. */
-  public Silence(Local local, Supplier<Flow> flow) {
-    this.awake = local.awake();
+  public Silence(AwakeClock awake, Supplier<Flow> flow) {
+    this.awake = awake;
     this.flow = flow;
     restart();
   }

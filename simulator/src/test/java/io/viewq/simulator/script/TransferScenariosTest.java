@@ -122,6 +122,27 @@ final class TransferScenariosTest extends DeviceStory {
   }
 
   @Test
+  void theDonorKeepsItsSnapshotWhileTheReceiverWritesSlowly() {
+    beginTransfer();
+
+    stallTheReceiverFor(Duration.ofSeconds(15));
+
+    assertItEndsAfter(1);
+  }
+
+  @Test
+  void aTransferThatHasTakenLongWaitsLongerForItsDonor() {
+    beginTransfer();
+    stallTheReceiverFor(Duration.ofSeconds(8));
+
+    Interception silence = story.intercept(it -> it.message() instanceof Message.Chunk);
+    story.runFor(Duration.ofSeconds(7));
+    silence.lift();
+
+    assertItEndsAfter(1);
+  }
+
+  @Test
   void aTransferOutlivesItsDonor() {
     beginTransfer();
     NodeId donor = chunks.getFirst().from();
@@ -136,6 +157,12 @@ final class TransferScenariosTest extends DeviceStory {
     story.wipe(C);
     story.start(C);
     story.runUntil("the transfer is under way", () -> chunks.size() == 3);
+  }
+
+  private void stallTheReceiverFor(Duration time) {
+    story.node(C).setDiskStalled(true);
+    story.runFor(time);
+    story.node(C).setDiskStalled(false);
   }
 
   private void assertItEndsAfter(int attempts) {
