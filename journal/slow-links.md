@@ -18,7 +18,7 @@ The cause is one: silence was counted in whole messages, against fixed times, an
 | A call on the link itself, echoed in line with the frames | Chosen |
 
 Each data link has one call under way. While its echo is over 100 ms late the link is *behind*, and `Silence`, which all these waits now use, does not count.
-Every round trip still counts for a little, so a wait on a busy link is stretched and never endless. A dead peer is the failure detector's, as before.
+Every round trip still counts for a little, so a wait on a busy link is stretched. That excused too much, and was [narrowed](sequencer-behind-a-bad-link.md).
 
 On real nodes, the wiped one was then ready after 18 s, having received 39 MB for 34 MB of tasks. The large enqueue changed no view; one of a robot's 252 claims got 503 meanwhile.
 
