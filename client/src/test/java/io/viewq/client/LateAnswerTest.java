@@ -14,6 +14,8 @@ import io.viewq.protocol.wire.Resolved;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Write;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -48,14 +50,20 @@ class LateAnswerTest extends ScriptedTest {
 
   @Test
   void aLateExtensionIsChecked() throws Exception {
-    assertThatThrownBy(answerLate(session().extend(TASK), extended())::get)
+    assertThatThrownBy(answerLate(session().extend(TASK), extended(), 1)::get)
+        .hasCauseInstanceOf(TaskException.class);
+  }
+
+  @Test
+  void aHedgedCopysLateAnswerDoesNotPassForTheCheck() throws Exception {
+    assertThatThrownBy(answerLate(session().extend(TASK), extended(), 2)::get)
         .hasCauseInstanceOf(TaskException.class);
   }
 
   @Test
   void aLateClaimIsChecked() throws Exception {
     var claim = session().claim(Duration.ofMinutes(1), "pick");
-    assertThat(answerLate(claim, claimed("kept", "t")).get())
+    assertThat(answerLate(claim, claimed("kept", "t"), 1).get())
         .extracting(ClaimedTask::getId)
         .containsExactly("kept");
   }
@@ -75,14 +83,18 @@ class LateAnswerTest extends ScriptedTest {
     return open(cluster.client().minHedgeDelay(Duration.ofMillis(200)));
   }
 
-  /** The network holds the first answer back, and meanwhile the task "t" is taken away. */
-  private <T> CompletableFuture<T> answerLate(Call<T> call, Reply.Builder reply) throws Exception {
+  /** The network holds the first copies' answers back, and meanwhile the task "t" is taken away. */
+  private <T> CompletableFuture<T> answerLate(Call<T> call, Reply.Builder reply, int copies)
+      throws Exception {
     IntStream.rangeClosed(1, 5).forEach(number -> cluster.node(number).silent = true);
     CompletableFuture<T> result = call.start();
-    Received first = cluster.next();
+    List<Received> late = new ArrayList<>();
+    while (late.size() < copies) {
+      late.add(cluster.next());
+    }
     Thread.sleep(2_500);
     Reply original = reply.build();
-    first.answer(reply);
+    late.forEach(copy -> copy.answer(original.toBuilder()));
     cluster.script = copy -> copy.answer(original.toBuilder().addRevoked("t"));
     IntStream.rangeClosed(1, 5).forEach(number -> cluster.node(number).silent = false);
     return result;

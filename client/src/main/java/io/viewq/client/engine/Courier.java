@@ -207,6 +207,9 @@ final class Courier implements Link.Listener {
   }
 
   private void onAnswer(Exchange exchange, Copy latest, Link from, Reply reply) {
+    if (!exchange.isReported() && exchange.isOutdated(reply)) {
+      return; // It may be as late as the answer that is being checked.
+    }
     if (!exchange.isWaitingClaim() && exchange.refusals == 0) {
       hedgeDelay.onAnswer(exchange.startedAt(), loop.polledAt());
     }
@@ -215,6 +218,7 @@ final class Courier implements Link.Listener {
     if (!exchange.isReported()
         && exchange.lateGrants.needsCheck(
             exchange.request(), reply, ageMillis, hedgeDelay.millis())) {
+      exchange.outdateCopies();
       sender.send(exchange);
     } else if (Canvass.isCalledFor(reply)) {
       Canvass canvass = new Canvass(exchange, latest.route, from, reply);

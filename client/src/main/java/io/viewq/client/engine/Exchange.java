@@ -46,6 +46,7 @@ public final class Exchange {
 
   // A copy's ID on the wire is its exchange's number followed by this many bits that count copies.
   private static final int COPY_BITS = 12;
+  private static final int COPY_MASK = (1 << COPY_BITS) - 1;
 
   private Request request;
   // For the first copy. Later ones are rare, and not worth keeping the bytes for.
@@ -54,6 +55,7 @@ public final class Exchange {
   private long number;
   private long startedAt;
   private int copies;
+  private int outdatedCopies;
   private @Nullable Route countedOn;
 
   private @Nullable Set<Link> hedgedFrom;
@@ -151,7 +153,7 @@ public final class Exchange {
   }
 
   Frame nextCopy(boolean knowsAfterApplied) {
-    long copyNumber = copies++ & ((1 << COPY_BITS) - 1);
+    long copyNumber = copies++ & COPY_MASK;
     Request next = updatedRequest(knowsAfterApplied);
     Frame frame = encoded != null && encoded.request().equals(next) ? encoded : new Frame(next);
     encoded = null;
@@ -174,6 +176,16 @@ public final class Exchange {
 
   private Request with(Write.Builder write) {
     return request.toBuilder().setWrite(write).build();
+  }
+
+  /** From now on, only a later copy's answer is recent enough. */
+  void outdateCopies() {
+    outdatedCopies = copies;
+  }
+
+  boolean isOutdated(Reply reply) {
+    long copiesSince = (copies - 1 - reply.getId()) & COPY_MASK;
+    return copiesSince >= copies - outdatedCopies;
   }
 
   void setCopy(Copy latest) {

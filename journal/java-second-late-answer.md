@@ -1,0 +1,13 @@
+# A hedged copy's late answer passed for the check
+
+Found by a model testing the clients, after [the first fix](java-late-answers.md).
+
+**How it showed.** An `extend` was hedged, and the robot then stood still for 3 s while its task went to another. The call returned `CLAIMED`.
+
+**Cause.** The first late answer sent the request again and doubled the age allowed. The other copy's answer, just as late, then passed.
+
+**Fix.** Once a check has been sent, answers to earlier copies are ignored. The Python client drops its earlier copies, so it had no such fault.
+
+**Cost.** None.
+
+**Test.** `LateAnswerTest.aHedgedCopysLateAnswerDoesNotPassForTheCheck`.
