@@ -36,6 +36,7 @@ final class Call {
   private final long askedMillis;
 
   private final int work;
+  private long copyExpiryMillis = Long.MIN_VALUE;
   private boolean multicast;
   private boolean answered;
   private boolean over;
@@ -143,8 +144,18 @@ final class Call {
     return multicast;
   }
 
-  void markMulticast() {
+  void markMulticast(long nowMillis) {
     multicast = true;
+    copyExpiryMillis = expiryMillis(nowMillis);
+  }
+
+  void markDelivered() {
+    copyExpiryMillis = Long.MIN_VALUE;
+  }
+
+  /** Whether its latest copy could still take a place in the order. */
+  boolean hasLiveCopy(long nowMillis) {
+    return nowMillis < copyExpiryMillis;
   }
 
   /** Answers without a result. Only a request that never left may be told "not applied". */

@@ -66,7 +66,7 @@ final class Flights {
   }
 
   void send(LogMessage.Kind kind, Call call, Terms terms) {
-    call.markMulticast();
+    call.markMulticast(clock.monotonicMillis());
     Copy copy = call.request().hasWrite() ? copyOf(kind, call) : null;
     Flight flight =
         new Flight(

@@ -146,6 +146,7 @@ final class Service {
       return;
     }
     for (Call call : calls) {
+      call.markDelivered();
       largeCalls.delivered(call, clock.monotonicMillis());
       pipelines.land(call);
     }
@@ -227,7 +228,8 @@ final class Service {
     waiters.moveUnparkedTo(pending);
 
     deferred.releaseIfRested(out ? Long.MAX_VALUE : nowMillis, this::sendAgain);
-    giveUp(call -> out || call.isOverdue(nowMillis));
+    // A caller that is told to go on must not have its copy take effect behind its next request.
+    giveUp(call -> call.isOverdue(nowMillis) || (out && !call.hasLiveCopy(nowMillis)));
     Predicate<Call> isTooLate = call -> out || call.isOverdue(nowMillis + FLIGHT_ALLOWANCE_MILLIS);
     Consumer<Call> refuse = standing.isServing() ? this::shed : this::lose;
     queue.removeIf(isTooLate, refuse);

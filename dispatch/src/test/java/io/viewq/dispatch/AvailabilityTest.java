@@ -34,13 +34,13 @@ class AvailabilityTest extends GroupScenario {
 
     group.pass(2_000);
 
-    assertThat(multicast.error()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
     assertThat(held.error()).isEqualTo(ErrorCode.NO_QUORUM);
     assertThat(b.submit(Device.getTask("x")).error()).isEqualTo(ErrorCode.NO_QUORUM);
 
     b.sending = true;
     b.setServing(true);
     group.settle();
+    assertThat(multicast.result().getEnqueued().getTasks(0).getCreated()).isTrue();
     assertThat(stateOf("x")).isEqualTo(TaskState.READY);
     assertThat(a.send(Device.getTask("y")).error()).isEqualTo(ErrorCode.TASK_NOT_FOUND);
   }

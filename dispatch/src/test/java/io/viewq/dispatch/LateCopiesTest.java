@@ -40,6 +40,22 @@ class LateCopiesTest extends GroupScenario {
   }
 
   @Test
+  void aReplicaThatIsCutOffGivesUpAWriteOnlyOnceItHasExpired() {
+    c.sending = false;
+    Client client = c.send(manager.enqueue("x"));
+    c.setServing(false);
+    while (client.isWaiting()) {
+      group.pass(Dispatcher.TICK_MILLIS);
+    }
+    assertThat(client.error()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+
+    group.pass(10);
+    letSend(c);
+
+    assertThat(a.send(Device.getTask("x")).error()).isEqualTo(ErrorCode.TASK_NOT_FOUND);
+  }
+
+  @Test
   void aWriteIsAppliedForAsLongAsItsCallerWaits() {
     c.sending = false;
     Client client = c.send(manager.enqueue("x"));
