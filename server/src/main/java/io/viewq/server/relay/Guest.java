@@ -1,6 +1,7 @@
 package io.viewq.server.relay;
 
 import io.viewq.dispatch.Caller;
+import io.viewq.group.Clock;
 import io.viewq.protocol.Zones;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
@@ -22,6 +23,7 @@ final class Guest implements Link.Listener {
   private final int groups;
   private final ReplyBacklog backlog;
   private final Pauses pauses;
+  private final Clock clock;
   // Bounded by the dispatchers, which refuse claims when too many wait.
   private final Map<Long, RemoteCaller> waitingClaims = new HashMap<>();
 
@@ -31,7 +33,14 @@ final class Guest implements Link.Listener {
   private int otherRequests;
   private volatile boolean hasLeft;
 
-  Guest(IoLoop loop, Replicas replicas, int groups, ReplyBacklog backlog, Pauses pauses) {
+  Guest(
+      IoLoop loop,
+      Replicas replicas,
+      int groups,
+      ReplyBacklog backlog,
+      Pauses pauses,
+      Clock clock) {
+    this.clock = clock;
     this.pauses = pauses;
     this.backlog = backlog;
     this.loop = loop;
@@ -49,7 +58,7 @@ final class Guest implements Link.Listener {
           caller.isCancelled = true;
         }
       }
-      case RelayFrame.Answer _, RelayFrame.Decline _ ->
+      case RelayFrame.Answer _, RelayFrame.Decline _, RelayFrame.Stamp _ ->
           throw new BadFrameException("it answered a request that was never made");
     }
   }
@@ -90,6 +99,9 @@ final class Guest implements Link.Listener {
     int group = Zones.groupOf(request, groups);
     if (!(ask.insists() ? replicas.holds(group) : replicas.serves(group))) {
       new RelayFrame.Decline(ask.id()).sendOn(link);
+    } else if (ask.stampMillis() == RelayFrame.UNSTAMPED && opensNamedSession(request)) {
+      // Held up on the link for a mere moment, it could end a session that was opened after it.
+      new RelayFrame.Stamp(ask.id(), clock.monotonicMillis()).sendOn(link);
     } else {
       boolean waits = request.getWrite().getWaitMs() > 0;
       RemoteCaller caller = new RemoteCaller(link, ask.id(), request, group, waits);
@@ -98,9 +110,19 @@ final class Guest implements Link.Listener {
       } else {
         otherRequests++;
       }
-      long waitedMillis = ask.waitedMillis() + pauses.waitedMillis();
+      long waitedMillis = ask.waitedMillis() + millisOnTheWay(ask);
       replicas.submit(group, ask.request(), DelayedCaller.of(caller, waitedMillis));
     }
+  }
+
+  private static boolean opensNamedSession(Request request) {
+    return !request.getOpenSession().getWorker().isEmpty();
+  }
+
+  private long millisOnTheWay(RelayFrame.Ask ask) {
+    return ask.stampMillis() == RelayFrame.UNSTAMPED
+        ? pauses.waitedMillis()
+        : Math.clamp(clock.monotonicMillis() - ask.stampMillis(), 0, Integer.MAX_VALUE);
   }
 
   private final class RemoteCaller implements Caller {

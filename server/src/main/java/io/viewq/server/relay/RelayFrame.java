@@ -15,15 +15,23 @@ import java.nio.ByteBuffer;
 /** What a relay link carries: a one-byte kind, an id that the asking node chose, and the rest. */
 sealed interface RelayFrame {
   int HEADER_BYTES = 1 + Long.BYTES;
+  long UNSTAMPED = Long.MIN_VALUE;
 
   /**
    * Passes a request on.
    *
    * @param insists whether the replica should take it even though it is not serving
    * @param waitedMillis see {@link io.viewq.dispatch.Caller#waitedMillis}
+   * @param stampMillis that of the {@link Stamp} which it answers, or {@link #UNSTAMPED}
    */
-  record Ask(long id, boolean insists, long waitedMillis, ValidRequest request)
+  record Ask(long id, boolean insists, long waitedMillis, long stampMillis, ValidRequest request)
       implements RelayFrame {}
+
+  /**
+   * Has the request passed on once more, with this reading of the replica's clock. Its time on the
+   * link is then known to be no more than has gone by since.
+   */
+  record Stamp(long id, long millis) implements RelayFrame {}
 
   /** Says that the caller of a waiting claim has left. */
   record Cancel(long id) implements RelayFrame {}
@@ -38,11 +46,12 @@ sealed interface RelayFrame {
 
   default void sendOn(Link link) {
     switch (this) {
-      case Ask(_, boolean insists, long waitedMillis, ValidRequest request) -> {
+      case Ask(_, boolean insists, long waitedMillis, long stampMillis, ValidRequest request) -> {
         byte[] body = request.request().toByteArray();
-        begin(link, 1, 1 + Long.BYTES + body.length)
+        begin(link, 1, 1 + 2 * Long.BYTES + body.length)
             .writeBoolean(insists)
             .writeLong(waitedMillis)
+            .writeLong(stampMillis)
             .writeBytes(body);
       }
       case Cancel _ -> begin(link, 2, 0);
@@ -53,6 +62,7 @@ sealed interface RelayFrame {
         begin(link, 3, Integer.BYTES + body.length).writeInt(sequencer).writeBytes(body);
       }
       case Decline _ -> begin(link, 4, 0);
+      case Stamp(_, long millis) -> begin(link, 5, Long.BYTES).writeLong(millis);
     }
   }
 
@@ -66,10 +76,12 @@ sealed interface RelayFrame {
                 id,
                 frame.get() != 0,
                 Math.clamp(frame.getLong(), 0, Integer.MAX_VALUE),
+                frame.getLong(),
                 decodeRequest(frame));
         case 2 -> new Cancel(id);
         case 3 -> new Answer(id, frame.getInt(), Reply.parseFrom(frame));
         case 4 -> new Decline(id);
+        case 5 -> new Stamp(id, frame.getLong());
         default -> throw new BadFrameException("it sent a frame of the unknown kind " + kind);
       };
     } catch (BufferUnderflowException | InvalidProtocolBufferException e) {

@@ -72,7 +72,7 @@ final class Route implements Dialer.Outcome, Link.Listener {
       dial();
     } else if (link.hasRoom() || errand.isSmall()) {
       errands.put(++lastId, errand);
-      send(link, lastId, errand);
+      send(link, lastId, errand, RelayFrame.UNSTAMPED);
     } else {
       errand.reply(Refusals.OVERLOADED);
     }
@@ -107,7 +107,7 @@ final class Route implements Dialer.Outcome, Link.Listener {
     isDown = false;
     Link opened = connection.open(this);
     link = opened;
-    errands.forEach((id, errand) -> send(opened, id, errand));
+    errands.forEach((id, errand) -> send(opened, id, errand, RelayFrame.UNSTAMPED));
   }
 
   @Override
@@ -129,6 +129,8 @@ final class Route implements Dialer.Outcome, Link.Listener {
     if (frame instanceof RelayFrame.Answer answer) {
       owner.sequencerSeen(errand.group(), answer.sequencer());
       errand.reply(answer.reply());
+    } else if (frame instanceof RelayFrame.Stamp stamp) {
+      sendAgain(from, errand, stamp);
     } else {
       owner.tryNext(errand);
     }
@@ -158,9 +160,19 @@ final class Route implements Dialer.Outcome, Link.Listener {
     }
   }
 
-  private void send(Link to, long id, Errand errand) {
+  private void sendAgain(Link to, Errand errand, RelayFrame.Stamp stamp) {
+    if (errand.isGone()) {
+      errand.end();
+    } else {
+      errands.put(stamp.id(), errand);
+      send(to, stamp.id(), errand, stamp.millis());
+    }
+  }
+
+  private void send(Link to, long id, Errand errand, long stampMillis) {
     ValidRequest request = errand.request(clock.monotonicMillis());
-    new RelayFrame.Ask(id, errand.insists(), errand.waitedMillis(), request).sendOn(to);
+    new RelayFrame.Ask(id, errand.insists(), errand.waitedMillis(), stampMillis, request)
+        .sendOn(to);
   }
 
   /**

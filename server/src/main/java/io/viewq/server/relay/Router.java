@@ -90,7 +90,8 @@ public final class Router implements AutoCloseable {
 
   public PeerPort.Acceptor acceptor() {
     return new PeerPort.Acceptor(
-        loop, connection -> connection.open(new Guest(loop, replicas, groups, backlog, pauses)));
+        loop,
+        connection -> connection.open(new Guest(loop, replicas, groups, backlog, pauses, clock)));
   }
 
   /** See {@link io.viewq.server.api.Backend#submit}. */

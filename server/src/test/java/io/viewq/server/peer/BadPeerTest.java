@@ -291,8 +291,8 @@ class BadPeerTest {
   }
 
   private static byte[] ask(Request request) {
-    return relayed(
-        1, ByteString.copyFrom(new byte[] {1}).concat(request.toByteString()).toByteArray());
+    ByteString terms = ByteString.copyFrom(new byte[1 + 2 * Long.BYTES]);
+    return relayed(1, terms.concat(request.toByteString()).toByteArray());
   }
 
   private static byte[] relayed(int kind, byte[] rest) {

@@ -161,6 +161,34 @@ class RouterTest {
   }
 
   @Test
+  void anOpeningsTimeOnTheLinkCountsAsItsAge() throws Exception {
+    Caller lastSeenAsItLeaves =
+        new Caller() {
+          @Override
+          public void reply(Reply reply) {}
+
+          @Override
+          public boolean isGone() {
+            node(1).pausedMillis.addAndGet(200); // Too short to be taken for a pause.
+            return false;
+          }
+        };
+    node(4).router.submit(valid(opening()), lastSeenAsItLeaves);
+
+    assertThat(arrivalAt(1).caller.waitedMillis()).isGreaterThanOrEqualTo(200);
+  }
+
+  @Test
+  void anOpeningThatWasGivenUpOnTheWayReachesNoReplica() throws Exception {
+    RecordingCaller gone = new RecordingCaller();
+    gone.leave();
+    node(4).router.submit(valid(opening()), gone);
+    node(4).ask(opening().setZone("later"));
+
+    assertThat(arrivalAt(1).request.request().getZone()).isEqualTo("later");
+  }
+
+  @Test
   void aReplicaThatIsArrivingInsistsAtTheSeatedOnesFirst() throws Exception {
     nodes.forEach(node -> node.isServing = false);
     node(4).isArriving = true;
@@ -437,6 +465,10 @@ class RouterTest {
     } catch (InvalidRequestException e) {
       throw new AssertionError(e);
     }
+  }
+
+  private static Request.Builder opening() {
+    return Request.newBuilder().setOpenSession(OpenSession.newBuilder().setWorker("robot"));
   }
 
   private static Request.Builder claim(int waitMillis) {
