@@ -31,12 +31,17 @@ public final class Decoder {
   }
 
   public Decoder version(int known, String what) {
-    long version = number();
-    if (version != known) {
-      throw new IllegalArgumentException(
-          "%s has format version %d; this program reads %d".formatted(what, version, known));
-    }
+    var _ = versionBetween(known, known, what);
     return this;
+  }
+
+  public int versionBetween(int oldest, int newest, String what) {
+    long version = number();
+    if (version < oldest || version > newest) {
+      throw new IllegalArgumentException(
+          "%s has format version %d; this program reads %d".formatted(what, version, newest));
+    }
+    return (int) version;
   }
 
   public boolean hasMore() {

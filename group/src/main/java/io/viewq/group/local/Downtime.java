@@ -5,8 +5,9 @@ import io.viewq.group.message.Report.Reading;
 import java.util.List;
 
 /**
- * The time that group time has missed while no replica ran. Only wall clocks can tell, and they may
- * be wrong either way, so what counts is the elapsed time that a majority have reached.
+ * The time that group time has missed while no replica ran. After a reboot only wall clocks can
+ * tell, and they may be wrong either way, so what counts is the elapsed time that a majority have
+ * reached.
  */
 final class Downtime {
   private Downtime() {}

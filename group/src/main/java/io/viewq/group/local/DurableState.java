@@ -16,10 +16,20 @@ import java.util.random.RandomGenerator;
  * entries, so whatever is acknowledged after a later sync can rely on it.
  */
 public final class DurableState {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
+  private static final int VERSION_WITHOUT_UPTIME = 1;
 
-  /** Says that the wall clock read this much more than that epoch's elapsed time. */
-  record WallAnchor(Epoch epoch, long offsetMillis) {}
+  /**
+   * Says how much more than that epoch's elapsed time the wall clock read, and the machine's uptime
+   * in that boot.
+   */
+  record WallAnchor(Epoch epoch, long offsetMillis, long boot, long uptimeOffsetMillis) {
+    static final long NO_BOOT = 0;
+
+    WallAnchor(Epoch epoch, long offsetMillis) {
+      this(epoch, offsetMillis, NO_BOOT, 0);
+    }
+  }
 
   private final Journal journal;
   private final HostRecords records;
@@ -122,17 +132,23 @@ public final class DurableState {
   public void save() {
     Encoder out = new Encoder(128).number(VERSION).epoch(promised).incarnation(admitted);
     out.epoch(stable.epoch()).number(stable.index()).text(divergence).number(tenure);
-    journal.saveState(out.epoch(wallAnchor.epoch).number(wallAnchor.offsetMillis).toArray());
+    out.epoch(wallAnchor.epoch).number(wallAnchor.offsetMillis);
+    journal.saveState(out.number(wallAnchor.boot).number(wallAnchor.uptimeOffsetMillis).toArray());
   }
 
   private void load(byte[] bytes) {
-    Decoder in = new Decoder(bytes).version(VERSION, "a replica's state");
+    Decoder in = new Decoder(bytes);
+    int version = in.versionBetween(VERSION_WITHOUT_UPTIME, VERSION, "a replica's state");
     promised = in.epoch();
     admitted = in.incarnation();
     durablyAdmitted = admitted;
     stable = new Mark(in.epoch(), in.number());
     divergence = in.text();
     tenure = in.number();
-    wallAnchor = in.end(new WallAnchor(in.epoch(), in.number()));
+    wallAnchor =
+        in.end(
+            version == VERSION_WITHOUT_UPTIME
+                ? new WallAnchor(in.epoch(), in.number())
+                : new WallAnchor(in.epoch(), in.number(), in.number(), in.number()));
   }
 }

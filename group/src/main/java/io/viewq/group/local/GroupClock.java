@@ -37,6 +37,8 @@ public final class GroupClock {
    */
   private static final long WALL_DRIFT_MILLIS = 20;
 
+  private static final long UPTIME_STEP_MILLIS = 10;
+
   /** A replica's report, and when it arrived by the monotonic clock. */
   public record Answer(Report report, long receivedMillis) {}
 
@@ -158,7 +160,14 @@ public final class GroupClock {
     WallAnchor saved = state.wallAnchor();
     if (!saved.epoch().equals(epoch)
         || Math.abs(wallOffsetMillis - saved.offsetMillis()) > WALL_DRIFT_MILLIS) {
-      state.anchor(new WallAnchor(epoch, wallOffsetMillis));
+      state.anchor(
+          clock
+              .uptime()
+              .map(
+                  up ->
+                      new WallAnchor(
+                          epoch, wallOffsetMillis, up.boot(), up.millis() - elapsedMillis))
+              .orElseGet(() -> new WallAnchor(epoch, wallOffsetMillis)));
     }
   }
 
@@ -166,15 +175,24 @@ public final class GroupClock {
     return epoch.equals(Epoch.NONE) ? Reading.NONE : new Reading(epoch, now());
   }
 
-  /** Asks the wall clock only after a restart, and then gives away the drift that it may have. */
+  /**
+   * After a restart it asks the machine's uptime, or after a reboot its wall clock, and gives away
+   * the error that either may have.
+   */
   Reading elapsedReading() {
     if (!epoch.equals(Epoch.NONE)) {
       return new Reading(epoch, now() + downtimeMillis);
     }
     WallAnchor anchor = state.wallAnchor();
-    return anchor.epoch().equals(Epoch.NONE)
-        ? Reading.NONE
-        : new Reading(
-            anchor.epoch(), clock.wallMillis() - anchor.offsetMillis() - WALL_DRIFT_MILLIS);
+    if (anchor.epoch().equals(Epoch.NONE)) {
+      return Reading.NONE;
+    }
+    long elapsedMillis =
+        clock
+            .uptime()
+            .filter(up -> up.boot() == anchor.boot())
+            .map(up -> up.millis() - anchor.uptimeOffsetMillis() - UPTIME_STEP_MILLIS)
+            .orElseGet(() -> clock.wallMillis() - anchor.offsetMillis());
+    return new Reading(anchor.epoch(), elapsedMillis - WALL_DRIFT_MILLIS);
   }
 }

@@ -3,6 +3,7 @@ package io.viewq.simulator.cluster;
 import io.viewq.group.Clock;
 import io.viewq.simulator.core.Dice;
 import io.viewq.simulator.core.Scheduler;
+import java.util.Optional;
 
 /** A machine's clocks. Each boot gives the monotonic one a new origin. */
 final class NodeClock implements Clock {
@@ -12,6 +13,7 @@ final class NodeClock implements Clock {
   private final Dice dice;
   private long monotonicOffsetMicros;
   private long wallOffsetMillis;
+  private long boots;
 
   NodeClock(Scheduler scheduler, Dice dice) {
     this.scheduler = scheduler;
@@ -21,6 +23,7 @@ final class NodeClock implements Clock {
   }
 
   void reboot() {
+    boots++;
     monotonicOffsetMicros = dice.spread(1_000, Integer.MAX_VALUE) - scheduler.nowMicros();
   }
 
@@ -36,5 +39,10 @@ final class NodeClock implements Clock {
   @Override
   public long wallMillis() {
     return scheduler.nowMillis() + wallOffsetMillis;
+  }
+
+  @Override
+  public Optional<Uptime> uptime() {
+    return Optional.of(new Uptime(boots, monotonicMillis()));
   }
 }

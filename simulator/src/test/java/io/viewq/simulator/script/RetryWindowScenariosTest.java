@@ -80,8 +80,21 @@ final class RetryWindowScenariosTest extends DeviceStory {
     assertRefusedEverywhere(ErrorCode.OPERATION_EXPIRED);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {48, -48})
+  void afterARestartOfEveryProcessWhileAllWallClocksJumped(int hours) {
+    story.dismissCheckers();
+    story.crash(ALL);
+    jumpWallClocks(Duration.ofHours(hours));
+    story.runFor(Duration.ofMinutes(9));
+    story.start(ALL);
+    story.awaitView(ALL);
+
+    assertTheEdge();
+  }
+
   @ExpectedToFail(
-      value = "while every replica is down only wall clocks run, and a jump looks like downtime",
+      value = "only wall clocks outlast a reboot, and a jump looks like downtime",
       withExceptions = AssertionError.class)
   @Test
   void afterAColdStartInWhichAllWallClocksJumpedForward() {
@@ -93,7 +106,7 @@ final class RetryWindowScenariosTest extends DeviceStory {
   }
 
   @ExpectedToFail(
-      value = "while every replica is down only wall clocks run, and a jump hides the downtime",
+      value = "only wall clocks outlast a reboot, and a jump hides the downtime",
       withExceptions = AssertionError.class)
   @Test
   void afterALongColdStartInWhichAllWallClocksJumpedBack() {
@@ -212,6 +225,10 @@ final class RetryWindowScenariosTest extends DeviceStory {
 
   private void jumpWallClocksInAPowerCut(Duration jump) {
     story.reboot(ALL);
+    jumpWallClocks(jump);
+  }
+
+  private void jumpWallClocks(Duration jump) {
     Stream.of(ALL).forEach(node -> story.node(node).jumpWallClock(jump.toMillis()));
   }
 }

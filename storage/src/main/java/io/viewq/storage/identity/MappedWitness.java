@@ -77,7 +77,12 @@ public final class MappedWitness implements Witness, Closeable {
    * @throws RefusedException if the node is running already, or another user could write the file
    */
   public static MappedWitness open(Owner owner) throws IOException {
-    return open(owner, UUID.fromString(Files.readAllLines(BOOT_ID).getFirst()));
+    return open(owner, presentBoot());
+  }
+
+  /** Returns the id that the kernel drew when the machine booted. */
+  public static UUID presentBoot() throws IOException {
+    return UUID.fromString(Files.readAllLines(BOOT_ID).getFirst());
   }
 
   static MappedWitness open(Owner owner, UUID bootId) throws IOException {
