@@ -24,7 +24,7 @@ final class Reads {
   /** A run of reads must not hold up ticks or deliveries. */
   private static final long TURN_MILLIS = 10;
 
-  /** A line's turn ends once its answers have this size. */
+  /** A line's turn ends once its answers have this size, or with the run. */
   private static final int TURN_BYTES = 64 << 10;
 
   /** Building any answer takes about as long as this many more bytes of one. */
@@ -90,17 +90,19 @@ final class Reads {
       return;
     }
     long endMillis = clock.monotonicMillis() + TURN_MILLIS;
+    boolean hasTime;
     do {
       Map.Entry<Line, Queue<Read>> line = lines.firstEntry();
       boolean goesOn = !isResting(line.getKey()) && answerFirst(line.getKey(), line.getValue());
+      hasTime = clock.monotonicMillis() < endMillis;
       if (line.getValue().isEmpty()) {
         lines.remove(line.getKey());
         bytesOfTurn = 0;
-      } else if (!goesOn) {
+      } else if (!goesOn || !hasTime) {
         lines.putLast(line.getKey(), line.getValue());
         bytesOfTurn = 0;
       }
-    } while (hasPassed() && clock.monotonicMillis() < endMillis);
+    } while (hasTime && hasPassed());
   }
 
   /** A read whose barrier has passed had its quorum, and lacked only this thread's time. */

@@ -49,6 +49,35 @@ class SharedByZonesTest {
     ByteString payload = ByteString.copyFromUtf8("1".repeat(100 << 10));
     node.send(robot.enqueue(Device.QUEUE, Device.task("x").setPayload(payload)));
     List<ErrorCode> outcomes = new ArrayList<>();
+    Client neighbour = readBehindSlowOnes(outcomes);
+    for (int turn = 0; turn < 5; turn++) {
+      node.dispatcher.drain();
+    }
+    assertThat(neighbour.error()).isEqualTo(ErrorCode.TASK_NOT_FOUND);
+    assertThat(outcomes).as("slow answers, while no time has passed for their rest").hasSize(1);
+
+    while (outcomes.size() < 20) {
+      group.stall(Dispatcher.TICK_MILLIS);
+      node.dispatcher.tick();
+      node.dispatcher.drain();
+    }
+    assertThat(outcomes).containsOnly(ErrorCode.ERROR_CODE_UNSPECIFIED, ErrorCode.OVERLOADED);
+  }
+
+  @Test
+  void slowReadsWithSmallAnswersTakeTurnsToo() throws Exception {
+    node.send(robot.enqueue("x"));
+    List<ErrorCode> outcomes = new ArrayList<>();
+    Client neighbour = readBehindSlowOnes(outcomes);
+
+    node.dispatcher.drain();
+    node.dispatcher.drain();
+
+    assertThat(neighbour.error()).isEqualTo(ErrorCode.TASK_NOT_FOUND);
+  }
+
+  /** Returns another zone's read, which shares its barrier with twenty that take 500 ms each. */
+  private Client readBehindSlowOnes(List<ErrorCode> outcomes) throws Exception {
     Caller slow =
         new Caller() {
           @Override
@@ -66,21 +95,9 @@ class SharedByZonesTest {
       node.dispatcher.submit(ValidRequest.of(Device.getTask("x")), slow);
     }
     Client neighbour = node.submit(elsewhere(Device.getTask("x")));
-
     node.dispatcher.drain();
     node.dispatcher.barrierPassed(node.barriersAsked);
-    for (int turn = 0; turn < 5; turn++) {
-      node.dispatcher.drain();
-    }
-    assertThat(neighbour.error()).isEqualTo(ErrorCode.TASK_NOT_FOUND);
-    assertThat(outcomes).as("slow answers, while no time has passed for their rest").hasSize(1);
-
-    while (outcomes.size() < 20) {
-      group.stall(Dispatcher.TICK_MILLIS);
-      node.dispatcher.tick();
-      node.dispatcher.drain();
-    }
-    assertThat(outcomes).containsOnly(ErrorCode.ERROR_CODE_UNSPECIFIED, ErrorCode.OVERLOADED);
+    return neighbour;
   }
 
   private static Request elsewhere(Request request) {
