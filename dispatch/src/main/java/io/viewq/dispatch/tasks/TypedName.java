@@ -2,9 +2,11 @@ package io.viewq.dispatch.tasks;
 
 import io.viewq.dispatch.Ownership;
 import java.text.Normalizer;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.BiPredicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,28 +26,49 @@ public final class TypedName {
       "[\\p{Pd}\\u02D7\\u2043\\u207B\\u208B\\u2212\\u23AF\\u2500\\u2796\\u30FC\\uFF70]";
 
   private static final String BLANK = "[\\p{Z}\\p{Cc}" + INVISIBLE + "]";
-  private static final Pattern BLANKS = Pattern.compile(BLANK);
   private static final Pattern OUTER_BLANKS =
       Pattern.compile("^%1$s++|(?<!%1$s)%1$s++$".formatted(BLANK));
 
   private static final Pattern ANY_INVISIBLE = Pattern.compile(INVISIBLE);
   private static final Pattern DASHES = Pattern.compile(DASH);
   private static final Pattern GAPS = Pattern.compile("[-" + BLANK + "]+");
-  private static final Pattern GAP_BESIDE_NO_DIGIT = Pattern.compile("(?<!\\d)-|-(?!\\d)");
 
-  /** A name in the two forms in which it is compared. */
-  private record Folded(String withoutSpaces, String withoutDashes) {
+  /**
+   * A name without its gaps, which are spaces and dashes.
+   *
+   * @param gaps the places in the text where it had one
+   * @param partings those of them that had a dash between two digits
+   */
+  private record Folded(String text, BitSet gaps, BitSet partings) {
     static Folded of(String name) {
       String plain = plain(name);
-      String gapped = GAPS.matcher(plain).replaceAll("-");
-      // Bins 1-12 and 11-2 are not the same.
-      return new Folded(
-          BLANKS.matcher(plain).replaceAll(""), GAP_BESIDE_NO_DIGIT.matcher(gapped).replaceAll(""));
+      StringBuilder text = new StringBuilder();
+      BitSet gaps = new BitSet();
+      BitSet partings = new BitSet();
+      Matcher gap = GAPS.matcher(plain);
+      while (gap.find()) {
+        gap.appendReplacement(text, "");
+        gaps.set(text.length());
+        if (gap.group().contains("-")
+            && isDigit(plain, gap.start() - 1)
+            && isDigit(plain, gap.end())) {
+          partings.set(text.length());
+        }
+      }
+      return new Folded(gap.appendTail(text).toString(), gaps, partings);
     }
 
+    private static boolean isDigit(String text, int index) {
+      return index >= 0 && index < text.length() && Character.isDigit(text.charAt(index));
+    }
+
+    /**
+     * Bins 1-12 and 11-2 are not the same, so each name needs a gap where the other has a parting.
+     */
     boolean is(BiPredicate<String, String> related, Folded other) {
-      return related.test(withoutSpaces, other.withoutSpaces)
-          || (!withoutDashes.isEmpty() && related.test(withoutDashes, other.withoutDashes));
+      return related.test(text, other.text)
+          && partings.stream().allMatch(other.gaps::get)
+          && other.partings.get(0, text.length()).stream().allMatch(gaps::get);
     }
   }
 

@@ -119,10 +119,21 @@ class NameSearchTest {
 
   @ParameterizedTest
   @CsvSource({
-    "İZMİR-7, İzmir-7", "İZMİR-7, izmir-7", "ışık, IŞIK", "STRAẞE, strasse",
-        "pallet-7, pallet-7\ufe0f", "pallet-7\u3164, pallet-7",
-    "palé, pale\u034f\u0301", "pallet-7, pallet\u22127", "pallet-7, pallet\u30fc7",
-        "pallet-7, pallet 7", "pallet7, pallet-7", "A-1-12, a 1 12"
+    "İZMİR-7, İzmir-7",
+    "İZMİR-7, izmir-7",
+    "ışık, IŞIK",
+    "STRAẞE, strasse",
+    "pallet-7, pallet-7\ufe0f",
+    "pallet-7\u3164, pallet-7",
+    "palé, pale\u034f\u0301",
+    "pallet-7, pallet\u22127",
+    "pallet-7, pallet\u30fc7",
+    "pallet-7, pallet 7",
+    "pallet7, pallet-7",
+    "A-1-12, a 1 12",
+    "PALLET-003456, pallet 003 456",
+    "sscc34012345, SSCC-3401 2345",
+    "A-1-12345, a 1 12 345"
   })
   void aLockIsFoundInAnyAlphabetsCaseAndWithAnyDash(String lock, String typed) {
     hold("wanted", "robot", lock);
