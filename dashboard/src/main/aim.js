@@ -15,7 +15,7 @@ export function guarded(button, subject) {
   return button;
 }
 
-/** Treats all the lists' buttons as new, as they are when a dialog stops covering them. */
+/** Treats all the lists' buttons as new, as when a dialog stops covering them, or they slide. */
 export function uncover() {
   places.clear();
   guardButtons();

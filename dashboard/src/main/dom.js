@@ -1,5 +1,6 @@
 // Builds elements. A string always becomes a text node, so nobody's text can become markup.
 
+import { uncover } from "./aim.js";
 import { printable } from "./format.js";
 
 /** @typedef {Node | string | false | undefined} Child */
@@ -69,6 +70,7 @@ addEventListener("resize", () => {
 function refit(panel, change) {
   // The table is shorter while it is measured, which must not move what the user is reading.
   const { scrollTop } = panel;
+  const { scrollY } = window;
   panel.style.minHeight = `${panel.offsetHeight}px`;
   change();
   const table = panel.querySelector("table");
@@ -76,6 +78,10 @@ function refit(panel, change) {
   panel.style.minHeight = "";
   if (panel.scrollTop !== scrollTop) {
     panel.scrollTop = scrollTop;
+  }
+  // A list or a page that has become too short for where it was scrolled to slides along.
+  if (panel.scrollTop !== scrollTop || window.scrollY !== scrollY) {
+    uncover();
   }
 }
 

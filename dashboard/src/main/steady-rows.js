@@ -36,7 +36,9 @@ export function arrange(panel, tasks) {
     return task ?? { gapPx, untilMs: nowMs + GAP_MS };
   });
   const rows = [...kept.filter((row) => !isGap(row) || row.untilMs > nowMs), ...unplaced.values()];
-  rows.length = rows.findLastIndex((row) => !isGap(row)) + 1;
+  if (rows.every(isGap)) {
+    rows.length = 0;
+  }
   arranged.set(panel, rows);
   return rows;
 }

@@ -96,6 +96,24 @@ test("a row stays under the finger when others come and go", async (t) => {
   assert.deepEqual(await aimAt(releaseButton(page, "rows-3")), aim);
 });
 
+test("no row slides under the finger when the last one leaves", async (t) => {
+  const page = await openWithStranded(t, "z-last", [1, 2, 3, 4, 5, 6, 7, 8]);
+  await aimAt(releaseButton(page, "z-last-8"));
+  await page.locator("#stranded").evaluate((list) => list.scrollTo(0, list.scrollHeight));
+  const neighbour = releaseButton(page, "z-last-7");
+  const place = await centreOf(neighbour);
+
+  cluster.run("release", "z-last", "z-last-8");
+  await releaseButton(page, "z-last-8").waitFor({ state: "detached" });
+  assert.deepEqual(await centreOf(neighbour), place);
+
+  await stopTime(page);
+  while (await page.locator("#stranded .gap").count()) {
+    await page.clock.runFor(200);
+  }
+  assert.equal(await neighbour.isEnabled(), false, "it slid when the gap closed");
+});
+
 test("a row that is pushed along cannot be pressed at once", async (t) => {
   const page = await openWithStranded(t, "pushed", [1]);
   await aimAt(releaseButton(page, "pushed-1"));
