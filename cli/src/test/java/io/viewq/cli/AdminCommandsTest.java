@@ -15,6 +15,7 @@ import io.viewq.server.api.Backend.SeenView;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -101,6 +102,17 @@ class AdminCommandsTest extends CommandTest {
     Outcome refusal = viewq("can-stop n2 n3 --json");
     assertThat(refusal.exitCode()).isEqualTo(3);
     assertThat(refusal.out()).contains("\"endangered\":[{\"group\":0");
+  }
+
+  @Test
+  void aNodeWithASickDiskMayStopButStandsInForNoOther() {
+    serve();
+    nodes.getFirst().trouble = Optional.of("its disk did not sync");
+
+    assertThat(viewq("can-stop n1").exitCode()).isZero();
+    Outcome refusal = viewq("can-stop n2");
+    assertThat(refusal.exitCode()).isEqualTo(3);
+    assertThat(refusal.out()).contains("its disk did not sync");
   }
 
   @Test

@@ -16,12 +16,15 @@ import io.viewq.fleet.link.Credentials;
 import io.viewq.group.NodeId;
 import io.viewq.protocol.Zones;
 import io.viewq.server.Node;
+import io.viewq.server.api.Administration;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterDirectory;
 import io.viewq.server.config.MemoryPlan;
 import io.viewq.server.config.NodeConfig;
 import io.viewq.server.config.NodeFile;
+import io.viewq.server.config.Origin;
 import io.viewq.server.config.Sizing;
+import io.viewq.server.directory.Founders;
 import io.viewq.server.directory.MapSeed;
 import io.viewq.server.topology.Change;
 import io.viewq.server.topology.Placement;
@@ -39,6 +42,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -54,6 +58,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Secure nodes in one process, which an operator changes from the command line. */
 @Timeout(120)
@@ -134,6 +139,26 @@ class ChangingClusterTest {
     assertThat(site().resolve("client.toml")).content().doesNotContain(address(1));
     assertThat(run("enqueue", "bay", "q", "1", "--id=kept", "--json", "--cluster=" + site()).out())
         .containsPattern("created.: ?false");
+  }
+
+  @Test
+  void theFounderIsHandedDownThoughNoNodesFilesAreAtHand() throws Exception {
+    found(1, "--groups=1");
+    Origin.Founder founder = new Origin.Founder(new NodeId(1), Address.parse(address(1)));
+
+    for (int number = 1; number <= 2; number++) {
+      Path settings = home(number).resolve(NodeFile.NAME);
+      Files.move(settings, scratch.resolve("settings" + number));
+      succeed(cluster("replace", "n" + number, address(number + 1)));
+      start(number + 1);
+      succeed(cluster("wait"));
+      nodes.remove(number).close();
+    }
+    for (int number = 1; number <= 2; number++) {
+      Files.move(scratch.resolve("settings" + number), home(number).resolve(NodeFile.NAME));
+    }
+
+    assertThat(Founders.of(NodeFile.read(home(3)).cluster())).contains(founder);
   }
 
   @Test
@@ -256,6 +281,10 @@ class ChangingClusterTest {
   /** Returns once that node has the revocation on its disk. */
   private void revokeAt(String token, int node) throws Exception {
     succeed(run("revoke", token, "--force", "--cluster=" + site()));
+    awaitSaved(token, node);
+  }
+
+  private void awaitSaved(String token, int node) throws Exception {
     Path saved = home(node).resolve("data/map");
     while (Files.notExists(saved)
         || !TopologyJson.unpack(Files.readAllBytes(saved), Topology.class)
@@ -318,6 +347,92 @@ class ChangingClusterTest {
     int status;
     do {
       status = statusOfWhoami(robot, 3);
+    } while (status == 503);
+    assertThat(status).isEqualTo(401);
+  }
+
+  @Test
+  void nodesThatMissedARevocationDoNotVouchForEachOther() throws Exception {
+    found(5, "--groups=1", "--replicas=5");
+    Credentials robot = device();
+    await(() -> Files.exists(home(4).resolve("data/map")));
+    nodes.remove(4).close();
+    nodes.remove(5).close();
+    succeed(run("revoke", "--name=w", "--cluster=" + site()));
+    IntStream.rangeClosed(1, 3).forEach(number -> nodes.remove(number).stop());
+
+    start(4, 5);
+    Instant wellPastTheirPatience = Instant.now().plusSeconds(6);
+    while (Instant.now().isBefore(wellPastTheirPatience)) {
+      assertThat(statusOfWhoami(robot, 5)).isEqualTo(503);
+      Thread.sleep(100);
+    }
+    start(1, 2, 3);
+
+    int status;
+    do {
+      status = statusOfWhoami(robot, 5);
+    } while (status == 503);
+    assertThat(status).isEqualTo(401);
+  }
+
+  @Test
+  void aLoneNodeThatLostItsDataTakesNoRevokedAdminsWord() throws Exception {
+    found(1, "--groups=1");
+    Outcome issued = run("token", site().toString(), "--role=admin", "--name=former");
+    Path token = Files.writeString(scratch.resolve("token"), issued.out());
+    // Unlike the command, this leaves the node's directory to the node, as on a host of its own.
+    Proposal revocation = Proposal.of(new Change.Revoke(List.of(issued.err().split(" ", -1)[2])));
+    Administration administration = nodes.get(1).backend().administration();
+    await(() -> administration.propose(revocation).join() instanceof Verdict.Accepted);
+    awaitSaved(mapAt(1).revoked().getFirst(), 1);
+    nodes.remove(1).close();
+    Directories.delete(home(1).resolve("data"));
+
+    start(1);
+
+    assertThat(cluster("recover", "--token-file=" + token).exitCode())
+        .isEqualTo(ExitCode.DENIED.number());
+  }
+
+  @Test
+  void aNodeWithNoReplicaTakesTokensOnceItReachesAnyGroup() throws Exception {
+    found(3, "--groups=2", "--replicas=1");
+    Credentials robot = device();
+    succeed(cluster("drain", "n3"));
+    await(() -> mapAt(3).isSettled());
+    int keeper = mapAt(3).directoryReplicas().getFirst().number();
+    assertThat(mapAt(3).groupsOf(new NodeId(3 - keeper))).isNotEmpty();
+    nodes.remove(3).stop();
+    nodes.remove(keeper).close();
+
+    start(3);
+
+    while (statusOfWhoami(robot, 3) != 200) {
+      Thread.sleep(50);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Behind a cut, a directory that is up looks like one that is down",
+      withExceptions = AssertionError.class)
+  void aMajorityOfOneGroupThatMissedARevocationRefusesTheToken() throws Exception {
+    found(2, "--groups=2", "--replicas=1");
+    Credentials robot = device();
+    int keeper = mapAt(1).directoryReplicas().getFirst().number();
+    int other = 3 - keeper;
+    await(() -> Files.exists(home(other).resolve("data/map")));
+    nodes.remove(other).stop();
+    succeed(run("revoke", "--name=w", "--cluster=" + site()));
+    nodes.remove(keeper).stop();
+    Files.deleteIfExists(home(other).resolve(MapSeed.NAME));
+
+    start(other);
+
+    int status;
+    do {
+      status = statusOfWhoami(robot, other);
     } while (status == 503);
     assertThat(status).isEqualTo(401);
   }

@@ -23,6 +23,7 @@ import io.viewq.server.api.ClientPorts;
 import io.viewq.server.api.RecoveryOrder;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.config.Origin;
 import io.viewq.server.config.Protection;
 import io.viewq.server.topology.MapPage;
 import io.viewq.server.topology.Proposal;
@@ -54,6 +55,7 @@ final class ScriptedNode implements Backend, AutoCloseable {
   volatile Status status = Status.STARTING;
   volatile boolean isDirectoryBehind;
   volatile boolean isDirectoryEmpty;
+  volatile Optional<String> trouble = Optional.empty();
   volatile Optional<Mark> logEnd = Optional.empty();
   volatile Function<RecoveryOrder, List<Integer>> onRecover = _ -> List.of();
   volatile Runnable onReadingMap = () -> {};
@@ -116,6 +118,11 @@ final class ScriptedNode implements Backend, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<Optional<String>> findTrouble() {
+    return CompletableFuture.completedFuture(trouble);
+  }
+
+  @Override
   public boolean isReady() {
     return status.ready();
   }
@@ -169,6 +176,11 @@ final class ScriptedNode implements Backend, AutoCloseable {
                   Checkpoint.ORIGIN,
                   logEnd.filter(_ -> !isDirectoryEmpty),
                   List.of())));
+    }
+
+    @Override
+    public Optional<Origin.Founder> founder() {
+      return Optional.empty();
     }
 
     @Override

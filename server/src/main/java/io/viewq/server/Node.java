@@ -259,8 +259,9 @@ public final class Node implements AutoCloseable {
   /** Revocations and renewed certificates take effect without a restart. */
   private void keepCurrent(NodeSecurity security, PrometheusRegistry metrics) {
     directory.watch(map -> security.tokens().revoke(map.revoked()));
-    RevocationCheck revocations =
-        new RevocationCheck(directory, security.tokens(), config.cluster().replicas() == 1);
+    Scout scout =
+        new Scout(config.cluster().groups(), new HostedReplicas(host)::serves, router::submit);
+    RevocationCheck revocations = new RevocationCheck(directory, security.tokens(), scout);
     directory.every(RevocationCheck.PERIOD_MILLIS, revocations::check);
     directory.every(Renewal.PERIOD_MILLIS, security.renewal()::check);
     NodeMetrics.addCertificate(metrics, security.renewal());

@@ -3,7 +3,9 @@ package io.viewq.server;
 import io.viewq.server.api.Administration;
 import io.viewq.server.api.Backend;
 import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.config.Origin;
 import io.viewq.server.directory.Directory;
+import io.viewq.server.directory.Founders;
 import io.viewq.server.host.Host;
 import io.viewq.server.topology.MapPage;
 import io.viewq.server.topology.Proposal;
@@ -17,6 +19,11 @@ record NodeAdministration(ClusterConfig cluster, Directory directory, Host host)
   @Override
   public MapPage map() {
     return MapPage.of(cluster, directory.map());
+  }
+
+  @Override
+  public Optional<Origin.Founder> founder() {
+    return Founders.of(cluster);
   }
 
   @Override

@@ -17,6 +17,7 @@ import io.viewq.server.host.HostedGroup;
 import io.viewq.server.loop.Budget;
 import io.viewq.server.relay.Router;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
@@ -81,6 +82,11 @@ final class NodeBackend implements Backend {
   @Override
   public CompletableFuture<List<ReplicaState>> replicas() {
     return host.replicas();
+  }
+
+  @Override
+  public CompletableFuture<Optional<String>> findTrouble() {
+    return host.findTrouble();
   }
 
   @Override

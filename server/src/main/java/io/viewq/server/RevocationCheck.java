@@ -6,13 +6,15 @@ import io.viewq.server.topology.Change;
 import io.viewq.server.topology.Proposal;
 import io.viewq.server.topology.Verdict;
 import java.util.List;
+import java.util.OptionalInt;
 
 /**
  * Finds out when a node that has started knows which tokens are revoked. Its own map may be old or
- * lost, and so may that of the first node that it meets. So it asks the directory.
+ * lost, and so may those of the first nodes that it meets. So it asks the directory.
  *
- * <p>Nothing is revoked while the directory is down, and the node must serve even so. It then goes
- * by the newest map that the nodes within its reach have. It runs on the directory's thread.
+ * <p>Nothing is revoked while the directory is down, and the node must serve even so. But it has
+ * nothing to serve until it reaches a group that does. From then on it gives the directory a little
+ * longer, and goes by the newest map of that group's nodes. It runs on the directory's thread.
  */
 final class RevocationCheck {
   static final int PERIOD_MILLIS = 25;
@@ -20,35 +22,47 @@ final class RevocationCheck {
   /** Long enough for a newer map to come down the tree. */
   private static final int CHECKS_OF_PATIENCE = 2_000 / PERIOD_MILLIS;
 
+  private static final int CHECKS_PER_CALL = 250 / PERIOD_MILLIS;
+
   /** It changes nothing, and is answered with a map as new as the directory's. */
   private static final Proposal QUESTION = Proposal.of(new Change.Revoke(List.of()));
 
   private final Directory directory;
   private final TokenVerifier tokens;
-  private final boolean servesAlone;
+  private final Scout scout;
   private volatile boolean isAsking;
   private volatile long directorysVersion = Long.MAX_VALUE;
-  private int checksInTouch;
+  private long checks;
+  private int checksWithGroup;
 
-  /** {@code servesAlone} says that groups have one replica, and so need no other node. */
-  RevocationCheck(Directory directory, TokenVerifier tokens, boolean servesAlone) {
+  RevocationCheck(Directory directory, TokenVerifier tokens, Scout scout) {
     this.directory = directory;
     this.tokens = tokens;
-    this.servesAlone = servesAlone;
+    this.scout = scout;
   }
 
   void check() {
     if (tokens.isCurrent() || !directory.map().isPublished()) {
       return;
     }
-    if (servesAlone || directory.isInTouch()) {
-      checksInTouch++;
-    }
-    if (directory.map().version() >= directorysVersion || checksInTouch > CHECKS_OF_PATIENCE) {
+    if (directory.map().version() >= directorysVersion || checksWithGroup > CHECKS_OF_PATIENCE) {
       tokens.markCurrent();
-    } else if (!isAsking) {
+      return;
+    }
+    if (!isAsking) {
       isAsking = true;
       var _ = directory.propose(QUESTION).thenAccept(this::take);
+    }
+    prepareToDoWithout();
+  }
+
+  private void prepareToDoWithout() {
+    OptionalInt serving = scout.found();
+    if (serving.isPresent()) {
+      checksWithGroup++;
+    }
+    if (++checks % CHECKS_PER_CALL == 0) {
+      serving.ifPresentOrElse(directory::compareWithNodesOf, scout::lookFurther);
     }
   }
 

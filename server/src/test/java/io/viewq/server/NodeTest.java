@@ -315,6 +315,48 @@ class NodeTest {
     assertThat(nodes.get(1).backend().isReady()).isFalse();
   }
 
+  @Test
+  @Tag("slow")
+  void aFirstNodeThatWasInstalledAnewRemembersTheClustersCall() throws Exception {
+    moveAwayFromTheOnlyFounder(/* isRemoved= */ true);
+    start(1, "second");
+    await("the call", () -> directoryWaitsFor(1, "not new"));
+    Path record = disks.resolve("second-home1").resolve(FoundingRecord.NAME);
+    await("the record", () -> contentOf(record).contains("groups = [1]"));
+    nodes.remove(2).close();
+    nodes.remove(1).close();
+    MappedWitness.delete(new Owner(cluster.name(), new NodeId(1)));
+
+    start(1, "second");
+
+    await(
+        "n1 to decide", () -> nodes.get(1).backend().isReady() || directoryWaitsFor(1, "not new"));
+    assertThat(nodes.get(1).backend().isReady()).isFalse();
+  }
+
+  @Test
+  @Tag("slow")
+  void aNodeWhoseSeedMayBeOutdatedStartsNoGroupEmpty() throws Exception {
+    cluster = TestClusters.cluster(2, 2, 1);
+    restartAllOn("first");
+    awaitReady();
+    change(new Change.Drain(List.of(new NodeId(2))));
+    await("the moves", () -> nodes.get(2).backend().replicas().join().isEmpty());
+    await("the map", () -> map(1).isSettled());
+    nodes.remove(2).close();
+    nodes.remove(1).stop();
+    Path obstacle =
+        Files.createDirectory(disks.resolve("first-home1").resolve(FoundingRecord.NAME + ".new"));
+
+    start(new NodeConfig(new NodeId(1), cluster), "first", "empty");
+    await("n1 to wait", () -> waitsFor(1, "viewq recover --start-empty"));
+    assertThat(recover(1, true)).isEmpty();
+    assertThat(nodes.get(1).backend().administration().recover().join()).isFalse();
+
+    Files.delete(obstacle);
+    await("the operator's word", () -> !recover(1, true).isEmpty());
+  }
+
   private void moveAwayFromTheOnlyFounder(boolean isRemoved) throws Exception {
     cluster = TestClusters.cluster(1, 1, 1);
     start(1, "first");
@@ -445,6 +487,7 @@ class NodeTest {
       thaw.complete(null);
     }
     await("the stall to end", () -> !waitsFor(1, "stalled"));
+    assertThat(backend.findTrouble().join()).get().asString().contains("stalled in the last");
   }
 
   @Test
@@ -621,6 +664,14 @@ class NodeTest {
 
     nodes.remove(2).close();
     await("all to stop", () -> statusOf("/serving") == 503);
+  }
+
+  private static String contentOf(Path file) {
+    try {
+      return Files.readString(file);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private int statusOf(String path) {

@@ -7,7 +7,9 @@ import io.viewq.cli.ExitCode;
 import io.viewq.cli.text.Output;
 import io.viewq.server.config.Address;
 import java.io.PrintWriter;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,9 +53,12 @@ public final class CanStopCommand implements Callable<Integer> {
       Health health = nodes.survey();
       List<String> stopping =
           names.stream().flatMap(name -> find(health, name).stream()).distinct().toList();
-      List<Health.Group> endangered = endangered(health.groups(), stopping).toList();
+      Map<String, String> absent = new HashMap<>(nodes.findTroubles(standIns(health, stopping)));
+      stopping.forEach(node -> absent.put(node, "stopped"));
+      List<Health.Group> endangered =
+          endangered(health.groups().stream(), stopping, absent).toList();
       Health.Group directory =
-          endangered(List.of(health.directory()), stopping).findAny().orElse(null);
+          endangered(Stream.of(health.directory()), stopping, absent).findAny().orElse(null);
       boolean isSafe = endangered.isEmpty() && directory == null;
       Verdict verdict = new Verdict(isSafe, stopping, endangered, directory);
       output.print(verdict, out -> print(out, verdict));
@@ -61,10 +66,21 @@ public final class CanStopCommand implements Callable<Integer> {
     }
   }
 
-  private Stream<Health.Group> endangered(List<Health.Group> groups, List<String> stopping) {
-    return groups.stream()
+  /** Returns the nodes on which the groups of the stopping ones would then depend. */
+  private static List<String> standIns(Health health, List<String> stopping) {
+    return Stream.concat(health.groups().stream(), Stream.of(health.directory()))
         .filter(group -> stopping.stream().anyMatch(group::isOn))
-        .map(group -> group.without(stopping))
+        .flatMap(group -> group.ready().stream())
+        .filter(node -> !stopping.contains(node))
+        .distinct()
+        .toList();
+  }
+
+  private Stream<Health.Group> endangered(
+      Stream<Health.Group> groups, List<String> stopping, Map<String, String> absent) {
+    return groups
+        .filter(group -> stopping.stream().anyMatch(group::isOn))
+        .map(group -> group.without(absent))
         .filter(group -> !group.serves() || group.canLose() < spare);
   }
 

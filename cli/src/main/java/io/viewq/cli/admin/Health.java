@@ -7,6 +7,8 @@ import io.viewq.server.config.Address;
 import io.viewq.server.topology.Majority;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -51,13 +53,14 @@ record Health(String clusterId, List<Node> nodes, List<Group> groups, Group dire
       return ready.contains(node) || notReady.stream().map(Unready::node).anyMatch(node::equals);
     }
 
-    /** Returns the group as it would be once those nodes had stopped, under any sequencer. */
-    Group without(List<String> stopped) {
-      List<String> left = ready.stream().filter(node -> !stopped.contains(node)).toList();
+    /** Returns the group, under any sequencer, without the nodes that have a reason here. */
+    Group without(Map<String, String> reasons) {
+      List<String> left = ready.stream().filter(node -> !reasons.containsKey(node)).toList();
       List<Unready> unready = new ArrayList<>(notReady);
-      ready.stream()
-          .filter(stopped::contains)
-          .forEach(node -> unready.add(new Unready(node, "stopped")));
+      for (String node : ready) {
+        Optional.ofNullable(reasons.get(node))
+            .ifPresent(why -> unready.add(new Unready(node, why)));
+      }
       int spare = Majority.spare(left.size(), left.size() + unready.size());
       return serves() && spare >= 0
           ? new Group(group, left.getFirst(), left, unready, spare)

@@ -28,11 +28,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Asks a cluster's nodes, over HTTP, what each of them knows by itself. */
@@ -50,6 +53,8 @@ final class Nodes implements AutoCloseable {
   private record VitalsPage(String node, Vitals vitals) {
     record Vitals(boolean diskLow) {}
   }
+
+  private record CheckupPage(@Nullable String trouble) {}
 
   private record RecoverBody(List<RecoverBody.Group> groups, boolean startEmpty) {
     record Group(int group, String logEnd) {}
@@ -120,6 +125,25 @@ final class Nodes implements AutoCloseable {
         node.address(),
         fetch(request(node.address(), "/v1/node/directory"), NodeReport.Replica.class)
             .thenApply(replica -> new NodePage(node.name(), List.of(replica))));
+  }
+
+  /** Has those nodes try their disks. Returns what is wrong with each that is not sound. */
+  Map<String, String> findTroubles(List<String> names) {
+    Map<String, CompletableFuture<CheckupPage>> pages = new TreeMap<>();
+    for (NodeAddress node : map.getNodesList()) {
+      String name = "n" + node.getNumber();
+      if (names.contains(name)) {
+        pages.put(
+            name,
+            fetch(request(node, "/v1/node/checkup"), CheckupPage.class)
+                .exceptionally(failure -> new CheckupPage(describe(failure))));
+      }
+    }
+    Map<String, String> troubles = new TreeMap<>();
+    pages.forEach(
+        (name, page) ->
+            Optional.ofNullable(page.join().trouble()).ifPresent(it -> troubles.put(name, it)));
+    return troubles;
   }
 
   /** Returns those of the named nodes that say that their disks are low. */

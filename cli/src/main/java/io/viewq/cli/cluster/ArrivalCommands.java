@@ -8,7 +8,6 @@ import io.viewq.server.config.ClusterDirectory;
 import io.viewq.server.config.NodeConfig;
 import io.viewq.server.config.NodeFile;
 import io.viewq.server.config.Origin;
-import io.viewq.server.directory.Founders;
 import io.viewq.server.security.SecureDirectory;
 import io.viewq.server.security.TokenIssuer;
 import io.viewq.server.topology.Change;
@@ -34,11 +33,15 @@ final class ArrivalCommands {
   abstract static class ArrivalCommand extends ChangeCommand {
     @Mixin private CertificateOption certificates;
 
+    private Optional<Origin.Founder> founder = Optional.empty();
+
     abstract List<Address> addresses();
 
     @Override
-    void rehearse(MapPage plan) throws IOException {
+    void rehearse(DirectoryClient directory, MapPage plan)
+        throws IOException, InterruptedException {
       Path files = files();
+      founder = directory.founder();
       for (NodeConfig node : unwritten(plan)) {
         if (node.cluster().isSecure()) {
           TokenIssuer.of(files);
@@ -70,8 +73,7 @@ final class ArrivalCommands {
     }
 
     /** Running the command again finishes what was interrupted, and overwrites nothing. */
-    private List<NodeConfig> unwritten(MapPage page) throws IOException {
-      Optional<Origin.Founder> founder = Founders.in(files());
+    private List<NodeConfig> unwritten(MapPage page) {
       return addresses().stream()
           .map(address -> page.configAt(address, founder))
           .filter(node -> Files.notExists(homeOf(node).resolve(NodeFile.NAME)))

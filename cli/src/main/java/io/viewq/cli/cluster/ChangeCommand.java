@@ -20,7 +20,7 @@ abstract class ChangeCommand extends DirectoryCommand {
   abstract Change change();
 
   /** Throws unless {@link #follow} could do its part for that plan. */
-  void rehearse(MapPage plan) throws IOException {}
+  void rehearse(DirectoryClient directory, MapPage plan) throws IOException, InterruptedException {}
 
   /** Does what is left once the directory has made the change. */
   abstract void follow(DirectoryClient directory, MapPage made)
@@ -38,7 +38,7 @@ abstract class ChangeCommand extends DirectoryCommand {
           });
       return;
     }
-    rehearse(plan);
+    rehearse(directory, plan);
     MapPage made = commit(directory, new Proposal(change(), /* dryRun= */ false, force));
     updateFiles(made);
     follow(directory, made);

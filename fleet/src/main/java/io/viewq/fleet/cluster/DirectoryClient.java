@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.viewq.fleet.FleetException;
 import io.viewq.fleet.link.Credentials;
 import io.viewq.server.config.Address;
+import io.viewq.server.config.Origin;
 import io.viewq.server.topology.MapPage;
 import io.viewq.server.topology.Proposal;
 import io.viewq.server.topology.TopologyJson;
@@ -70,7 +71,9 @@ public final class DirectoryClient implements AutoCloseable {
    */
   public MapPage map(long leastVersion) throws IOException, InterruptedException {
     MapPage page =
-        persist(node -> credentials.request(node, "/v1/cluster/map"), Math.max(1, leastVersion));
+        persist(
+            node -> credentials.request(node, "/v1/cluster/map"),
+            json -> mapIn(json, Math.max(1, leastVersion)));
     moveOn();
     return page;
   }
@@ -78,7 +81,15 @@ public final class DirectoryClient implements AutoCloseable {
   /** Returns the map with the change in it. */
   public MapPage propose(Proposal proposal) throws IOException, InterruptedException {
     byte[] body = TopologyJson.MAPPER.writeValueAsBytes(proposal);
-    return persist(node -> post(node, "/v1/cluster/changes", body), 0);
+    return persist(node -> post(node, "/v1/cluster/changes", body), json -> mapIn(json, 0));
+  }
+
+  /** Returns the first node that added nodes must keep calling. Every node's settings give it. */
+  public Optional<Origin.Founder> founder() throws IOException, InterruptedException {
+    JsonNode page = persist(node -> credentials.request(node, "/v1/cluster/founder"), Optional::of);
+    return page.isEmpty()
+        ? Optional.empty()
+        : Optional.of(TopologyJson.MAPPER.treeToValue(page, Origin.Founder.class));
   }
 
   /** Vouches for the directory's disks at a node, and returns whether it was waiting there. */
@@ -111,16 +122,19 @@ public final class DirectoryClient implements AutoCloseable {
         .POST(HttpRequest.BodyPublishers.ofByteArray(body));
   }
 
-  private MapPage persist(Function<Address, HttpRequest.Builder> request, long leastVersion)
+  private static Optional<MapPage> mapIn(JsonNode json, long leastVersion) {
+    return Optional.of(TopologyJson.MAPPER.treeToValue(json, MapPage.class))
+        .filter(page -> page.map().version() >= leastVersion);
+  }
+
+  private <T> T persist(
+      Function<Address, HttpRequest.Builder> request, Function<JsonNode, Optional<T>> read)
       throws IOException, InterruptedException {
     Instant deadline = Instant.now().plus(patience);
     BitSet excused = new BitSet();
     while (true) {
       Instant asked = Instant.now();
-      Optional<MapPage> page =
-          send(request.apply(nodes.get(current)))
-              .map(json -> TopologyJson.MAPPER.treeToValue(json, MapPage.class))
-              .filter(found -> found.map().version() >= leastVersion);
+      Optional<T> page = send(request.apply(nodes.get(current))).flatMap(read);
       if (page.isPresent()) {
         return page.get();
       }

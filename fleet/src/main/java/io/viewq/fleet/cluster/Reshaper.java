@@ -3,7 +3,6 @@ package io.viewq.fleet.cluster;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterDirectory;
 import io.viewq.server.config.NodeConfig;
-import io.viewq.server.directory.Founders;
 import io.viewq.server.security.Certificates;
 import io.viewq.server.security.SecureDirectory;
 import io.viewq.server.topology.Change;
@@ -45,7 +44,7 @@ public final class Reshaper {
       map = page.map();
       for (Member member : page.staying()) {
         if (Files.notExists(directory.resolve(member.node().toString()))) {
-          cluster.adopt(write(page.configAt(member.address(), Founders.in(directory))));
+          cluster.adopt(write(page.configAt(member.address(), client.founder())));
         }
       }
     }

@@ -1,5 +1,6 @@
 package io.viewq.server.api;
 
+import io.viewq.server.config.Origin;
 import io.viewq.server.topology.MapPage;
 import io.viewq.server.topology.Proposal;
 import io.viewq.server.topology.Verdict;
@@ -10,6 +11,9 @@ import java.util.concurrent.CompletableFuture;
 public interface Administration {
   /** Returns the newest map that this node knows, with the cluster's settings. */
   MapPage map();
+
+  /** Returns the first node that added nodes must keep calling, if there is one. */
+  Optional<Origin.Founder> founder();
 
   /** Returns the verdict, within a few seconds. */
   CompletableFuture<Verdict> propose(Proposal proposal);

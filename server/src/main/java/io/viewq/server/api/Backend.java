@@ -58,6 +58,14 @@ public interface Backend {
   /** Returns this node's replicas, by ascending group. */
   CompletableFuture<List<ReplicaState>> replicas();
 
+  /**
+   * Tries the disk, for a second at most. Returns why groups should not depend on this node, though
+   * its replicas may be ready.
+   */
+  default CompletableFuture<Optional<String>> findTrouble() {
+    return CompletableFuture.completedFuture(Optional.empty());
+  }
+
   /** Whether a load balancer should send requests here: some of them can be served. */
   default boolean isServing() {
     return isReady();

@@ -124,6 +124,7 @@ public final class Directory implements AutoCloseable {
     loop.every(TICK_MILLIS, () -> tick(saved));
     loop.every(REPORT_MILLIS, this::reportStart);
     loop.every(REPORT_MILLIS, this::revokeAgain);
+    loop.every(MapCache.RETRY_MILLIS, cache::renewSeed);
     loop.start();
   }
 
@@ -171,6 +172,15 @@ public final class Directory implements AutoCloseable {
             ? "the directory's word that the group is new, which may need every node to be up"
             : "%s to start, so that the directory can tell whether the cluster is new"
                 .formatted(absent));
+  }
+
+  /** Calls on those of a group's replicas to which there is no link, for their maps. */
+  public void compareWithNodesOf(int group) {
+    loop.execute(
+        () ->
+            visitor.visitAbsent(
+                map().replicasOf(group).stream().filter(node -> !node.equals(self)).toList(),
+                branches));
   }
 
   /** Returns the verdict, within a few seconds. */

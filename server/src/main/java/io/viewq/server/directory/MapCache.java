@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,6 +22,9 @@ import org.slf4j.LoggerFactory;
  * node starts whether or not the directory group is up. Any thread may {@link #get} it.
  */
 public final class MapCache implements Supplier<Topology> {
+  /** How often to call {@link #renewSeed}, which tries a write that has failed again. */
+  static final int RETRY_MILLIS = 1_000;
+
   private static final Logger LOG = LoggerFactory.getLogger(MapCache.class);
 
   private final NodeId self;
@@ -31,10 +35,12 @@ public final class MapCache implements Supplier<Topology> {
   private final Set<String> lostRevocations = new HashSet<>();
 
   private Topology seeded;
+  private Topology onDisk;
   private volatile Topology map;
   private Register.Content packed;
   private long savedVersion;
   private boolean hasComplained;
+  private boolean hasWarnedOfSeed;
 
   /** Begins with the newest of the copy, the seed, and what the configuration implies. */
   public MapCache(NodeConfig node, MapSeed seed, WholeFile file) throws IOException {
@@ -45,6 +51,7 @@ public final class MapCache implements Supplier<Topology> {
     this.seeded = seed.read().filter(this::isRecentEnough).orElse(implied);
     Topology copy = read(file).orElse(seeded);
     this.map = copy.version() > seeded.version() ? copy : seeded;
+    this.onDisk = map;
     requireSettingsOf(node.cluster());
     keepRevocationsOf(copy);
     keepRevocationsOf(seeded);
@@ -92,25 +99,61 @@ public final class MapCache implements Supplier<Topology> {
    * since the node serves as well with the map that it saved before.
    */
   boolean save() {
-    if (savedVersion == map.version()) {
+    if (savedVersion == map.version() || mustKeepOlderMaps()) {
       return false;
     }
-    if (!lostRevocations.isEmpty() && map.find(self).isPresent()) {
-      return false; // The older map on the disk may be the only record of them.
-    }
-    // An added node without a seed asks others for the map, so it can do without one.
-    if (isSeedBehind() && !renewSeed() && !seeded.groups().isEmpty()) {
-      return false;
-    }
+    renewSeed();
     try {
+      if (seedCallsAnOldGroupNew()) {
+        complain(
+            "%s must be written first; allow that, or copy it from another node and restart"
+                .formatted(seed));
+        saveRevocationsAlone();
+        return false;
+      }
       file.write(packed.map());
     } catch (IOException e) {
       complain("cannot save the cluster's map (%s)".formatted(e));
       return false;
     }
+    onDisk = map;
     savedVersion = map.version();
     hasComplained = false;
     return true;
+  }
+
+  /** Brings the seed up to date if it can, blocking. */
+  void renewSeed() {
+    if (mustKeepOlderMaps() || !isSeedBehind()) {
+      return;
+    }
+    try {
+      seed.write(map);
+      seeded = map;
+      hasWarnedOfSeed = false;
+    } catch (IOException e) {
+      if (!hasWarnedOfSeed) {
+        LOG.warn(
+            "cannot write {} ({}); allow that, since the node needs it if it loses its data",
+            seed,
+            e.toString());
+      }
+      hasWarnedOfSeed = true;
+    }
+  }
+
+  /** They may be the only record of the lost revocations. */
+  private boolean mustKeepOlderMaps() {
+    return !lostRevocations.isEmpty() && map.find(self).isPresent();
+  }
+
+  /** What holds the moves up must not have a restart forget a revocation. */
+  private void saveRevocationsAlone() throws IOException {
+    if (!onDisk.revoked().equals(map.revoked())) {
+      Topology amended = onDisk.withRevoked(map.revoked());
+      file.write(TopologyJson.pack(amended));
+      onDisk = amended;
+    }
   }
 
   private void keepRevocationsOf(Topology older) {
@@ -140,28 +183,21 @@ public final class MapCache implements Supplier<Topology> {
 
   /**
    * Whether the seed would mislead the node if that lost its data. It could take a group that has
-   * moved for a new one, or a recovery could begin the group again where it no longer is. A cluster
-   * that has never been changed needs no seed.
+   * moved for a new one, a recovery could begin the group again where it no longer is, or a revoked
+   * token could order that. A cluster that has never been changed needs no seed.
    */
   private boolean isSeedBehind() {
-    return (seeded.isPublished() || map.hasMoved())
-        && !(seeded.groups().equals(map.groups()) && seeded.nodes().equals(map.nodes()));
+    return !seeded.revoked().equals(map.revoked())
+        || ((seeded.isPublished() || map.hasMoved())
+            && !(seeded.groups().equals(map.groups()) && seeded.nodes().equals(map.nodes())));
   }
 
-  private boolean renewSeed() {
-    try {
-      seed.write(map);
-      seeded = map;
-      return true;
-    } catch (IOException e) {
-      String problem = "cannot write %s (%s); allow that".formatted(seed, e);
-      if (seeded.groups().isEmpty()) {
-        LOG.warn("{}, since a recovery from empty disks needs it", problem);
-      } else {
-        complain(problem);
-      }
-      return false;
-    }
+  /** Whether the seed would let the node found a group again, which no operator need ask for. */
+  private boolean seedCallsAnOldGroupNew() {
+    return IntStream.range(0, seeded.groups().size())
+        .filter(group -> !seeded.group(group).founded())
+        .mapToObj(map::group)
+        .anyMatch(group -> group.hasSetOut() || (group.founded() && seeded.isPublished()));
   }
 
   private void complain(String obstacle) {

@@ -16,7 +16,8 @@ import java.util.UUID;
 /**
  * A map that is kept beside {@code node.toml} once the cluster has been changed. That file alone
  * describes a new cluster, so a node that lost its data would help to found groups that now live
- * elsewhere. It is also all that tells a recovery from empty disks where the groups belong.
+ * elsewhere. It is also all that tells a recovery from empty disks where the groups belong, and
+ * which tokens are revoked.
  */
 public final class MapSeed {
   public static final String NAME = "cluster.map";

@@ -35,6 +35,7 @@ final class DetectorThread implements AutoCloseable {
   private final Lifelines lifelines;
   private final FailureDetector detector;
   private volatile boolean isStuck;
+  private volatile long lastStuckMillis = Long.MIN_VALUE;
 
   DetectorThread(
       Surroundings node, OrderingThread ordering, List<StallWatch> watches, BulkPace bulkPace) {
@@ -89,6 +90,10 @@ final class DetectorThread implements AutoCloseable {
     return isStuck;
   }
 
+  long lastStuckMillis() {
+    return lastStuckMillis;
+  }
+
   @Override
   public void close() {
     loop.close();
@@ -99,6 +104,9 @@ final class DetectorThread implements AutoCloseable {
     boolean anyStuck = false;
     for (StallWatch watch : watches) {
       anyStuck |= watch.tick();
+    }
+    if (anyStuck) {
+      lastStuckMillis = node.clock().monotonicMillis();
     }
     isStuck = anyStuck;
     detector.tick(

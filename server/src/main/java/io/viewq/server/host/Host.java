@@ -24,9 +24,13 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** All of a node's groups, and the threads that run them. Any thread may call it. */
 public final class Host implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Host.class);
+
   private static final int SAMPLE_MILLIS = 100;
   private static final int COUNT_STRANDED_MILLIS = 1_000;
   private static final int DIRECTORY_SAVE_MILLIS = 10_000;
@@ -45,6 +49,7 @@ public final class Host implements AutoCloseable {
   private final List<HostedGroup> groups;
   private final Tenants tenants;
   private final Mover mover;
+  private final Checkup checkup;
   private volatile boolean isRetiring;
 
   /**
@@ -64,6 +69,7 @@ public final class Host implements AutoCloseable {
             ordering,
             stallWatches(node.storage(), node.log()),
             applying.admitted().bulkPace());
+    checkup = new Checkup(loop, node.log(), node.clock(), detector::lastStuckMillis);
     mover = new Mover(node, ordering, detector, tenants);
     loop.every(Mover.PERIOD_MILLIS, mover::check);
     loop.every(DIRECTORY_SAVE_MILLIS, () -> tenants.directory().ifPresent(HostedDirectory::save));
@@ -159,6 +165,11 @@ public final class Host implements AutoCloseable {
         || (!isRetiring && !isStuck() && groups.stream().anyMatch(group -> group.status().ready()));
   }
 
+  /** See {@link io.viewq.server.api.Backend#findTrouble}. */
+  public CompletableFuture<Optional<String>> findTrouble() {
+    return checkup.findTrouble();
+  }
+
   public CompletableFuture<List<ReplicaState>> replicas() {
     return ask(() -> groups.stream().map(Host::stateOf).map(this::asPartOfNode).toList());
   }
@@ -173,7 +184,7 @@ public final class Host implements AutoCloseable {
         () ->
             tenants
                 .directory()
-                .filter(hosted -> hosted.replica().touch().recover(Consent.TO_ANY_LOG))
+                .filter(hosted -> hosted.replica().touch().recover(allowed(Consent.TO_ANY_LOG)))
                 .isPresent());
   }
 
@@ -183,7 +194,11 @@ public final class Host implements AutoCloseable {
         () -> {
           List<Integer> recovering = new ArrayList<>();
           for (ReplicaHost replica : ordering.replicas()) {
-            if (order.consentFor(replica.group()).filter(replica.touch()::recover).isPresent()) {
+            if (order
+                .consentFor(replica.group())
+                .map(this::allowed)
+                .filter(replica.touch()::recover)
+                .isPresent()) {
               recovering.add(replica.group());
             }
           }
@@ -237,6 +252,19 @@ public final class Host implements AutoCloseable {
               "an apply thread", APPLY_STALL_SECONDS, apply::progress, apply::isBusy));
     }
     return watches;
+  }
+
+  /**
+   * A node that cannot write its directory may have started from an outdated seed, and would begin
+   * a group empty whose data has since moved to other nodes.
+   */
+  private Consent allowed(Consent given) {
+    Optional<String> obstacle = node.founded().obstacle();
+    if (!given.mayStartEmpty() || obstacle.isEmpty() || !node.directory().map().hasMoved()) {
+      return given;
+    }
+    LOG.warn("a recovery starts no group empty here: that needs {}", obstacle.get());
+    return new Consent(given.leastEnd(), /* mayStartEmpty= */ false);
   }
 
   private <T> CompletableFuture<T> ask(Supplier<T> question) {

@@ -116,9 +116,10 @@ final class Mover {
   }
 
   private void guardFounding(ReplicaHost host) {
-    if (map.showsFounded(host.group())
-        || node.founded().forbidsFounding(host.group())
-        || node.directory().forbidsFounding(host.group())) {
+    if (node.directory().forbidsFounding(host.group())) {
+      var _ = node.founded().add(host.group()); // The caller may be down at the next start.
+    }
+    if (map.showsFounded(host.group()) || node.founded().forbidsFounding(host.group())) {
       host.peek().forbidFounding();
     }
     host.peek()

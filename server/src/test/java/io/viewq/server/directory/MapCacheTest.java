@@ -176,6 +176,69 @@ class MapCacheTest {
         node, seed, disks.resolve("empty"), cache -> assertThat(cache.get()).isEqualTo(halfway));
   }
 
+  @Test
+  void aSeedThatShowsAllFoundingsHoldsUpNoMoveAndIsRenewedOnceItCanBe(
+      @TempDir Path disk, @TempDir Path root) throws IOException {
+    Path home = Files.createDirectory(root.resolve("home"));
+    MapSeed seed = new MapSeed(home, cluster.name());
+    Topology before = founding(0, founding(1, Topology.of(cluster)));
+    Topology moving = moving(before);
+    seed.write(before);
+
+    withCache(
+        new NodeConfig(new NodeId(1), cluster),
+        seed,
+        disk,
+        cache -> {
+          Path away = makeUnwritable(home);
+          cache.offer(packed(moving));
+          assertThat(cache.save()).isTrue();
+
+          Files.delete(home);
+          Files.move(away, home);
+          cache.renewSeed();
+          assertThat(seed.read()).contains(moving);
+        });
+  }
+
+  @Test
+  void aSeedThatWouldAllowAFoundingHoldsUpMovesButNoRevocation(
+      @TempDir Path disk, @TempDir Path root) throws IOException {
+    Path home = Files.createDirectory(root.resolve("home"));
+    NodeConfig node = new NodeConfig(new NodeId(1), cluster);
+    MapSeed seed = new MapSeed(home, cluster.name());
+    Topology before = founding(0, founding(1, Topology.of(cluster)));
+    List<String> revoked = List.of("0123456789abcdef");
+
+    withCache(
+        node,
+        seed,
+        disk,
+        cache -> {
+          cache.offer(packed(before));
+          cache.save();
+          makeUnwritable(home);
+          cache.offer(packed(moving(before).withRevoked(revoked)));
+          assertThat(cache.save()).isFalse();
+          Files.delete(home);
+        });
+
+    withCache(
+        node, seed, disk, cache -> assertThat(cache.get()).isEqualTo(before.withRevoked(revoked)));
+  }
+
+  /** Permissions would not stop root, but a file in the directory's place does. */
+  private static Path makeUnwritable(Path home) throws IOException {
+    Path away = Files.move(home, home.resolveSibling("away"));
+    Files.createFile(home);
+    return away;
+  }
+
+  private Topology moving(Topology map) {
+    return after(
+        after(map, new Change.Replace(new NodeId(1), NEWCOMER)), new Change.Started(new NodeId(4)));
+  }
+
   private void withCache(NodeConfig node, MapSeed seed, Path disk, ThrowingConsumer<MapCache> use)
       throws IOException {
     Owner owner = new Owner(cluster.name(), node.self());

@@ -44,6 +44,9 @@ public final class SharedLog {
   private long choresMillis = Long.MIN_VALUE;
   private boolean paused;
 
+  /** The number of a batch that is to be written even if there is no record for it. */
+  private long demandedBatch;
+
   /** The mark of the last record that drops a group, which not even a pause holds back. */
   private long dropMark;
 
@@ -116,13 +119,14 @@ public final class SharedLog {
   public void commit() {
     long nowMillis = host.clock().monotonicMillis();
     boolean choresDue = nowMillis >= choresMillis;
-    if (queue.mark() > handedMark) {
+    boolean isDemanded = !writing && syncs < demandedBatch && !paused;
+    if (queue.mark() > handedMark || isDemanded) {
       gatheringSinceMillis = Math.min(gatheringSinceMillis, nowMillis);
       waitingSinceMillis = Math.min(waitingSinceMillis, nowMillis);
     }
     pendingBytes = queue.sizeBytes();
     boolean mayWrite = (!outOfSpace || choresDue) && !(paused && queue.isSynced(dropMark));
-    if (!writing && queue.sizeBytes() > 0 && mayWrite) {
+    if (!writing && (queue.sizeBytes() > 0 || isDemanded) && mayWrite) {
       chain.placeFor(BatchHeader.batchBytes(queue.sizeBytes())).ifPresent(this::startBatch);
     }
     if (!callingBack && queue.canCallBack()) {
@@ -143,6 +147,15 @@ public final class SharedLog {
       chain.maintain();
       sizeBytes = chain.sizeBytes();
     }
+  }
+
+  /**
+   * Tries the disk with one more batch, which may be empty. Returns what {@link #syncs} will be
+   * once that is durable.
+   */
+  public long demandSync() {
+    demandedBatch = syncs + (writing ? 2 : 1);
+    return demandedBatch;
   }
 
   private void startBatch(Segment segment) {

@@ -9,6 +9,7 @@ import io.viewq.group.NodeId;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.server.api.Backend;
 import io.viewq.server.config.ConfigException;
+import io.viewq.server.config.Origin;
 import io.viewq.server.topology.Change;
 import io.viewq.server.topology.MapPage;
 import io.viewq.server.topology.Proposal;
@@ -17,6 +18,7 @@ import io.viewq.server.topology.TopologyJson;
 import io.viewq.server.topology.Verdict;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.exc.UnrecognizedPropertyException;
@@ -41,6 +43,18 @@ final class DirectoryPages {
             page.map().find(self).isPresent()
                 ? page(page)
                 : Errors.notReady("This node has been removed from the cluster. Ask another."));
+  }
+
+  /** It is not part of the map's page, whose readers in earlier releases refuse a new field. */
+  CompletableFuture<Response> founder() {
+    Optional<Origin.Founder> founder = backend.administration().founder();
+    return CompletableFuture.completedFuture(
+        Response.ok(
+            json ->
+                founder.ifPresent(
+                    it ->
+                        json.put("node", it.node().toString())
+                            .put("address", it.address().toString()))));
   }
 
   CompletableFuture<Response> change(Received received, Target target)

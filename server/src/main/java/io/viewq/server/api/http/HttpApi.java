@@ -143,6 +143,7 @@ public final class HttpApi {
       case "v1/overview" -> monitoring(grant, name, () -> pages.overview(token));
       case "v1/node/report" -> monitoring(grant, name, pages::report);
       case "v1/node" -> monitoring(grant, name, pages::node);
+      case "v1/node/checkup" -> monitoring(grant, name, pages::checkup);
       case "v1/node/recover" -> {
         grant.require(Permission.ADMINISTER);
         yield new Endpoint(HttpMethod.POST, pages::recover);
@@ -151,6 +152,7 @@ public final class HttpApi {
       case "v1/node/directory" -> monitoring(grant, name, directory::replica);
       case "v1/node/directory/recover" -> action(grant, Permission.ADMINISTER, directory::recover);
       case "v1/cluster/map" -> monitoring(grant, name, directory::map);
+      case "v1/cluster/founder" -> monitoring(grant, name, directory::founder);
       case "v1/cluster/changes" -> {
         grant.require(Permission.ADMINISTER);
         gate.requireRevocations();

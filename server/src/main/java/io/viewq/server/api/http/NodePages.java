@@ -116,6 +116,17 @@ final class NodePages {
             Response.ok(json -> ownName(json).objects("groups", replicas, NodePages::replica)));
   }
 
+  CompletableFuture<Response> checkup() {
+    return inTime(
+        backend.findTrouble(),
+        trouble ->
+            Response.ok(
+                json -> {
+                  ownName(json);
+                  trouble.ifPresent(what -> json.put("trouble", what));
+                }));
+  }
+
   CompletableFuture<Response> group(String group) {
     return inTime(
         backend.replicas(),

@@ -1,0 +1,62 @@
+package io.viewq.server;
+
+import io.viewq.dispatch.Caller;
+import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Search;
+import io.viewq.protocol.wire.Sought;
+import java.util.OptionalInt;
+import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/** Looks for any data group that would answer this node's clients. It is for one thread. */
+final class Scout {
+  private final int groups;
+  private final IntPredicate servesHere;
+  private final BiConsumer<ValidRequest, Caller> router;
+  private volatile OptionalInt found = OptionalInt.empty();
+  private int next;
+
+  Scout(int groups, IntPredicate servesHere, BiConsumer<ValidRequest, Caller> router) {
+    this.groups = groups;
+    this.servesHere = servesHere;
+    this.router = router;
+  }
+
+  /** Returns a group that has answered a read, if any has. */
+  OptionalInt found() {
+    return found;
+  }
+
+  /** Reads from one more group: one that seems to serve here, or else each in turn. */
+  void lookFurther() {
+    int group = IntStream.range(0, groups).filter(servesHere).findFirst().orElse(next);
+    next = (next + 1) % groups;
+    Search read =
+        Search.newBuilder().setSought(Sought.ALL_QUEUES).setLimit(1).setGroup(group).build();
+    router.accept(
+        new ValidRequest(Request.newBuilder().setSearch(read).build(), 0), new Read(group));
+  }
+
+  private final class Read implements Caller {
+    private final int group;
+
+    Read(int group) {
+      this.group = group;
+    }
+
+    @Override
+    public void reply(Reply reply) {
+      if (!reply.hasFailure()) {
+        found = OptionalInt.of(group);
+      }
+    }
+
+    @Override
+    public boolean isGone() {
+      return false;
+    }
+  }
+}
