@@ -11,6 +11,7 @@ import io.netty.util.AttributeKey;
 import io.viewq.server.loop.Budget;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,6 +19,9 @@ import org.slf4j.LoggerFactory;
  * Counts each client connection from its accept to its close. When all seats are taken, a newcomer
  * gets that of the oldest <em>stranger</em>, a connection that has shown no good token. If there is
  * none it is turned away. This runs on the one thread that accepts for all ports.
+ *
+ * <p>In a herd, each newcomer would so lose its seat to the next before it could show its token. So
+ * up to half of the strangers are <em>sheltered</em> for their first seconds.
  *
  * <p>Accepting never pauses. A herd is larger than the kernel's backlog, and a client that finds
  * that full tries again only after a second. So connections wait in {@link Arrivals} instead.
@@ -28,6 +32,7 @@ final class Seats extends ChannelInboundHandlerAdapter {
   private static final AttributeKey<Seat> SEAT = AttributeKey.valueOf(Seats.class, "seat");
   private static final long WARNING_GAP_NANOS = SECONDS.toNanos(30);
   private static final long REVIEW_GAP_NANOS = SECONDS.toNanos(1);
+  private static final long SHELTER_NANOS = SECONDS.toNanos(2);
 
   /** A newcomer is let in before the stranger's own thread has closed that, and both are files. */
   private static final int MAX_LEAVING = 128;
@@ -40,6 +45,7 @@ final class Seats extends ChannelInboundHandlerAdapter {
 
   // These, and all that is in a seat, are guarded by this object.
   private final SequencedSet<Seat> strangers = new LinkedHashSet<>();
+  private final SequencedSet<Seat> sheltered = new LinkedHashSet<>();
   private int leaving;
 
   /** {@code reviewTokens} finds the connections whose tokens have expired while they were idle. */
@@ -56,8 +62,8 @@ final class Seats extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object accepted) {
     Channel channel = (Channel) accepted;
-    if (takeSeat()) {
-      Seat seat = new Seat();
+    Seat seat = takeSeat(context.executor().ticker().nanoTime());
+    if (seat != null) {
       channel.attr(SEAT).set(seat);
       var _ = channel.closeFuture().addListener(_ -> seat.vacate());
       context.fireChannelRead(channel);
@@ -68,15 +74,21 @@ final class Seats extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private synchronized boolean takeSeat() {
-    if (seats.isUsedUp()) {
-      if (strangers.isEmpty() || leaving >= MAX_LEAVING) {
-        return false;
+  private synchronized @Nullable Seat takeSeat(long nowNanos) {
+    boolean isFull = seats.isUsedUp();
+    if (isFull) {
+      SequencedSet<Seat> exposed = isShelterOver(nowNanos) ? sheltered : strangers;
+      if (exposed.isEmpty() || leaving >= MAX_LEAVING) {
+        return null;
       }
-      strangers.removeFirst().evict();
+      exposed.removeFirst().evict();
     }
     seats.take(1);
-    return true;
+    return new Seat(nowNanos, isFull);
+  }
+
+  private boolean isShelterOver(long nowNanos) {
+    return !sheltered.isEmpty() && nowNanos - sheltered.getFirst().takenNanos >= SHELTER_NANOS;
   }
 
   private void noteFull() {
@@ -96,9 +108,16 @@ final class Seats extends ChannelInboundHandlerAdapter {
 
   /** One connection's place. For any thread. */
   final class Seat {
+    private final long takenNanos;
+    private boolean seeksShelter;
     private Runnable closer = () -> {};
     private boolean isEvicted;
     private boolean isVacated;
+
+    private Seat(long takenNanos, boolean seeksShelter) {
+      this.takenNanos = takenNanos;
+      this.seeksShelter = seeksShelter;
+    }
 
     /** Says how to have the connection closed, which changes when that moves to another thread. */
     void closeWith(Runnable closer) {
@@ -112,12 +131,20 @@ final class Seats extends ChannelInboundHandlerAdapter {
 
     void setStranger(boolean isStranger) {
       synchronized (Seats.this) {
-        if (isStranger && !isEvicted && !isVacated) {
+        if (!isStranger || isEvicted || isVacated) {
+          unlist();
+        } else if (seeksShelter && sheltered.size() < strangers.size()) {
+          sheltered.add(this);
+        } else if (!sheltered.contains(this)) {
           strangers.add(this);
-        } else {
-          strangers.remove(this);
         }
+        seeksShelter = false;
       }
+    }
+
+    private void unlist() {
+      strangers.remove(this);
+      sheltered.remove(this);
     }
 
     private void evict() {
@@ -130,7 +157,7 @@ final class Seats extends ChannelInboundHandlerAdapter {
     private void vacate() {
       synchronized (Seats.this) {
         isVacated = true;
-        strangers.remove(this);
+        unlist();
         if (isEvicted) {
           leaving--;
         } else {

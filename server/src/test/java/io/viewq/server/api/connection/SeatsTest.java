@@ -1,0 +1,61 @@
+package io.viewq.server.api.connection;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.viewq.server.loop.Budget;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class SeatsTest {
+  private static final int FREE = 10;
+
+  private final Budget seats = new Budget(FREE);
+  private final EmbeddedChannel port =
+      new EmbeddedChannel(
+          new Seats(
+              seats, new PortMetrics(new PrometheusRegistry(), seats, new Budget(0)), () -> {}));
+
+  @BeforeEach
+  void fillWithStrangers() {
+    port.freezeTime();
+    arrive(FREE);
+  }
+
+  @Test
+  void someOfAHerdStayLongEnoughToShowTheirTokens() {
+    List<EmbeddedChannel> first = arrive(FREE);
+
+    List<EmbeddedChannel> rest = arrive(100 * FREE);
+
+    assertThat(first).filteredOn(EmbeddedChannel::isOpen).hasSize(FREE / 2);
+    assertThat(rest.reversed().subList(0, FREE / 2)).allMatch(EmbeddedChannel::isOpen);
+  }
+
+  @Test
+  void aShelterEnds() {
+    List<EmbeddedChannel> first = arrive(FREE);
+
+    port.advanceTimeBy(2, SECONDS);
+    arrive(2 * FREE);
+
+    assertThat(first).noneMatch(EmbeddedChannel::isOpen);
+  }
+
+  private List<EmbeddedChannel> arrive(int count) {
+    return Stream.generate(this::arrive).limit(count).toList();
+  }
+
+  private EmbeddedChannel arrive() {
+    EmbeddedChannel channel = new EmbeddedChannel();
+    port.writeInbound(channel);
+    Seats.Seat seat = Seats.of(channel);
+    seat.closeWith(() -> channel.close().syncUninterruptibly());
+    seat.setStranger(true);
+    return channel;
+  }
+}
