@@ -1,5 +1,6 @@
 package io.viewq.cli;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.prometheus.metrics.core.metrics.Gauge;
@@ -13,10 +14,9 @@ import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.GroupPlacement;
 import io.viewq.server.api.Backend.SeenView;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -152,13 +152,14 @@ class AdminCommandsTest extends CommandTest {
   @Test
   void viewsWaitsForASlowSurveyButOnlyUntilItsTimeout() {
     nodes.getFirst().recentViews = List.of(failover("n9 went silent"));
-    nodes.getFirst().onReadingMap = () -> LockSupport.parkNanos(Duration.ofMillis(2_200).toNanos());
+    // A real survey waits without a thread. This runs on the common pool, which on two cores has
+    // one for the reports of all three nodes, and which adds another for a join but not for a
+    // sleep.
+    nodes.getFirst().onReadingMap =
+        () -> new CompletableFuture<>().completeOnTimeout("", 2_200, MILLISECONDS).join();
 
-    // First, since two of these stalls at once would hold up the node's own report on two cores.
-    assertThat(viewq("views").out()).contains("n9 went silent");
     assertThat(viewq("views --timeout 100ms").exitCode()).isEqualTo(4);
-    // Outlasts the abandoned survey, which must not run on into the next test.
-    assertThat(viewq("views").exitCode()).isZero();
+    assertThat(viewq("views").out()).contains("n9 went silent");
   }
 
   @Test
