@@ -426,7 +426,6 @@ class ChangingClusterTest {
     nodes.remove(other).stop();
     succeed(run("revoke", "--name=w", "--cluster=" + site()));
     nodes.remove(keeper).stop();
-    Files.deleteIfExists(home(other).resolve(MapSeed.NAME));
 
     start(other);
 

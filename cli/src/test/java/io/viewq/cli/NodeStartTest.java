@@ -9,6 +9,7 @@ import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -42,18 +43,36 @@ class NodeStartTest {
 
   @Test
   void aNodesJvmSeesEachChangeOfAName() throws IOException {
-    Process jvm =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Djdk.net.hosts.file=" + scratch.resolve("hosts"),
-                "-cp",
-                System.getProperty("java.class.path"),
-                ChangingName.class.getName(),
-                scratch.resolve("mistyped").toString())
-            .redirectError(ProcessBuilder.Redirect.DISCARD)
-            .start();
+    assertThat(outputOf(ChangingName.class)).containsExactly("unknown", "127.0.0.2", "127.0.0.3");
+  }
 
-    assertThat(jvm.inputReader().lines()).containsExactly("unknown", "127.0.0.2", "127.0.0.3");
+  @Test
+  void theTimerOfFuturesHasItsThreadBeforeTheNodeStarts() throws IOException {
+    assertThat(outputOf(ListingThreads.class)).contains("ForkJoinPool.commonPool-delayScheduler");
+  }
+
+  private Stream<String> outputOf(Class<?> program) throws IOException {
+    return new ProcessBuilder(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-Djdk.net.hosts.file=" + scratch.resolve("hosts"),
+            "-cp",
+            System.getProperty("java.class.path"),
+            program.getName(),
+            scratch.resolve("mistyped").toString())
+        .redirectError(ProcessBuilder.Redirect.DISCARD)
+        .start()
+        .inputReader()
+        .lines();
+  }
+
+  /** Sets the JVM up as a node does, and then names its threads. */
+  static final class ListingThreads {
+    private ListingThreads() {}
+
+    static void main(String[] directory) {
+      statusOf(Path.of(directory[0]));
+      Thread.getAllStackTraces().keySet().forEach(thread -> System.out.println(thread.getName()));
+    }
   }
 
   /** Sets the JVM up as a node does, and then looks a name up after each change of its record. */

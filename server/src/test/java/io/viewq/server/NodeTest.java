@@ -58,6 +58,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -491,6 +492,40 @@ class NodeTest {
   }
 
   @Test
+  void aCheckupMakesAnIdleDiskSync() throws Exception {
+    cluster = TestClusters.cluster(4, 1, 1);
+    Topology first = Topology.of(cluster);
+    NodeId idle =
+        cluster.names().stream()
+            .filter(node -> first.groupsOf(node).isEmpty())
+            .findFirst()
+            .orElseThrow();
+    start(idle.number(), "first");
+    Backend backend = nodes.get(idle.number()).backend();
+    long before = syncsAt(idle);
+
+    await("a clean bill", () -> backend.findTrouble().join().isEmpty());
+
+    assertThat(syncsAt(idle)).isGreaterThan(before);
+  }
+
+  private long syncsAt(NodeId node) throws IOException {
+    String name = "viewq_log_syncs_total ";
+    String line = metrics(node).lines().filter(it -> it.startsWith(name)).findFirst().orElseThrow();
+    return (long) Double.parseDouble(line.substring(name.length()));
+  }
+
+  @Test
+  void theTimerOfDeadlinesHasItsThreadBeforeTheFirstRequest() throws Exception {
+    Set<Thread> before = Thread.getAllStackTraces().keySet();
+
+    start(1, "first");
+
+    assertThat(Thread.getAllStackTraces().keySet())
+        .anyMatch(thread -> thread.getName().startsWith("deadlines") && !before.contains(thread));
+  }
+
+  @Test
   void aMetricShowsDataThatWasSetAside() throws Exception {
     cluster = TestClusters.cluster(1, 1, 1);
     restartAllOn("first");
@@ -712,7 +747,11 @@ class NodeTest {
   }
 
   private String metrics() throws IOException {
-    URI page = URI.create("http://" + cluster.nodes().getFirst() + "/metrics");
+    return metrics(new NodeId(1));
+  }
+
+  private String metrics(NodeId node) throws IOException {
+    URI page = URI.create("http://" + cluster.addressOf(node) + "/metrics");
     try (InputStream in = page.toURL().openStream()) {
       return new String(in.readAllBytes(), UTF_8);
     }

@@ -7,6 +7,7 @@ import io.viewq.server.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.Optional;
 
 /** Where a cluster's certificates come from. All are PEM text. */
@@ -59,7 +60,13 @@ public interface Certificates {
       public Issued issue(NodeConfig node) throws IOException {
         Path chain = directory.resolve(node.self() + ".pem");
         Path key = directory.resolve(node.self() + ".key");
-        Tls.load(node, directory.resolve(ClusterDirectory.AUTHORITY_FILE), chain, key).close();
+        Tls.load(
+                node,
+                directory.resolve(ClusterDirectory.AUTHORITY_FILE),
+                chain,
+                key,
+                InstantSource.system())
+            .close();
         return new Issued(Pem.certificatesIn(chain), Pem.keyIn(key));
       }
     };

@@ -8,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
@@ -50,7 +51,7 @@ public final class Renewal {
   private Tls loadFirst(Runnable pause) throws IOException {
     while (true) {
       try {
-        return Tls.load(node, authority, chain, key);
+        return Tls.load(node, authority, chain, key, InstantSource.system());
       } catch (ConfigException e) {
         pause.run();
         List<String> seen = digests();
@@ -83,7 +84,7 @@ public final class Renewal {
       judged = seen;
       try {
         Instant renewedExpiry = readExpiry();
-        tls.replaceWith(Tls.load(node, authority, chain, key));
+        tls.replaceWith(Tls.load(node, authority, chain, key, InstantSource.system()));
         expiry = renewedExpiry;
         mayYetFit = false;
         LOG.info("new connections use the renewed certificate, which lasts until {}", expiry);

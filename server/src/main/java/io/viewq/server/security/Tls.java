@@ -28,6 +28,7 @@ import java.security.cert.CertificateNotYetValidException;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.Date;
 import java.util.List;
@@ -102,7 +103,8 @@ public final class Tls implements AutoCloseable {
    *
    * @throws ConfigException unless its peers would accept it with them
    */
-  static Tls load(NodeConfig node, Path authority, Path chain, Path key) throws IOException {
+  static Tls load(NodeConfig node, Path authority, Path chain, Path key, InstantSource clock)
+      throws IOException {
     for (Path file : List.of(authority, chain, key)) {
       try {
         file.getFileSystem().provider().checkAccess(file, AccessMode.READ);
@@ -114,7 +116,7 @@ public final class Tls implements AutoCloseable {
     List<X509Certificate> authorities = Pem.readCertificates(authority);
     List<X509Certificate> certificates = Pem.readCertificates(chain);
     PrivateKey privateKey = Pem.readAnyPrivateKey(key);
-    Instant began = Instant.now();
+    Instant began = clock.instant();
     String problem;
     try {
       Tls tls = new Tls(node.cluster(), authorities, certificates, privateKey);
@@ -134,7 +136,7 @@ public final class Tls implements AutoCloseable {
       try {
         // It may have become valid during the handshake.
         certificate.checkValidity(Date.from(began));
-        certificate.checkValidity();
+        certificate.checkValidity(Date.from(clock.instant()));
       } catch (CertificateExpiredException | CertificateNotYetValidException e) {
         throw new ConfigException(refusal + ". " + describeDates(certificate), e);
       }

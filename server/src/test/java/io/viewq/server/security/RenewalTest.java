@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.Date;
 import java.util.List;
 import org.bouncycastle.cert.X509CertificateHolder;
@@ -53,6 +54,25 @@ class RenewalTest {
     ConfigException refusal = refusal();
 
     assertThat(refusal).hasMessageContaining("this machine's clock says");
+    assertThat(refusal.mayPass()).isTrue();
+  }
+
+  @Test
+  void aCertificateThatBecomesValidWhileItIsTriedIsWorthAnotherTry() throws Exception {
+    reissue(now.plus(1, DAYS), now.plus(3, DAYS));
+    InstantSource passesItsStart = List.of(now, now.plus(2, DAYS)).iterator()::next;
+
+    ConfigException refusal =
+        catchThrowableOfType(
+            ConfigException.class,
+            () ->
+                Tls.load(
+                    node,
+                    home.resolve("ca.pem"),
+                    home.resolve("node.pem"),
+                    home.resolve("node.key"),
+                    passesItsStart));
+
     assertThat(refusal.mayPass()).isTrue();
   }
 

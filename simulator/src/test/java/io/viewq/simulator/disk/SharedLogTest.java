@@ -230,6 +230,24 @@ class SharedLogTest {
   }
 
   @Test
+  void aDemandedSyncIsMadeThoughNothingIsWritten() throws IOException {
+    machine.append(BUSY, 10);
+    machine.settle();
+    long before = machine.log().syncs();
+
+    assertThat(machine.log().demandSync()).isEqualTo(before + 1);
+    machine.steps(100);
+
+    assertThat(machine.log().syncs()).isEqualTo(before + 1);
+    assertThat(machine.log().oldestWaitMillis()).isZero();
+    machine.append(BUSY, 10);
+    machine.settle();
+    machine.losePower();
+    assertThat(machine.start().standing()).isEqualTo(Standing.UNPROVEN);
+    assertThat(machine.read(BUSY, 1, 2, Integer.MAX_VALUE)).hasSize(2);
+  }
+
+  @Test
   void aPausedLogWritesOnlyToDropAGroup() {
     AtomicBoolean synced = new AtomicBoolean();
     AtomicBoolean dropped = new AtomicBoolean();
