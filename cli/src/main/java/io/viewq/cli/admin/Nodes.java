@@ -28,14 +28,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Asks a cluster's nodes, over HTTP, what each of them knows by itself. */
@@ -54,7 +52,7 @@ final class Nodes implements AutoCloseable {
     record Vitals(boolean diskLow) {}
   }
 
-  private record CheckupPage(@Nullable String trouble) {}
+  private record CheckupPage(String trouble) {}
 
   private record RecoverBody(List<RecoverBody.Group> groups, boolean startEmpty) {
     record Group(int group, String logEnd) {}
@@ -140,9 +138,8 @@ final class Nodes implements AutoCloseable {
       }
     }
     Map<String, String> troubles = new TreeMap<>();
-    pages.forEach(
-        (name, page) ->
-            Optional.ofNullable(page.join().trouble()).ifPresent(it -> troubles.put(name, it)));
+    pages.forEach((name, page) -> troubles.put(name, page.join().trouble()));
+    troubles.values().removeIf(String::isEmpty);
     return troubles;
   }
 

@@ -119,12 +119,7 @@ final class NodePages {
   CompletableFuture<Response> checkup() {
     return inTime(
         backend.findTrouble(),
-        trouble ->
-            Response.ok(
-                json -> {
-                  ownName(json);
-                  trouble.ifPresent(what -> json.put("trouble", what));
-                }));
+        trouble -> Response.ok(json -> ownName(json).put("trouble", trouble.orElse(""))));
   }
 
   CompletableFuture<Response> group(String group) {
