@@ -12,6 +12,6 @@ Found by reading the code, and by a model testing the operator's tools.
 
 **Fix.** Every node reads it, and writes it before it acts on any map in which nodes or groups differ. So it is as new as the map in the data directory.
 
-**Cost.** Two more syncs for each such version. A node that has the file and cannot write it follows no move until it can, and logs that.
+**Cost.** Two more syncs for each such version. For a node that cannot write the file, see [read-only directories](read-only-node-directory.md).
 
 **Tests.** In `MapCacheTest`, `aFirstNodeThatLostItsDataKnowsEveryMoveThatItActedOn` and `anAddedNodeThatLostItsDataStartsFromWhereTheGroupsLastSettled`.

@@ -12,7 +12,7 @@ Found by a model testing the operator's tools. The rest was found by reading the
 - `status` names the nodes whose disks are low.
 - IPv6 addresses are printed with brackets, and `can-stop` takes any spelling of a host.
 
-**Cost.** `status` makes one more request of each node. A stall is still unknown for its first second.
+**Cost.** `status` makes one more request of each node. A slow or idle disk needed [a second fix](can-stop-beside-a-slow-or-idle-disk.md).
 
 **Tests.** `NodeTest.aStalledNodeReportsNoReplicaReady`, `CanStopCommandTest`, and in `AdminCommandsTest`,
 `aNodeThatAnswersAtAnothersAddressDoesNotCountForIt` and `statusNamesTheNodesWhoseDisksAreLow`.

@@ -9,11 +9,15 @@ disks. They found an empty cluster with the same identity, which any device that
 
 **Fix.** The call must come from the other side.
 
-- `cluster add` and `replace` write one founder of the directory, with its first address, into each new `node.toml`. They take it from any
-  node's files under `--cluster DIR`, so it is handed down after the map has forgotten the node.
+- `cluster add` and `replace` write one founder of the directory, with its first address, into each new `node.toml`. They ask a running
+  node, whose own settings name or imply it, so it is handed down after the map has forgotten the node.
 - The five newest active nodes call there four times a second, unless they have a link to the member at that address (`Sentry`).
 - A founder without a published map vetoes the founding once a node that its files do not list has called. One that is still in the map simply gets the map.
+- The veto goes into `founded.toml`, so one call is enough for all later starts.
 - A founding waits one second after the roll call, so that a call can arrive.
+
+A model that tested the first form of this found two holes. The founder was read from the nodes' folders under `--cluster DIR`, so none was
+recorded once those had been moved to their hosts. And the veto was kept in memory, so a restart forgot it.
 
 The files of an earlier release need none of this: they [found nothing](wrong-path-after-an-upgrade.md).
 
@@ -24,11 +28,13 @@ The files of an earlier release need none of this: they [found nothing](wrong-pa
 | Call every five seconds, as parents do | Each first start would have to wait that long. |
 
 **What stays open.** No call arrives if those five nodes are down or cut off, or if the first nodes come back under other addresses. Nor does
-one count if the caller's certificate is the site's own and lacks the `viewq:` name. The first nodes then have, bit for bit, the files, the
+one count if the caller's certificate is the site's own and lacks the `viewq:` name. If no call has counted since they were installed,
+the first nodes have, bit for bit, the files, the
 disks and the network of their first start, at which they must found the cluster. Any rule that stops one stops the other. Only a
 founding step by the operator could tell them apart, and a cluster is meant to serve once its nodes are started.
 
 **Cost.** A new cluster's first start takes a second longer. Five nodes dial a removed founder's address for as long as the cluster lives.
 
-**Tests.** In `NodeTest`, `firstNodesThatAreInstalledAnewFoundNothingWhileTheClusterRunsElsewhere`, and for the open part
+**Tests.** In `NodeTest`, `firstNodesThatAreInstalledAnewFoundNothingWhileTheClusterRunsElsewhere` and
+`aFirstNodeThatWasInstalledAnewRemembersTheClustersCall`. `ChangingClusterTest.theFounderIsHandedDownThoughNoNodesFilesAreAtHand`. For the open part,
 `firstNodesThatAreInstalledAnewFoundNothingWhileTheClusterIsOutOfReach`, which is expected to fail.

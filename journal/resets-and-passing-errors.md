@@ -20,4 +20,5 @@ The opposite fault was in `Register.save`, where a future swallowed a failed flu
 **Cost.** A few idle threads exist sooner.
 
 **Tests.** In `LifelinesTest`, `aResetBetweenTheHelloAndItsAnswerDoesNoHarm` and `aLifelineThatGetsNoThreadIsResetSoThatItShowsNoDeath`.
-`AddressBookTest.aLookUpThatGetsNoThreadFailsAndIsTriedAgain`, `MapCacheTest.anErrorOnlyDelaysTheSaving` and `RegisterTest`. `ThreadsTest` shows the early start.
+`AddressBookTest.aLookUpThatGetsNoThreadFailsAndIsTriedAgain`, `MapCacheTest.anErrorOnlyDelaysTheSaving` and `RegisterTest`. The early starts are shown by
+`ThreadsTest`, `IoThreadsTest`, `NodeTest.theTimerOfDeadlinesHasItsThreadBeforeTheFirstRequest` and `NodeStartTest.theTimerOfFuturesHasItsThreadBeforeTheNodeStarts`.

@@ -18,8 +18,8 @@ Errors quote their arguments.
 
 - `RevocationCheck` proposes a change that changes nothing, which the directory answers behind a barrier. Tokens count once
   the node's map is that new. Having met one peer would not do, since that may have been down too.
-- With the directory down, nothing new can be revoked, so the node goes by the newest published map 2 s after it met another node.
-  A node that meets nobody could not serve a zone anyway, unless groups have one replica.
+- With the directory down, nothing new can be revoked, so the node goes by the newest published map 2 s after it
+  [reached a group that serves](stale-nodes-vouched-for-each-other.md).
 - Operators' tokens still reach the node's own pages and `recover`. Otherwise a cluster that had lost all its disks could never be recovered.
 - A revocation ends that token's waiting claims where their connections are, which also cancels those that were passed on. They get
   `outcome_unknown`, since 401 says that nothing was applied, and a task may have been on its way.

@@ -739,6 +739,24 @@ paths:
                   groups: { type: array, items: { $ref: "#/components/schemas/Replica" } }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/node/checkup:
+    get:
+      tags: [Inspection]
+      operationId: getCheckup
+      summary: Make the node's disk sync, and learn whether groups could depend on the node
+      responses:
+        "200":
+          description: It takes a second at most. For a sound node `trouble` is empty.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [node, trouble]
+                properties:
+                  node: { type: string }
+                  trouble: { type: string }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/node/groups/{group}:
     get:
       tags: [Inspection]
@@ -857,6 +875,23 @@ paths:
           content:
             application/json:
               schema: { $ref: "#/components/schemas/MapPage" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/cluster/founder:
+    get:
+      tags: [Inspection]
+      operationId: getFounder
+      summary: Read which first node the added nodes keep calling
+      responses:
+        "200":
+          description: It is empty if the cluster's first files could found nothing.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  node: { type: string }
+                  address: { type: string }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/cluster/changes:
