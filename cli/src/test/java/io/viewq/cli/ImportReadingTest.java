@@ -167,6 +167,7 @@ class ImportReadingTest extends CommandTest {
         arguments("item,lock\n\"Shelf,\nPipe 3\",p2\n", "line 2: A quote", ""),
         arguments("pick,pallet,north\nmove,crate,south\n", "line 1 may be a task", "--columns"),
         arguments("Title,Picks\nsku,qty\nS-1,4\n", "line 2 looks like the header", ""),
+        arguments("sku\nS-1\nS-2\n\n2 rows selected.\n", "line 5 looks like a total", ""),
         arguments("move,bin,shelf\nload,box,dock\n", "line 1 may be a task", "--columns"),
         arguments(
             "cd613e30-d8f1-4adf,Blue widget\n1e2feb89-414c-443c,Bolt M8\n",
@@ -357,6 +358,8 @@ class ImportReadingTest extends CommandTest {
         "lock,sku,qty\nP-1,100234,1\nP-2,100234,1\n,100234,2\n",
         "type,qty,lock\nPick,1,P1\nPick,1,P2\nCycle count,2,\n",
         "id,item,lock\n1,Nut,P1\n2,Bolt,P2\n3,Colgate Total,\n",
+        "lock,qty,priority\nP1,1,1\nP2,3,1\n,4,0\n",
+        "item,qty,bin\nNut,3,12-04\nBolt,2,12-05\nColgate Total,5,12-08\n",
         "bin,lock\nBIN 1,P1\nBIN 2,P2\nBIN 3,\n"
       })
   void aRowWithoutALockIsNoTotal(String table) {
@@ -402,6 +405,11 @@ class ImportReadingTest extends CommandTest {
     String table = "sku,bin,qty,price\nS-1,A,2,1.5\nS-1,A,3,2\n%s\nS-2,B,4,1\n".formatted(total);
 
     assertRefused(check(table), "line 4: It looks like a total", "1 row is bad");
+  }
+
+  @Test
+  void aCellOfSeveralLinesBeginsNoBlockToSumUp() {
+    assertThat(check("note,qty\n\"a\nb\",9\nc,1\nd,1\n,2\n").out()).contains("4 tasks were valid");
   }
 
   @Test

@@ -91,15 +91,17 @@ final class ColumnSums {
   }
 
   /**
-   * Returns whether it could stand beside a sum: as a zero, the average or the number of rows. A
-   * whole number that only repeats the column's one value is more likely an article's.
+   * Returns whether it could stand beside a sum: as a sum of zero, the average or the number of
+   * rows. A whole number that only repeats the column's one value is more likely an article's.
    */
   boolean fitsBesideASum(Amount amount, boolean repeatsCellAbove, long rows) {
     for (int i = 0; i < sums.length; i++) {
       double value = amount.value(DECIMAL_MARKS.charAt(i));
       double step = amount.step(DECIMAL_MARKS.charAt(i));
       boolean isAverage = count > 0 && Math.abs(value - sums[i] / (double) count) <= step / 2;
-      if (value == 0 || value == (double) rows || (isAverage && (step < 1 || !repeatsCellAbove))) {
+      if ((value == 0 && Math.abs(sums[i]) < ROUNDING)
+          || value == (double) rows
+          || (isAverage && (step < 1 || !repeatsCellAbove))) {
         return true;
       }
     }

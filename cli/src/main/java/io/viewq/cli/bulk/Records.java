@@ -69,7 +69,7 @@ final class Records {
         boolean spansLines = false;
         while (parser.nextToken() == JsonToken.VALUE_STRING) {
           String cell = parser.getString();
-          spansLines |= cell.indexOf('\n') >= 0 || cell.indexOf('\r') >= 0;
+          spansLines |= hasLineEnd(cell);
           cells.add(cell);
         }
         if (spansLines) {
@@ -101,6 +101,19 @@ final class Records {
     return "";
   }
 
+  /** Returns how many lines a row takes. */
+  static long linesOf(List<String> cells) {
+    long lines = 1;
+    for (String cell : cells) {
+      lines += hasLineEnd(cell) ? LINE_END.matcher(cell).results().count() : 0;
+    }
+    return lines;
+  }
+
+  private static boolean hasLineEnd(String cell) {
+    return cell.indexOf('\n') >= 0 || cell.indexOf('\r') >= 0;
+  }
+
   /** In a file that quotes nothing, a stray quote swallows the rows up to the next inch mark. */
   private void checkSpan(long line, List<String> cells) {
     List<String> lines = List.of(LINE_END.split(String.join(String.valueOf(delimiter), cells), -1));
@@ -118,7 +131,7 @@ final class Records {
    * must also be as wide as a row. A quote within the cell was doubled, so its writer does quote.
    */
   private boolean mayHoldRows(String cell, List<String> lines, int width) {
-    return LINE_END.matcher(cell).find()
+    return hasLineEnd(cell)
         && cell.indexOf('"') < 0
         && (width == 1 || width(cell) > 1)
         && (delimiter == '\t' || lines.stream().skip(1).anyMatch(each -> width(each) >= width));

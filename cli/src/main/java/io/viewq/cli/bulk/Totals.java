@@ -4,6 +4,7 @@ import io.viewq.cli.bulk.ColumnSums.Amount;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,7 @@ final class Totals {
 
   private static final Pattern BARE =
       Pattern.compile(
-          "(?iu)(%s|(grand|total) (%s))( général| general)?( ?:.*)?|\\(\\d+ rows?( affected)?\\)"
+          "(?iu)(%s|(grand|total) (%s))( général| general)?( ?:.*)?|\\(\\d+ rows?( affected)?\\)|\\d+ rows? selected\\."
               .formatted(TOTAL, FUNCTION));
 
   /** Subtotals and pivot tables put such a word beside the value that they sum up. */
@@ -51,7 +52,7 @@ final class Totals {
   private Range block = new Range();
 
   private List<String> previous = List.of();
-  private long previousLine;
+  private long nextLine;
 
   /** Returns whether the label is only a word such as Total. */
   static boolean isBare(String label) {
@@ -80,17 +81,21 @@ final class Totals {
     }
     String label = onlyWords(cells, previous);
     boolean isLabelled = NAMES_A_SUM.matcher(label).matches();
-    boolean mayBeSum = (isVoid(id) || id.equals(label)) && (isLabelled || hasNewGap(cells));
+    boolean hasGap = hasNewGap(cells);
+    boolean mayBeSum = (isVoid(id) || id.equals(label)) && (isLabelled || hasGap);
+    // Beside a label and a gap, one sum is enough. Otherwise the row may hold nothing of its own.
+    Predicate<String> isExcused =
+        cell -> isVoid(cell) || (isLabelled && (hasGap || isBare(label) || hasLetter(cell)));
     boolean isTotal =
         (cells.contains("") && isBare(Records.label(cells)))
             || isSubtotalOf(cells, previous)
             || (mayBeSum
-                && (sumsUp(whole, cells, amounts, isLabelled)
-                    || sumsUp(block, cells, amounts, isLabelled)));
-    if (isTotal || row.line() > previousLine + 1) {
+                && (sumsUp(whole, cells, amounts, isExcused)
+                    || sumsUp(block, cells, amounts, isExcused)));
+    if (isTotal || row.line() > nextLine) {
       block = new Range();
     }
-    previousLine = row.line();
+    nextLine = row.line() + Records.linesOf(cells);
     if (!isTotal) {
       add(whole, amounts);
       add(block, amounts);
@@ -123,17 +128,18 @@ final class Totals {
     return false;
   }
 
-  /** With a label, one sum is enough. Without, the row must also hold nothing of its own. */
   private boolean sumsUp(
-      Range range, List<String> cells, List<@Nullable Amount> amounts, boolean isLabelled) {
+      Range range,
+      List<String> cells,
+      List<@Nullable Amount> amounts,
+      Predicate<String> isExcused) {
     boolean hasSum = false;
     for (int i = 0; i < cells.size(); i++) {
       Amount amount = amounts.get(i);
       ColumnSums column = range.column(i);
       if (amount != null && column.addUpTo(amount)) {
         hasSum = true;
-      } else if (!isLabelled
-          && !isVoid(cells.get(i))
+      } else if (!isExcused.test(cells.get(i))
           && (amount == null
               || !column.fitsBesideASum(amount, repeats(cells, previous, i), range.rows))) {
         return false;
