@@ -73,7 +73,7 @@ record Reserve(long bytes, long mostBytes) {
    */
   long stopBytes(Growth growth, Pressure pressure) {
     return switch (growth) {
-      case LASTING -> roomAt(1);
+      case LASTING -> Math.max(roomAt(1), stopForMerges(pressure));
       case SESSION -> bytes / 12;
       case PAYLOADS -> Math.max(stopForResults(pressure), stopForMerges(pressure));
       // After a failed flush RocksDB waits for room for a memtable, which is up to 1/32.

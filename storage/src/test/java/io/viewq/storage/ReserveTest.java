@@ -14,6 +14,15 @@ class ReserveTest {
   private final Reserve reserve = Reserve.ofDisk(1024 * MIB);
 
   @Test
+  void whatLastsNeverGoesFurtherThanClaims() {
+    Reserve small = Reserve.ofDisk(400 * MIB);
+    Pressure unmerged = new Pressure(0, 0, 0, MANY);
+
+    assertThat(small.stopBytes(Growth.LASTING, unmerged))
+        .isGreaterThanOrEqualTo(small.stopBytes(Growth.PAYLOADS, unmerged));
+  }
+
+  @Test
   void whatAddsMostStopsFirstAndSomethingIsAlwaysLeft() {
     assertThat(
             Stream.of(Growth.SLIGHT, Growth.SESSION, Growth.PAYLOADS, Growth.LASTING)
