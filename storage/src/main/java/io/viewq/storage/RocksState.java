@@ -2,6 +2,7 @@ package io.viewq.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import io.viewq.storage.store.LogStarts;
 import io.viewq.storage.store.RocksStores;
 import java.io.Closeable;
 import java.io.IOException;
@@ -17,18 +18,13 @@ final class RocksState implements SavedState, Closeable {
   }
 
   @Override
-  public void open() throws IOException {
-    stores = RocksStores.open(setup);
+  public void open(LogStarts log) throws IOException {
+    stores = RocksStores.open(setup, log);
   }
 
   @Override
   public void create() throws IOException {
     stores = RocksStores.create(setup);
-  }
-
-  @Override
-  public long savedIndex(int group) {
-    return stores().store(group).checkpoint().index();
   }
 
   RocksStores stores() {

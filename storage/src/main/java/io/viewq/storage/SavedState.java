@@ -1,6 +1,7 @@
 package io.viewq.storage;
 
 import io.viewq.storage.disk.DamageException;
+import io.viewq.storage.store.LogStarts;
 import java.io.IOException;
 
 /** The store, as start-up sees it: RocksDB in a real node, something lighter in a simulated one. */
@@ -8,15 +9,12 @@ public interface SavedState {
   /**
    * Opens what an earlier run left.
    *
-   * @throws DamageException if it is missing or damaged
+   * @throws DamageException if it is missing, damaged or older than that. It is then left as it was
    */
-  void open() throws IOException;
+  void open(LogStarts log) throws IOException;
 
   /** Opens an empty store, durably, in place of whatever there was. */
   void create() throws IOException;
-
-  /** Returns the index of a group's checkpoint, or 0 if it has none. */
-  long savedIndex(int group) throws IOException;
 
   /** Closes the store, if it is open. */
   void close();

@@ -15,8 +15,8 @@ import io.viewq.storage.log.LogHost;
 import io.viewq.storage.log.LogRecovery;
 import io.viewq.storage.log.LogSetup;
 import io.viewq.storage.log.SharedLog;
+import io.viewq.storage.store.LogStarts;
 import java.io.IOException;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 
@@ -103,15 +103,7 @@ final class Startup {
     if (Headroom.isExhausted(disk)) {
       recovery.freeUnusedSpace();
     }
-    state.open();
-    for (Map.Entry<Integer, Long> first : recovery.firstIndexes().entrySet()) {
-      long savedIndex = state.savedIndex(first.getKey());
-      if (first.getValue() > savedIndex + 1) {
-        throw new DamageException(
-            "the store is old: it has group %d up to entry %d, but the log begins at %d"
-                .formatted(first.getKey(), savedIndex, first.getValue()));
-      }
-    }
+    state.open(new LogStarts(recovery.firstIndexes()));
   }
 
   private DataDirectory resume(Incarnation found, LogRecovery recovery, long notedSince)

@@ -144,6 +144,27 @@ class TornManifestTest {
   }
 
   @Test
+  void aLostSectorIsDamageIfTheLogDoesNotReachBackAndTheStoreIsKeptAsItWas() throws Exception {
+    flushTwice(200);
+    Path data = root.resolve("trimmed");
+    RealNode.copyTree(original(), data);
+    try (RealNode node = new RealNode(data, owner)) {
+      node.journal(0).restartAt(3);
+      node.sync();
+    }
+    // That start has replaced the manifest.
+    Files.move(data.resolve("store"), root.resolve("later-store"));
+    RealNode.copyTree(original().resolve("store"), data.resolve("store"));
+    byte[] damaged = Files.readAllBytes(manifestOf(data));
+    loseSector(damaged, syncedBytes / SECTOR_BYTES);
+    Files.write(manifestOf(data), damaged);
+
+    assertSetAsideUntouched(data, damaged);
+    assertThat(data.resolve("set-aside/1/store").toFile().list())
+        .contains(original().resolve("store").toFile().list((_, name) -> name.endsWith(".sst")));
+  }
+
+  @Test
   void damageAtTheEndOfARestoredStoresManifestDropsNoRow() throws Exception {
     Staging.create(
         new StorageConfig(original(), owner),

@@ -4,6 +4,7 @@ import io.viewq.dispatch.store.MemoryStore;
 import io.viewq.group.log.Mark;
 import io.viewq.storage.SavedState;
 import io.viewq.storage.disk.DamageException;
+import io.viewq.storage.store.LogStarts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -21,21 +22,21 @@ final class Stores implements SavedState {
   }
 
   @Override
-  public void open() throws DamageException {
+  public void open(LogStarts log) throws DamageException {
     if (durable.isEmpty()) {
       throw new DamageException("the store is missing");
     }
+    log.requireReached(group -> durable.get(group).checkpoint().index());
     live = new ArrayList<>(durable.stream().map(MemoryStore::copy).toList());
   }
 
   @Override
   public void create() throws DamageException {
     putBack(Stream.generate(MemoryStore::new).limit(groups).toList());
-    open();
+    open(LogStarts.NONE);
   }
 
-  @Override
-  public long savedIndex(int group) {
+  long savedIndex(int group) {
     return of(group).checkpoint().index();
   }
 

@@ -10,6 +10,7 @@ import io.viewq.storage.identity.Owner;
 import io.viewq.storage.log.LogHost;
 import io.viewq.storage.log.LogLimits;
 import io.viewq.storage.log.SharedLog;
+import io.viewq.storage.store.LogStarts;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -29,6 +30,7 @@ final class Machine implements SavedState {
   final SimulatedDisk disk;
   final SimulatedWitness witness = new SimulatedWitness();
   final List<Throwable> failures = new ArrayList<>();
+  LogLimits limits = LogLimits.TINY;
 
   /** Stands in for the store: each group's durable checkpoint. */
   final Map<Integer, Long> savedIndexes = new TreeMap<>();
@@ -64,7 +66,7 @@ final class Machine implements SavedState {
             failures::add);
     DataDirectory directory =
         DataDirectory.open(
-            new DataDirectory.Setup(owner, disk, witness, this, random, LogLimits.TINY, host));
+            new DataDirectory.Setup(owner, disk, witness, this, random, limits, host));
     log = directory.log();
     admissions = directory.admissions();
     return directory;
@@ -154,15 +156,16 @@ final class Machine implements SavedState {
   }
 
   @Override
-  public void open() {}
+  public void open(LogStarts starts) throws IOException {
+    starts.requireReached(this::savedIndex);
+  }
 
   @Override
   public void create() {
     savedIndexes.clear();
   }
 
-  @Override
-  public long savedIndex(int group) {
+  long savedIndex(int group) {
     return savedIndexes.getOrDefault(group, 0L);
   }
 

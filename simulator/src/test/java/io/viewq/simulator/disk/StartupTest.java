@@ -15,6 +15,7 @@ import io.viewq.storage.identity.RefusedException;
 import io.viewq.storage.identity.Standing;
 import io.viewq.storage.identity.SyncMark;
 import io.viewq.storage.identity.Witness.Testimony;
+import io.viewq.storage.log.LogLimits;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -150,9 +151,7 @@ class StartupTest {
     String segment = machine.segments().getFirst();
     int preparedBytes = machine.contents(segment).length;
     machine.start();
-    machine.log().journal(0).append(2, new byte[2 * preparedBytes]);
-    machine.log().commit(); // Before a further segment has been prepared.
-    machine.settle();
+    appendBeforeASegmentIsReady(2, 2 * preparedBytes);
     for (String later : machine.segments().subList(1, machine.segments().size())) {
       machine.disk.delete(later);
     }
@@ -163,6 +162,31 @@ class StartupTest {
     assertStartsUnprovenWithItsLog();
   }
 
+  @Test
+  void aSegmentOfAnEarlierReleaseMayBeSmallerThanTheOneBeforeItHasGrown() throws IOException {
+    machine.limits = new LogLimits(16 << 10, 128 << 10, 1 << 20, 1 << 20, 1 << 20, 1);
+    machine.disk.wipe();
+    machine.witness.reboot();
+    first = machine.start().incarnation();
+    appendBeforeASegmentIsReady(1, 70_000);
+    machine.append(1, 1);
+    String second = machine.segments().get(1);
+    assertThat(machine.contents(second)).hasSize(32 << 10);
+    machine.start();
+    appendBeforeASegmentIsReady(2, 70_000);
+    machine.disk.delete(machine.segments().get(2));
+    giveSegmentsTheFormerHeader();
+    cutSegment(second, 40 << 10);
+
+    assertStartsUnprovenWithItsLog();
+  }
+
+  private void appendBeforeASegmentIsReady(int index, int bytes) {
+    machine.log().journal(0).append(index, new byte[bytes]);
+    machine.log().commit();
+    machine.settle();
+  }
+
   private void giveSegmentsTheFormerHeader() throws IOException {
     for (String segment : machine.segments()) {
       ByteBuffer bytes = ByteBuffer.wrap(machine.contents(segment)).putInt(8, 1).putInt(12, 0);
@@ -171,7 +195,10 @@ class StartupTest {
   }
 
   private void cutFirstSegment(int sizeBytes) throws IOException {
-    String segment = machine.segments().getFirst();
+    cutSegment(machine.segments().getFirst(), sizeBytes);
+  }
+
+  private void cutSegment(String segment, int sizeBytes) throws IOException {
     replace(segment, Arrays.copyOf(machine.contents(segment), sizeBytes));
     machine.disk.delete(SyncMark.FILE);
     machine.witness.reboot();

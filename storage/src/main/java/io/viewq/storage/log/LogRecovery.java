@@ -83,7 +83,7 @@ public final class LogRecovery {
       }
     }
     for (int i = 0; i < segments.size(); i++) {
-      if (!segments.get(i).isSizeChecked() && seemsCutShort(i, scans.get(i))) {
+      if (!segments.get(i).isSizeChecked() && seemsCutShort(i, scans)) {
         throw segments.get(i).cutShort();
       }
     }
@@ -96,20 +96,20 @@ public final class LogRecovery {
    * Judges a segment of an earlier release by the sizes that those gave their files. One that a
    * batch was making grow as the power failed ends inside that batch too, but is no smaller than it
    * was prepared. The sizes follow settings that may have changed, so smallness alone proves
-   * nothing.
+   * nothing, and a neighbour that has grown says nothing of them.
    */
-  private boolean seemsCutShort(int place, SegmentScan scan) {
+  private boolean seemsCutShort(int place, List<SegmentScan> scans) {
     long leastBytes = setup.limits().firstSegmentBytes();
-    if (place > 0) {
+    if (place > 0 && !scans.get(place - 1).mayHaveGrown()) {
       long before = Long.highestOneBit(segments.get(place - 1).sizeBytes());
       leastBytes = Math.max(leastBytes, Math.min(before, setup.limits().segmentBytes()));
     }
-    if (place + 1 < segments.size()) {
+    if (place + 1 < segments.size() && !scans.get(place + 1).mayHaveGrown()) {
       leastBytes = Math.max(leastBytes, segments.get(place + 1).sizeBytes() / 2);
     }
     long sizeBytes = segments.get(place).sizeBytes();
     return sizeBytes % BatchHeader.ALIGNMENT != 0
-        || (scan.endsInsideBatch() && sizeBytes < leastBytes);
+        || (scans.get(place).endsInsideBatch() && sizeBytes < leastBytes);
   }
 
   private static long firstBatchOf(Segment segment) throws IOException {

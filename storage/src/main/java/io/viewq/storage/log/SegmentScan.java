@@ -138,6 +138,11 @@ final class SegmentScan {
     return endsInsideBatch;
   }
 
+  /** Whether its last batch, or an attempt at a further one, may have set the file's size. */
+  boolean mayHaveGrown() {
+    return segment.end() == segment.sizeBytes() || highestStray != NO_BATCH;
+  }
+
   Extent lastBatchExtent() {
     return lastBatchExtent;
   }

@@ -70,18 +70,24 @@ public final class RocksStores implements AutoCloseable {
     return open(setup, true);
   }
 
+  /** Like {@link #open(Setup, LogStarts)}, for a store that has no log. */
+  public static RocksStores open(Setup setup) throws IOException {
+    return open(setup, LogStarts.NONE);
+  }
+
   /**
    * Opens the store as its last flush left it.
    *
-   * @throws DamageException if it is missing or damaged. Rows are checked only as they are read
+   * @throws DamageException if it is missing, damaged or too old for the log. Rows are checked only
+   *     as they are read
    * @throws RefusedException if it is in an unknown format
    */
-  public static RocksStores open(Setup setup) throws IOException {
+  public static RocksStores open(Setup setup, LogStarts log) throws IOException {
     Path directory = setup.directory();
     if (Files.isSymbolicLink(directory) && Files.notExists(directory)) {
       throw new RefusedException(directory + " is a link that leads nowhere; is its disk mounted?");
     }
-    StoreCheck.run(directory);
+    StoreCheck.run(directory, log);
     return open(setup, false);
   }
 

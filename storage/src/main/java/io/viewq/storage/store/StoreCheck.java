@@ -58,20 +58,20 @@ final class StoreCheck {
   /**
    * Returns once the store can be opened. One that fails the check is left as it was.
    *
-   * @throws DamageException if it, or any of its files, is missing, or its manifest is damaged; or
-   *     if it was suspected, and reading it all confirms that
+   * @throws DamageException if it, or any of its files, is missing, or its manifest is damaged; if
+   *     the log does not reach back to it; or if it was suspected, and reading it all confirms that
    * @throws RefusedException if a newer version of viewq has written it
    */
-  static void run(Path directory) throws IOException {
+  static void run(Path directory, LogStarts log) throws IOException {
     Manifest manifest = Manifest.read(directory);
     StoreFormat.checkTables(directory);
     if (manifest.tornBytes() == 0) {
-      checkContents(directory);
+      checkContents(directory, log);
       return;
     }
     manifest.cutOffTornTail();
     try {
-      checkContents(directory);
+      checkContents(directory, log);
     } catch (IOException e) {
       manifest.putTailBack();
       throw e;
@@ -81,7 +81,7 @@ final class StoreCheck {
         manifest.tornBytes());
   }
 
-  private static void checkContents(Path directory) throws IOException {
+  private static void checkContents(Path directory, LogStarts log) throws IOException {
     NativeLibrary.load();
     List<ColumnFamilyHandle> families = new ArrayList<>();
     try (RocksLogger logger = new RocksLogger();
@@ -93,7 +93,8 @@ final class StoreCheck {
                 directory.toString(),
                 knownFamilies(directory, options, family),
                 families)) {
-      Catalog.read(rocks);
+      Catalog catalog = Catalog.read(rocks);
+      log.requireReached(group -> catalog.head(group).checkpoint().index());
       for (String name : rocks.getLiveFiles(/* flushMemtable= */ false).files) {
         boolean holdsRows = name.endsWith(".sst") || name.endsWith(".blob");
         if (holdsRows && Files.notExists(Path.of(directory.toString(), name))) {

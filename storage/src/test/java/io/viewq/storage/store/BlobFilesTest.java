@@ -6,6 +6,7 @@ import io.viewq.dispatch.store.Table;
 import io.viewq.storage.store.Reclaimer.Need;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -99,6 +100,23 @@ class BlobFilesTest {
     reclaim(Need.NONE, 10 * VALUE_BYTES);
     assertThat(database.files().fileBytes(table)).isLessThan(2L * VALUE_BYTES);
     assertThat(database.get(table, key(0))).isEqualTo(value(0));
+  }
+
+  /** A start checks only live values, so it would find nothing, and the node would stop again. */
+  @Test
+  void aMoveDoesNotReadADamagedValueThatHasBeenDeleted() throws IOException {
+    put(Table.PAYLOADS, 0, 3);
+    database.files().compact(Table.PAYLOADS);
+    write(batch -> batch.delete(Table.PAYLOADS, key(1)));
+    Path file = directory.toFile().listFiles((_, name) -> name.endsWith(".blob"))[0].toPath();
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(file, bytes);
+
+    assertThat(blobs(Table.PAYLOADS).moveOldest()).isTrue();
+
+    assertThat(file).doesNotExist();
+    assertThat(database.get(Table.PAYLOADS, key(2))).isEqualTo(value(2));
   }
 
   @Test
