@@ -7,7 +7,9 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.viewq.dispatch.DiskRoom;
 import io.viewq.dispatch.Growth;
 import io.viewq.dispatch.store.Changes;
+import io.viewq.dispatch.store.Store;
 import io.viewq.dispatch.store.Table;
+import io.viewq.dispatch.store.UndoLog;
 import io.viewq.group.NodeId;
 import io.viewq.group.Restore;
 import io.viewq.group.Snapshot;
@@ -19,7 +21,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
@@ -29,6 +33,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -266,6 +271,50 @@ class FullDiskTest {
     }
   }
 
+  /** Resumes a group that was killed in a large entry, on a full disk. Fails by throwing. */
+  static final class Spilled {
+    private static final int ROWS = 1_500;
+    private static final int UNDO_TAG = 99;
+
+    private Spilled() {}
+
+    public static void main(String[] args) throws Exception {
+      Path ballast = Path.of(args[0], "ballast");
+      try (RealNode node =
+          new RealNode(Path.of(args[0], "data"), new Owner(args[1], new NodeId(1)))) {
+        Store store = node.storage.store(0);
+        for (int row : IntStream.range(0, ROWS).toArray()) {
+          store.write(
+              RealNode.checkpointAt(1), it -> it.put(Table.INDEXES, Outgrown.key(row), page(row)));
+        }
+        node.storage.compactRows();
+        UndoLog.recover(store, UNDO_TAG)
+            .writeAhead(
+                it ->
+                    IntStream.range(0, ROWS)
+                        .forEach(row -> it.delete(Table.INDEXES, Outgrown.key(row))));
+        node.storage.compactRows();
+        assertThatThrownBy(() -> Files.write(ballast, new byte[DISK_BYTES]))
+            .isInstanceOf(IOException.class);
+
+        Thread resuming = Thread.ofPlatform().start(() -> UndoLog.recover(store, UNDO_TAG));
+        boolean hasResumed = resuming.join(Duration.ofSeconds(3));
+        Files.delete(ballast);
+        resuming.join();
+
+        assertThat(store.get(Table.INDEXES, Outgrown.key(0))).isEqualTo(page(0));
+        assertThat(hasResumed).as("it has resumed before there was space").isTrue();
+      }
+    }
+
+    /** It takes a quarter of its size on the disk. */
+    private static byte[] page(int row) {
+      byte[] noise = new byte[8 << 10];
+      new SplittableRandom(row).nextBytes(noise);
+      return Arrays.copyOf(noise, 4 * noise.length);
+    }
+  }
+
   private static final int INODES = 1_000;
   private static final int DISK_BYTES = 64 << 20;
 
@@ -317,6 +366,15 @@ class FullDiskTest {
       withExceptions = AssertionError.class)
   void tasksCanBeClaimedAfterAnotherProgramHasTakenTheReserve() throws Exception {
     runOnSmallDisk(WithoutReserve.class);
+  }
+
+  @Test
+  @Tag("slow")
+  @ExpectedToFail(
+      value = "the old rows are written back first, and only 32 MiB of writes may wait in memory",
+      withExceptions = AssertionError.class)
+  void aGroupThatWasKilledInALargeEntryResumesOnAFullDisk() throws Exception {
+    runOnSmallDisk(Spilled.class);
   }
 
   private void runOnSmallDisk(Class<?> main) throws Exception {
