@@ -10,7 +10,10 @@ process for a restart, and the groups changed their views hundreds of times.
 **Fix.** The process whose heartbeat link lives is the node, for links of all five purposes (`Incumbents`). A hello from another
 process is refused, and logged. Links that a rival opened before are closed.
 
+A second model then restarted a peer, and the copy was the first to call it. So an incumbent that is not where the node's name leads gives way to a rival that is.
+Where addresses are translated, neither may seem to be there, and the first caller stays.
+
 **Cost.** A node that restarts within a second of a death that sent no reset waits for the rest of that second.
 If the original is silent for a second, the copy can take its place, just as a restart from an old disk would.
 
-**Test.** `MeshTest.aCopyOfANodeIsRefusedForAsLongAsTheOriginalLives`.
+**Test.** `MeshTest.aCopyOfANodeIsRefusedForAsLongAsTheOriginalLives` and `NamedPeersTest.aCopyThatCalledFirstGivesWayToTheOriginal`.

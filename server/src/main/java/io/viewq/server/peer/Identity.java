@@ -82,7 +82,11 @@ public record Identity(
     if (objection != null) {
       throw new BadFrameException(objection);
     }
-    if (incumbents.isRival(hello)) {
+    if (incumbents.isRival(hello)
+        && !incumbents.yieldsTo(
+            hello,
+            channel.remoteAddress(),
+            place -> address.filter(node -> locator.leadsTo(node, place)).isPresent())) {
       throw new BadFrameException(
           "another process is running as %s; if this one is a copy of it, stop the copy"
               .formatted(hello.from()));

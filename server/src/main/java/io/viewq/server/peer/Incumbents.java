@@ -1,8 +1,10 @@
 package io.viewq.server.peer;
 
 import io.viewq.group.NodeId;
+import java.net.SocketAddress;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 
 /**
  * Which process is each neighbour, for links of every purpose: the one whose heartbeat link lives.
@@ -10,17 +12,31 @@ import java.util.concurrent.ConcurrentHashMap;
  * node, not its restart. For any thread.
  */
 public final class Incumbents {
-  private final Map<NodeId, Long> processes = new ConcurrentHashMap<>();
+  private record Incumbent(long process, SocketAddress place) {}
 
-  void seat(NodeId node, long process) {
-    processes.put(node, process);
+  private final Map<NodeId, Incumbent> seated = new ConcurrentHashMap<>();
+
+  void seat(Hello hello, SocketAddress place) {
+    seated.put(hello.from(), new Incumbent(hello.process(), place));
   }
 
   void unseat(NodeId node) {
-    processes.remove(node);
+    seated.remove(node);
   }
 
   boolean isRival(Hello hello) {
-    return processes.getOrDefault(hello.from(), hello.process()) != hello.process();
+    Incumbent incumbent = seated.get(hello.from());
+    return incumbent != null && incumbent.process != hello.process();
+  }
+
+  /**
+   * Whether a rival is to have the seat. A copy can be the first to call a node that has just
+   * started, but only the original is at home, where the node's name leads.
+   */
+  boolean yieldsTo(Hello hello, SocketAddress place, Predicate<SocketAddress> isHome) {
+    Incumbent incumbent = seated.get(hello.from());
+    return hello.purpose() == Purpose.HEARTBEAT
+        && isHome.test(place)
+        && (incumbent == null || !isHome.test(incumbent.place));
   }
 }

@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.viewq.protocol.AddressBook;
 import io.viewq.server.config.Address;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -41,6 +43,17 @@ public record Locator(AddressBook book) {
   /** Notes where a peer that has proved who it is called from. */
   void calledFrom(Address node, InetAddress ip) {
     book.addFallback(node.host(), ip);
+  }
+
+  /** Whether the node's host is that place, or a name for which the name server gives it. */
+  boolean leadsTo(Address node, SocketAddress place) {
+    return place instanceof InetSocketAddress socket
+        && node.ip()
+            .map(socket.getAddress()::equals)
+            .orElseGet(
+                () ->
+                    !isUnconfirmed(node)
+                        && book.inOrder(node.host()).contains(socket.getAddress()));
   }
 
   boolean isMain(Address node, InetAddress ip) {

@@ -161,7 +161,7 @@ public final class Mesh {
       }
       link = connection.open(this);
       if (incumbents != null) {
-        incumbents.seat(peer, link.peerProcess());
+        incumbents.seat(connection.theirs, connection.channel.remoteAddress());
       }
       link.setReading(isReading);
       linkedNanos = System.nanoTime();

@@ -3,7 +3,11 @@ package io.viewq.server.peer;
 import static io.viewq.server.TestClusters.next;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.channel.Channel;
+import io.netty.channel.embedded.EmbeddedChannel;
 import io.viewq.group.NodeId;
 import io.viewq.protocol.AddressBook;
 import io.viewq.server.TestClusters;
@@ -16,6 +20,9 @@ import io.viewq.server.topology.Topology;
 import io.viewq.storage.WholeFile;
 import io.viewq.storage.disk.RealDisk;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -116,6 +123,21 @@ class NamedPeersTest {
   }
 
   @Test
+  void aCopyThatCalledFirstGivesWayToTheOriginal() throws Exception {
+    Identity two = node(2, 1);
+    assertThat(dial(two, 1)).isEqualTo("refused");
+    Hello original = hello(1);
+    Hello copy = hello(7);
+
+    two.incumbents().seat(copy, at(2));
+    assertThatNoException().isThrownBy(() -> two.check(from(at(0)), original));
+
+    two.incumbents().seat(original, at(0));
+    assertThatThrownBy(() -> two.check(from(at(2)), copy)).hasMessageContaining("stop the copy");
+    assertThatThrownBy(() -> two.check(from(at(0)), copy)).hasMessageContaining("stop the copy");
+  }
+
+  @Test
   void addressesOutliveTheProcessAndADamagedLine(@TempDir Path data) throws Exception {
     try (RealDisk disk = new RealDisk(data)) {
       WholeFile file = WholeFile.addresses(disk);
@@ -129,6 +151,26 @@ class NamedPeersTest {
 
       assertThat(dial(one, 2)).isEqualTo("connected");
     }
+  }
+
+  /** Returns what that process of n1 says to n2. */
+  private Hello hello(long process) {
+    ClusterConfig cluster = clusterAt(places.nodes().get(0), places.nodes().get(1));
+    return new Identity(new NodeConfig(new NodeId(1), cluster), process, null, () -> map)
+        .hello(new NodeId(2), Purpose.HEARTBEAT);
+  }
+
+  private SocketAddress at(int place) {
+    return new InetSocketAddress(InetAddress.ofLiteral(place(place)), port());
+  }
+
+  private static Channel from(SocketAddress source) {
+    return new EmbeddedChannel() {
+      @Override
+      protected SocketAddress remoteAddress0() {
+        return source;
+      }
+    };
   }
 
   /** Starts a node that knows no address yet. Its own settings keep it to that one place. */
