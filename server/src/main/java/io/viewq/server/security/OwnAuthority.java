@@ -2,6 +2,7 @@ package io.viewq.server.security;
 
 import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.config.ConfigException;
 import io.viewq.server.config.NodeConfig;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -10,8 +11,10 @@ import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.NoSuchAlgorithmException;
+import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
+import java.security.Signature;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
@@ -44,6 +47,7 @@ final class OwnAuthority implements Certificates {
   /** For hosts and devices whose clocks are behind. */
   private static final Duration BACKDATING = Duration.ofDays(1);
 
+  private static final String SIGNATURE = "SHA256withECDSA";
   private static final int SERIAL_BITS = 127;
   private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -53,8 +57,18 @@ final class OwnAuthority implements Certificates {
 
   /** Reads an authority that was made earlier. */
   OwnAuthority(Path certificateFile, Path keyFile) throws IOException {
-    X509Certificate own = Pem.readCertificate(certificateFile);
-    keys = new KeyPair(own.getPublicKey(), Pem.readPrivateKey(keyFile, "EC"));
+    PrivateKey key = Pem.readPrivateKey(keyFile, "EC");
+    // While the authority is being changed, the file has the other one too.
+    X509Certificate own =
+        Pem.readCertificates(certificateFile).stream()
+            .filter(candidate -> arePair(candidate.getPublicKey(), key))
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new ConfigException(
+                        "%s is the key of no certificate in %s, so no node would take what it signs; bring your own with --certificates"
+                            .formatted(keyFile, certificateFile)));
+    keys = new KeyPair(own.getPublicKey(), key);
     name = X500Name.getInstance(own.getSubjectX500Principal().getEncoded());
     certificate = Pem.certificatesIn(certificateFile);
   }
@@ -135,10 +149,22 @@ final class OwnAuthority implements Certificates {
 
   private String sign(X509v3CertificateBuilder unsigned) throws IOException {
     try {
-      var signer = new JcaContentSignerBuilder("SHA256withECDSA").build(keys.getPrivate());
+      var signer = new JcaContentSignerBuilder(SIGNATURE).build(keys.getPrivate());
       return Pem.of(new JcaX509CertificateConverter().getCertificate(unsigned.build(signer)));
     } catch (CertificateException | OperatorCreationException e) {
       throw new IllegalStateException("cannot sign a certificate", e);
+    }
+  }
+
+  private static boolean arePair(PublicKey publicKey, PrivateKey privateKey) {
+    try {
+      Signature signature = Signature.getInstance(SIGNATURE);
+      signature.initSign(privateKey);
+      byte[] signed = signature.sign();
+      signature.initVerify(publicKey);
+      return signature.verify(signed);
+    } catch (GeneralSecurityException _) {
+      return false; // It is another kind of key.
     }
   }
 

@@ -63,11 +63,6 @@ final class Pem {
     }
   }
 
-  /** Returns the file's first certificate. */
-  static X509Certificate readCertificate(Path file) throws IOException {
-    return readCertificates(file).getFirst();
-  }
-
   /** Returns the file's certificates as tidy text, without any key that stood beside them. */
   static String certificatesIn(Path file) throws IOException {
     StringBuilder text = new StringBuilder();

@@ -4,6 +4,8 @@ import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.time.temporal.ChronoUnit.DAYS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.viewq.server.TestClusters;
@@ -55,6 +57,30 @@ class RenewalTest {
 
     assertThat(refusal).hasMessageContaining("this machine's clock says");
     assertThat(refusal.mayPass()).isTrue();
+  }
+
+  @Test
+  void theClustersOwnAuthorityIssuesWhereverItStandsAmongOthers() throws Exception {
+    String other = Certificates.generated(node.cluster()).authority();
+    Files.writeString(site.resolve("ca.pem"), other + Files.readString(site.resolve("ca.pem")));
+
+    Certificates.Issued issued = Certificates.ofCluster(site).issue(node);
+
+    Path chain = Files.writeString(home.resolve("node.pem"), issued.chain());
+    Path key = Files.writeString(home.resolve("node.key"), issued.key());
+    assertThatNoException()
+        .isThrownBy(
+            () ->
+                Tls.load(node, site.resolve("ca.pem"), chain, key, InstantSource.system()).close());
+  }
+
+  @Test
+  void anAuthorityThatIsNoLongerTrustedIssuesNothing() throws Exception {
+    Files.writeString(site.resolve("ca.pem"), Certificates.generated(node.cluster()).authority());
+
+    assertThatThrownBy(() -> Certificates.ofCluster(site))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining("is the key of no certificate");
   }
 
   @Test
@@ -140,7 +166,9 @@ class RenewalTest {
 
     // The same certificate counts as an intermediate one, too.
     List<X509Certificate> chain =
-        List.of(Pem.readCertificate(home.resolve("node.pem")), Pem.readCertificate(authority));
+        List.of(
+            Pem.readCertificates(home.resolve("node.pem")).getFirst(),
+            Pem.readCertificates(authority).getFirst());
     assertThat(ChainEnd.of(chain, List.of())).isEqualTo(end);
 
     Files.writeString(authority, lasting, APPEND);
@@ -164,7 +192,7 @@ class RenewalTest {
   /** Gives a certificate other dates, and changes nothing else. */
   @SuppressWarnings("JavaUtilDate") // The library takes nothing else.
   private void reissue(Path file, Instant start, Instant end) throws Exception {
-    X509CertificateHolder old = new JcaX509CertificateHolder(Pem.readCertificate(file));
+    X509CertificateHolder old = new JcaX509CertificateHolder(Pem.readCertificates(file).getFirst());
     X509v3CertificateBuilder builder =
         new X509v3CertificateBuilder(
             old.getIssuer(),
