@@ -5,11 +5,13 @@ import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Clock;
 import io.viewq.group.NodeId;
 import io.viewq.protocol.Requests;
+import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +41,7 @@ final class Errand implements Caller {
   private final AtomicBoolean isOver = new AtomicBoolean();
   private List<NodeId> candidates = List.of();
   private final AtomicLong heldUpMillis = new AtomicLong();
+  private volatile @Nullable Consumer<Errand> secondChance;
   private int tried;
   private boolean insists;
   private volatile boolean mayBeApplied;
@@ -64,6 +67,11 @@ final class Errand implements Caller {
   void offerTo(List<NodeId> nodes) {
     candidates = nodes;
     tried = 0;
+  }
+
+  /** Has it go there, once, instead of telling its caller that no replica serves. */
+  void setSecondChance(Consumer<Errand> taker) {
+    secondChance = taker;
   }
 
   /** Returns the next node to try in this round, if there is one. */
@@ -129,7 +137,11 @@ final class Errand implements Caller {
    */
   @Override
   public void reply(Reply reply) {
-    if (end()) {
+    Consumer<Errand> taker = secondChance;
+    secondChance = null;
+    if (taker != null && mayTryAgainAfter(reply)) {
+      taker.accept(this);
+    } else if (end()) {
       boolean isRefusal = reply.hasFailure() && reply.getPosition() == 0;
       caller.reply(isRefusal && mayBeApplied ? Refusals.OUTCOME_UNKNOWN : reply);
     }
@@ -154,6 +166,12 @@ final class Errand implements Caller {
       freeRoom.run();
     }
     return isFirst;
+  }
+
+  private boolean mayTryAgainAfter(Reply reply) {
+    ErrorCode code = reply.getFailure().getCode();
+    return !isOverdue(clock.monotonicMillis())
+        && (code == ErrorCode.NO_QUORUM || (code == ErrorCode.OUTCOME_UNKNOWN && copyLost()));
   }
 
   private int waitMillis() {

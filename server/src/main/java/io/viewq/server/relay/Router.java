@@ -20,6 +20,7 @@ import io.viewq.server.peer.Purpose;
 import io.viewq.server.topology.Topology;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,9 @@ public final class Router implements AutoCloseable {
   /** With more routes than this, a replica that has a link is preferred even to the sequencer. */
   private static final int FEW_ROUTES = 32;
 
+  /** How long a request waits for the map to show that a group of one has changed hands. */
+  private static final int HANDOVER_MILLIS = 2_000;
+
   private final NodeId self;
   private final int groups;
   private final Supplier<Topology> map;
@@ -60,6 +64,10 @@ public final class Router implements AutoCloseable {
   private final LongAdder passedOn = new LongAdder();
   private final Map<NodeId, Route> routes = new HashMap<>();
   private final Set<Errand> returnedHere = new LinkedHashSet<>();
+
+  /** By when each stops waiting for the map. */
+  private final Map<Errand, Long> awaitingMap = new LinkedHashMap<>();
+
   private final Route.Owner owner = new RouteOwner();
 
   public Router(
@@ -148,6 +156,36 @@ public final class Router implements AutoCloseable {
   }
 
   private void begin(Errand errand) {
+    if (isChangingHands(errand.group())) {
+      errand.setSecondChance(refused -> loop.execute(() -> awaitMap(refused)));
+    }
+    passedOn.increment();
+    offerToReplicas(errand);
+  }
+
+  /** Between its only replica's leaving and the next map, nobody knows where such a group is. */
+  private boolean isChangingHands(int group) {
+    Topology known = map.get();
+    return known.replicasOf(group).size() == 1 && !known.group(group).arriving().isEmpty();
+  }
+
+  private void awaitMap(Errand errand) {
+    returnedHere.remove(errand);
+    awaitingMap.put(errand, clock.monotonicMillis() + HANDOVER_MILLIS);
+  }
+
+  private boolean resumeIfDue(Errand errand, long dueMillis) {
+    if (errand.isGone()) {
+      errand.end();
+    } else if (!isChangingHands(errand.group()) || clock.monotonicMillis() >= dueMillis) {
+      offerToReplicas(errand);
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  private void offerToReplicas(Errand errand) {
     List<NodeId> candidates = new ArrayList<>(map.get().replicasOf(errand.group()));
     candidates.remove(self);
     NodeId sequencer = new NodeId(sequencersSeen.get(errand.group()));
@@ -158,7 +196,6 @@ public final class Router implements AutoCloseable {
       candidates.sort(comparing(node -> !isLinkedTo(node)));
     }
     errand.offerTo(candidates);
-    passedOn.increment();
     advance(errand);
   }
 
@@ -203,6 +240,7 @@ public final class Router implements AutoCloseable {
   private void sweep() {
     routes.values().removeIf(route -> route.sweep(replicas.suspects(route.peer())));
     returnedHere.removeIf(this::endIfOver);
+    awaitingMap.entrySet().removeIf(entry -> resumeIfDue(entry.getKey(), entry.getValue()));
   }
 
   /** The replica here keeps its own deadline, but knows nothing of the time spent elsewhere. */

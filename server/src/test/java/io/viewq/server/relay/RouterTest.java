@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import io.viewq.dispatch.Caller;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.group.Assignment;
 import io.viewq.group.Clock;
 import io.viewq.group.NodeId;
 import io.viewq.protocol.Replies;
@@ -27,9 +28,12 @@ import io.viewq.server.TestClusters;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.MemoryPlan;
+import io.viewq.server.config.NodeConfig;
 import io.viewq.server.config.Protection;
 import io.viewq.server.peer.Identity;
 import io.viewq.server.peer.PeerPort;
+import io.viewq.server.topology.Placement;
+import io.viewq.server.topology.Topology;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -40,6 +44,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -64,6 +69,7 @@ class RouterTest {
   private final class FakeNode implements Replicas {
     final int number;
     final AtomicLong pausedMillis = new AtomicLong();
+    final AtomicReference<Topology> map;
     final Router router;
     final PeerPort port;
     final Set<NodeId> suspected = ConcurrentHashMap.newKeySet();
@@ -75,7 +81,10 @@ class RouterTest {
     }
 
     FakeNode(int number, ClusterConfig known, MemoryPlan memory) throws IOException {
-      Identity identity = TestClusters.identity(known, number);
+      AtomicReference<Topology> present = new AtomicReference<>(Topology.of(known));
+      Identity identity =
+          new Identity(new NodeConfig(new NodeId(number), known), number, null, present::get);
+      this.map = present;
       this.number = number;
       Clock clock = Clock.following(() -> new SystemClock().monotonicMillis() + pausedMillis.get());
       router = new Router(identity, this, memory, clock, failures::add);
@@ -87,6 +96,14 @@ class RouterTest {
       RecordingCaller caller = new RecordingCaller();
       router.submit(valid(request), caller);
       return caller;
+    }
+
+    void learn(Assignment assignment) {
+      List<Placement> groups = List.of(new Placement(assignment, assignment.nodes(), true));
+      map.updateAndGet(
+          old ->
+              new Topology(
+                  old.version() + 1, old.nodes(), old.lastNumber(), old.ring(), groups, List.of()));
     }
 
     void close() {
@@ -197,6 +214,33 @@ class RouterTest {
 
     arrivalAt(1).caller.reply(RESULT);
     assertThat(caller.await()).isEqualTo(RESULT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, NO_QUORUM", "4, NO_QUORUM", "4, OUTCOME_UNKNOWN"})
+  void aRequestFollowsAGroupOfOneToItsNewNode(int asked, ErrorCode parting) throws Exception {
+    List<NodeId> newcomer = List.of(new NodeId(2));
+    node(asked).learn(Assignment.founding(List.of(new NodeId(1))).wishing(newcomer));
+    node(1).isServing = false;
+    RecordingCaller caller = node(asked).ask(claim(0));
+    Arrival atTheLeaver = arrivalAt(1);
+
+    node(asked).learn(Assignment.founding(newcomer));
+    atTheLeaver.caller.reply(Replies.failure(parting, "gone"));
+
+    arrivalAt(2).caller.reply(RESULT);
+    assertThat(caller.await()).isEqualTo(RESULT);
+  }
+
+  @Test
+  void aGroupOfOneThatNeverArrivesIsGivenUp() throws Exception {
+    node(4).learn(Assignment.founding(List.of(new NodeId(1))).wishing(List.of(new NodeId(2))));
+    RecordingCaller caller = node(4).ask(claim(0));
+
+    arrivalAt(1).caller.reply(NO_QUORUM);
+    arrivalAt(1).caller.reply(NO_QUORUM);
+
+    assertThat(caller.await()).isEqualTo(NO_QUORUM);
   }
 
   @Test
