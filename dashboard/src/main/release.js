@@ -31,8 +31,12 @@ export function releaseButton(task) {
   );
 }
 
-/** @param {Task} task @param {string} warning @param {string} typedReason */
-function confirm(task, warning = "", typedReason = "") {
+/**
+ * @param {Task} task
+ * @param {import("./releaser.js").Outcome} [failure] the last, which a second tap may close unseen
+ * @param {string} typedReason
+ */
+function confirm(task, failure, typedReason = "") {
   const dialog = /** @type {HTMLDialogElement} */ (byId("release"));
   const reason = el("input", {
     placeholder: "Reason (optional)",
@@ -40,15 +44,19 @@ function confirm(task, warning = "", typedReason = "") {
     maxLength: 1_000,
     value: typedReason,
   });
-  const status = el("div", { role: "alert" }, warning && note("problem", warning));
+  const status = el("div", { role: "alert" }, failure && note("problem", failure.text));
   const verb = task.cancel_requested ? "Release and cancel" : "Release";
   const go = el("button", { type: "button", className: "primary" }, verb);
   const release = releaser(task);
   const dismiss = () => {
     dialog.close();
     uncover();
+    if (failure) {
+      announce(task, failure);
+    }
   };
   go.onclick = async () => {
+    failure = undefined;
     go.disabled = reason.disabled = true;
     fill(status, note("quiet", "Releasing… Closing this does not stop it."));
     const outcome = await release(reason.value);
@@ -57,15 +65,15 @@ function confirm(task, warning = "", typedReason = "") {
     if (!dialog.open || !dialog.contains(go)) {
       announce(task, outcome);
     } else if (outcome.kind === "cancel_requested") {
-      confirm({ ...task, cancel_requested: true }, outcome.text, reason.value);
+      confirm({ ...task, cancel_requested: true }, outcome, reason.value);
     } else if (outcome.kind === "done") {
       dismiss();
       announce(task, outcome);
     } else {
+      failure = outcome;
       fill(status, note("problem", outcome.text, outcome.mayRetry && " Trying again is safe."));
-      fill(go, "Try again");
-      go.disabled = false;
-      go.hidden = !outcome.mayRetry;
+      fill(go, outcome.mayRetry ? "Try again" : verb);
+      go.disabled = !outcome.mayRetry; // Hidden, it would let Close move under the finger.
     }
   };
   const close = el("button", { type: "button", onclick: dismiss }, "Close");
@@ -78,6 +86,7 @@ function confirm(task, warning = "", typedReason = "") {
     status,
     el("footer", {}, close, go),
   );
+  dialog.oncancel = dismiss;
   armLater(go, dialog);
   if (!dialog.open) {
     dialog.showModal();

@@ -84,6 +84,20 @@ test("a release is reported, and a second tap opens no other task's dialog", asy
   assert.equal(await page.locator("dialog[open]").count(), 0);
 });
 
+test("a second tap does not hide that a release was refused", async (t) => {
+  const page = await openWithStranded(t, "late", [1]);
+  await releaseButton(page, "late-1").tap();
+  const aim = await aimAt(page.locator("dialog .primary"));
+  cluster.run("release", "late", "late-1");
+
+  await page.touchscreen.tap(...aim);
+  await sees(page, "dialog[open]", "not released");
+  await page.touchscreen.tap(...aim);
+  await page.keyboard.press("Escape");
+
+  await sees(page, "#notices", /late-1 .* not released/);
+});
+
 test("a row stays under the finger when others come and go", async (t) => {
   const page = await openWithStranded(t, "rows", [2, 3, 4]);
   const aim = await aimAt(releaseButton(page, "rows-3"));
