@@ -9,11 +9,13 @@ import io.viewq.protocol.wire.Enqueued;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.Reply;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -25,6 +27,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class ImportReadingTest extends CommandTest {
   private static final String HEADER = "id,priority,lock,sku\n";
   private static final String ROWS = "o1,1,p1,a\no2,-9,,b\n";
+
+  @TempDir private Path scratch;
 
   static Stream<Arguments> spellingsOfOneTable() {
     String semicolons = (HEADER + ROWS).replace(',', ';');
@@ -497,7 +501,9 @@ class ImportReadingTest extends CommandTest {
     startNodes(1);
     ScriptedNode node = nodes.getFirst();
     node.reply = Reply.newBuilder().setEnqueued(Enqueued.getDefaultInstance()).build();
-    Outcome outcome = load(text, "--nodes=127.0.0.1:" + node.port, options);
+    String[] all =
+        Stream.concat(Stream.of(options), Stream.of("--scratch=" + scratch)).toArray(String[]::new);
+    Outcome outcome = load(text, "--nodes=127.0.0.1:" + node.port, all);
     assertThat(outcome.exitCode()).as(outcome.err()).isZero();
     return node.lastRequest.getWrite().getEnqueue().getTasksList();
   }

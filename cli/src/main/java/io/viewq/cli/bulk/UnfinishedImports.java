@@ -102,7 +102,10 @@ final class UnfinishedImports implements Closeable {
   /** Returns the hashes in the marks of imports that no longer run, each with its mark. */
   private Map<Long, Path> interrupted() throws IOException {
     Map<Long, Path> marked = new HashMap<>();
-    for (Path directory : directories.stream().filter(Files::isDirectory).toList()) {
+    for (Path directory : directories) {
+      if (!Files.isDirectory(directory) || !Files.isReadable(directory)) {
+        continue;
+      }
       try (DirectoryStream<Path> marks = Files.newDirectoryStream(directory, prefix + '*')) {
         for (Path mark : marks) {
           for (ByteBuffer hashes = unlessRunning(mark); hashes.remaining() >= Long.BYTES; ) {
