@@ -11,6 +11,6 @@ is kept only while the sequencer says that a replica wants it, and the log is tr
 | Until the first chunk came, nobody knew the snapshot's place. That test found it: the doubling changed nothing | The receiver names the log's end as it was when it asked | The same |
 
 By the code, a receiver also left a donor after 0.6 s of suspicion however much it had copied, and a donor closed while the receiver waited for its own disk.
-The receiver now waits as long as it has already spent, up to 10 s, and shows life while it writes. Those two have no test of their own.
+The receiver now waits as long as it has already spent, up to 10 s, and shows life while it writes. `TransferScenariosTest` shows both.
 
 The cost: the log may stay up to 10 s longer after a failover, and enqueues are paced more slowly after a spoiled copy.
