@@ -13,6 +13,8 @@ Each figure is one run on real nodes, with `nft` and `tc` on loopback.
 | Such packets to it are dropped | 1.4 s | over 10 s | 1.6 s |
 | It is killed, and its heir has that fault | 0.9 s | 7 s | 1.2 s |
 | It can send 1 Mbit/s, small packets first | 2 s, and again after each hand-back | 71 answers in 30 s | about 6 s, once |
+| It can receive 1 Mbit/s, likewise | 2.6 s | not measured | under 10 s |
+| It can send 4 Mbit/s, likewise | not replaced, a fifth of the answers | not measured | under 10 s |
 
 ## Cause
 
@@ -22,7 +24,7 @@ and the first small frame on the new one began each wait again. And a link that 
 ## Fix
 
 - A link from which nothing has come for 300 ms is *stuck*, and that time counts. It is forgiven if the same link moves again.
-- `LinkWatch` gives up a sequencer whose round trips keep taking over a second. The followers decide that too, since a handover would wait in the same queue.
+- `LinkWatch` gives up a sequencer whose round trips keep taking over half a second. With a whole second, the last two faults went unnoticed or nearly so. The followers decide that too, since a handover would wait in the same queue.
 - The replicas remember whom they gave up. It gets no hand-back, and takes the last turn as a candidate. Before, the fault came back with each hand-back.
 - A request that was passed on had the same endless excuse behind bulk. It now has a minute.
 
@@ -35,7 +37,7 @@ and the first small frame on the new one began each wait again. And a link that 
 
 ## Cost
 
-On a network that is slow for all, a message that takes over 5 s costs one failover, and one of over 20 s two. A mended node waits five minutes for its groups.
+On a network that is slow for all, a message that takes over 5 s costs one failover, and one of over 20 s two. A mended node waits five minutes for its groups, unless it is restarted.
 
 ## Tests
 

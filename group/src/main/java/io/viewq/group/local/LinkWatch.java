@@ -11,7 +11,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Notices a leader whose heartbeats pass, but whose messages keep taking seconds.
+ * Notices a leader whose heartbeats pass, but whose messages keep waiting in its links.
  *
  * <p>Idle links show nothing, so only another leader can show whether the fault is this one's or
  * the whole network's. Each that is replaced in such a spell makes the next one's allowance longer,
@@ -19,7 +19,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LinkWatch {
   /** A link is slow if one round trip takes this long. */
-  private static final long SLOW_MILLIS = 1_000;
+  private static final long SLOW_MILLIS = 500;
+
+  /** A shorter spell was not why the leader was replaced. */
+  private static final long BLAME_MILLIS = 1_000;
 
   /** A spell of slowness ends after this long without a slow round trip. */
   private static final long RESPITE_MILLIS = 2_000;
@@ -59,8 +62,7 @@ public final class LinkWatch {
     if (leader != null && leader.equals(next) && epoch.equals(nextEpoch)) {
       return;
     }
-    if (leader != null && isInSpell) {
-      replacedAt.values().removeIf(at -> awake.since(at) > MEMORY_MILLIS);
+    if (leader != null && hasSpellOver(BLAME_MILLIS)) {
       replacedAt.put(leader, awake.now());
       allowanceMillis = Math.min(ALLOWANCE_GROWTH * allowanceMillis, LONGEST_ALLOWANCE_MILLIS);
     }
@@ -71,6 +73,11 @@ public final class LinkWatch {
   }
 
   public void tick(Lineup lineup) {
+    // One that has been away since may have been mended, or may have been failing in another way.
+    replacedAt
+        .entrySet()
+        .removeIf(
+            it -> awake.since(it.getValue()) > MEMORY_MILLIS || !suspicions.trusts(it.getKey()));
     if (leader == null || !isTrusted(leader, lineup)) {
       // That is the failure detector's case, and ends when it says so.
       clearAt = awake.now();
@@ -86,6 +93,10 @@ public final class LinkWatch {
     if (awake.since(slowAt) > MEMORY_MILLIS) {
       allowanceMillis = FIRST_ALLOWANCE_MILLIS;
     }
+  }
+
+  private boolean hasSpellOver(long millis) {
+    return isInSpell && slowAt - spellBeganAt > millis;
   }
 
   private boolean isTrusted(NodeId node, Lineup lineup) {
@@ -107,12 +118,11 @@ public final class LinkWatch {
 
   /** Says why the leader should be replaced, if it has used up its allowance. */
   public @Nullable String complaint() {
-    return isInSpell && slowAt - spellBeganAt > allowanceMillis ? leader + " has slow links" : null;
+    return hasSpellOver(allowanceMillis) ? leader + " has slow links" : null;
   }
 
   /** Whether the node's links were slow when it lost the lead, in the last few minutes. */
   public boolean wasSlow(NodeId node) {
-    Long at = replacedAt.get(node);
-    return at != null && awake.since(at) <= MEMORY_MILLIS;
+    return replacedAt.containsKey(node);
   }
 }

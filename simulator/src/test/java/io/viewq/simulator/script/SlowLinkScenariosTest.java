@@ -12,6 +12,7 @@ import com.google.protobuf.ByteString;
 import io.viewq.group.View;
 import io.viewq.group.message.Message;
 import io.viewq.protocol.wire.Enqueue;
+import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Write;
 import io.viewq.simulator.clients.Queues;
@@ -110,6 +111,35 @@ final class SlowLinkScenariosTest extends DeviceStory {
   }
 
   @Test
+  void aSequencerThatKeepsItsFollowersUnderASecondBehindIsReplacedToo() {
+    story.limitBandwidth(A, 7 * BYTES_PER_SECOND / 2);
+
+    for (int i = 0; i < 8; i++) {
+      story.send(manager.prepare(Verbs.enqueue(Queues.PICK, largeTask("t" + i))), B);
+      story.runFor(Duration.ofSeconds(1));
+    }
+
+    assertThat(story.sequencer()).contains(B);
+    story.finish();
+  }
+
+  @Test
+  void aNodeThatIsMendedAndRestartedGetsItsGroupBack() {
+    story.limitSize(A, LARGE_BYTES);
+    story.send(manager.prepare(largeEnqueue()), B);
+    story.runFor(Duration.ofSeconds(3));
+    assertThat(story.sequencer()).contains(B);
+
+    story.crash(A);
+    story.limitSize(A, Integer.MAX_VALUE);
+    story.start(A);
+    story.runFor(Duration.ofSeconds(30));
+
+    assertThat(story.sequencer()).contains(A);
+    story.finish();
+  }
+
+  @Test
   void aSlowSequencerThatTheMajorityNeedsStandsBack() {
     story.crash(D, E);
     story.limitBandwidth(A, BYTES_PER_SECOND);
@@ -155,12 +185,15 @@ final class SlowLinkScenariosTest extends DeviceStory {
 
   /** Its first task is called "large". */
   private static Write.Builder enqueueOf(int secondsOnTheWire) {
-    ByteString payload = ByteString.copyFromUtf8('"' + "x".repeat(LARGE_BYTES) + '"');
     Enqueue.Builder enqueue = Enqueue.newBuilder().setQueue(Queues.PICK);
     for (int i = 0; i < secondsOnTheWire * BYTES_PER_SECOND / LARGE_BYTES; i++) {
-      enqueue.addTasks(Verbs.task(i == 0 ? "large" : "large" + i).setPayload(payload));
+      enqueue.addTasks(largeTask(i == 0 ? "large" : "large" + i));
     }
     return Write.newBuilder().setEnqueue(enqueue);
+  }
+
+  private static NewTask.Builder largeTask(String id) {
+    return Verbs.task(id).setPayload(ByteString.copyFromUtf8('"' + "x".repeat(LARGE_BYTES) + '"'));
   }
 
   private static boolean isLarge(Packet packet) {
