@@ -18,8 +18,12 @@ final class Downtime {
    * <p>The adopted epoch may have reached only a minority, so replicas that last followed an
    * earlier one vouch too. But they cannot raise the result above what the others say: their
    * readings still hold whatever time was lost since, and that would cut newer windows short.
+   *
+   * @param unbroken those of the readings whose replicas have not restarted. No wall clock knows
+   *     better than they do
    */
-  static long missedBy(Reading adopted, List<Reading> elapsed, int majority) {
+  static long missedBy(
+      Reading adopted, List<Reading> elapsed, List<Reading> unbroken, int majority) {
     List<Reading> all = elapsed.stream().filter(it -> !it.epoch().equals(Epoch.NONE)).toList();
     List<Reading> current =
         all.stream().filter(it -> !adopted.epoch().isAfter(it.epoch())).toList();
@@ -28,6 +32,9 @@ final class Downtime {
     }
     long elapsedMillis =
         Math.min(reachedBy(majority, all), reachedBy(Math.min(majority, current.size()), current));
+    if (!unbroken.isEmpty()) {
+      elapsedMillis = Math.min(elapsedMillis, reachedBy(1, unbroken));
+    }
     return Math.max(0, elapsedMillis - adopted.timeMillis());
   }
 

@@ -113,6 +113,7 @@ public final class GroupClock {
     long timeMillis = adopted.lastTimeMillis();
     long servedMillis = NEVER;
     List<Reading> elapsed = new ArrayList<>();
+    List<Reading> unbroken = new ArrayList<>();
     for (Answer answer : answers) {
       Report report = answer.report;
       long ageMillis = clock.monotonicMillis() - answer.receivedMillis - ROUNDING_MILLIS;
@@ -121,16 +122,19 @@ public final class GroupClock {
         servedMillis = Math.max(servedMillis, report.servedAtMillis());
       }
       elapsed.add(new Reading(report.elapsed().epoch(), report.elapsed().timeMillis() + ageMillis));
+      if (!report.time().equals(Reading.NONE)) {
+        unbroken.add(elapsed.getLast());
+      }
     }
     // The few that have a clock may have it from a late message, and then see no outage.
-    if (answers.stream().filter(it -> !it.report.time().equals(Reading.NONE)).count() < majority) {
+    if (unbroken.size() < majority) {
       servedMillis = NEVER;
     }
     View last = adopted.lastView();
     long missedMillis =
         Math.max(
             last == null ? 0 : last.downtimeMillis(),
-            Downtime.missedBy(new Reading(previous, timeMillis), elapsed, majority));
+            Downtime.missedBy(new Reading(previous, timeMillis), elapsed, unbroken, majority));
     begin(next, new Times(timeMillis, missedMillis, servedMillis));
     return missedMillis;
   }

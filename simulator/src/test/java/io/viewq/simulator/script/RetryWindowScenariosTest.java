@@ -93,6 +93,19 @@ final class RetryWindowScenariosTest extends DeviceStory {
     assertTheEdge();
   }
 
+  @Test
+  void afterMostMachinesRebootedWithClocksThatAreAhead() {
+    story.dismissCheckers();
+    story.reboot(A, B, C);
+    Stream.of(A, B, C)
+        .forEach(node -> story.node(node).jumpWallClock(Duration.ofDays(2).toMillis()));
+    story.runFor(Duration.ofMinutes(1));
+    story.start(A, B, C);
+    story.awaitView(ALL);
+
+    assertTheEdge();
+  }
+
   @ExpectedToFail(
       value = "only wall clocks outlast a reboot, and a jump looks like downtime",
       withExceptions = AssertionError.class)
