@@ -295,13 +295,17 @@ tests:
             exp_annotations:
               summary: "The directory has no majority, so no node can be changed and no token revoked."
 
-  - name: replicas move for an hour, and then no more
+  - name: replicas move for an hour, and then no more, beside a node with an old map
     interval: 1m
     input_series:
       - series: 'viewq_moves_left{job="viewq", instance="n1"}'
         values: 64-1x60 4x70
       - series: 'viewq_map_version{job="viewq", instance="n1"}'
         values: 1+1x60 61x70
+      - series: 'viewq_moves_left{job="viewq", instance="n2"}'
+        values: 0x131
+      - series: 'viewq_map_version{job="viewq", instance="n2"}'
+        values: 0x131
     alert_rule_test:
       - { alertname: ViewqMovesStuck, eval_time: 110m }
       - alertname: ViewqMovesStuck

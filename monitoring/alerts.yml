@@ -134,8 +134,9 @@ groups:
           summary: "The directory has no majority, so no node can be changed and no token revoked."
 
       - alert: ViewqMovesStuck
+        # A node that is cut off has an old map.
         expr: |
-          min by (job) (viewq_moves_left) > 0
+          min by (job) (viewq_moves_left and viewq_map_version == on (job) group_left max by (job) (viewq_map_version)) > 0
           and max by (job) (changes(viewq_map_version[30m])) == 0
         for: 30m
         labels: { severity: warning }
