@@ -36,7 +36,8 @@ export function releaser(task) {
           text: "It was not released, because its cancellation has been requested since it was shown.",
         };
       }
-      mayBeApplied ||= isSent && !isRefusal;
+      // A browser repeats a POST by itself if its connection breaks, so this may answer a second copy.
+      mayBeApplied ||= isSent && (!isRefusal || error.isPassing);
       return failed(error, mayBeApplied);
     }
   };

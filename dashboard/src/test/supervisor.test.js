@@ -313,6 +313,18 @@ test("a refused retry does not deny a release whose answer was lost", async (t) 
   await sees(page, "dialog", "Revoked. It may have been released.");
 });
 
+test("a release that the browser has repeated by itself is not denied", async (t) => {
+  cluster.strand("again", "order-a");
+  const page = await openDashboard(t);
+  const refusal = { status: 503, json: { error: { code: "no_quorum", message: "No majority." } } };
+  await page.route("**/release", (route) => route.fetch().then(() => route.fulfill(refusal)));
+  await openRelease(page, "order-a");
+
+  await press(page, "Release");
+
+  await sees(page, "dialog", "No majority. It may have been released.");
+});
+
 test("a node that is briefly away asks for no token", async (t) => {
   const page = await openDashboard(t, (tab) =>
     tab.route("**/v1/whoami", (route) => route.abort(), { times: 1 }),
