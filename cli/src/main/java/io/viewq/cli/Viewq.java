@@ -18,7 +18,6 @@ import io.viewq.server.security.Role;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -171,20 +170,27 @@ public final class Viewq {
     line.getSubcommands().values().stream().distinct().forEach(Viewq::addHelpOptions);
   }
 
-  /** Picocli takes an empty text for false, before any converter could object. */
+  /** Picocli takes a blank text, or "null", for false, before any converter could object. */
   private static void checkBooleans(ParseResult command) {
     List<String> args = command.originalArgs();
     for (OptionSpec option : command.matchedOptions()) {
       String name = option.longestName();
-      boolean isEmpty =
-          args.contains(name + "=")
-              || (option.arity().min() > 0
-                  && Collections.indexOfSubList(args, List.of(name, "")) >= 0);
-      if (isEmpty && option.typeInfo().isBoolean()) {
-        throw new ParameterException(
-            command.commandSpec().commandLine(),
-            "Invalid value for option '%s': it is empty".formatted(name));
+      for (int i = 0; option.typeInfo().isBoolean() && i < args.size(); i++) {
+        if (args.get(i).startsWith(name + "=")) {
+          checkBoolean(command, name, args.get(i).substring(name.length() + 1));
+        } else if (args.get(i).equals(name) && option.arity().min() > 0 && i + 1 < args.size()) {
+          checkBoolean(command, name, args.get(i + 1));
+        }
       }
+    }
+  }
+
+  private static void checkBoolean(ParseResult command, String option, String value) {
+    if (!value.equalsIgnoreCase("true") && !value.equalsIgnoreCase("false")) {
+      throw new ParameterException(
+          command.commandSpec().commandLine(),
+          "Invalid value for option '%s': %s"
+              .formatted(option, value.isBlank() ? "it is empty" : "it is neither true nor false"));
     }
   }
 

@@ -150,6 +150,20 @@ class ZoneCommandsTest extends CommandTest {
     assertThat(outcome.err()).contains("it is empty");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "configure dock pick --paused null",
+        "configure dock pick --paused \t",
+        "cluster remove n2 --dry-run=null"
+      })
+  void aMissingFieldIsNotFalse(String line) {
+    Outcome outcome = run(line.split(" "));
+
+    assertThat(outcome.exitCode()).isEqualTo(2);
+    assertThat(outcome.err()).contains("Invalid value for option");
+  }
+
   @Test
   void everyFailurePrintsOneJsonObject() {
     node.reply = Replies.failure(ErrorCode.NO_QUORUM, "No majority.");
