@@ -11,10 +11,16 @@ import io.viewq.client.AccessException;
 import io.viewq.client.Session;
 import io.viewq.client.ViewqClient;
 import io.viewq.client.Zone;
+import io.viewq.dispatch.Caller;
+import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.fleet.cluster.Directories;
 import io.viewq.fleet.link.Credentials;
 import io.viewq.group.NodeId;
 import io.viewq.protocol.Zones;
+import io.viewq.protocol.wire.Claim;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Write;
 import io.viewq.server.Node;
 import io.viewq.server.api.Administration;
 import io.viewq.server.config.Address;
@@ -119,6 +125,27 @@ class ChangingClusterTest {
           .contains("All replicas are in place", "sequencer")
           .doesNotContain("n1");
       assertThatThrownBy(() -> start(1)).hasMessageContaining("has been removed");
+    }
+  }
+
+  @Test
+  void aClaimThatNobodyRetriesGoesOnWaitingWhenItsGroupOfOneMoves() throws Exception {
+    found(1, "--groups=1");
+    try (ViewqClient client =
+        Credentials.ofOperator(site()).javaClient(List.of(address(1))).build()) {
+      Session session = client.zone("bay").openSession().run();
+      Write.Builder claim = Write.newBuilder().setSession(session.id()).setSeq(1_000);
+      claim.setWaitMs(60_000).setClaim(Claim.newBuilder().addQueues("new"));
+      CompletableFuture<Reply> waiting =
+          submitAt(1, Request.newBuilder().setZone("bay").setWrite(claim).build());
+
+      succeed(cluster("add", address(2)));
+      start(2);
+      succeed(cluster("drain", "n1"));
+      await(() -> nodes.get(1).backend().replicas().join().isEmpty());
+      enqueue(session, "new");
+
+      assertThat(waiting.get().getClaims().getTasksList()).hasSize(1);
     }
   }
 
@@ -485,6 +512,24 @@ class ChangingClusterTest {
       HttpRequest request = credentials.request(Address.parse(address(node)), "/v1/whoami").build();
       return http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
     }
+  }
+
+  private CompletableFuture<Reply> submitAt(int node, Request request) throws Exception {
+    CompletableFuture<Reply> answer = new CompletableFuture<>();
+    Caller caller =
+        new Caller() {
+          @Override
+          public void reply(Reply reply) {
+            answer.complete(reply);
+          }
+
+          @Override
+          public boolean isGone() {
+            return false;
+          }
+        };
+    nodes.get(node).backend().submit(ValidRequest.of(request), caller);
+    return answer;
   }
 
   private Topology mapAt(int node) {

@@ -115,7 +115,8 @@ public final class Host implements AutoCloseable {
 
   /** Has replicas that are moving away keep giving their waiting claims to others. Call it once. */
   public void passWaitsTo(BiConsumer<ValidRequest, Caller> router) {
-    ordering.loop().every(Mover.PERIOD_MILLIS, () -> tenants.passWaitsTo(router));
+    ordering.loop().execute(() -> tenants.setRouter(router));
+    ordering.loop().every(Mover.PERIOD_MILLIS, tenants::passWaitsOn);
   }
 
   public Suspicions suspicions() {

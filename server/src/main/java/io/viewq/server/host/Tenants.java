@@ -35,6 +35,7 @@ final class Tenants {
   // The groups that run here, and those whose data is still being deleted.
   private final BitSet occupied = new BitSet();
   private @Nullable HostedDirectory directory;
+  private @Nullable BiConsumer<ValidRequest, Caller> router;
   private CacheShares shares;
 
   Tenants(Surroundings node, OrderingThread ordering, Applying applying, long cacheBytes) {
@@ -82,6 +83,7 @@ final class Tenants {
     HostedGroup group = requireNonNull(byNumber.getAndSet(number, null));
     groups.remove(group);
     reshare();
+    passWaitsOn(group);
     group.execute(
         dispatcher -> {
           dispatcher.depart();
@@ -93,11 +95,21 @@ final class Tenants {
     groups.forEach(HostedGroup::tick);
   }
 
-  /** A group's only replica keeps its waiting claims until there is another to take them. */
-  void passWaitsTo(BiConsumer<ValidRequest, Caller> router) {
+  void setRouter(BiConsumer<ValidRequest, Caller> router) {
+    this.router = router;
+  }
+
+  /** A group's only replica keeps its waiting claims until it is evicted. */
+  void passWaitsOn() {
     groups.stream()
         .filter(group -> group.isLeaving() && group.replica().roster().size() > 1)
-        .forEach(group -> group.passWaitsTo(router));
+        .forEach(this::passWaitsOn);
+  }
+
+  private void passWaitsOn(HostedGroup group) {
+    if (router != null) {
+      group.passWaitsTo(router);
+    }
   }
 
   void shareCache() {
