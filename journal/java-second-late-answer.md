@@ -7,7 +7,8 @@ Found by a model testing the clients, after [the first fix](java-late-answers.md
 **Cause.** The first late answer sent the request again and doubled the age allowed. The other copy's answer, just as late, then passed.
 
 **Fix.** Once a check has been sent, answers to earlier copies are ignored. The Python client drops its earlier copies, so it had no such fault.
+It also checks a late `resolve` of a claim and a late list of what a worker holds, and the Java client now does too.
 
 **Cost.** None.
 
-**Test.** `LateAnswerTest.aHedgedCopysLateAnswerDoesNotPassForTheCheck`.
+**Test.** `LateAnswerTest.aHedgedCopysLateAnswerDoesNotPassForTheCheck` and `LateGrantsTest.aResolvedClaimAndAWorkersTasksAreCheckedToo`.

@@ -59,6 +59,9 @@ final class LateGrants {
     return reply.getClaims().getTasksCount() > 0
         || reply.getCompleted().getNext().getTasksCount() > 0
         || reply.getSessionOpened().getHeldCount() > 0
+        || reply.getWorker().getHeldCount() > 0
+        || (reply.getResolved().hasOriginal()
+            && isGrant(request, reply.getResolved().getOriginal()))
         || (request.getWrite().hasExtend() && reply.hasChanged());
   }
 }

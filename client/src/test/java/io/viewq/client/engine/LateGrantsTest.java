@@ -6,6 +6,8 @@ import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Claims;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Resolved;
+import io.viewq.protocol.wire.WorkerInfo;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
@@ -32,6 +34,15 @@ class LateGrantsTest {
     slept.set(600_000);
     assertThat(needsCheck(claimOf("t"), 5)).isTrue();
     assertThat(needsCheck(claimOf("t"), 5)).isFalse();
+  }
+
+  @Test
+  void aResolvedClaimAndAWorkersTasksAreCheckedToo() {
+    Resolved resolved = Resolved.newBuilder().setOriginal(claimOf("t")).build();
+    WorkerInfo worker = WorkerInfo.newBuilder().addHeld(ClaimedTask.getDefaultInstance()).build();
+
+    assertThat(needsCheck(Reply.newBuilder().setResolved(resolved).build(), 60_000)).isTrue();
+    assertThat(needsCheck(Reply.newBuilder().setWorker(worker).build(), 60_000)).isTrue();
   }
 
   private boolean needsCheck(Reply reply, long awakeMillis) {
