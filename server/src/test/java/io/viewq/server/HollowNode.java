@@ -74,6 +74,9 @@ final class HollowNode implements FailureDetector.Output, AutoCloseable {
   public void suspect(NodeId node, String why) {}
 
   @Override
+  public void stuck(NodeId node) {}
+
+  @Override
   public void trust(NodeId node) {}
 
   @Override

@@ -20,14 +20,20 @@ public final class FailureDetector {
   /** How often the host calls {@link #tick}. */
   public static final int TICK_MILLIS = 10;
 
+  /** Says, after a node's name, why it is {@linkplain Output#stuck stuck}. */
+  public static final String STUCK = "has a stuck disk or thread";
+
   private static final long HEARTBEAT_MILLIS = 30;
 
   /** Where the detector's heartbeats and verdicts go. Every peer starts out suspected. */
   public interface Output {
     void send(NodeId to, Heartbeat heartbeat);
 
-    /** Names a peer, or this node while it is stuck. {@code why} goes after the node's name. */
+    /** Names a peer that is out of contact. {@code why} goes after the node's name. */
     void suspect(NodeId node, String why);
+
+    /** Names a peer that is in contact but stuck, or this node while it is. */
+    void stuck(NodeId node);
 
     void trust(NodeId node);
 
@@ -39,7 +45,11 @@ public final class FailureDetector {
     void foundOld(String why);
   }
 
-  private static final String STUCK = "has a stuck disk or thread";
+  private enum Verdict {
+    TRUSTED,
+    STUCK,
+    SUSPECTED
+  }
 
   private final NodeId self;
   private final Milestone atStart;
@@ -84,7 +94,7 @@ public final class FailureDetector {
   public void tick(Health own) {
     boolean wasPaused = awake.tick();
     if (own.stuck() && !health.stuck()) {
-      output.suspect(self, STUCK);
+      output.stuck(self);
     } else if (health.stuck() && !own.stuck()) {
       output.trust(self);
     }
@@ -136,7 +146,7 @@ public final class FailureDetector {
     private long heardAt = Integer.MIN_VALUE;
     private long confirmedAt;
     private long mutedUntil;
-    private boolean trusted;
+    private Verdict verdict = Verdict.SUSPECTED;
 
     Peer(NodeId node) {
       this.node = node;
@@ -173,14 +183,12 @@ public final class FailureDetector {
       last = heartbeat;
       lastArrivedMillis = clock.monotonicMillis();
       heardAt = awake.now();
-      if (heartbeat.health().stuck()) {
-        suspect(STUCK);
-      } else if (heartbeat.hearsYou()) {
+      if (heartbeat.hearsYou()) {
         // That it does not hear this node counts only as time passes: this node may have been
         // paused.
         confirmedAt = heardAt;
         timeout.sample(lastArrivedMillis - heartbeat.echoMillis());
-        trust();
+        confirm(heartbeat.health().stuck() ? Verdict.STUCK : Verdict.TRUSTED);
       }
       if (!wasHeard) {
         beat();
@@ -188,7 +196,7 @@ public final class FailureDetector {
     }
 
     void judgeSilence() {
-      if (trusted && awake.since(confirmedAt) > timeout.millis()) {
+      if (verdict != Verdict.SUSPECTED && awake.since(confirmedAt) > timeout.millis()) {
         suspect(isHeard() ? "stopped hearing " + self : "went silent");
       }
     }
@@ -198,16 +206,20 @@ public final class FailureDetector {
     }
 
     void suspect(String why) {
-      if (trusted) {
-        trusted = false;
+      if (verdict != Verdict.SUSPECTED) {
+        verdict = Verdict.SUSPECTED;
         output.suspect(node, why);
       }
     }
 
-    private void trust() {
-      if (!trusted) {
-        trusted = true;
-        output.trust(node);
+    private void confirm(Verdict next) {
+      if (verdict != next) {
+        verdict = next;
+        if (next == Verdict.STUCK) {
+          output.stuck(node);
+        } else {
+          output.trust(node);
+        }
       }
     }
   }

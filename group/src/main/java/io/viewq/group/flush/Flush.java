@@ -21,6 +21,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +45,9 @@ public final class Flush {
   private static final long GIVE_UP_MILLIS = 1_000;
 
   private static final int MOST_DOUBLINGS = 2;
+
+  /** For this long after a wedge, the wait for a node whose disk is slow does not count. */
+  private static final long SLOW_NODE_MILLIS = 30_000;
 
   /** How long a wider flush waits for a replica that it expects but can do without. */
   private static final long STRAGGLER_MILLIS = 500;
@@ -90,7 +94,8 @@ public final class Flush {
     this.epoch = epoch;
     this.intent = intent;
     patienceMillis = GIVE_UP_MILLIS << Math.min(failures, MOST_DOUBLINGS);
-    sinceProgress = new Silence(local.awake(), this::awaitedFlow);
+    sinceProgress =
+        new Silence(local.awake(), () -> awaitsSlowNode() ? Flow.BEHIND : awaitedFlow());
     sinceFetch = new Silence(local.awake(), this::awaitedFlow);
     local.state().promise(epoch);
     wedge();
@@ -104,7 +109,7 @@ public final class Flush {
   /** Whether it has stalled, or has lost the replica whose log it must fetch. */
   public boolean hasFailed() {
     return sinceProgress.exceeds(patienceMillis)
-        || (cut != null && !local.suspicions().trusts(cut.holder()));
+        || (cut != null && !local.suspicions().isWorthWaitingFor(cut.holder()));
   }
 
   /** It is behind if an answer that the flush needs may be waiting behind other messages. */
@@ -117,6 +122,17 @@ public final class Flush {
             .filter(peer -> !answers.containsKey(peer) && local.suspicions().trusts(peer))
             .anyMatch(peer -> local.links().flowTo(peer) == Flow.BEHIND);
     return isAnyBehind ? Flow.BEHIND : Flow.CLEAR;
+  }
+
+  /** Whether what it needs may be waiting for a slow disk. */
+  private boolean awaitsSlowNode() {
+    Stream<NodeId> awaited =
+        cut != null
+            ? Stream.of(local.self(), cut.holder())
+            : Stream.concat(Stream.of(local.self()), local.whereabouts().peers().stream())
+                .filter(node -> !answers.containsKey(node));
+    return local.awake().since(wedgedAt) < SLOW_NODE_MILLIS
+        && awaited.anyMatch(local.suspicions()::isSlow);
   }
 
   /** Goes as far as the answers allow, and returns the new epoch's sequencer at the end. */
@@ -160,8 +176,8 @@ public final class Flush {
 
   public void onPromise(NodeId from, Message.Promise promise) {
     Report report = promise.report();
-    // A suspect might be a machine that has been put back to an earlier time, and not yet told so.
-    boolean counts = from.equals(local.self()) || local.suspicions().trusts(from);
+    // A node that is out of contact might have been put back to an earlier time, and not told so.
+    boolean counts = from.equals(local.self()) || local.suspicions().isInContact(from);
     if (counts && cut == null && promise.asking() == asking && report.promised().equals(epoch)) {
       Answer first = firstAnswers.get(from);
       if (asking == 1
@@ -197,11 +213,17 @@ public final class Flush {
     return possible;
   }
 
-  /** One whose disk is slow is left out in the end, unless it may have the only current log. */
+  /**
+   * One whose disk is slow is soon left out. If it may have the only current log, that happens only
+   * once it is frozen, and so no better than a node that is off.
+   */
   private boolean awaitsStraggler(Cut possible) {
-    return !answers.keySet().containsAll(intent.expected)
-        && (local.awake().since(wedgedAt) <= STRAGGLER_MILLIS
-            || intent.seenEnd.isAfter(possible.log().end()));
+    boolean isEarly = local.awake().since(wedgedAt) <= STRAGGLER_MILLIS;
+    boolean lacksHighestLog = intent.seenEnd.isAfter(possible.log().end());
+    return intent.expected.stream()
+        .filter(node -> !answers.containsKey(node))
+        .filter(node -> asking == 1 || firstAnswers.containsKey(node))
+        .anyMatch(node -> isEarly || (lacksHighestLog && !local.suspicions().isFrozen(node)));
   }
 
   private NavigableMap<NodeId, Report> reports() {

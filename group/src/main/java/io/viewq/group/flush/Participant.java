@@ -39,8 +39,8 @@ public final class Participant {
   }
 
   public void step() {
-    // As in the flush itself, a suspect's own vote might rest on a state that is out of date.
-    if (promiseIsDurable && unanswered != 0 && local.suspicions().trusts(candidate.node())) {
+    // As in the flush itself, the vote of a node that is out of contact might rest on an old state.
+    if (promiseIsDurable && unanswered != 0 && local.suspicions().isInContact(candidate.node())) {
       local.send(candidate.node(), new Message.Promise(unanswered, local.report(false)));
       unanswered = 0;
     }

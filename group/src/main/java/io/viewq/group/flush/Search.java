@@ -1,5 +1,6 @@
 package io.viewq.group.flush;
 
+import static java.util.Comparator.comparing;
 import static java.util.stream.Collectors.toCollection;
 
 import io.viewq.group.Epoch;
@@ -13,6 +14,7 @@ import io.viewq.group.flush.FlushRules.Wait;
 import io.viewq.group.local.Local;
 import io.viewq.group.message.Message.Probe;
 import io.viewq.group.message.Report;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -40,8 +42,8 @@ public final class Search {
   private static final long WIDE_TURN_MILLIS = 500;
 
   /**
-   * A replica lags if another has delivered this much more group time. As the sequencer it would
-   * keep the group waiting until it had caught up, so its turn comes this long after all others'.
+   * A replica lags if another has delivered this much more group time, or if its disk is slow. It
+   * would keep the group waiting, so its turn comes this long after those of all that do not lag.
    */
   private static final long LAG_MILLIS = 1_000;
 
@@ -217,7 +219,7 @@ public final class Search {
     NavigableMap<NodeId, Report> reports = new TreeMap<>();
     reports.put(local.self(), local.report(willing));
     for (Map.Entry<NodeId, Heard> answer : heard.entrySet()) {
-      if (local.suspicions().trusts(answer.getKey())) {
+      if (local.suspicions().isWorthWaitingFor(answer.getKey())) {
         reports.put(answer.getKey(), answer.getValue().probe.report());
       }
     }
@@ -231,22 +233,22 @@ public final class Search {
   private boolean hasNoSequencer(NodeId node) {
     Heard answer = heard.get(node);
     return node.equals(local.self())
-        || (answer != null && answer.probe.lacksSequencer() && local.suspicions().trusts(node));
+        || (answer != null && answer.probe.lacksSequencer() && local.suspicions().isWorthWaitingFor(node));
   }
 
   private long delayMillis(Cut cut, NavigableMap<NodeId, Report> reports) {
     Set<NodeId> laggards = laggardsAmong(reports, cut);
-    boolean lags = laggards.contains(local.self());
-    long ahead =
+    List<NodeId> ahead =
         cut.lineup().replicas().stream()
-            .takeWhile(node -> lags || !node.equals(local.self()))
-            .filter(
-                node -> !laggards.contains(node) && mightBeCandidate(node, reports.get(node), cut))
-            .count();
+            .sorted(comparing(laggards::contains))
+            .takeWhile(node -> !node.equals(local.self()))
+            .filter(node -> mightBeCandidate(node, reports.get(node), cut))
+            .toList();
+    boolean lags = laggards.contains(local.self()) && !laggards.containsAll(ahead);
     boolean awaitsMore =
         cut.cause() == Cause.COLD_START && !reports.keySet().containsAll(cut.lineup().replicas());
     long turnMillis = cut.isWide() ? WIDE_TURN_MILLIS : TURN_MILLIS;
-    return ahead * turnMillis
+    return ahead.size() * turnMillis
         + (lags ? LAG_MILLIS : 0)
         + (local.links().wasSlow(local.self()) ? SLOW_LINKS_MILLIS : 0)
         + backoffMillis
@@ -261,7 +263,10 @@ public final class Search {
             .max()
             .orElse(0);
     return reports.entrySet().stream()
-        .filter(report -> furthestMillis - report.getValue().deliveredMillis() > LAG_MILLIS)
+        .filter(
+            report ->
+                furthestMillis - report.getValue().deliveredMillis() > LAG_MILLIS
+                    || local.suspicions().isSlow(report.getKey()))
         .map(Map.Entry::getKey)
         .collect(toCollection(TreeSet::new));
   }

@@ -43,9 +43,14 @@ public final class Leader {
 
   /** A suspicion lasts until the leader speaks again: it may have ended only by a restart. */
   public void checkSuspicion() {
-    if (suspicion == null && !local.suspicions().trusts(node)) {
+    if (suspicion == null && !local.suspicions().trusts(node) && !isAsSlowAsThis()) {
       suspicion = local.suspicions().describe(node);
     }
+  }
+
+  /** Where most disks are slow, another leader would be no better. */
+  private boolean isAsSlowAsThis() {
+    return local.suspicions().isSlow(node) && local.suspicions().isSlow(local.self());
   }
 
   /**

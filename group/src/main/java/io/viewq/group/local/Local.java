@@ -38,7 +38,7 @@ public record Local(
     state.promise(log.outline().end().epoch());
     Clock clock = environment.clock();
     AwakeClock awake = new AwakeClock(clock);
-    Suspicions suspicions = new Suspicions(config.self());
+    Suspicions suspicions = new Suspicions(config.self(), awake);
     return new Local(
         config.self(),
         config.tuning(),

@@ -335,9 +335,19 @@ public final class Replica implements Group {
     local.whereabouts().forbidFounding();
   }
 
-  /** Passes on the failure detector's suspicion of a peer, or of this node's own disk. */
+  /** Passes on the failure detector's suspicion of a peer that is out of contact. */
   public void suspect(NodeId node, String why) {
     local.suspicions().suspect(node, why);
+    checkLeader();
+  }
+
+  /** Passes on the detector's word that a peer is in contact but stuck, or that this node is. */
+  public void stuck(NodeId node) {
+    local.suspicions().stuck(node);
+    checkLeader();
+  }
+
+  private void checkLeader() {
     Leader leader = allegiance.phase().leader();
     if (leader != null) {
       leader.checkSuspicion();

@@ -139,6 +139,11 @@ final class Progress {
     return !silence.exceeds(RESPONSIVE_MILLIS) && local.suspicions().trusts(node);
   }
 
+  /** Like {@link #isResponsive}, but it may be waiting for a slow disk. */
+  boolean isAlive() {
+    return !silence.exceeds(RESPONSIVE_MILLIS) && local.suspicions().isWorthWaitingFor(node);
+  }
+
   /** Whether it has caught up, and has kept moving since. */
   boolean isInStep() {
     return inStep;

@@ -59,6 +59,11 @@ final class Quorums {
     return reachedFor(latest, replica -> replica.isResponsive() ? 1 : 0) == 1;
   }
 
+  /** Like {@link #canServe}, given the time that slow disks take. */
+  boolean canServeSlowly(View latest) {
+    return reachedFor(latest, replica -> replica.isAlive() ? 1 : 0) == 1;
+  }
+
   /**
    * Like {@link #canServe}, for a step of a move, which may leave the group in need of a replica
    * that it could spare before. One that holds the stable view cannot act on that earlier word.

@@ -112,7 +112,7 @@ public final class Sequencer {
       feed.spare(quorums.sparedIndex(feed.replica()));
     }
     succession.step(view, retiring);
-    if (quorums.canServe(view)) {
+    if (quorums.canServeSlowly(view)) {
       ableAt = local.awake().now();
     }
   }

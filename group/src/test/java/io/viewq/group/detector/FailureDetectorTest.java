@@ -58,8 +58,16 @@ final class FailureDetectorTest implements Clock {
   void stuckNodeIsSuspectedDespiteItsHeartbeats() {
     b.health = new Health(true, false, false);
     run(50);
-    assertThat(a.verdicts).containsExactly("n2 has a stuck disk or thread");
-    assertThat(b.verdicts).containsExactly("n2 has a stuck disk or thread");
+    assertThat(a.verdicts).containsExactly("stuck n2");
+    assertThat(b.verdicts).containsExactly("stuck n2");
+  }
+
+  @Test
+  void stuckNodeThatDiesIsSuspectedOutright() {
+    b.health = new Health(true, false, false);
+    run(1_000);
+    a.detector.refused(b.self);
+    assertThat(a.verdicts).containsExactly("stuck n2", "n2 closed its connections");
   }
 
   @Test
@@ -189,6 +197,11 @@ final class FailureDetectorTest implements Clock {
     @Override
     public void suspect(NodeId node, String why) {
       verdicts.add(node + " " + why);
+    }
+
+    @Override
+    public void stuck(NodeId node) {
+      verdicts.add("stuck " + node);
     }
 
     @Override

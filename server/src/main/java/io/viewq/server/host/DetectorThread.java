@@ -154,6 +154,11 @@ final class DetectorThread implements AutoCloseable {
     }
 
     @Override
+    public void stuck(NodeId stuck) {
+      ordering.loop().execute(() -> ordering.suspicions().accuseOfStall(stuck));
+    }
+
+    @Override
     public void trust(NodeId trusted) {
       ordering.loop().execute(() -> ordering.suspicions().acquit(trusted));
     }

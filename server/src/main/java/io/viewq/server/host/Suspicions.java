@@ -1,6 +1,7 @@
 package io.viewq.server.host;
 
 import io.viewq.group.NodeId;
+import io.viewq.group.detector.FailureDetector;
 import io.viewq.group.detector.Health;
 import io.viewq.group.replica.Replica;
 import io.viewq.server.loop.IoLoop;
@@ -34,6 +35,8 @@ public final class Suspicions {
   private static final class Subject {
     @Nullable String accusation;
     boolean isLinked;
+    // The replicas have been told that it is stuck, and nothing worse.
+    boolean isOnlyStuck;
     volatile boolean isParting;
     // Tells a timer whether the link that it waits for has come and gone meanwhile.
     long linkChanges;
@@ -101,10 +104,14 @@ public final class Suspicions {
 
   /** Tells a new replica what the others have been told. */
   void brief(Replica replica) {
-    subjects.keySet().stream().filter(node -> !isSuspected(node)).forEach(replica::trust);
-    if (isSuspected(self)) {
-      replica.suspect(self, String.valueOf(subject(self).accusation));
-    }
+    subjects.forEach(
+        (node, subject) -> {
+          if (!subject.isSuspected) {
+            replica.trust(node);
+          } else if (subject.isOnlyStuck) {
+            replica.stuck(node);
+          }
+        });
   }
 
   boolean isDiskLow(NodeId node) {
@@ -131,6 +138,18 @@ public final class Suspicions {
   void accuse(NodeId node, String why) {
     subject(node).accusation = why;
     suspect(node, why);
+  }
+
+  void accuseOfStall(NodeId node) {
+    Subject subject = subject(node);
+    if (subject.isLinked) {
+      subject.accusation = FailureDetector.STUCK;
+      subject.isOnlyStuck = true;
+      markSuspected(node, FailureDetector.STUCK);
+      replicas.accept(replica -> replica.stuck(node));
+    } else {
+      accuse(node, FailureDetector.STUCK);
+    }
   }
 
   void acquit(NodeId node) {
@@ -160,13 +179,21 @@ public final class Suspicions {
 
   private void suspect(NodeId node, String why) {
     Subject subject = subject(node);
+    if (!subject.isSuspected || subject.isOnlyStuck) {
+      subject.isOnlyStuck = false;
+      markSuspected(node, why);
+      replicas.accept(replica -> replica.suspect(node, why));
+    }
+  }
+
+  private void markSuspected(NodeId node, String why) {
+    Subject subject = subject(node);
     if (!subject.isSuspected) {
       subject.isSuspected = true;
       if (!subject.isParting) {
         count.incrementAndGet();
         LOG.warn("suspecting {}: {}", describe(node), why);
       }
-      replicas.accept(replica -> replica.suspect(node, why));
     }
   }
 
@@ -174,6 +201,7 @@ public final class Suspicions {
     Subject subject = subject(node);
     if (subject.isSuspected && subject.accusation == null && subject.isLinked) {
       subject.isSuspected = false;
+      subject.isOnlyStuck = false;
       subject.isUnknown = false;
       LOG.info("trusting {}", describe(node));
       replicas.accept(replica -> replica.trust(node));

@@ -213,6 +213,12 @@ final class NodeProcess {
     }
 
     @Override
+    public void stuck(NodeId stuck) {
+      node.world.trace().print(node.id(), () -> "finds " + stuck + " stuck");
+      pass(stuck, replica -> replica.stuck(stuck));
+    }
+
+    @Override
     public void trust(NodeId trusted) {
       node.world.trace().print(node.id(), () -> "trusts " + trusted);
       pass(trusted, replica -> replica.trust(trusted));

@@ -5,6 +5,7 @@ import static io.viewq.simulator.script.Scenario.B;
 import static io.viewq.simulator.script.Scenario.C;
 import static io.viewq.simulator.script.Scenario.D;
 import static io.viewq.simulator.script.Scenario.E;
+import static io.viewq.simulator.script.Packets.packets;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,15 +13,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewq.group.NodeId;
 import io.viewq.group.View;
 import io.viewq.group.message.Message;
+import io.viewq.protocol.wire.TaskState;
+import io.viewq.simulator.cluster.Interception;
 import io.viewq.simulator.cluster.Packet;
+import io.viewq.simulator.cluster.Setup;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A disk is slow, but its node counts as stuck for moments at most. */
+/** A disk is slow, so that its node counts as stuck for a part of each sync, or never. */
 final class SlowDiskScenariosTest extends DeviceStory {
   /** A batch takes two operations: a write and a sync. */
   private static final Duration SLOW_OPERATION = ofMillis(450);
@@ -39,6 +45,83 @@ final class SlowDiskScenariosTest extends DeviceStory {
 
     assertThat(Stream.of(A, B, C, D)).allMatch(story::isReady);
     story.finish();
+  }
+
+  /** The slow disk is the old sequencer's, and has one entry that no other has. */
+  @ParameterizedTest
+  @ValueSource(ints = {1_300, 2_500, 3_300, 5_000, 9_000, 12_000, 25_000})
+  void aColdStartEndsAlthoughTheHighestLogIsOnASlowDisk(int syncMillis) {
+    Interception fromA = story.intercept(packets().from(A));
+    var _ = manager.enqueue(A, "x");
+    story.awaitHolders("x", A);
+    story.reboot(ALL);
+    fromA.lift();
+
+    startWithSlowDisks(story, syncMillis, List.of(A), ALL);
+
+    assertReadyWithin(story, ofSeconds(20), B, C, D, E);
+    story.finish();
+  }
+
+  /** A cold start of three needs every disk. */
+  @ParameterizedTest
+  @CsvSource({"1, 1300", "1, 2500", "1, 3300", "1, 6000", "2, 2500", "3, 2500", "3, 6000"})
+  void aColdStartOfThreeWaitsForASlowDisk(int slow, int syncMillis) {
+    Scenario three = Scenario.founded(Setup.plain(3));
+    three.await(three.openSession("device").enqueue(A, "x"));
+    three.reboot(A, B, C);
+    NodeId slowNode = new NodeId(slow);
+
+    startWithSlowDisks(three, syncMillis, List.of(slowNode), A, B, C);
+
+    NodeId other = slowNode.equals(A) ? B : A;
+    assertReadyWithin(three, ofMillis(5_000 + 7L * syncMillis), other);
+    assertThat(three.stateOf("x", other)).isEqualTo(TaskState.READY);
+    three.finish();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 700", "3, 1300", "3, 1800", "5, 700", "5, 1300", "5, 1800"})
+  void aColdStartEndsAlthoughEveryDiskIsSlow(int size, int syncMillis) {
+    Scenario slow = Scenario.founded(Setup.plain(size));
+    Session device = slow.openSession("device");
+    NodeId[] all = Arrays.copyOf(ALL, size);
+    slow.reboot(all);
+
+    startWithSlowDisks(slow, syncMillis, List.of(all), all);
+
+    assertReadyWithin(slow, ofSeconds(40), A);
+    List<View> before = slow.views();
+    for (int i = 0; i < 10; i++) {
+      assertThat(slow.await(device.enqueue(A, "t" + i)).hasFailure()).isFalse();
+    }
+    assertThat(slow.views().getLast().epoch()).isEqualTo(before.getLast().epoch());
+    slow.finish();
+  }
+
+  @Test
+  void aFailoverOfThreeWaitsForASlowDisk() {
+    Scenario three = Scenario.founded(Setup.plain(3));
+    Session device = three.openSession("device");
+    three.node(B).slowDiskBy(ofMillis(900));
+    three.await(device.enqueue(A, "x"));
+
+    three.crash(A);
+
+    assertThat(three.await(device.enqueue(C, "y")).hasFailure()).isFalse();
+    three.finish();
+  }
+
+  private static void startWithSlowDisks(
+      Scenario story, int syncMillis, List<NodeId> slow, NodeId... all) {
+    story.start(all);
+    slow.forEach(node -> story.node(node).slowDiskBy(ofMillis(syncMillis / 2)));
+  }
+
+  private static void assertReadyWithin(Scenario story, Duration limit, NodeId... nodes) {
+    Duration deadline = story.now().plus(limit);
+    story.runUntil("the group serves", () -> Stream.of(nodes).allMatch(story::isReady));
+    assertThat(story.now()).isLessThan(deadline);
   }
 
   @Test
