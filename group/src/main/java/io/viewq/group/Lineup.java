@@ -30,6 +30,11 @@ public record Lineup(long generation, List<NodeId> replicas, @Nullable NodeId re
     return replicas.size() / 2 + 1;
   }
 
+  /** Returns how many disks a cold start needs. One more than a majority outvotes an old one. */
+  public int coldQuorum() {
+    return Math.min(majority() + 1, replicas.size());
+  }
+
   public boolean seats(NodeId node) {
     return replicas.contains(node);
   }

@@ -59,11 +59,29 @@ public final class Flush {
    * @param expected the replicas that were heard in step 1, and that a wider flush waits for
    * @param seenEnd where the highest of their logs ended
    * @param consent the operator's, if it is a recovery
+   * @param insistsOnColdStart whether a flush among voters would be of no use
    */
   public record Intent(
-      Cause cause, String reason, Set<NodeId> expected, Mark seenEnd, @Nullable Consent consent) {
+      Cause cause,
+      String reason,
+      Set<NodeId> expected,
+      Mark seenEnd,
+      @Nullable Consent consent,
+      boolean insistsOnColdStart) {
+    public static Intent of(Search.Candidacy candidacy, String reason) {
+      Cut cut = candidacy.cut();
+      return new Intent(
+          cut.cause(), reason, candidacy.expected(), cut.log().end(), candidacy.consent(), false);
+    }
+
     public static Intent handover(String reason) {
-      return new Intent(Cause.HANDOVER, reason, Set.of(), Mark.ORIGIN, null);
+      return new Intent(Cause.HANDOVER, reason, Set.of(), Mark.ORIGIN, null, false);
+    }
+
+    /** A sequencer's own cold start, which seats rebooted replicas that it could not admit. */
+    public static Intent coldStart(List<NodeId> replicas) {
+      String reason = "too few voters were up to date";
+      return new Intent(Cause.COLD_START, reason, Set.copyOf(replicas), Mark.ORIGIN, null, true);
     }
 
     boolean isWide() {
@@ -191,8 +209,11 @@ public final class Flush {
 
   private @Nullable Cut decide() {
     NavigableMap<NodeId, Report> reports = reports();
-    if (!(FlushRules.judge(local, reports, intent.consent) instanceof Cut possible)
-        || !possible.counted().contains(local.self())) {
+    FlushRules.Verdict verdict =
+        intent.insistsOnColdStart
+            ? FlushRules.judgeAsColdStart(local, reports)
+            : FlushRules.judge(local, reports, intent.consent);
+    if (!(verdict instanceof Cut possible) || !possible.counted().contains(local.self())) {
       return null;
     }
     if (!possible.isWide()) {

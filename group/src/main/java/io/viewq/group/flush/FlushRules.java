@@ -70,11 +70,14 @@ public final class FlushRules {
   private final NodeId self;
   private final NavigableMap<NodeId, Report> answers;
   private final Optional<String> foundingAwaits;
+  private final boolean insistsOnColdStart;
 
   /** The newest lineup that any answerer's host has on record. It is stable. */
   private final Lineup recorded;
 
-  private FlushRules(Local local, NavigableMap<NodeId, Report> answers) {
+  private FlushRules(
+      Local local, NavigableMap<NodeId, Report> answers, boolean insistsOnColdStart) {
+    this.insistsOnColdStart = insistsOnColdStart;
     this.self = local.self();
     this.answers = answers;
     foundingAwaits = local.whereabouts().foundingAwaits();
@@ -87,9 +90,14 @@ public final class FlushRules {
   /** Judges the answers. With an operator's consent, any majority of disks will do. */
   static Verdict judge(
       Local local, NavigableMap<NodeId, Report> answers, @Nullable Consent consent) {
-    FlushRules rules = new FlushRules(local, answers);
+    FlushRules rules = new FlushRules(local, answers, /* insistsOnColdStart= */ false);
     Verdict verdict = rules.amongAdmittedDisks();
     return verdict instanceof Cut ? verdict : rules.amongAllDisks(consent).orElse(verdict);
+  }
+
+  /** Allows only a cold start, even if a majority of voters answer. */
+  static Verdict judgeAsColdStart(Local local, NavigableMap<NodeId, Report> answers) {
+    return new FlushRules(local, answers, /* insistsOnColdStart= */ true).amongAdmittedDisks();
   }
 
   /** The usual flush and the cold start, which pass over blank replicas' logs. */
@@ -126,12 +134,12 @@ public final class FlushRules {
   private Verdict byDisks(NodeId holder, Lineup lineup) {
     LogOutline log = logOf(holder);
     List<NodeId> voters = seated(log, FlushRules::isVoter);
-    if (voters.size() >= lineup.majority()) {
+    if (voters.size() >= lineup.majority() && !insistsOnColdStart) {
       return new Cut(Cause.FAILOVER, holder, log, lineup, voters, Seating.NONE);
     }
-    // Any of these disks might be an old copy. One more than a majority outvotes one such copy.
+    // Any of these disks might be an old copy.
     List<NodeId> disks = seated(log, FlushRules::hasSeatedDisk);
-    int coldQuorum = Math.min(lineup.majority() + 1, lineup.replicas().size());
+    int coldQuorum = lineup.coldQuorum();
     if (disks.size() >= coldQuorum) {
       return new Cut(Cause.COLD_START, holder, log, lineup, disks, new Seating(disks, coldQuorum));
     }
@@ -175,15 +183,13 @@ public final class FlushRules {
   }
 
   /**
-   * Whether a replica has the disk that is seated for it. A view that may never have become stable
-   * does not displace a voter: that it still is one shows that no other disk of its node has voted.
+   * Whether a replica has the disk that is seated for it. A view that no log shows to be stable
+   * displaces none: if another disk has voted since, this is one old disk, as any unproven one may
+   * be.
    */
   private boolean hasItsDisk(NodeId node, LogOutline adopted) {
-    Report report = reportOf(node);
-    View last = adopted.lastView();
-    return (last != null && hasSeatedDisk(report, last.roster().incarnationOf(node)))
-        || adopted.viewsFrom(knownStable(adopted)).stream()
-            .anyMatch(view -> isVoter(report, view.roster().incarnationOf(node)));
+    return adopted.viewsFrom(knownStable(adopted)).stream()
+        .anyMatch(view -> hasSeatedDisk(reportOf(node), view.roster().incarnationOf(node)));
   }
 
   /**

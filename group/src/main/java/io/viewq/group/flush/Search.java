@@ -233,7 +233,9 @@ public final class Search {
   private boolean hasNoSequencer(NodeId node) {
     Heard answer = heard.get(node);
     return node.equals(local.self())
-        || (answer != null && answer.probe.lacksSequencer() && local.suspicions().isWorthWaitingFor(node));
+        || (answer != null
+            && answer.probe.lacksSequencer()
+            && local.suspicions().isWorthWaitingFor(node));
   }
 
   private long delayMillis(Cut cut, NavigableMap<NodeId, Report> reports) {

@@ -171,6 +171,8 @@ final class Allegiance {
         giveUp(complaint);
       } else if (sequencer.mustResign()) {
         giveUp(local.self() + " resigned");
+      } else if (sequencer.needsColdStart() && isWilling()) {
+        flush(Flush.Intent.coldStart(local.whereabouts().latest().replicas()));
       }
     }
   }
@@ -217,9 +219,7 @@ final class Allegiance {
       // Others take their turns meanwhile, but this may be the only replica that reaches them all.
       receiver.start(List.of(cut.holder()), cut.log().floor());
     } else {
-      flush(
-          new Flush.Intent(
-              cut.cause(), loss, candidacy.expected(), cut.log().end(), candidacy.consent()));
+      flush(Flush.Intent.of(candidacy, loss));
     }
   }
 

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * any phase             a wedge of a newer epoch                 Wedged
  * any phase             it has no sequencer, nor has a majority  Flushing
  * Following             a handover                               Flushing
+ * Sequencing            it needs a cold start                    Flushing
  * Flushing              the cut is made                          Sequencing
  * Flushing, Sequencing  superseded, or without a majority        Unattached
  * any phase             the group has moved away from this node  Departed

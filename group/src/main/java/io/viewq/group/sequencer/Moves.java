@@ -82,7 +82,21 @@ final class Moves {
    * that is on record is restarted by its host whatever befalls it.
    */
   private boolean maySit(Progress recruit, View current) {
-    return recruit.isVoter() && recruit.match() >= current.index() && isOnRecord(current.lineup());
+    return recruit.isVoter()
+        && recruit.match() >= current.index()
+        && isOnRecord(current.lineup())
+        && silentLeavers(current).isEmpty();
+  }
+
+  /**
+   * These are removed from the view before a seat is added. A release needs a majority of the
+   * members, which with them could take the newcomer too.
+   */
+  private List<NodeId> silentLeavers(View current) {
+    return unwanted(current)
+        .filter(replica -> current.members().contains(replica.node()) && !replica.isResponsive())
+        .map(Progress::node)
+        .toList();
   }
 
   private boolean isOnRecord(Lineup lineup) {
@@ -126,7 +140,11 @@ final class Moves {
       return local.self() + " to hand over";
     }
     if (recruit != null && replicas.of(recruit).isInStep()) {
-      return isOnRecord(lineup) ? recruit + " to keep up" : recruit + " to be put on record";
+      if (!isOnRecord(lineup)) {
+        return recruit + " to be put on record";
+      }
+      List<NodeId> silent = silentLeavers(current);
+      return silent.isEmpty() ? recruit + " to keep up" : silent + " to answer or be removed";
     }
     List<NodeId> newcomers = newcomers(lineup);
     boolean copying = newcomers.stream().map(replicas::of).anyMatch(Progress::isResponsive);

@@ -126,6 +126,11 @@ final class Progress {
     return roster.incarnationOf(node).equals(incarnation);
   }
 
+  /** Whether it has the disk that is admitted for it, though it may have rebooted since. */
+  boolean hasDiskIn(Roster roster) {
+    return standing != Standing.BLANK && roster.incarnationOf(node).disk() == incarnation.disk();
+  }
+
   boolean isVoter() {
     return standing == Standing.VOTER;
   }

@@ -46,7 +46,10 @@ final class Quorums {
       // Copies of an older epoch's entry prove nothing: a log of a later epoch could still win.
       return stable;
     }
-    return Math.min(reachedByVoters(stableView(), Progress::match), latest.index() - 1);
+    // A seat that is only added needs no more than the roster before it: every majority that could
+    // flush, with that seat or without, meets that one. So the newcomer may die at this step.
+    long limit = latest.cause() == View.Cause.SEATED ? latest.index() : latest.index() - 1;
+    return Math.min(reachedByVoters(stableView(), Progress::match), limit);
   }
 
   /** Returns the last round in which a majority still followed this epoch. */
@@ -71,6 +74,23 @@ final class Quorums {
   boolean canMoveTo(View next) {
     long index = stableView().index();
     return reachedFor(next, replica -> replica.isResponsive() ? replica.match() : 0) >= index;
+  }
+
+  /**
+   * Whether the latest view lacks voters, although a cold start could rest on the disks that hold
+   * it. So it is when some replicas have rebooted, and a voter that must admit them is far behind.
+   */
+  boolean isHeldByColdQuorumAlone() {
+    View view = latestView();
+    ToLongFunction<Progress> held =
+        replica ->
+            replica.isResponsive()
+                    && view.lineup().seats(replica.node())
+                    && replica.hasDiskIn(view.roster())
+                ? replica.match()
+                : 0;
+    return view.index() > local.log().stable()
+        && ranked(view.lineup().coldQuorum(), held) >= view.index();
   }
 
   /**

@@ -21,6 +21,9 @@ public final class Sequencer {
   /** A sequencer that could not make anything stable for this long resigns. */
   private static final long RESIGN_MILLIS = 500;
 
+  /** A view is left to the voters for this long, though a cold start could do without them. */
+  private static final long COLD_START_MILLIS = 1_000;
+
   private final Local local;
   private final GroupLog log;
   private final Epoch epoch;
@@ -35,6 +38,7 @@ public final class Sequencer {
 
   private View view;
   private long ableAt;
+  private long votersSufficedAt;
 
   /**
    * Installs a flush's view.
@@ -47,6 +51,7 @@ public final class Sequencer {
     epoch = first.epoch();
     view = first;
     ableAt = local.awake().now();
+    votersSufficedAt = ableAt;
     replicas = new Replicas(local, first, reports);
     append(first);
     rounds = new Rounds(local);
@@ -115,6 +120,14 @@ public final class Sequencer {
     if (quorums.canServeSlowly(view)) {
       ableAt = local.awake().now();
     }
+    if (!quorums.isHeldByColdQuorumAlone()) {
+      votersSufficedAt = local.awake().now();
+    }
+  }
+
+  /** See {@link Quorums#isHeldByColdQuorumAlone}. */
+  public boolean needsColdStart() {
+    return local.awake().since(votersSufficedAt) > COLD_START_MILLIS;
   }
 
   public boolean mustResign() {

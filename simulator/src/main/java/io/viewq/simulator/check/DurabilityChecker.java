@@ -73,8 +73,13 @@ final class DurabilityChecker extends Checker {
     if (history.isNews(replica, after)) {
       Entry entry = logged.get(new Slot(replica, after.index()));
       Set<NodeId> holders = syncedBy.getOrDefault(entry, Set.of());
+      View view = after.view().orElseThrow();
+      boolean addsSeat = view.index() == after.index() && view.cause() == View.Cause.SEATED;
       require(
-          isMajority(holders, after.view().orElseThrow().lineup())
+          isMajority(holders, view.lineup())
+              || (addsSeat
+                  && isMajority(
+                      holders, history.head(replica.group()).view().orElseThrow().lineup()))
               || isCarriedAlong(replica.group(), after.index(), holders),
           "an entry was delivered before a majority had synced it",
           replica,

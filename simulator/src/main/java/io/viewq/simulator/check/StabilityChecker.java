@@ -38,7 +38,10 @@ final class StabilityChecker extends Checker {
       this.first = first;
     }
 
-    /** Each view's members answer for the entries from that view to the next. */
+    /**
+     * Each view's members answer for the entries from that view to the next, and for the next
+     * itself if that only adds a seat.
+     */
     long safeIndex() {
       long endIndex = Long.MAX_VALUE;
       for (View view : views.reversed()) {
@@ -48,7 +51,7 @@ final class StabilityChecker extends Checker {
         if (index >= view.index()) {
           return Math.min(index, endIndex);
         }
-        endIndex = view.index() - 1;
+        endIndex = view.cause() == View.Cause.SEATED ? view.index() : view.index() - 1;
       }
       return 0;
     }

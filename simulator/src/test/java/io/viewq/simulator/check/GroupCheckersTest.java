@@ -79,6 +79,15 @@ final class GroupCheckersTest {
   }
 
   @Test
+  void aSeatThatIsAddedWithoutAMajorityOfTheRosterBeforeIt() {
+    Forgery run = new Forgery(DurabilityChecker::new);
+    Lineup four = Lineup.founding(List.of(A.node(), B.node(), C.node(), D.node()));
+    View seating = Forgery.view(2, View.Cause.SEATED, four);
+    List.of(A, D).forEach(replica -> run.sync(replica, 2));
+    run.assertBreaks("before a majority had synced", () -> run.deliver(A, seating));
+  }
+
+  @Test
   void aReplicaThatIsReadyOnTheAdmissionOfAnEarlierTenure() {
     Forgery run = new Forgery(CatchUpChecker::new);
     run.see(new Tenured(B, 7));

@@ -26,8 +26,8 @@ import java.util.Queue;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replica that is behind, or slow, holds up no group that can do without it. */
 final class LaggardScenariosTest {
@@ -65,21 +65,40 @@ final class LaggardScenariosTest {
     story.finish();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "rebooted replicas are admitted by a majority of voters, and E is one of the three",
-      withExceptions = AssertionError.class)
-  void twoRebootedReplicasStandInForAVoterThatIsBehind() {
+  /** With A goes the sequencer, and the view of the next one waits for E. */
+  @ParameterizedTest
+  @CsvSource({"1, 2, 0", "1, 2, 1", "1, 2, 20", "2, 4, 0", "2, 4, 1", "2, 4, 20"})
+  void twoRebootedReplicasStandInForAVoterThatIsBehind(int first, int second, int downSeconds) {
     Scenario story = Scenario.ofFive();
-    withhold(story, E);
+    Interception toE = withhold(story, E);
     story.await(story.openSession("device").enqueue(A, "x"));
-    story.reboot(A, B);
-    story.runFor(ofSeconds(1));
+    NodeId[] rebooted = {new NodeId(first), new NodeId(second)};
+    story.reboot(rebooted);
+    story.runFor(ofSeconds(downSeconds));
+
+    story.start(rebooted);
+    story.runFor(ofSeconds(5));
+
+    assertThat(Stream.of(A, B, C, D)).allMatch(story::isReady);
+    assertThat(story.stateOf("x", B)).isEqualTo(TaskState.READY);
+    toE.lift();
+    story.finish();
+  }
+
+  @Test
+  void aWipedReplicaDoesNotStandIn() {
+    Scenario story = Scenario.ofFive();
+    Interception toE = withhold(story, E);
+    story.await(story.openSession("device").enqueue(A, "x"));
+    story.reboot(A);
+    story.wipe(B);
 
     story.start(A, B);
-    story.runFor(ofSeconds(30));
+    story.runFor(ofSeconds(15));
 
-    assertThat(story.isReady(C)).isTrue();
+    assertThat(Stream.of(ALL)).noneMatch(story::isReady);
+    toE.lift();
+    story.finish();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.viewq.simulator.script;
 
+import static io.viewq.simulator.script.Packets.packets;
 import static io.viewq.simulator.script.Scenario.A;
 import static io.viewq.simulator.script.Scenario.B;
 import static io.viewq.simulator.script.Scenario.C;
@@ -7,39 +8,66 @@ import static io.viewq.simulator.script.Scenario.D;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.group.View;
 import io.viewq.group.View.Cause;
 import io.viewq.group.flush.Consent;
 import io.viewq.protocol.wire.TaskState;
-import org.junit.jupiter.api.BeforeEach;
+import io.viewq.simulator.cluster.Interception;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** D replaces C, which is dead, and itself dies just as it has got the group's fourth seat. */
+/** D replaces C, and dies just as it has got the group's fourth seat. */
 final class MoveOfThreeScenariosTest extends MoveStory {
   MoveOfThreeScenariosTest() {
     super(3);
   }
 
-  @BeforeEach
-  void loseTheLeaverAndTheNewcomer() {
+  @Test
+  void theOtherTwoGoOn() {
     enqueue(A, "x");
     story.crash(C);
-    story.wish(A, B, D);
-    story.awaitLogged(A, view -> view.cause() == Cause.SEATED);
+    awaitSeatOfD();
+
     story.crash(D);
     story.runFor(ofSeconds(20));
+
+    assertThat(story.isReady(A)).isTrue();
+    assertThat(lineup().replicas()).containsExactly(A, B, D);
+    enqueue(B, "y");
+    story.finish();
+  }
+
+  /** Only A and B hold the view that seats D, and A's copy is then lost. */
+  @Test
+  void aSeatThatTheOldRosterMadeStableOutlastsTheSequencer() {
+    enqueue(A, "x");
+    Interception toOthers = story.intercept(packets().to(C, D).carrying(Cause.SEATED));
+    story.wish(A, B, D);
+    awaitDelivered(Cause.SEATED);
+    View seating = story.views().getLast();
+
+    story.wipe(A);
+    toOthers.lift();
+
+    awaitDelivered(Cause.FAILOVER);
+    assertThat(story.views().getLast().index()).isGreaterThan(seating.index());
+    story.finish();
   }
 
   @Test
   @ExpectedToFail(
-      value = "two of four seats are no majority, and two of four nodes have failed",
+      value = "two of a view's four members are no majority of it",
       withExceptions = AssertionError.class)
-  void theOtherTwoGoOn() {
+  void theOtherTwoGoOnIfBothDieAtOnce() {
+    loseBothAtOnce();
+
     assertThat(story.isReady(A)).isTrue();
   }
 
   @Test
   void theGroupGoesOnOnceEitherIsBack() {
+    loseBothAtOnce();
+
     story.start(D);
 
     story.awaitView(A, B, D);
@@ -49,6 +77,7 @@ final class MoveOfThreeScenariosTest extends MoveStory {
 
   @Test
   void anOperatorEndsTheWaitIfBothDisksAreGone() {
+    loseBothAtOnce();
     story.dismissCheckers();
     story.wipe(D);
     story.start(D);
@@ -58,5 +87,17 @@ final class MoveOfThreeScenariosTest extends MoveStory {
 
     story.awaitView(A, B, D);
     assertThat(story.stateOf("x", D)).isEqualTo(TaskState.READY);
+  }
+
+  private void loseBothAtOnce() {
+    enqueue(A, "x");
+    awaitSeatOfD();
+    story.crash(C, D);
+    story.runFor(ofSeconds(20));
+  }
+
+  private void awaitSeatOfD() {
+    story.wish(A, B, D);
+    story.awaitLogged(A, view -> view.cause() == Cause.SEATED);
   }
 }

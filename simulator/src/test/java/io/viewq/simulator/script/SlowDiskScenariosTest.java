@@ -1,11 +1,11 @@
 package io.viewq.simulator.script;
 
+import static io.viewq.simulator.script.Packets.packets;
 import static io.viewq.simulator.script.Scenario.A;
 import static io.viewq.simulator.script.Scenario.B;
 import static io.viewq.simulator.script.Scenario.C;
 import static io.viewq.simulator.script.Scenario.D;
 import static io.viewq.simulator.script.Scenario.E;
-import static io.viewq.simulator.script.Packets.packets;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;

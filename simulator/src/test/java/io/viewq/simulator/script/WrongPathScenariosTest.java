@@ -94,8 +94,9 @@ final class WrongPathScenariosTest {
     story.finish();
   }
 
-  @Test
-  void suchAnAdmissionDoesNotCostTheGroupTheDiskThatItCouldLose() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void suchAnAdmissionDoesNotCostTheGroupTheDiskThatItCouldLose(boolean reboots) {
     Scenario story = withTask(3);
     Interception toC = story.intercept(packets().to(C));
     switchPaths(story, false, B);
@@ -103,12 +104,28 @@ final class WrongPathScenariosTest {
     story.wipe(C);
     toC.lift();
 
-    switchPaths(story, false, B);
+    switchPaths(story, reboots, B);
     story.start(C);
 
     story.awaitView(A, B, C);
     assertThat(story.stateOf("x", C)).isEqualTo(TaskState.READY);
     story.finish();
+  }
+
+  /** The real disk is known to be old, so with C's the group has lost two. */
+  @Test
+  void aDiskThatAStableViewHasDisplacedDoesNotCount() {
+    Scenario story = withTask(3);
+    switchPaths(story, false, B);
+    story.awaitView(A, B, C);
+    story.dismissCheckers();
+    story.wipe(C);
+
+    switchPaths(story, true, B);
+    story.start(C);
+    story.runFor(ofSeconds(15));
+
+    assertThat(List.of(A, B, C)).noneMatch(story::isReady);
   }
 
   @Test
