@@ -99,7 +99,7 @@ had promised first from the wrong path and then from its real disk, and the chec
 One of the next 6,000 waited for ever. Two nodes of three had slipped, and the third had ordered the admission of one wrong disk
 before it missed the other node. That view never became stable, but a flush counts against the last roster, so the real disk had no
 seat until it was admitted again. Only one view is unstable at a time, so a slip can cost one disk in this way, which a group survives.
-The seed then wiped a second. The simulator now harms no disk until the nodes that returned are ready, and a scenario has the story.
+The seed then wiped a second. The flush now counts such a disk: see groups-of-three-that-waited.md.
 
 ### What counts as damage
 

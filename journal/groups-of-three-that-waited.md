@@ -16,18 +16,32 @@ after a reboot while those are rebuilt. `WithdrawalFromThreeScenariosTest.thePow
 The sequencer had ordered the admission of a node's wrong directory, and that view never became stable. The node went back to its real disk, and
 another lost its own. The flush counted disks against the last roster, found one of three, and waited, though only one disk was lost.
 
-A replica that still is a voter has forgotten nothing, and no other disk of its node has voted: the witness would say so. So the full-roster flush now also counts a voter that
-any view since the last stable one seats. `WrongPathScenariosTest.suchAnAdmissionDoesNotCostTheGroupTheDiskThatItCouldLose` shows it.
-If that node has also rebooted, nothing shows that the other directory never voted. The group then has one disk that is known to be current, and waits for `viewq recover`,
-so the simulator's seeds still harm no disk at that moment.
+So the full-roster flush now counts a disk that any view since the last stable one seats. If its replica still is a voter, it has forgotten nothing, and no other disk of its node has voted: the witness would say so.
+If the node has also rebooted, the other directory may have voted unseen. The real disk is then an old one, which with the lost disk is one more than the group survives.
+Waiting would not protect against that. Any rebooted disk may be old, and the same history was always accepted if the first replica had been cut off just before it logged that view.
+A disk that a view known to be stable has displaced still does not count.
+
+`WrongPathScenariosTest.suchAnAdmissionDoesNotCostTheGroupTheDiskThatItCouldLose` shows both cases. The simulator's seeds again harm a disk as soon as the nodes are back on their real ones.
 
 ## The leaver and then the newcomer die
 
-This one stays. Between `SEATED` and `RELEASED` the roster has four seats, and two are no majority. The two that are left cannot tell whether the others are dead or cut off.
-Of two pairs that split the four, at most one may go on, and releasing the leaver first only moves the gap to a roster of two.
-A tie could be broken in favour of the pair that stays. That needs weighted majorities in every count of the protocol, to close a gap of some tens of milliseconds after two failures, and was not attempted.
-Nothing is lost, and the group goes on when either node is back, or after `viewq recover`. `MoveOfThreeScenariosTest` shows both, and its `theOtherTwoGoOn` is expected to fail.
+Between `SEATED` and `RELEASED` the roster has four seats, and two are no majority. So with the leaver dead, the newcomer's death stopped two replicas that were a majority of both the old roster and the new.
+
+Now the `SEATED` view is stable once a majority of the roster before it holds it. That is enough, since a flush needs two of the three old seats or three of the four, and either meets those two.
+The entries after it still need three of four, or the release. A leaver that does not answer is first removed from the view, so the two that stay are also a majority of the members, and can release it alone.
+`MoveOfThreeScenariosTest.theOtherTwoGoOn` shows it. The same holds for three replicas that stay in a group of five.
+
+| weighed by argument | why not |
+|---|---|
+| Break the tie for the pair that stays | The pair must be stored in each view, since a new wish can change who stays. And two of four members would be a majority of the previous view. |
+| Release a silent leaver first | If it was only cut off, one lost disk in that step would need an operator. |
+| One view that needs both rosters | Every flush would count twice, in every move. |
+
+What stays: the leaver is still a member when the seat is added, and both it and the newcomer die before the release.
+Two of a view's four members are then left, and the product promises that nothing goes on without a majority of the previous view. A tie-break would weaken that promise.
+Removing every leaver from the view first would keep it, but then a single failure would stop a healthy move. A third failure in that step, of the sequencer, also stops the group, since a flush needs three of the four.
+Nothing is lost, and the group goes on when either node is back, or after `viewq recover`. `theOtherTwoGoOnIfBothDieAtOnce` is expected to fail.
 
 ## Cost
 
-None in speed or formats.
+A move whose leaver has just died waits up to 8 seconds, for its removal from the view. No format changed.

@@ -22,8 +22,8 @@ These were weighed by argument. Only the last was built.
 Enlisting is needed because a replica votes only once it knows that its admission is stable. Without that step the
 sixth seat would be filled by a replica that cannot vote, and a roster of two could never make it stable.
 
-The price: for one step the newcomer is needed like any member. If the leaver of a group of three is dead and
-the newcomer dies within those milliseconds, the group waits for one of them, or for an operator.
+The price: for one step the newcomer is a member like any other. If it and the leaver of a group of three both die
+within those milliseconds, the group waits for one of them, or for an operator (groups-of-three-that-waited.md).
 
 In a scripted run with one writer and a snapshot of 100 KiB, the leaver was released 412 ms after the wish, and 434 ms if it
 was the sequencer (simulated time, news of the record up to 600 ms late).

@@ -11,12 +11,15 @@ Found by models testing replication on real nodes. It was six faults.
 | A group handed its sequencer's role to a disk with syncs of 0.9 s every 10 to 20 s, and stood still for a second each time. | An heir had only to be caught up. | One that holds entries 200 ms after the majority is not fit (`Punctuality`). A quiet group cannot tell, so an heir that may decline first times a write of its own. |
 | With syncs of 450 ms on the sequencer alone, claims took 398 ms instead of 13 during an import. | The sequencer's window waits for its own disk, and nothing made it hand over. | After five seconds of being late each time, it hands over to a replica that was not. |
 
-## What stays open
+## Two reboots beside a voter that is behind
 
-If two of five reboot while a third is far behind, the three voters flush at once, and their view needs the one that is behind. The two come back with current disks,
-but only a stable view can admit them. The sequencer would have to notice that, resign, and have the next flush be a cold start although it has a majority of voters.
-That was not attempted, for want of time to test it. The group waits until the third has caught up, and nothing is lost.
-`LaggardScenariosTest.twoRebootedReplicasStandInForAVoterThatIsBehind` is expected to fail.
+If two of five rebooted while a third was far behind, the group waited until that one had caught up. The two had current disks, but only a stable view could admit them, and that needed three voters.
+
+The sequencer now begins a cold start itself, once its latest view has been unstable for a second although four admitted disks hold it. That is the flush that the group would
+have had if the third were off, under the same rules, and the third's log is considered too if it answers. If the flush fails, an ordinary one follows.
+A wiped replica cannot stand in like this, and a group of three has no disk to spare, so those still wait for the one that is behind.
+
+Cold starts beside slower disks needed more: see cold-start-beside-a-slow-disk.md.
 
 ## Cost
 
