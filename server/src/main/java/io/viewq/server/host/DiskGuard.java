@@ -1,5 +1,7 @@
 package io.viewq.server.host;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.viewq.dispatch.DiskRoom;
 import io.viewq.group.NodeId;
 import java.util.HashMap;
@@ -73,6 +75,7 @@ final class DiskGuard {
     }
     refusing.retainAll(groups);
     int refusedBefore = refusing.size();
+    node.log().forgoReprieveIn(groupsWithALowDisk());
     for (HostedGroup group : groups) {
       List<NodeId> roster = group.replica().roster();
       boolean refuse =
@@ -94,5 +97,13 @@ final class DiskGuard {
     } else if (refusing.isEmpty() && refusedBefore > 0) {
       LOG.info("taking enqueues again: there is disk space");
     }
+  }
+
+  /** Such a replica may take no entries for hours, and the majority is to go on without it. */
+  private Set<Integer> groupsWithALowDisk() {
+    return groups.stream()
+        .filter(group -> group.replica().roster().stream().anyMatch(suspicions::isDiskLow))
+        .map(HostedGroup::number)
+        .collect(toSet());
   }
 }

@@ -6,6 +6,7 @@ import io.viewq.storage.disk.DiskFullException;
 import java.io.IOException;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -295,6 +296,11 @@ public final class SharedLog {
    */
   public boolean isCrowded() {
     return crowded;
+  }
+
+  /** Has what those groups' replicas want be kept up to the hard cap, but never crowd the log. */
+  public void forgoReprieveIn(Set<Integer> groups) {
+    trimmer.forgoReprieveIn(groups);
   }
 
   /** Returns whether writes are waiting for disk space. For any thread. */

@@ -2,6 +2,7 @@ package io.viewq.storage.log;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Decides when the oldest segment may go. It looks only at what is synced, so a crash never finds
@@ -17,6 +18,7 @@ final class Trimmer {
   private final SegmentChain chain;
   private final Collection<GroupJournal> journals;
   private final LogLimits limits;
+  private Set<Integer> withoutReprieve = Set.of();
 
   /** The collection is a live view of all the log's groups. */
   Trimmer(SegmentChain chain, Collection<GroupJournal> journals, LogLimits limits) {
@@ -44,11 +46,21 @@ final class Trimmer {
     return tookWanted;
   }
 
-  /** Whether a replica that is catching up needs the oldest segment. */
+  void forgoReprieveIn(Set<Integer> groups) {
+    withoutReprieve = groups;
+  }
+
+  /** Whether a replica that is catching up, and is worth waiting for, needs the oldest segment. */
   boolean isOldestWanted() {
     return chain
         .oldestSealed()
-        .filter(oldest -> journals.stream().anyMatch(journal -> journal.isWantedIn(oldest)))
+        .filter(
+            oldest ->
+                journals.stream()
+                    .anyMatch(
+                        journal ->
+                            journal.isWantedIn(oldest)
+                                && !withoutReprieve.contains(journal.synced().group())))
         .isPresent();
   }
 
