@@ -27,6 +27,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node that wakes from a long pause does not act on what it knew before. */
 final class PauseScenariosTest {
@@ -38,6 +39,19 @@ final class PauseScenariosTest {
   @Test
   void aFollowerThatWakesAccusesNobody() {
     assertNobodyIsAccusedAfterAPauseOf(List.of(E));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "until it runs again, a node that waits for a core looks like one that has frozen",
+      withExceptions = AssertionError.class)
+  void aSequencerThatIsStarvedForAMomentKeepsItsRole() {
+    story.node(A).setPaused(true);
+    story.runFor(ofMillis(400));
+    story.node(A).setPaused(false);
+    story.runFor(ofSeconds(1));
+
+    assertThat(story.sequencer()).contains(A);
   }
 
   @Test
