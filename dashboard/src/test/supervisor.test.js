@@ -314,11 +314,11 @@ test("a refused retry does not deny a release whose answer was lost", async (t) 
 });
 
 test("a release that the browser has repeated by itself is not denied", async (t) => {
-  cluster.strand("again", "order-a");
+  cluster.strand("again", "order-twice");
   const page = await openDashboard(t);
   const refusal = { status: 503, json: { error: { code: "no_quorum", message: "No majority." } } };
   await page.route("**/release", (route) => route.fetch().then(() => route.fulfill(refusal)));
-  await openRelease(page, "order-a");
+  await openRelease(page, "order-twice");
 
   await press(page, "Release");
 
