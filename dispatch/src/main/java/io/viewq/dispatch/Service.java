@@ -205,6 +205,9 @@ final class Service {
     Queue<Call> calls = new ArrayDeque<>();
     waiters.endWaitsIf(_ -> true);
     waiters.moveUnparkedTo(calls);
+    Predicate<Call> waits = call -> Call.isWaitingClaim(call.request());
+    pending.stream().filter(waits).forEach(calls::add);
+    pending.removeIf(waits);
     calls.forEach(call -> call.passTo(other, clock.monotonicMillis()));
   }
 

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Request;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A replica's group moves away while it has requests under way. */
@@ -22,6 +24,19 @@ final class DepartureTest extends GroupScenario {
     assertThat(waiting.error()).isEqualTo(ErrorCode.NO_QUORUM);
     assertThat(pending.error()).isEqualTo(ErrorCode.NO_QUORUM);
     assertThat(b.submit(robot.claim()).error()).isEqualTo(ErrorCode.NO_QUORUM);
+  }
+
+  @Test
+  void aClaimWhoseWaitEndedDuringTheHandoverIsPassedOnToo() {
+    Client parked = b.send(robot.claim(60_000));
+    Client ended = b.send(robot.claim(100));
+    b.setServing(false);
+    group.pass(200);
+    List<Caller> passed = new ArrayList<>();
+
+    b.dispatcher.passWaitsTo((_, caller) -> passed.add(caller));
+
+    assertThat(passed).containsExactlyInAnyOrder(parked, ended);
   }
 
   @Test
