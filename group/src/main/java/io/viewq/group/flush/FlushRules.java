@@ -61,7 +61,8 @@ public final class FlushRules {
 
   private static final String LOST_DATA =
       "a replica that has its data, since the group is not new: check each node's --data and its"
-          + " mount; or, to give up all that the group held, run 'viewq recover --start-empty'";
+          + " mount; or run 'viewq recover', and only if that refuses, give up all that the group"
+          + " held with 'viewq recover --start-empty'";
 
   private static final String UNVOUCHED_DATA =
       "a replica that is known to have all its data: check each node's --data and its mount; or, to"
