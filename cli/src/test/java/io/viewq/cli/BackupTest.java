@@ -23,6 +23,8 @@ import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Write;
+import io.viewq.server.config.NodeFile;
+import io.viewq.server.directory.FoundingRecord;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -163,6 +165,22 @@ class BackupTest {
           .containsExactly(TASKS - 1L, (long) TASKS, (long) TASKS, (long) TASKS);
       forget(restored);
     }
+  }
+
+  @Test
+  void aGroupThatHasServedIsNotRestoredAgain() throws Exception {
+    Path site = init("served", 1, "--for-restore --groups=2");
+    Path home = site.resolve("n1");
+    FoundingRecord record =
+        new FoundingRecord(home, NodeFile.read(home).cluster().name(), false, Runnable::run);
+
+    record.add(0).join();
+    assertThat(succeed("restore --json", backup, site)).contains("\"n1\",\"groups\":1,");
+
+    Directories.delete(home.resolve("data"));
+    record.add(1).join();
+    assertThat(viewq("restore", backup, site).err()).contains("have served already");
+    assertThat(home.resolve("data")).doesNotExist();
   }
 
   @Test

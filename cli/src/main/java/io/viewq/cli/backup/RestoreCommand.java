@@ -1,6 +1,7 @@
 package io.viewq.cli.backup;
 
 import static io.viewq.cli.CommandException.usage;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.viewq.cli.CommandException;
@@ -21,7 +22,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
@@ -64,7 +67,7 @@ public final class RestoreCommand implements Callable<Integer> {
       description = "As for 'viewq node', if DIR is one node's (default: DIR/data).")
   private Optional<Path> data;
 
-  private record Target(NodeConfig node, Path data) {
+  private record Target(NodeConfig node, Path home, Path data) {
     String name() {
       return node.self().toString();
     }
@@ -92,18 +95,20 @@ public final class RestoreCommand implements Callable<Integer> {
   private void restore(Backup backup) throws IOException, InterruptedException {
     List<Target> targets = targets(backup.manifest());
     RestoreProgress progress = new RestoreProgress(directory, backup.manifest());
+    Map<Target, Restorer> restorers = new HashMap<>();
     for (Target target : targets) {
       requireFit(backup.manifest(), target.node().cluster());
       if (!progress.hasFilled(target.name(), target.data())) {
         Staging.requireUnused(target.data());
       }
+      restorers.put(target, new Restorer(backup, target.node(), target.home()));
     }
     backup.check();
     Backup.Summary summary = backup.summary();
     output.progress().printf("Restoring %s.%n", summary.inWords());
     List<Filled> nodes = new ArrayList<>();
     for (Target target : targets) {
-      Restorer restorer = new Restorer(backup, target.node());
+      Restorer restorer = requireNonNull(restorers.get(target));
       if (targets.size() == 1) {
         restorer.write(target.data()); // It is whole or not, and its directory may be read-only.
       } else if (!progress.hasFilled(target.name(), target.data())) {
@@ -131,14 +136,15 @@ public final class RestoreCommand implements Callable<Integer> {
               .formatted(directory, manifest.initOptions()));
     }
     if (Files.notExists(directory.resolve(ClusterDirectory.CLIENT_FILE))) {
-      return List.of(new Target(NodeFile.read(directory), data.orElse(directory.resolve("data"))));
+      return List.of(
+          new Target(NodeFile.read(directory), directory, data.orElse(directory.resolve("data"))));
     }
     if (data.isPresent()) {
       throw usage("--data is for one node; name its directory, such as " + directory.resolve("n1"));
     }
     return IntStream.rangeClosed(1, NodeFile.read(directory.resolve("n1")).cluster().nodes().size())
         .mapToObj(number -> directory.resolve("n" + number))
-        .map(home -> new Target(NodeFile.read(home), home.resolve("data")))
+        .map(home -> new Target(NodeFile.read(home), home, home.resolve("data")))
         .toList();
   }
 

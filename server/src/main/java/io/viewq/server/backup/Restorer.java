@@ -6,7 +6,9 @@ import io.viewq.group.Checkpoint;
 import io.viewq.group.Restore;
 import io.viewq.server.SystemClock;
 import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.config.ConfigException;
 import io.viewq.server.config.NodeConfig;
+import io.viewq.server.directory.FoundingRecord;
 import io.viewq.server.topology.Topology;
 import io.viewq.storage.Staging;
 import io.viewq.storage.StorageConfig;
@@ -14,22 +16,39 @@ import io.viewq.storage.identity.Owner;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 
 /** Writes the data directory of a new cluster's node from a backup. */
 public final class Restorer {
   private final BackupSource backup;
   private final NodeConfig node;
   private final ClusterConfig cluster;
+  private final List<Integer> groups;
 
-  public Restorer(BackupSource backup, NodeConfig node) {
+  /**
+   * Leaves out the groups that the node has seen founded. A recovery would rank a backup that is
+   * newer than the founding above all that such a group has done since.
+   *
+   * @param home the node's directory
+   * @throws ConfigException if that leaves out all of the node's groups
+   */
+  public Restorer(BackupSource backup, NodeConfig node, Path home) {
     this.backup = backup;
     this.node = node;
     this.cluster = node.cluster();
+    Set<Integer> founded = FoundingRecord.groupsIn(home, cluster.name());
+    List<Integer> seated = Topology.of(cluster).dataGroupsSeating(node.self());
+    this.groups = seated.stream().filter(group -> !founded.contains(group)).toList();
+    if (groups.isEmpty() && !seated.isEmpty()) {
+      throw new ConfigException(
+          "all groups of %s have served already, as %s shows. On an empty disk it copies them from the other nodes. To go back to a backup, make a new cluster with 'viewq init --for-restore'"
+              .formatted(node.self(), home.resolve(FoundingRecord.NAME)));
+    }
   }
 
   /** Returns the groups that the node starts with. */
   public List<Integer> groups() {
-    return Topology.of(cluster).dataGroupsSeating(node.self());
+    return groups;
   }
 
   public void write(Path data) throws IOException, InterruptedException {

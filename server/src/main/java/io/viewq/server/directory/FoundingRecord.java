@@ -60,7 +60,7 @@ public final class FoundingRecord {
     this.home = home;
     this.cluster = cluster;
     this.writer = writer;
-    written = read();
+    written = groupsIn(home, cluster);
     written.forEach(group -> groups.put(group, CompletableFuture.completedFuture(null)));
     isIncomplete = mayHaveServed;
     write(written);
@@ -136,9 +136,14 @@ public final class FoundingRecord {
         .formatted(VERSION, cluster, new TreeSet<>(founded));
   }
 
-  private Set<Integer> read() {
+  /**
+   * Returns the groups that the record in a node's directory lists, and writes nothing. It blocks.
+   *
+   * @throws ConfigException if the file cannot be read
+   */
+  public static Set<Integer> groupsIn(Path home, String cluster) {
     try {
-      return TomlFile.read(home.resolve(NAME), this::parse);
+      return TomlFile.read(home.resolve(NAME), text -> parse(text, cluster));
     } catch (NoSuchFileException _) {
       return Set.of();
     } catch (IOException e) {
@@ -147,7 +152,7 @@ public final class FoundingRecord {
   }
 
   /** Passes over a record that an earlier cluster left in the same directory. */
-  private Set<Integer> parse(String text) {
+  private static Set<Integer> parse(String text, String cluster) {
     Fields fields = TomlFile.given(text, Fields.class);
     TomlFile.requireVersion(fields.version(), VERSION);
     if (fields.clusterId() == null || fields.groups() == null) {

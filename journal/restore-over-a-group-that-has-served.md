@@ -1,0 +1,17 @@
+# A recovery preferred a restored backup to a group's live history
+
+Found by a model reading the code, and then shown on real nodes.
+
+**How it showed.** A restored cluster of three had served. Two nodes lost their disks, and one of them was restored from a backup that the
+old cluster had given after the new one's founding. `viewq recover` went on from that backup, although the third node was whole and answered.
+Its history was set aside, and an acknowledged task was gone. With only one disk lost, the live history won.
+
+**Cause.** A backup's era is dated, and so is a founding's. A recovery takes the highest. `restore` did not look whether the node had served.
+
+**Fix.** `restore` leaves out the groups that the node's `founded.toml` lists, and refuses if none is left. It does not refuse outright, because a
+node that was skipped may have been sent some groups while others still wait for a restore.
+
+**Cost.** None. A node without that file, such as one that never started, cannot tell. It copies each serving group when it starts. If a
+recovery is needed before that, its plan shows under `GOES-ON-FROM` which node it would follow.
+
+**Test.** `BackupTest.aGroupThatHasServedIsNotRestoredAgain`.
