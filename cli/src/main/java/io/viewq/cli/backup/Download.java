@@ -1,6 +1,6 @@
 package io.viewq.cli.backup;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.viewq.cli.CommandException;
 import io.viewq.cli.ExitCode;
@@ -12,29 +12,34 @@ import io.viewq.protocol.wire.NodeAddress;
 import io.viewq.server.backup.Frozen;
 import io.viewq.server.config.Address;
 import io.viewq.storage.store.SnapshotCheck;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpResponse.BodySubscribers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
 /** Copies each group from one of its replicas, and starts again at the next if that one fails. */
 final class Download implements AutoCloseable {
-  private static final Duration TIMEOUT = Duration.ofSeconds(15);
+  /** How long a node may send nothing. A chunk may take longer, since the link may be slow. */
+  private static final Duration SILENCE = Duration.ofSeconds(15);
 
   /** How long a group that no replica gave is tried again, in case the map was behind. */
   private static final Duration PATIENCE = Duration.ofSeconds(10);
@@ -57,12 +62,18 @@ final class Download implements AutoCloseable {
 
   private final MapSource maps;
   private final Credentials credentials;
+  private final Duration silence;
   private final HttpClient http;
   private final Set<Integer> failedNodes = ConcurrentHashMap.newKeySet();
   private volatile ClusterMap newest;
 
   /** {@code maps} gives the present map, for when a group has moved since {@code first}. */
   Download(ClusterMap first, MapSource maps, Credentials credentials) {
+    this(first, maps, credentials, SILENCE);
+  }
+
+  Download(ClusterMap first, MapSource maps, Credentials credentials, Duration silence) {
+    this.silence = silence;
     this.newest = first;
     this.maps = maps;
     this.credentials = credentials;
@@ -155,16 +166,12 @@ final class Download implements AutoCloseable {
             .header("Content-Type", "application/json")
             .POST(BodyPublishers.ofString("{}"))
             .build();
-    CompletableFuture<HttpResponse<byte[]>> answer =
-        http.sendAsync(request, BodyHandlers.ofByteArray());
     HttpResponse<byte[]> response;
     try {
-      // A request's own timeout would not cover a body that stops halfway.
-      response = answer.get(TIMEOUT.toMillis(), MILLISECONDS);
+      response = sendUntilSilent(request);
     } catch (ExecutionException _) {
       throw new NodeFailure("It cannot be reached.");
     } catch (TimeoutException _) {
-      answer.cancel(true);
       throw new NodeFailure("It is silent.");
     }
     if (response.statusCode() == 200) {
@@ -175,6 +182,35 @@ final class Download implements AutoCloseable {
       throw new CommandException(ExitCode.DENIED, why);
     }
     throw new NodeFailure(why);
+  }
+
+  /** A request's own timeout would not cover a body that stops halfway. */
+  private HttpResponse<byte[]> sendUntilSilent(HttpRequest request)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    AtomicLong heardNanos = new AtomicLong(System.nanoTime());
+    ByteArrayOutputStream body = new ByteArrayOutputStream();
+    Consumer<Optional<byte[]>> reader =
+        part -> {
+          heardNanos.set(System.nanoTime());
+          part.ifPresent(body::writeBytes);
+        };
+    CompletableFuture<HttpResponse<byte[]>> answer =
+        http.sendAsync(
+            request,
+            _ ->
+                BodySubscribers.mapping(
+                    BodySubscribers.ofByteArrayConsumer(reader), _ -> body.toByteArray()));
+    while (true) {
+      long heard = heardNanos.get();
+      try {
+        return answer.get(heard + silence.toNanos() - System.nanoTime(), NANOSECONDS);
+      } catch (TimeoutException e) {
+        if (heardNanos.get() == heard) {
+          answer.cancel(true);
+          throw e;
+        }
+      }
+    }
   }
 
   @Override

@@ -16,10 +16,14 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,9 +34,12 @@ import tools.jackson.databind.node.ObjectNode;
 @Timeout(60)
 class DownloadTest {
   private static final Frozen FROZEN = new Frozen(0, 7, 9, 11, 13, 0);
+  private static final Duration SILENCE = Duration.ofSeconds(2);
 
   enum Fault {
     NONE,
+    TRICKLES,
+    FALLS_SILENT,
     REFUSES,
     DAMAGES_A_CHUNK,
     DAMAGES_THE_POSITION,
@@ -47,17 +54,30 @@ class DownloadTest {
   }
 
   @ParameterizedTest
-  @EnumSource(value = Fault.class, names = "NONE", mode = EnumSource.Mode.EXCLUDE)
+  @EnumSource(
+      value = Fault.class,
+      names = {"NONE", "TRICKLES"},
+      mode = EnumSource.Mode.EXCLUDE)
   void onlyAWholeAndIntactCopyIsKept(Fault fault, @TempDir Path directory) throws Exception {
     ClusterMap moved = mapOf(2, Fault.NONE);
 
-    try (Download download = new Download(mapOf(1, fault), _ -> moved, Credentials.NONE)) {
+    try (Download download = new Download(mapOf(1, fault), _ -> moved, Credentials.NONE, SILENCE)) {
       assertThat(download.copy(0, directory)).isEqualTo(FROZEN);
     }
 
     List<byte[]> chunks = new ArrayList<>();
     GroupFile.read(directory.resolve(GroupFile.nameOf(0)), chunks::add);
     assertThat(chunks).containsExactly(onlyChunk());
+  }
+
+  @Test
+  @Tag("slow")
+  void aChunkMayTakeLongWhileItsBytesKeepComing(@TempDir Path directory) throws Exception {
+    ClusterMap map = mapOf(1, Fault.TRICKLES);
+
+    try (Download download = new Download(map, _ -> map, Credentials.NONE, SILENCE)) {
+      assertThat(download.copy(0, directory)).isEqualTo(FROZEN);
+    }
   }
 
   private ClusterMap mapOf(int node, Fault fault) throws IOException {
@@ -76,7 +96,7 @@ class DownloadTest {
     int status = fault == Fault.REFUSES ? 503 : 200;
     server.createContext(
         "/v1/node/backup", call -> answer(call, status, begun.toString().getBytes(UTF_8)));
-    server.createContext("/v1/node/chunks/one", call -> answer(call, 200, chunk));
+    server.createContext("/v1/node/chunks/one", call -> sendChunk(call, chunk, fault));
     server.createContext("/v1/node/chunks/end", call -> answer(call, 200, new byte[0]));
     server.start();
 
@@ -91,9 +111,24 @@ class DownloadTest {
         .build();
   }
 
+  private static void sendChunk(HttpExchange call, byte[] chunk, Fault fault) throws IOException {
+    call.getResponseHeaders().add("Viewq-Next", "end");
+    call.sendResponseHeaders(200, chunk.length);
+    for (byte next : chunk) {
+      call.getResponseBody().write(next);
+      call.getResponseBody().flush();
+      if (fault == Fault.FALLS_SILENT) {
+        return;
+      }
+      if (fault == Fault.TRICKLES) {
+        LockSupport.parkNanos(SILENCE.multipliedBy(2).dividedBy(chunk.length).toNanos());
+      }
+    }
+    call.close();
+  }
+
   private static void answer(HttpExchange call, int status, byte[] body) throws IOException {
     try (call) {
-      call.getResponseHeaders().add("Viewq-Next", "end");
       call.sendResponseHeaders(status, 0);
       call.getResponseBody().write(body);
     }

@@ -1,11 +1,13 @@
 package io.viewq.server.api.http;
 
+import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.viewq.group.Clock;
 import io.viewq.group.Snapshot;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.server.api.Backend;
@@ -26,19 +28,31 @@ final class BackupPages {
   /** Each keeps the store from dropping the rows that have changed since. */
   private static final int MAX_OPEN = 16;
 
-  private static final int IDLE_SECONDS = 30;
+  /**
+   * How long a cursor lasts. On a slow link most of that passes while the chunk that came with it
+   * is on its way.
+   */
+  private static final Duration LIFE = Duration.ofMinutes(5);
+
+  /** After so long its reader may have gone, so it gives way to a backup that finds no room. */
+  private static final Duration GRACE = Duration.ofSeconds(30);
+
   private static final String BYTES = "Content-Type: application/octet-stream\r\n";
 
+  private record Parked(Snapshot snapshot, long sinceMillis) {}
+
   private final Backend backend;
+  private final Clock clock;
   private final Duration patience;
   private final Semaphore room = new Semaphore(MAX_OPEN);
   private final SecureRandom random = new SecureRandom();
 
   /** A snapshot is here between reads, so two requests never read one at once. */
-  private final Map<String, Snapshot> waiting = new ConcurrentHashMap<>();
+  private final Map<String, Parked> waiting = new ConcurrentHashMap<>();
 
   /** {@code patience} is for a replica's thread or the store, either of which may be stuck. */
-  BackupPages(Backend backend, Duration patience) {
+  BackupPages(Backend backend, Duration patience, Clock clock) {
+    this.clock = clock;
     this.patience = patience;
     this.backend = backend;
   }
@@ -46,6 +60,9 @@ final class BackupPages {
   CompletableFuture<Response> begin(String group) {
     if (!group.matches("[0-9]{1,9}")) {
       return completedFuture(Errors.notFound("A group is a number. GET /v1/cluster lists them."));
+    }
+    if (room.availablePermits() == 0) {
+      expireOldest();
     }
     if (!room.tryAcquire()) {
       return completedFuture(
@@ -58,11 +75,12 @@ final class BackupPages {
 
   /** Each cursor works once, so a chunk that is lost or asked for twice cannot go unnoticed. */
   CompletableFuture<Response> read(String cursor) {
-    Snapshot snapshot = waiting.remove(cursor);
-    if (snapshot == null) {
+    Parked parked = waiting.remove(cursor);
+    if (parked == null) {
       return completedFuture(
           Errors.notFound("That cursor was used, or is too old. Begin the group's backup again."));
     }
+    Snapshot snapshot = parked.snapshot();
     return inTime(snapshot.next(), _ -> {})
         .handle(
             (chunk, failure) -> {
@@ -107,15 +125,23 @@ final class BackupPages {
 
   private String park(Snapshot snapshot) {
     String cursor = HexFormat.of().toHexDigits(random.nextLong());
-    waiting.put(cursor, snapshot);
-    CompletableFuture.delayedExecutor(IDLE_SECONDS, SECONDS).execute(() -> expire(cursor));
+    waiting.put(cursor, new Parked(snapshot, clock.monotonicMillis()));
+    CompletableFuture.delayedExecutor(LIFE.toSeconds(), SECONDS).execute(() -> expire(cursor));
     return cursor;
   }
 
+  private void expireOldest() {
+    waiting.entrySet().stream()
+        .min(comparingLong(entry -> entry.getValue().sinceMillis()))
+        .filter(
+            entry -> clock.monotonicMillis() - entry.getValue().sinceMillis() > GRACE.toMillis())
+        .ifPresent(entry -> expire(entry.getKey()));
+  }
+
   private void expire(String cursor) {
-    Snapshot snapshot = waiting.remove(cursor);
-    if (snapshot != null) {
-      close(snapshot);
+    Parked parked = waiting.remove(cursor);
+    if (parked != null) {
+      close(parked.snapshot());
     }
   }
 

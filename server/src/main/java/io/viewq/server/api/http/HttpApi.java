@@ -8,6 +8,7 @@ import io.netty.util.AsciiString;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.server.SystemClock;
 import io.viewq.server.api.Backend;
 import io.viewq.server.api.WrongCluster;
 import io.viewq.server.api.survey.Surveyor;
@@ -51,7 +52,7 @@ public final class HttpApi {
       Duration backupPatience) {
     this.clusterId = backend.clusterMap().getClusterId();
     this.guard = new BrowserGuard(address);
-    this.backups = new BackupPages(backend, backupPatience);
+    this.backups = new BackupPages(backend, backupPatience, new SystemClock());
     this.pages = new NodePages(backend, registry, surveyor);
     this.directory = new DirectoryPages(backend);
   }

@@ -1,0 +1,66 @@
+package io.viewq.server.api.http;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.group.Checkpoint;
+import io.viewq.group.Clock;
+import io.viewq.group.Snapshot;
+import io.viewq.server.api.Backend;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.json.JsonMapper;
+
+class BackupPagesTest {
+  private static final class Endless implements Snapshot {
+    @Override
+    public Checkpoint checkpoint() {
+      return Checkpoint.ORIGIN;
+    }
+
+    @Override
+    public CompletableFuture<Optional<byte[]>> next() {
+      return completedFuture(Optional.of(new byte[1]));
+    }
+
+    @Override
+    public void close() {}
+  }
+
+  private final AtomicLong nowMillis = new AtomicLong();
+  private final Backend backend =
+      (Backend)
+          Proxy.newProxyInstance(
+              getClass().getClassLoader(),
+              new Class<?>[] {Backend.class},
+              (_, _, _) -> completedFuture(new Endless()));
+  private final BackupPages pages =
+      new BackupPages(backend, Duration.ofMinutes(1), Clock.following(nowMillis::get));
+
+  @Test
+  void anOldCursorWorksUntilItsPlaceIsNeeded() {
+    String oldest = begin();
+    nowMillis.addAndGet(1_000);
+    String slow = begin();
+    for (int i = 2; i < 16; i++) {
+      begin();
+    }
+    assertThat(pages.begin("0").join().status().code()).isEqualTo(429);
+
+    nowMillis.addAndGet(60_000);
+    begin();
+
+    assertThat(pages.read(oldest).join().status().code()).isEqualTo(404);
+    assertThat(pages.read(slow).join().status().code()).isEqualTo(200);
+  }
+
+  private String begin() {
+    Response begun = pages.begin("0").join();
+    assertThat(begun.status().code()).isEqualTo(200);
+    return JsonMapper.shared().readTree(begun.body()).required("next").asString();
+  }
+}
