@@ -157,7 +157,7 @@ public final class Router implements AutoCloseable {
 
   private void begin(Errand errand) {
     if (isChangingHands(errand.group())) {
-      errand.setSecondChance(refused -> loop.execute(() -> awaitMap(refused)));
+      errand.setSecondChance(refused -> loop.execute(() -> offerToNewcomer(refused)));
     }
     passedOn.increment();
     offerToReplicas(errand);
@@ -167,6 +167,15 @@ public final class Router implements AutoCloseable {
   private boolean isChangingHands(int group) {
     Topology known = map.get();
     return known.replicasOf(group).size() == 1 && !known.group(group).arriving().isEmpty();
+  }
+
+  /** The next map may be long in coming, since the directory may be down. */
+  private void offerToNewcomer(Errand errand) {
+    returnedHere.remove(errand);
+    errand.setSecondChance(refused -> loop.execute(() -> awaitMap(refused)));
+    List<NodeId> wish = map.get().group(errand.group()).wish();
+    errand.offerTo(wish.stream().filter(node -> !node.equals(self)).toList());
+    advance(errand);
   }
 
   private void awaitMap(Errand errand) {

@@ -52,6 +52,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One group, on n1, n2 and n3, whose replicas the test plays. n4 has none. */
 class RouterTest {
@@ -232,12 +233,26 @@ class RouterTest {
     assertThat(caller.await()).isEqualTo(RESULT);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void aGroupOfOneIsFoundAtItsNewNodeThoughNoMapSaysThatItHasArrived(int asked) throws Exception {
+    node(asked).learn(Assignment.founding(List.of(new NodeId(1))).wishing(List.of(new NodeId(2))));
+    node(1).isServing = false;
+    RecordingCaller caller = node(asked).ask(claim(0));
+
+    arrivalAt(1).caller.reply(NO_QUORUM);
+    arrivalAt(2).caller.reply(RESULT);
+
+    assertThat(caller.await()).isEqualTo(RESULT);
+  }
+
   @Test
   void aGroupOfOneThatNeverArrivesIsGivenUp() throws Exception {
     node(4).learn(Assignment.founding(List.of(new NodeId(1))).wishing(List.of(new NodeId(2))));
     RecordingCaller caller = node(4).ask(claim(0));
 
     arrivalAt(1).caller.reply(NO_QUORUM);
+    arrivalAt(2).caller.reply(NO_QUORUM);
     arrivalAt(1).caller.reply(NO_QUORUM);
 
     assertThat(caller.await()).isEqualTo(NO_QUORUM);
