@@ -30,6 +30,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.Model.ArgSpec;
 import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Model.UsageMessageSpec;
 import picocli.CommandLine.ParameterException;
@@ -69,7 +70,7 @@ public final class Viewq {
     PrintWriter out = new PrintWriter(result, true);
     Failures failures = new Failures(err);
     int exitCode = execute(out, err, failures, withLongOptions(args));
-    if (exitCode != ExitCode.OK.number() && result.isEmpty() && options(args).contains("--json")) {
+    if (exitCode != ExitCode.OK.number() && result.isEmpty() && asksForJson(args)) {
       out.println(failures.asJson(ExitCode.numbered(exitCode)));
     }
     // This also flushes. A script must not take a claim whose token it never saw for a success.
@@ -116,6 +117,10 @@ public final class Viewq {
     return Stream.of(args).takeWhile(arg -> !arg.equals("--")).toList();
   }
 
+  private static boolean asksForJson(String[] args) {
+    return options(args).stream().anyMatch(arg -> arg.matches("--json(=(?i:true))?"));
+  }
+
   /** If picocli knew a short option, it would take every name that begins with it for that. */
   private static String[] withLongOptions(String[] args) {
     String[] spelledOut = args.clone();
@@ -136,6 +141,7 @@ public final class Viewq {
           ExitCode.USAGE, "nothing was done; a name such as -h or -V must come after --");
     }
     checkBooleans(command);
+    checkLists(command);
     return new CommandLine.RunLast().execute(parsed);
   }
 
@@ -191,6 +197,20 @@ public final class Viewq {
           command.commandSpec().commandLine(),
           "Invalid value for option '%s': %s"
               .formatted(option, value.isBlank() ? "it is empty" : "it is neither true nor false"));
+    }
+  }
+
+  /** Picocli takes commas alone, as in an unset "$A,$B", for a list with nothing in it. */
+  private static void checkLists(ParseResult command) {
+    for (ArgSpec arg : command.matchedArgs()) {
+      if (!arg.splitRegex().isEmpty()
+          && arg.originalStringValues().stream().anyMatch(text -> text.matches(",+"))) {
+        throw new ParameterException(
+            command.commandSpec().commandLine(),
+            "Invalid value for %s: it lists nothing"
+                .formatted(
+                    arg instanceof OptionSpec option ? option.longestName() : arg.paramLabel()));
+      }
     }
   }
 

@@ -1,5 +1,7 @@
 package io.viewq.fleet.cluster;
 
+import static java.util.Comparator.comparingLong;
+
 import io.viewq.client.ViewqClient;
 import io.viewq.fleet.FleetException;
 import io.viewq.fleet.link.Credentials;
@@ -10,6 +12,7 @@ import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.ClusterDirectory;
 import io.viewq.server.config.NodeFile;
 import io.viewq.server.config.Protection;
+import io.viewq.server.directory.MapSeed;
 import io.viewq.server.security.Certificates;
 import io.viewq.server.security.SecureDirectory;
 import io.viewq.server.topology.Topology;
@@ -25,6 +28,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 
@@ -115,13 +119,35 @@ public final class LocalCluster implements AutoCloseable {
     return new LocalCluster(launcher, directory, Tenure.KEPT);
   }
 
-  /** Opens the cluster in a directory, or creates one there with ports from the given one up. */
+  /**
+   * Opens the cluster in a directory, or creates one there with ports from the given one up. It
+   * passes over removed nodes, whose files may still be there.
+   */
   public static LocalCluster lasting(Path directory, Shape shape, int firstPort)
       throws IOException {
     if (!Files.exists(directory.resolve(ClusterDirectory.CLIENT_FILE))) {
       create(directory, newConfig(Ports.from(firstPort, shape.nodes()), shape));
     }
-    return open(Launcher.current(), directory);
+    LocalCluster cluster = open(Launcher.current(), directory);
+    cluster.newestMap().ifPresent(cluster::disownRemoved);
+    return cluster;
+  }
+
+  private Optional<Topology> newestMap() {
+    return nodes.stream()
+        .flatMap(
+            node -> new MapSeed(directory.resolve(node.name()), config().name()).read().stream())
+        .max(comparingLong(Topology::version));
+  }
+
+  /** A node with a number that the map has yet to give out was added later. */
+  private void disownRemoved(Topology map) {
+    for (LocalNode node : nodes) {
+      NodeId self = node.config().self();
+      if (self.number() <= map.lastNumber() && map.find(self).isEmpty()) {
+        disown(node);
+      }
+    }
   }
 
   /** Opens the cluster in a directory, which it leaves in place. */

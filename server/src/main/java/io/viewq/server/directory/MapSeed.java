@@ -65,7 +65,7 @@ public final class MapSeed {
    *
    * @throws ConfigException if it cannot be read, since to go on without it is not safe
    */
-  Optional<Topology> read() {
+  public Optional<Topology> read() {
     byte[] packed;
     try {
       packed = Files.readAllBytes(home.resolve(NAME));
