@@ -9,6 +9,6 @@ other node's, which that node deleted. Back on the right path those groups were 
 
 **Fix.** A node starts no replica for a new seat while one of its present seats, in a founded group, has no data.
 
-**Cost.** A wiped node takes new groups only once it has begun to hold its own again. A node with no seat has no way to tell, and takes them as before.
+**Cost.** A wiped node takes new groups only once it has begun to hold its own again. A node with no seat [needed a rule of its own](drained-node-on-a-wrong-path.md).
 
 **Test.** `NodeTest.aNodeOnAWrongPathTakesNoGroupsOnlyCopy`.

@@ -737,6 +737,7 @@ paths:
                 properties:
                   node: { type: string }
                   groups: { type: array, items: { $ref: "#/components/schemas/Replica" } }
+                  arrival_obstacle: { type: string, description: Why no group may move to the node. }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/node/checkup:
@@ -853,7 +854,7 @@ paths:
     post:
       tags: [Inspection]
       operationId: readBackup
-      summary: Take the next chunk of a frozen replica. A cursor works once, within 30 seconds
+      summary: Take the next chunk of a frozen replica. A cursor works once, within 5 minutes, or 30 seconds if its place is needed
       parameters: [{ name: cursor, in: path, required: true, schema: { type: string } }]
       requestBody: { $ref: "#/components/requestBodies/Empty" }
       responses:

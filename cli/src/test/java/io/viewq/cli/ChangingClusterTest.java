@@ -1,6 +1,8 @@
 package io.viewq.cli;
 
 import static io.viewq.cli.CommandTest.run;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,6 +16,8 @@ import io.viewq.client.Zone;
 import io.viewq.dispatch.Caller;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.fleet.cluster.Directories;
+import io.viewq.fleet.cluster.LocalCluster;
+import io.viewq.fleet.cluster.LocalNode;
 import io.viewq.fleet.link.Credentials;
 import io.viewq.group.NodeId;
 import io.viewq.protocol.Zones;
@@ -41,6 +45,8 @@ import io.viewq.server.topology.Verdict;
 import io.viewq.storage.identity.MappedWitness;
 import io.viewq.storage.identity.Owner;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -49,13 +55,16 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
@@ -166,6 +175,84 @@ class ChangingClusterTest {
     assertThat(site().resolve("client.toml")).content().doesNotContain(address(1));
     assertThat(run("enqueue", "bay", "q", "1", "--id=kept", "--json", "--cluster=" + site()).out())
         .containsPattern("created.: ?false");
+  }
+
+  @Test
+  void aLocalClusterStartsWithoutTheNodesThatWereReplaced() throws Exception {
+    found(1, "--groups=1");
+    succeed(cluster("replace", "n1", address(2)));
+    start(2);
+    succeed(cluster("wait"));
+
+    try (LocalCluster local = LocalCluster.lasting(site(), LocalCluster.Shape.DEFAULT, 0)) {
+      assertThat(local.nodes()).extracting(LocalNode::name).containsExactly("n2");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDrainedNodeOnAnotherDiskTakesNoOnlyCopyAndSaysHowToGoOn(boolean isNew) throws Exception {
+    found(2, "--groups=4", "--replicas=1");
+    await(() -> Files.exists(home(2).resolve("synced")));
+    succeed(cluster("drain", "n2"));
+    await(() -> mapAt(2).groupsOf(new NodeId(2)).isEmpty());
+    nodes.remove(2).close();
+    Path data = home(2).resolve("data");
+    Path disk = Files.move(data, scratch.resolve("unmounted"));
+    start(2);
+
+    succeed(cluster("undrain", "n2", "--no-wait"));
+    StringWriter progress = new StringWriter();
+    var waiting =
+        CompletableFuture.supplyAsync(
+            () ->
+                Viewq.run(
+                    new PrintWriter(progress, true),
+                    new PrintWriter(new StringWriter()),
+                    "cluster",
+                    "wait",
+                    "--cluster=" + site()));
+    String advice = "viewq cluster replace n2 " + address(2);
+    await(() -> waiting.isDone() || progress.toString().contains(advice));
+    assertThatThrownBy(() -> waiting.get(2, SECONDS)).isInstanceOf(TimeoutException.class);
+    await(() -> run("status", "--cluster=" + site()).out().contains(advice));
+    assertThat(nodes.get(2).backend().replicas().join()).isEmpty();
+
+    nodes.remove(2).close();
+    int heir = isNew ? 3 : 2;
+    if (isNew) {
+      succeed(cluster("replace", "n2", address(2)));
+      // As if its files had been copied over those of the old node.
+      Files.copy(home(2).resolve("synced"), home(3).resolve("synced"));
+    } else {
+      Directories.delete(data);
+      Files.move(disk, data);
+    }
+    start(heir);
+    assertThat(waiting.get()).isZero();
+    assertThat(mapAt(heir).groupsOf(new NodeId(heir))).isNotEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The map does not know which key signed a revoked token, so it can drop none",
+      withExceptions = AssertionError.class)
+  void aNewSigningKeyMakesRoomForRevocations() throws Exception {
+    found(1, "--groups=1");
+    List<String> ids = LongStream.range(0, 20_000).mapToObj(HexFormat.of()::toHexDigits).toList();
+    nodes.get(1).backend().administration().propose(Proposal.of(new Change.Revoke(ids))).join();
+    nodes.remove(1).stop();
+
+    Path other = scratch.resolve("other");
+    run("init", other.toString(), "--secure", "--nodes=" + address(1));
+    for (String file : List.of("keys/token.key", "n1/token.pub", "admin.token")) {
+      Files.copy(other.resolve(file), site().resolve(file), REPLACE_EXISTING);
+    }
+    start(1);
+    await(nodes.get(1).backend()::isReady);
+
+    Outcome outcome = run("revoke", "f".repeat(16), "--cluster=" + site());
+    assertThat(outcome.err()).doesNotContain("at most 20000 tokens");
   }
 
   @Test

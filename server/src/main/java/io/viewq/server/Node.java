@@ -143,17 +143,15 @@ public final class Node implements AutoCloseable {
     SavedAddresses addresses = new SavedAddresses(AddressBook.SHARED, storage.addressFile(), cache);
     directory.every(SavedAddresses.PERIOD_MILLIS, addresses::update);
     FoundingRecord founded = readFounded(seed.home(), storage, data);
-    host =
-        new Host(
-            new Surroundings(identity, clock, storage, directory, founded, failed),
-            sizing,
-            ordering);
+    Surroundings surroundings =
+        new Surroundings(identity, clock, storage, directory, founded, failed);
+    host = new Host(surroundings, sizing, ordering);
     closers.push(host::close);
     router = new Router(identity, new HostedReplicas(host), sizing.memory(), clock, failed);
     closers.push(router::close);
     host.passWaitsTo(router::submit);
     BooleanSupplier takesTokens = security == null ? () -> true : security.tokens()::isCurrent;
-    backend = new NodeBackend(config, host, router, directory, sizing.memory(), takesTokens);
+    backend = new NodeBackend(host, router, surroundings, sizing.memory(), takesTokens);
 
     closers.push(PeerPort.open(identity, this::acceptorFor, failed)::close);
     EventLoopGroup loops = Threads.startLoops("client", sizing.clientThreads());

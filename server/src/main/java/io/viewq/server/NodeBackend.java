@@ -14,6 +14,7 @@ import io.viewq.server.directory.Directory;
 import io.viewq.server.host.CurrentSnapshot;
 import io.viewq.server.host.Host;
 import io.viewq.server.host.HostedGroup;
+import io.viewq.server.host.Surroundings;
 import io.viewq.server.loop.Budget;
 import io.viewq.server.relay.Router;
 import java.util.List;
@@ -23,6 +24,7 @@ import java.util.function.BooleanSupplier;
 
 /** What the client ports call. */
 final class NodeBackend implements Backend {
+  private final Surroundings node;
   private final Host host;
   private final Router router;
   private final Budget searches;
@@ -33,12 +35,10 @@ final class NodeBackend implements Backend {
   private final Administration administration;
 
   NodeBackend(
-      NodeConfig config,
-      Host host,
-      Router router,
-      Directory directory,
-      MemoryPlan memory,
-      BooleanSupplier takesTokens) {
+      Host host, Router router, Surroundings node, MemoryPlan memory, BooleanSupplier takesTokens) {
+    NodeConfig config = node.identity().config();
+    Directory directory = node.directory();
+    this.node = node;
     this.searches = new Budget(memory.searchBytes());
     this.takesTokens = takesTokens;
     this.host = host;
@@ -62,6 +62,11 @@ final class NodeBackend implements Backend {
   @Override
   public boolean mayAdmit(int requestBytes) {
     return host.mayAdmit(requestBytes);
+  }
+
+  @Override
+  public Optional<String> arrivalObstacle() {
+    return node.arrivalObstacle();
   }
 
   @Override

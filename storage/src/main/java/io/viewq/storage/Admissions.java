@@ -1,6 +1,7 @@
 package io.viewq.storage;
 
 import io.viewq.storage.identity.DeferredWitness;
+import io.viewq.storage.identity.DiskHistory;
 import io.viewq.storage.identity.Witness.Testimony;
 import io.viewq.storage.log.LogSetup;
 import io.viewq.storage.log.SharedLog;
@@ -14,10 +15,12 @@ public final class Admissions {
   private final SharedLog log;
   private final LogSetup setup;
   private final Set<Integer> groups = new HashSet<>();
+  private final boolean hasServed;
   private volatile boolean hasAny;
   private volatile long completeGroups;
 
-  Admissions(DeferredWitness witness, SharedLog log, LogSetup setup) {
+  Admissions(DeferredWitness witness, SharedLog log, LogSetup setup, DiskHistory history) {
+    hasServed = !history.entries().isEmpty();
     this.witness = witness;
     this.log = log;
     this.setup = setup;
@@ -39,6 +42,14 @@ public final class Admissions {
     if (isComplete) {
       completeGroups = Testimony.digestOf(log.groups());
     }
+  }
+
+  /**
+   * Whether groups have admitted some disk of this node, but none this one. It is then a new disk
+   * or a wrong path, and nothing tells which. For any thread.
+   */
+  public boolean isSubstitute() {
+    return hasServed && !hasAny;
   }
 
   /** Whether any group has ever admitted the disk. For any thread. */

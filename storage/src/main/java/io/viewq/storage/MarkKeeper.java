@@ -2,6 +2,7 @@ package io.viewq.storage;
 
 import io.viewq.storage.disk.RealDisk;
 import io.viewq.storage.identity.DiskHistory;
+import io.viewq.storage.identity.Owner;
 import io.viewq.storage.identity.SyncMark;
 import java.io.Closeable;
 import java.io.IOException;
@@ -26,20 +27,22 @@ final class MarkKeeper implements Closeable {
   /** The node's directory is often on a system disk that is not meant for many writes. */
   private static final Duration COPY_INTERVAL = Duration.ofSeconds(1);
 
+  private final Owner owner;
   private final SyncMark mark;
   private final Admissions admissions;
   private final CountDownLatch closed = new CountDownLatch(1);
   private boolean hasCopyFailed;
 
-  MarkKeeper(SyncMark mark, Admissions admissions) {
+  MarkKeeper(SyncMark mark, Admissions admissions, Owner owner) {
+    this.owner = owner;
     this.mark = mark;
     this.admissions = admissions;
   }
 
   /** It is only further evidence, so a node whose directory is unusable goes without. */
-  static DiskHistory readHistory(Path home) {
+  static DiskHistory readHistory(Path home, Owner owner) {
     try (RealDisk disk = new RealDisk(home)) {
-      return DiskHistory.read(disk);
+      return DiskHistory.read(disk, owner);
     } catch (IOException e) {
       LOG.warn("cannot read {}: {}", home.resolve(SyncMark.FILE), e.toString());
       return DiskHistory.EMPTY;
@@ -68,10 +71,10 @@ final class MarkKeeper implements Closeable {
 
   private void copy(SyncMark.Note note, Path home) {
     try (RealDisk disk = new RealDisk(home)) {
-      DiskHistory stored = DiskHistory.read(disk);
+      DiskHistory stored = DiskHistory.read(disk, owner);
       DiskHistory next = stored.with(note, admissions.completeGroups());
       if (!next.equals(stored)) {
-        next.write(disk);
+        next.write(disk, owner);
       }
       hasCopyFailed = false;
     } catch (IOException e) {

@@ -90,10 +90,14 @@ public final class NodeStorage implements AutoCloseable {
           DataDirectory.open(
               setup,
               recovery.start("log-scanner", readers),
-              config.home().map(MarkKeeper::readHistory).orElse(DiskHistory.EMPTY));
+              config
+                  .home()
+                  .map(home -> MarkKeeper.readHistory(home, config.owner()))
+                  .orElse(DiskHistory.EMPTY));
     }
     headroom.takeBack();
-    MarkKeeper marks = own(new MarkKeeper(directory.mark(), directory.admissions()));
+    MarkKeeper marks =
+        own(new MarkKeeper(directory.mark(), directory.admissions(), config.owner()));
     threads.start("mark-sync", 1).execute(marks::keepSynced);
     config
         .home()

@@ -168,7 +168,7 @@ final class Startup {
   private DataDirectory judged(
       Incarnation incarnation, Standing standing, String reason, SharedLog log) {
     return new DataDirectory(
-        incarnation, standing, reason, log, new Admissions(witness, log, logSetup), mark);
+        incarnation, standing, reason, log, new Admissions(witness, log, logSetup, history), mark);
   }
 
   private long newId() {

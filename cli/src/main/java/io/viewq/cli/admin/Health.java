@@ -19,6 +19,7 @@ record Health(String clusterId, List<Node> nodes, List<Group> groups, Group dire
    * One node.
    *
    * @param state {@code ready}, {@code not ready}, or why it did not answer
+   * @param arrivalObstacle why no group may move to it
    */
   record Node(
       String node,
@@ -27,7 +28,8 @@ record Health(String clusterId, List<Node> nodes, List<Group> groups, Group dire
       long replicas,
       long ready,
       long sequences,
-      boolean diskLow) {
+      boolean diskLow,
+      @Nullable String arrivalObstacle) {
     boolean answered() {
       return state.equals("ready") || state.equals("not ready");
     }
@@ -108,7 +110,8 @@ record Health(String clusterId, List<Node> nodes, List<Group> groups, Group dire
                         it.replicas(),
                         it.ready(),
                         it.sequences(),
-                        low.contains(it.node())))
+                        low.contains(it.node()),
+                        it.arrivalObstacle()))
             .toList(),
         groups,
         directory);
@@ -133,7 +136,8 @@ record Health(String clusterId, List<Node> nodes, List<Group> groups, Group dire
         placed,
         ready,
         report.replicas().stream().filter(Replica::sequences).count(),
-        /* diskLow= */ false);
+        /* diskLow= */ false,
+        report.arrivalObstacle());
   }
 
   private static Group group(int group, List<NodeReport> roster) {

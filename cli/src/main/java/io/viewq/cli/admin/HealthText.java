@@ -48,6 +48,10 @@ final class HealthText {
     if (!low.isEmpty()) {
       out.printf("The disk is low on %s, so enqueues may get disk_full.%n", low);
     }
+    health.nodes().stream()
+        .map(Health.Node::arrivalObstacle)
+        .filter(Objects::nonNull)
+        .forEach(why -> out.println(Terminal.escape(why) + "."));
   }
 
   static void nodes(PrintWriter out, Health health) {

@@ -9,8 +9,14 @@ import org.jspecify.annotations.Nullable;
  * What one node said about its replicas.
  *
  * @param problem why it said nothing; empty if it answered
+ * @param arrivalObstacle why no group may move to it
  */
-record NodeReport(NodeAddress address, String problem, List<Replica> replicas) {
+record NodeReport(
+    NodeAddress address, String problem, List<Replica> replicas, @Nullable String arrivalObstacle) {
+  NodeReport(NodeAddress address, String problem, List<Replica> replicas) {
+    this(address, problem, replicas, null);
+  }
+
   /** One entry of {@code GET /v1/node}. */
   record Replica(
       int group, String role, boolean ready, @Nullable String waitingFor, @Nullable String logEnd) {

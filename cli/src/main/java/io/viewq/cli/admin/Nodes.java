@@ -34,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Asks a cluster's nodes, over HTTP, what each of them knows by itself. */
@@ -46,7 +47,8 @@ final class Nodes implements AutoCloseable {
   /** A node that takes longer is waited for, but no longer holds up the others. */
   private static final int TURN_MILLIS = 500;
 
-  private record NodePage(String node, List<NodeReport.Replica> groups) {}
+  private record NodePage(
+      String node, List<NodeReport.Replica> groups, @Nullable String arrivalObstacle) {}
 
   private record VitalsPage(String node, Vitals vitals) {
     record Vitals(boolean diskLow) {}
@@ -122,7 +124,7 @@ final class Nodes implements AutoCloseable {
     return report(
         node.address(),
         fetch(request(node.address(), "/v1/node/directory"), NodeReport.Replica.class)
-            .thenApply(replica -> new NodePage(node.name(), List.of(replica))));
+            .thenApply(replica -> new NodePage(node.name(), List.of(replica), null)));
   }
 
   /** Has those nodes try their disks. Returns what is wrong with each that is not sound. */
@@ -221,7 +223,7 @@ final class Nodes implements AutoCloseable {
         .thenApply(
             page ->
                 page.node().equals("n" + node.getNumber())
-                    ? new NodeReport(node, "", page.groups())
+                    ? new NodeReport(node, "", page.groups(), page.arrivalObstacle())
                     : new NodeReport(node, page.node() + " answers instead", List.of()))
         .exceptionally(
             failure -> {

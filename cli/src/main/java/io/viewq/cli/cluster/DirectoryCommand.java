@@ -5,6 +5,7 @@ import io.viewq.cli.CommandException;
 import io.viewq.cli.ExitCode;
 import io.viewq.cli.FileErrors;
 import io.viewq.cli.text.Output;
+import io.viewq.cli.text.Terminal;
 import io.viewq.fleet.FleetException;
 import io.viewq.fleet.cluster.DirectoryClient;
 import io.viewq.group.NodeId;
@@ -33,6 +34,9 @@ abstract class DirectoryCommand implements Callable<Integer> {
 
   /** Progress is shown at most this often, and at least ten times less often. */
   private static final Duration LINE_INTERVAL = Duration.ofSeconds(2);
+
+  /** So many are asked with each line whether they refuse groups. Those that do stay among them. */
+  private static final int NEWCOMERS_ASKED = 3;
 
   @Mixin ClusterOptions cluster;
   @Mixin Output output;
@@ -100,6 +104,7 @@ abstract class DirectoryCommand implements Callable<Integer> {
       Duration due = line.equals(shown) ? LINE_INTERVAL.multipliedBy(10) : LINE_INTERVAL;
       if (Instant.now().isAfter(shownAt.plus(due))) {
         output.progress().println(line);
+        showObstacles(directory, page.map());
         shown = line;
         shownAt = Instant.now();
       }
@@ -114,6 +119,23 @@ abstract class DirectoryCommand implements Callable<Integer> {
       }
     }
     return page.map();
+  }
+
+  private void showObstacles(DirectoryClient directory, Topology map)
+      throws IOException, InterruptedException {
+    List<Member> newcomers =
+        map.groups().stream()
+            .filter(group -> group.target().size() == 1)
+            .flatMap(group -> group.arriving().stream())
+            .distinct()
+            .limit(NEWCOMERS_ASKED)
+            .flatMap(node -> map.find(node).stream())
+            .toList();
+    for (Member newcomer : newcomers) {
+      directory
+          .arrivalObstacleAt(newcomer.address())
+          .ifPresent(why -> output.progress().println(Terminal.escape(why) + "."));
+    }
   }
 
   /** Returns the node that answers first, and then all others, since that one may be leaving. */

@@ -110,6 +110,13 @@ public final class DirectoryClient implements AutoCloseable {
         .orElse("no answer");
   }
 
+  /** Returns why no group may move to a node, if it answers and says so. */
+  public Optional<String> arrivalObstacleAt(Address node) throws Refusal, InterruptedException {
+    return send(credentials.request(node, "/v1/node"))
+        .map(page -> page.get("arrival_obstacle"))
+        .map(JsonNode::asString);
+  }
+
   @Override
   public void close() {
     http.shutdownNow();

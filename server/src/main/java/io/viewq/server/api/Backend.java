@@ -66,6 +66,11 @@ public interface Backend {
     return CompletableFuture.completedFuture(Optional.empty());
   }
 
+  /** Says why no group may move to this node, and what to do about it. */
+  default Optional<String> arrivalObstacle() {
+    return Optional.empty();
+  }
+
   /** Whether a load balancer should send requests here: some of them can be served. */
   default boolean isServing() {
     return isReady();

@@ -9,6 +9,7 @@ import io.viewq.server.topology.Placement;
 import io.viewq.server.topology.Topology;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -96,23 +97,33 @@ final class Mover {
     return map.replicasOf(group).contains(node.self());
   }
 
+  private boolean mayTakeArrivals() {
+    Optional<String> obstacle =
+        assigned.stream().allMatch(this::seatsThisNode)
+            ? Optional.empty()
+            : node.arrivalObstacle().or(this::lackOfData);
+    if (!wasHoldingArrivals) {
+      obstacle.ifPresent(LOG::warn);
+    }
+    wasHoldingArrivals = obstacle.isPresent();
+    return obstacle.isEmpty();
+  }
+
   /**
    * A node that lacks the data of its seats may be on a wrong path. What moved there would be
    * deleted at its source, and then be missing on the right path.
    */
-  private boolean mayTakeArrivals() {
+  private Optional<String> lackOfData() {
     List<Integer> lacking =
         ordering.replicas().stream()
             .filter(host -> seatsThisNode(host.group()) && host.peek().logEnd().isEmpty())
             .map(ReplicaHost::group)
             .filter(group -> map.showsFounded(group) || node.founded().forbidsFounding(group))
             .toList();
-    boolean isHolding = !lacking.isEmpty() && !assigned.stream().allMatch(this::seatsThisNode);
-    if (isHolding && !wasHoldingArrivals) {
-      LOG.warn("no replica moves here until this node has the data of its groups {}", lacking);
-    }
-    wasHoldingArrivals = isHolding;
-    return !isHolding;
+    return lacking.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "no replica moves here until this node has the data of its groups " + lacking);
   }
 
   private void guardFounding(ReplicaHost host) {

@@ -217,7 +217,7 @@ public final class Editor {
         map.withRevoked(Stream.concat(map.revoked().stream(), tokens.stream()).toList());
     if (next.revoked().size() > MAX_REVOKED) {
       throw new ConfigException(
-          "at most %d tokens can be revoked; replace the key that signs them"
+          "at most %d tokens can ever be revoked; to void this one, replace the key that signs all tokens"
               .formatted(MAX_REVOKED));
     }
     return next;

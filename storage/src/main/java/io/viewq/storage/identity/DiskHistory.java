@@ -1,5 +1,8 @@
 package io.viewq.storage.identity;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.viewq.storage.disk.Checksums;
 import io.viewq.storage.disk.Disk;
 import io.viewq.storage.identity.SyncMark.Note;
 import java.io.IOException;
@@ -31,8 +34,13 @@ public record DiskHistory(List<Entry> entries) {
     private static final int BYTES = Note.BYTES + Long.BYTES;
   }
 
-  public static DiskHistory read(Disk home) throws IOException {
-    return fileIn(home).read().map(DiskHistory::decode).orElse(EMPTY);
+  /** Passes over what another node has left in the same directory. */
+  public static DiskHistory read(Disk home, Owner owner) throws IOException {
+    return fileIn(home)
+        .read()
+        .filter(body -> body.getInt() == digestOf(owner))
+        .map(DiskHistory::decode)
+        .orElse(EMPTY);
   }
 
   private static DiskHistory decode(ByteBuffer from) {
@@ -44,10 +52,11 @@ public record DiskHistory(List<Entry> entries) {
   }
 
   /** Replaces the file, durably. */
-  public void write(Disk home) throws IOException {
+  public void write(Disk home, Owner owner) throws IOException {
     SectorFile file = fileIn(home);
     file.write(
         into -> {
+          into.putInt(digestOf(owner));
           for (Entry entry : entries) {
             entry.note().encode(into);
             into.putLong(entry.groups());
@@ -57,7 +66,12 @@ public record DiskHistory(List<Entry> entries) {
   }
 
   private static SectorFile fileIn(Disk home) {
-    return new SectorFile(home, SyncMark.FILE, MOST_DISKS * Entry.BYTES);
+    return new SectorFile(home, SyncMark.FILE, Integer.BYTES + MOST_DISKS * Entry.BYTES);
+  }
+
+  private static int digestOf(Owner owner) {
+    byte[] name = (owner.clusterId() + "/" + owner.node().number()).getBytes(UTF_8);
+    return Checksums.crc(name, 0, name.length);
   }
 
   public Optional<Note> noteOn(long disk) {

@@ -113,7 +113,11 @@ final class NodePages {
     return inTime(
         backend.replicas(),
         replicas ->
-            Response.ok(json -> ownName(json).objects("groups", replicas, NodePages::replica)));
+            Response.ok(
+                json -> {
+                  ownName(json).objects("groups", replicas, NodePages::replica);
+                  backend.arrivalObstacle().ifPresent(why -> json.put("arrival_obstacle", why));
+                }));
   }
 
   CompletableFuture<Response> checkup() {
