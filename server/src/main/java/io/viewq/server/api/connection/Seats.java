@@ -77,7 +77,7 @@ final class Seats extends ChannelInboundHandlerAdapter {
   private synchronized @Nullable Seat takeSeat(long nowNanos) {
     boolean isFull = seats.isUsedUp();
     if (isFull) {
-      SequencedSet<Seat> exposed = isShelterOver(nowNanos) ? sheltered : strangers;
+      SequencedSet<Seat> exposed = isShelteredNext(nowNanos) ? sheltered : strangers;
       if (exposed.isEmpty() || leaving >= MAX_LEAVING) {
         return null;
       }
@@ -87,8 +87,14 @@ final class Seats extends ChannelInboundHandlerAdapter {
     return new Seat(nowNanos, isFull);
   }
 
-  private boolean isShelterOver(long nowNanos) {
-    return !sheltered.isEmpty() && nowNanos - sheltered.getFirst().takenNanos >= SHELTER_NANOS;
+  /** Once its shelter is over, a seat takes its turn by age like any other. */
+  private boolean isShelteredNext(long nowNanos) {
+    if (sheltered.isEmpty()) {
+      return false;
+    }
+    long takenNanos = sheltered.getFirst().takenNanos;
+    return nowNanos - takenNanos >= SHELTER_NANOS
+        && (strangers.isEmpty() || strangers.getFirst().takenNanos - takenNanos >= 0);
   }
 
   private void noteFull() {

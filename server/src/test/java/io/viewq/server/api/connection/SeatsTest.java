@@ -46,6 +46,19 @@ class SeatsTest {
     assertThat(first).noneMatch(EmbeddedChannel::isOpen);
   }
 
+  @Test
+  void olderStrangersGoBeforeOneWhoseShelterHasEnded() {
+    port.advanceTimeBy(1, SECONDS);
+    EmbeddedChannel slow = arrive();
+    port.advanceTimeBy(2, SECONDS);
+
+    arrive(FREE - 1);
+    assertThat(slow.isOpen()).isTrue();
+
+    arrive();
+    assertThat(slow.isOpen()).isFalse();
+  }
+
   private List<EmbeddedChannel> arrive(int count) {
     return Stream.generate(this::arrive).limit(count).toList();
   }
