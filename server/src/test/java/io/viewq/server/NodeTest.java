@@ -358,6 +358,46 @@ class NodeTest {
     await("the operator's word", () -> !recover(1, true).isEmpty());
   }
 
+  @Test
+  @Tag("slow")
+  void aSeedFromBeforeTheFirstMoveStartsNoGroupEmptyEither() throws Exception {
+    drainBehindAnOutdatedSeed();
+    Files.createDirectory(disks.resolve("first-home1").resolve(FoundingRecord.NAME + ".new"));
+
+    start(new NodeConfig(new NodeId(1), cluster), "first", "empty");
+    await("n1 to wait", () -> waitsFor(1, "viewq recover --start-empty"));
+
+    assertThat(recover(1, true)).isEmpty();
+    assertThat(nodes.get(1).backend().administration().recover().join()).isFalse();
+  }
+
+  @Test
+  @Tag("slow")
+  @ExpectedToFail(
+      value = "nothing shows that the directory was read-only during the moves",
+      withExceptions = AssertionError.class)
+  void anOutdatedSeedStartsNoGroupEmptyOnceItsDirectoryIsWritable() throws Exception {
+    drainBehindAnOutdatedSeed();
+
+    start(new NodeConfig(new NodeId(1), cluster), "first", "empty");
+    await("n1 to wait", () -> waitsFor(1, "viewq recover --start-empty"));
+
+    assertThat(recover(1, true)).isEmpty();
+  }
+
+  /** Leaves both nodes stopped, and n1 with the seed that it had before its groups moved to n2. */
+  private void drainBehindAnOutdatedSeed() throws Exception {
+    cluster = TestClusters.cluster(2, 4, 1);
+    restartAllOn("first");
+    await("all to be founded", () -> map(1).groups().stream().allMatch(Placement::founded));
+    Topology unmoved = map(1);
+    change(new Change.Drain(List.of(new NodeId(1))));
+    await("the moves", () -> map(2).hasMoved() && map(2).isSettled());
+    nodes.remove(1).close();
+    nodes.remove(2).close();
+    new MapSeed(disks.resolve("first-home1"), cluster.name()).writeIfAllFounded(unmoved);
+  }
+
   private void moveAwayFromTheOnlyFounder(boolean isRemoved) throws Exception {
     cluster = TestClusters.cluster(1, 1, 1);
     start(1, "first");

@@ -136,6 +136,11 @@ public final class Directory implements AutoCloseable {
     return cache.get();
   }
 
+  /** See {@link MapCache#mayHaveSeenMoves}. */
+  public boolean mayHaveSeenMoves() {
+    return cache.mayHaveSeenMoves();
+  }
+
   /** Whether the map has been compared with another node's since this one started. */
   public boolean isInTouch() {
     return isInTouch;

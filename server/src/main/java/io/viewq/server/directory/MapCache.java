@@ -34,7 +34,7 @@ public final class MapCache implements Supplier<Topology> {
   /** What an older map had revoked and the newest has not, since a recovery lost it. */
   private final Set<String> lostRevocations = new HashSet<>();
 
-  private Topology seeded;
+  private volatile Topology seeded;
   private Topology onDisk;
   private volatile Topology map;
   private Register.Content packed;
@@ -62,6 +62,14 @@ public final class MapCache implements Supplier<Topology> {
   @Override
   public Topology get() {
     return map;
+  }
+
+  /**
+   * Whether groups may have moved with this node's help. A published seed lets them even while it
+   * cannot be renewed, so it may show no move though there were some. For any thread.
+   */
+  boolean mayHaveSeenMoves() {
+    return seeded.isPublished() || map.hasMoved();
   }
 
   Register.Content packed() {
@@ -188,7 +196,7 @@ public final class MapCache implements Supplier<Topology> {
    */
   private boolean isSeedBehind() {
     return !seeded.revoked().equals(map.revoked())
-        || ((seeded.isPublished() || map.hasMoved())
+        || (mayHaveSeenMoves()
             && !(seeded.groups().equals(map.groups()) && seeded.nodes().equals(map.nodes())));
   }
 

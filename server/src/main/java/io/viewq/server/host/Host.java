@@ -10,6 +10,7 @@ import io.viewq.group.replica.Replica;
 import io.viewq.server.api.Backend.ReplicaState;
 import io.viewq.server.api.RecoveryOrder;
 import io.viewq.server.config.Sizing;
+import io.viewq.server.directory.MapSeed;
 import io.viewq.server.loop.IoLoop;
 import io.viewq.server.loop.Workers;
 import io.viewq.server.peer.PeerPort;
@@ -261,10 +262,14 @@ public final class Host implements AutoCloseable {
    */
   private Consent allowed(Consent given) {
     Optional<String> obstacle = node.founded().obstacle();
-    if (!given.mayStartEmpty() || obstacle.isEmpty() || !node.directory().map().hasMoved()) {
+    if (!given.mayStartEmpty() || obstacle.isEmpty() || !node.directory().mayHaveSeenMoves()) {
       return given;
     }
-    LOG.warn("a recovery starts no group empty here: that needs {}", obstacle.get());
+    LOG.warn(
+        "a recovery starts no group empty here, since groups may have moved away since {} was"
+            + " written. It needs that file from a node that has kept it current, and {}",
+        MapSeed.NAME,
+        obstacle.get());
     return new Consent(given.leastEnd(), /* mayStartEmpty= */ false);
   }
 
