@@ -16,12 +16,12 @@ after a reboot while those are rebuilt. `WithdrawalFromThreeScenariosTest.thePow
 The sequencer had ordered the admission of a node's wrong directory, and that view never became stable. The node went back to its real disk, and
 another lost its own. The flush counted disks against the last roster, found one of three, and waited, though only one disk was lost.
 
-So the full-roster flush now counts a disk that any view since the last stable one seats. If its replica still is a voter, it has forgotten nothing, and no other disk of its node has voted: the witness would say so.
-If the node has also rebooted, the other directory may have voted unseen. The real disk is then an old one, which with the lost disk is one more than the group survives.
-Waiting would not protect against that. Any rebooted disk may be old, and the same history was always accepted if the first replica had been cut off just before it logged that view.
-A disk that a view known to be stable has displaced still does not count.
+So the full-roster flush now counts a voter that any view since the last stable one seats. It has forgotten nothing, and no other disk of its node has voted: the witness would say so.
 
-`WrongPathScenariosTest.suchAnAdmissionDoesNotCostTheGroupTheDiskThatItCouldLose` shows both cases. The simulator's seeds again harm a disk as soon as the nodes are back on their real ones.
+If the node has also rebooted, the group still waits for `viewq recover`. Counting its disk was tried, and [lost acknowledged claims](displaced-disk-counted.md). So the simulator's seeds harm no disk
+until nodes that are back on their real ones are ready.
+
+`WrongPathScenariosTest.suchAnAdmissionDoesNotCostTheGroupTheDiskThatItCouldLose` shows the fix, and `norDoesItIfTheNodeReboots` is expected to fail.
 
 ## The leaver and then the newcomer die
 

@@ -184,13 +184,16 @@ public final class FlushRules {
   }
 
   /**
-   * Whether a replica has the disk that is seated for it. A view that no log shows to be stable
-   * displaces none: if another disk has voted since, this is one old disk, as any unproven one may
-   * be.
+   * Whether a replica has the disk that is seated for it. A view that may never have become stable
+   * does not displace a voter: that it still is one shows that no other disk of its node has voted.
+   * It does displace any other, since it may be stable although no log that is left says so.
    */
   private boolean hasItsDisk(NodeId node, LogOutline adopted) {
-    return adopted.viewsFrom(knownStable(adopted)).stream()
-        .anyMatch(view -> hasSeatedDisk(reportOf(node), view.roster().incarnationOf(node)));
+    Report report = reportOf(node);
+    View last = adopted.lastView();
+    return (last != null && hasSeatedDisk(report, last.roster().incarnationOf(node)))
+        || adopted.viewsFrom(knownStable(adopted)).stream()
+            .anyMatch(view -> isVoter(report, view.roster().incarnationOf(node)));
   }
 
   /**

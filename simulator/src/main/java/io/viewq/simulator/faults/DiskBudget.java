@@ -32,6 +32,9 @@ final class DiskBudget implements Observer {
   /** The forgetful nodes that have lost only what their replicas chose to give up. */
   private final Set<NodeId> withdrawn = new HashSet<>();
 
+  /** Nodes that are back on their real disks, of which an unstable view may have displaced one. */
+  private final Set<NodeId> returning = new HashSet<>();
+
   DiskBudget(Cluster cluster) {
     this.cluster = cluster;
   }
@@ -53,7 +56,7 @@ final class DiskBudget implements Observer {
    */
   boolean spendOnWithdrawal(NodeId node, BooleanSupplier attempt) {
     List.copyOf(forgetful).forEach(this::review);
-    boolean allowed = (withdrawn.containsAll(forgetful) && !isReserved) || affords(node);
+    boolean allowed = (withdrawn.containsAll(forgetful) && !isOnHold()) || affords(node);
     boolean withdrew = allowed && attempt.getAsBoolean();
     if (withdrew && forgetful.add(node)) {
       withdrawn.add(node);
@@ -65,7 +68,7 @@ final class DiskBudget implements Observer {
     int minority = cluster.setup().size() - cluster.setup().majority();
     return forgetful.contains(node)
         ? forgetful.size() <= minority
-        : forgetful.size() < minority && !isReserved;
+        : forgetful.size() < minority && !isOnHold();
   }
 
   /** Like {@link #spendOnLoss}, for a loss that may not show. */
@@ -80,13 +83,19 @@ final class DiskBudget implements Observer {
   /** Returns whether no node is forgetful, and if so allows no loss until {@link #release}. */
   boolean reserve() {
     List.copyOf(forgetful).forEach(this::review);
-    boolean isFree = forgetful.isEmpty() && !isReserved;
+    boolean isFree = forgetful.isEmpty() && !isOnHold();
     isReserved |= isFree;
     return isFree;
   }
 
-  void release() {
+  /** Allows losses again, once those nodes are ready. */
+  void release(List<NodeId> returned) {
     isReserved = false;
+    returning.addAll(returned);
+  }
+
+  private boolean isOnHold() {
+    return isReserved || !returning.isEmpty();
   }
 
   @Override
@@ -101,6 +110,7 @@ final class DiskBudget implements Observer {
     if (IntStream.range(0, cluster.setup().groups()).allMatch(it -> hasRecovered(node, it))) {
       forgetful.remove(id);
       withdrawn.remove(id);
+      returning.remove(id);
       if (id.equals(deceptive)) {
         deceptive = null;
       }

@@ -36,8 +36,8 @@ final class WrongPaths {
   /** Puts the nodes that slipped together back, since no group can serve without that. */
   void end() {
     slipped.forEach(Node::switchPath);
+    budget.release(slipped.stream().map(Node::id).toList());
     slipped = List.of();
-    budget.release();
   }
 
   private void slipTogether() {

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes that start on a wrong data path found no second group, and spoil no real disk. */
 final class WrongPathScenariosTest {
@@ -94,9 +95,20 @@ final class WrongPathScenariosTest {
     story.finish();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void suchAnAdmissionDoesNotCostTheGroupTheDiskThatItCouldLose(boolean reboots) {
+  @Test
+  void suchAnAdmissionDoesNotCostTheGroupTheDiskThatItCouldLose() {
+    loseADiskBeforeAnAdmissionIsStable(/* reboots= */ false);
+  }
+
+  @ExpectedToFail(
+      value = "after a reboot nothing shows that the node's other directory never voted",
+      withExceptions = AssertionError.class)
+  @Test
+  void norDoesItIfTheNodeReboots() {
+    loseADiskBeforeAnAdmissionIsStable(/* reboots= */ true);
+  }
+
+  private static void loseADiskBeforeAnAdmissionIsStable(boolean reboots) {
     Scenario story = withTask(3);
     Interception toC = story.intercept(packets().to(C));
     switchPaths(story, false, B);
@@ -106,10 +118,32 @@ final class WrongPathScenariosTest {
 
     switchPaths(story, reboots, B);
     story.start(C);
+    story.runFor(ofSeconds(15));
 
-    story.awaitView(A, B, C);
+    assertThat(List.of(A, B, C)).allMatch(story::isReady);
     assertThat(story.stateOf("x", C)).isEqualTo(TaskState.READY);
     story.finish();
+  }
+
+  /** To the disks that are left, this looks just like the case above. But "y" is on neither. */
+  @Test
+  void aDisplacedDiskDoesNotCountThoughNoSurvivorKnowsTheViewToBeStable() {
+    Scenario story = withTask(3);
+    switchPaths(story, false, B);
+    story.awaitLogged(C, view -> view.cause() == View.Cause.JOINED);
+    Interception toC = story.intercept(packets().to(C));
+    story.runFor(ofMillis(100));
+    story.crash(C);
+    story.await(story.openSession("second").enqueue(A, "y"));
+    story.dismissCheckers();
+    story.wipe(A);
+    toC.lift();
+
+    switchPaths(story, true, B);
+    story.start(A, C);
+    story.runFor(ofSeconds(15));
+
+    assertThat(List.of(A, B, C)).noneMatch(story::isReady);
   }
 
   /** The real disk is known to be old, so with C's the group has lost two. */
