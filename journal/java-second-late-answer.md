@@ -8,7 +8,8 @@ Found by a model testing the clients, after [the first fix](java-late-answers.md
 
 **Fix.** Once a check has been sent, answers to earlier copies are ignored. The Python client drops its earlier copies, so it had no such fault.
 It also checks a late `resolve` of a claim and a late list of what a worker holds, and the Java client now does too.
+At first such an answer still called off the check of a waiting claim, which then hung until its wait was over. A second model found that.
 
 **Cost.** None.
 
-**Test.** `LateAnswerTest.aHedgedCopysLateAnswerDoesNotPassForTheCheck` and `LateGrantsTest.aResolvedClaimAndAWorkersTasksAreCheckedToo`.
+**Test.** `LateAnswerTest.aHedgedCopysLateAnswerDoesNotPassForTheCheck`, `aSecondLateAnswerDoesNotCallOffTheCheckOfAWaitingClaim`, and `LateGrantsTest.aResolvedClaimAndAWorkersTasksAreCheckedToo`.

@@ -1,5 +1,6 @@
 package io.viewq.client;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,12 +17,16 @@ import io.viewq.protocol.wire.Write;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Answers that say that a worker holds a task which it has lost since. */
 class LateAnswerTest extends ScriptedTest {
+  private static final Duration HEDGE = Duration.ofMillis(200);
   private static final ClaimedTask TASK = ClaimedTask.newBuilder().setId("t").build();
 
   @Test
@@ -69,6 +74,33 @@ class LateAnswerTest extends ScriptedTest {
   }
 
   @Test
+  void aSecondLateAnswerDoesNotCallOffTheCheckOfAWaitingClaim() throws Exception {
+    Duration never = Duration.ofHours(1);
+    Session session = open(cluster.client().minHedgeDelay(HEDGE).pingInterval(never));
+    var claim = session.claim(Duration.ofMinutes(10), "pick").start();
+    Received first = cluster.next();
+    Thread.sleep(2_500);
+    // A node never answers a copy that has been called off.
+    Set<Long> calledOff = ConcurrentHashMap.newKeySet();
+    Executor shortly = CompletableFuture.delayedExecutor(100, MILLISECONDS);
+    cluster.script =
+        copy -> {
+          calledOff.add(copy.request().getAbandon().getId());
+          shortly.execute(
+              () -> {
+                if (copy.request().hasWrite() && !calledOff.contains(copy.request().getId())) {
+                  copy.answer(claimed("t"));
+                }
+              });
+        };
+
+    first.answer(claimed("t"));
+    first.answer(claimed("t")); // As a hedged copy's would come.
+
+    assertThat(claim).succeedsWithin(Duration.ofSeconds(30));
+  }
+
+  @Test
   void aResolvedClaimTellsWhatWasRevoked() {
     Resolved.Builder resolved = Resolved.newBuilder().setOriginal(claimed("kept", "t"));
     cluster.script = copy -> copy.answer(Reply.newBuilder().setResolved(resolved).addRevoked("t"));
@@ -80,24 +112,36 @@ class LateAnswerTest extends ScriptedTest {
   }
 
   private Session session() {
-    return open(cluster.client().minHedgeDelay(Duration.ofMillis(200)));
+    return open(cluster.client().minHedgeDelay(HEDGE));
   }
 
   /** The network holds the first copies' answers back, and meanwhile the task "t" is taken away. */
   private <T> CompletableFuture<T> answerLate(Call<T> call, Reply.Builder reply, int copies)
       throws Exception {
-    IntStream.rangeClosed(1, 5).forEach(number -> cluster.node(number).silent = true);
+    setSilent(true);
     CompletableFuture<T> result = call.start();
-    List<Received> late = new ArrayList<>();
-    while (late.size() < copies) {
-      late.add(cluster.next());
-    }
+    List<Received> late = nextCopies(copies);
     Thread.sleep(2_500);
     Reply original = reply.build();
     late.forEach(copy -> copy.answer(original.toBuilder()));
     cluster.script = copy -> copy.answer(original.toBuilder().addRevoked("t"));
-    IntStream.rangeClosed(1, 5).forEach(number -> cluster.node(number).silent = false);
+    setSilent(false);
     return result;
+  }
+
+  private List<Received> nextCopies(int count) throws InterruptedException {
+    List<Received> copies = new ArrayList<>();
+    while (copies.size() < count) {
+      Received received = cluster.next();
+      if (received.request().hasWrite()) {
+        copies.add(received);
+      }
+    }
+    return copies;
+  }
+
+  private void setSilent(boolean isSilent) {
+    IntStream.rangeClosed(1, 5).forEach(number -> cluster.node(number).silent = isSilent);
   }
 
   private static Reply.Builder extended() {

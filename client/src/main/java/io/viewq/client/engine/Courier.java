@@ -108,6 +108,9 @@ final class Courier implements Link.Listener {
       from.ping();
     }
     exchange.fate.onReply(reply);
+    if (!exchange.isReported() && !reply.hasFailure() && exchange.isOutdated(reply)) {
+      return; // It may be as late as the answer that is being checked.
+    }
     boolean ofLatest = latest.id == reply.getId();
     if (!Replies.asksForRetry(reply.getFailure().getCode())) {
       latest.route.onServedBy(from);
@@ -207,9 +210,6 @@ final class Courier implements Link.Listener {
   }
 
   private void onAnswer(Exchange exchange, Copy latest, Link from, Reply reply) {
-    if (!exchange.isReported() && exchange.isOutdated(reply)) {
-      return; // It may be as late as the answer that is being checked.
-    }
     if (!exchange.isWaitingClaim() && exchange.refusals == 0) {
       hedgeDelay.onAnswer(exchange.startedAt(), loop.polledAt());
     }

@@ -152,10 +152,14 @@ final class Errand implements Caller {
     return isOver.get() || caller.isGone();
   }
 
-  /** Leaves out a claim's wait, and time behind bulk, in which its caller is kept waiting too. */
+  /**
+   * Leaves out a claim's wait, and time behind bulk, in which its caller is kept waiting too. An
+   * opening's age is true, since it decides which of two sessions is the newer.
+   */
   @Override
   public long waitedMillis() {
-    long ownMillis = clock.monotonicMillis() - begunMillis - heldUpMillis.get() - waitMillis();
+    long excusedMillis = request.request().hasOpenSession() ? 0 : heldUpMillis.get() + waitMillis();
+    long ownMillis = clock.monotonicMillis() - begunMillis - excusedMillis;
     return caller.waitedMillis() + Math.max(0, ownMillis);
   }
 
