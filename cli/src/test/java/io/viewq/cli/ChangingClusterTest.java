@@ -568,6 +568,23 @@ class ChangingClusterTest {
   }
 
   @Test
+  void aNodesDirectoryThatCannotBeWrittenFailsNoChange() throws Exception {
+    found(1, "--groups=1");
+    await(() -> mapAt(1).groups().stream().allMatch(Placement::founded));
+    succeed(cluster("add", address(2), address(3)));
+    Path blocked = home(2).resolve(MapSeed.NAME);
+    Files.deleteIfExists(blocked);
+    Files.createDirectories(blocked.resolve("obstacle"));
+    Files.deleteIfExists(home(3).resolve(MapSeed.NAME));
+
+    Outcome removal = cluster("remove", "n2", "--no-wait");
+
+    succeed(removal);
+    assertThat(removal.err()).contains("cannot bring " + blocked).doesNotContain("Exception");
+    assertThat(home(3).resolve(MapSeed.NAME)).exists();
+  }
+
+  @Test
   void noErrorShowsATokenThatWasGivenInTheWrongPlace() throws Exception {
     found(1, "--groups=1");
     String token = Files.readString(site().resolve("admin.token")).strip();

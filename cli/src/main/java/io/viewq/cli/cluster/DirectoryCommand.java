@@ -76,21 +76,41 @@ abstract class DirectoryCommand implements Callable<Integer> {
     }
   }
 
-  /** Brings the directory of {@code --cluster}, if there is one, up to date with a map. */
-  void updateFiles(MapPage page) throws IOException {
+  /**
+   * Brings the directory of {@code --cluster}, if there is one, up to date with a map. The change
+   * has been made by then, so a file that cannot be written fails neither it nor the other files.
+   */
+  void updateFiles(MapPage page) {
     Path files = cluster.directory().orElse(null);
     if (files == null) {
       return;
     }
-    if (!ClusterDirectory.listNodes(
-        files, page.reachable().stream().map(Member::address).toList())) {
-      output.warn("'nodes' in client.toml has been edited, so keep it current yourself");
+    try {
+      // A host that is installed afresh from these files must not take the cluster for a new one.
+      for (NodeId node : ClusterDirectory.nodesIn(files)) {
+        renew(new MapSeed(files.resolve(node.toString()), page.settings().clusterId()), page.map());
+      }
+      if (!ClusterDirectory.listNodes(
+          files, page.reachable().stream().map(Member::address).toList())) {
+        output.warn("'nodes' in client.toml has been edited, so keep it current yourself");
+      }
+    } catch (IOException e) {
+      warnOfOutdated(files.toString(), e);
     }
-    // A host that is installed afresh from these files must not take the cluster for a new one.
-    for (NodeId node : ClusterDirectory.nodesIn(files)) {
-      new MapSeed(files.resolve(node.toString()), page.settings().clusterId())
-          .writeIfAllFounded(page.map());
+  }
+
+  private void renew(MapSeed seed, Topology map) {
+    try {
+      seed.writeIfAllFounded(map);
+    } catch (IOException e) {
+      warnOfOutdated(seed.toString(), e);
     }
+  }
+
+  private void warnOfOutdated(String path, IOException failure) {
+    output.warn(
+        "cannot bring %s up to date (%s); allow that, and run this again"
+            .formatted(path, FileErrors.describe(failure)));
   }
 
   /** Shows the moves' progress, from that version of the map on, until all are over. */
@@ -112,11 +132,7 @@ abstract class DirectoryCommand implements Callable<Integer> {
       page = directory.map(page.map().version());
     }
     if (page.map().hasMoved()) {
-      try {
-        updateFiles(page); // The nodes that were leaving have gone now.
-      } catch (IOException e) {
-        output.warn("cannot bring the cluster's files up to date: " + FileErrors.describe(e));
-      }
+      updateFiles(page); // The nodes that were leaving have gone now.
     }
     return page.map();
   }
