@@ -752,10 +752,11 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [node, trouble]
+                required: [node, trouble, suspected]
                 properties:
                   node: { type: string }
                   trouble: { type: string }
+                  suspected: { type: array, items: { type: string }, description: The nodes that share a group with it and that it does not trust just now. }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/node/groups/{group}:

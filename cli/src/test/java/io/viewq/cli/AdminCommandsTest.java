@@ -116,6 +116,18 @@ class AdminCommandsTest extends CommandTest {
   }
 
   @Test
+  void theOnlyNodeThatJoinsTheOthersCannotStop() {
+    serve();
+    nodes.getLast().suspected = List.of(new NodeId(2));
+
+    assertThat(viewq("can-stop n2").exitCode()).isZero();
+    assertThat(viewq("can-stop n3").exitCode()).isZero();
+    Outcome refusal = viewq("can-stop n1");
+    assertThat(refusal.exitCode()).isEqualTo(3);
+    assertThat(refusal.out()).contains("n2: cut off from n3");
+  }
+
+  @Test
   void aReplicaThatTheMapDoesNotKnowYetCounts() {
     serve();
     ScriptedNode asked = nodes.getFirst();

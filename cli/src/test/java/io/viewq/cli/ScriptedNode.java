@@ -8,6 +8,7 @@ import io.viewq.dispatch.Caller;
 import io.viewq.dispatch.store.MemoryStore;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Checkpoint;
+import io.viewq.group.NodeId;
 import io.viewq.group.Snapshot;
 import io.viewq.group.Status;
 import io.viewq.group.log.Mark;
@@ -56,6 +57,7 @@ final class ScriptedNode implements Backend, AutoCloseable {
   volatile boolean isDirectoryBehind;
   volatile boolean isDirectoryEmpty;
   volatile Optional<String> trouble = Optional.empty();
+  volatile List<NodeId> suspected = List.of();
   volatile Optional<Mark> logEnd = Optional.empty();
   volatile Function<RecoveryOrder, List<Integer>> onRecover = _ -> List.of();
   volatile Runnable onReadingMap = () -> {};
@@ -120,6 +122,11 @@ final class ScriptedNode implements Backend, AutoCloseable {
   @Override
   public CompletableFuture<Optional<String>> findTrouble() {
     return CompletableFuture.completedFuture(trouble);
+  }
+
+  @Override
+  public List<NodeId> suspected() {
+    return suspected;
   }
 
   @Override

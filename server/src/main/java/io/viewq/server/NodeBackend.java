@@ -2,6 +2,7 @@ package io.viewq.server;
 
 import io.viewq.dispatch.Caller;
 import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.group.NodeId;
 import io.viewq.group.Snapshot;
 import io.viewq.protocol.Zones;
 import io.viewq.protocol.wire.ClusterMap;
@@ -15,6 +16,7 @@ import io.viewq.server.host.CurrentSnapshot;
 import io.viewq.server.host.Host;
 import io.viewq.server.host.HostedGroup;
 import io.viewq.server.host.Surroundings;
+import io.viewq.server.host.Suspicions;
 import io.viewq.server.loop.Budget;
 import io.viewq.server.relay.Router;
 import java.util.List;
@@ -92,6 +94,12 @@ final class NodeBackend implements Backend {
   @Override
   public CompletableFuture<Optional<String>> findTrouble() {
     return host.findTrouble();
+  }
+
+  @Override
+  public List<NodeId> suspected() {
+    Suspicions suspicions = host.suspicions();
+    return suspicions.watched().stream().filter(suspicions::isSuspected).toList();
   }
 
   @Override

@@ -549,6 +549,19 @@ class NodeTest {
     assertThat(syncsAt(idle)).isGreaterThan(before);
   }
 
+  @Test
+  void aNodeNamesTheNeighboursThatItCannotReach() throws Exception {
+    cluster = TestClusters.cluster(3, 1, 3);
+    restartAllOn("first");
+    awaitReady();
+    Backend backend = nodes.get(1).backend();
+    await("all to be trusted", () -> backend.suspected().isEmpty());
+
+    nodes.remove(3).close();
+
+    await("n3 to be suspected", () -> backend.suspected().equals(List.of(new NodeId(3))));
+  }
+
   private long syncsAt(NodeId node) throws IOException {
     String name = "viewq_log_syncs_total ";
     String line = metrics(node).lines().filter(it -> it.startsWith(name)).findFirst().orElseThrow();

@@ -15,6 +15,7 @@ import io.viewq.protocol.wire.OpenSession;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
+import io.viewq.server.api.Backend;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.MemoryPlan;
 import io.viewq.server.config.NodeConfig;
@@ -32,7 +33,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** One node of three has a small file system. It is skipped where a user may not mount one. */
+/** One node has a small file system. It is skipped where a user may not mount one. */
 @Tag("slow")
 class SmallDiskTest {
   private static final int DISK_BYTES = 64 << 20;
@@ -129,10 +130,45 @@ class SmallDiskTest {
     }
   }
 
+  /** Runs one idle node there, and fills its disk as another program would. */
+  static final class FillingChild {
+    public static void main(String[] args) throws Exception {
+      Thread.currentThread().setUncaughtExceptionHandler((_, failure) -> Child.halt(failure));
+      Path root = Path.of(args[0]);
+      ClusterConfig cluster = TestClusters.cluster(1, 1, 1);
+      Node node =
+          Node.start(
+              new NodeConfig(new NodeId(1), cluster),
+              new MapSeed(root.resolve("home"), cluster.name()),
+              root.resolve("small").resolve("data"),
+              new Sizing(1, 1, 1, new MemoryPlan(32 << 20)),
+              Child::halt);
+      Backend backend = node.backend();
+      await("a clean bill", () -> backend.isReady() && backend.findTrouble().join().isEmpty());
+
+      long freeBytes = Files.getFileStore(root.resolve("small")).getUsableSpace();
+      Files.write(root.resolve("small").resolve("filler"), new byte[(int) (freeBytes * 9 / 10)]);
+
+      await("the trouble", () -> backend.findTrouble().join().orElse("").contains("low on space"));
+      Runtime.getRuntime().halt(0);
+    }
+
+    private FillingChild() {}
+  }
+
   @TempDir Path root;
 
   @Test
   void aNodeThatManyBusyGroupsHaveOutgrownGivesSomeUpAndRejoins() throws Exception {
+    runWithSmallDisk(Child.class);
+  }
+
+  @Test
+  void aCheckupFindsThatTheDiskIsLow() throws Exception {
+    runWithSmallDisk(FillingChild.class);
+  }
+
+  private void runWithSmallDisk(Class<?> program) throws Exception {
     Files.createDirectory(root.resolve("small"));
     assumeTrue(startWithSmallDisk("true").waitFor() == 0, "cannot mount a file system");
     Process child =
@@ -142,12 +178,12 @@ class SmallDiskTest {
             "-Xmx1g",
             "-cp",
             System.getProperty("java.class.path"),
-            Child.class.getName(),
+            program.getName(),
             root.toString());
     try {
       boolean hasEnded = child.waitFor(5, TimeUnit.MINUTES);
       String output = Files.readString(root.resolve("output"));
-      assertThat(hasEnded).as("it has rejoined: %s", output).isTrue();
+      assertThat(hasEnded).as("it has ended: %s", output).isTrue();
       assertThat(child.exitValue()).as("%s", output).isZero();
     } finally {
       child.destroyForcibly().waitFor();

@@ -7,9 +7,7 @@ import io.viewq.cli.ExitCode;
 import io.viewq.cli.text.Output;
 import io.viewq.server.config.Address;
 import java.io.PrintWriter;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -53,12 +51,11 @@ public final class CanStopCommand implements Callable<Integer> {
       Health health = nodes.survey();
       List<String> stopping =
           names.stream().flatMap(name -> find(health, name).stream()).distinct().toList();
-      Map<String, String> absent = new HashMap<>(nodes.findTroubles(standIns(health, stopping)));
-      stopping.forEach(node -> absent.put(node, "stopped"));
+      Checkups checkups = nodes.checkUp(standIns(health, stopping));
       List<Health.Group> endangered =
-          endangered(health.groups().stream(), stopping, absent).toList();
+          endangered(health.groups().stream(), stopping, checkups).toList();
       Health.Group directory =
-          endangered(Stream.of(health.directory()), stopping, absent).findAny().orElse(null);
+          endangered(Stream.of(health.directory()), stopping, checkups).findAny().orElse(null);
       boolean isSafe = endangered.isEmpty() && directory == null;
       Verdict verdict = new Verdict(isSafe, stopping, endangered, directory);
       output.print(verdict, out -> print(out, verdict));
@@ -77,10 +74,10 @@ public final class CanStopCommand implements Callable<Integer> {
   }
 
   private Stream<Health.Group> endangered(
-      Stream<Health.Group> groups, List<String> stopping, Map<String, String> absent) {
+      Stream<Health.Group> groups, List<String> stopping, Checkups checkups) {
     return groups
         .filter(group -> stopping.stream().anyMatch(group::isOn))
-        .map(group -> group.without(absent))
+        .map(group -> checkups.after(group, stopping))
         .filter(group -> !group.serves() || group.canLose() < spare);
   }
 

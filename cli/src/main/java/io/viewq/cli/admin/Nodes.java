@@ -54,8 +54,6 @@ final class Nodes implements AutoCloseable {
     record Vitals(boolean diskLow) {}
   }
 
-  private record CheckupPage(String trouble) {}
-
   private record RecoverBody(List<RecoverBody.Group> groups, boolean startEmpty) {
     record Group(int group, String logEnd) {}
   }
@@ -127,22 +125,21 @@ final class Nodes implements AutoCloseable {
             .thenApply(replica -> new NodePage(node.name(), List.of(replica), null)));
   }
 
-  /** Has those nodes try their disks. Returns what is wrong with each that is not sound. */
-  Map<String, String> findTroubles(List<String> names) {
-    Map<String, CompletableFuture<CheckupPage>> pages = new TreeMap<>();
+  /** Has those nodes try their disks, and say whom they cannot reach. */
+  Checkups checkUp(List<String> names) {
+    Map<String, CompletableFuture<Checkups.Page>> asked = new TreeMap<>();
     for (NodeAddress node : map.getNodesList()) {
       String name = "n" + node.getNumber();
       if (names.contains(name)) {
-        pages.put(
+        asked.put(
             name,
-            fetch(request(node, "/v1/node/checkup"), CheckupPage.class)
-                .exceptionally(failure -> new CheckupPage(describe(failure))));
+            fetch(request(node, "/v1/node/checkup"), Checkups.Page.class)
+                .exceptionally(failure -> new Checkups.Page(describe(failure), List.of())));
       }
     }
-    Map<String, String> troubles = new TreeMap<>();
-    pages.forEach((name, page) -> troubles.put(name, page.join().trouble()));
-    troubles.values().removeIf(String::isEmpty);
-    return troubles;
+    Map<String, Checkups.Page> pages = new TreeMap<>();
+    asked.forEach((name, page) -> pages.put(name, page.join()));
+    return new Checkups(pages);
   }
 
   /** Returns those of the named nodes that say that their disks are low. */

@@ -3,6 +3,7 @@ package io.viewq.server.api;
 import io.viewq.dispatch.Caller;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Checkpoint;
+import io.viewq.group.NodeId;
 import io.viewq.group.Snapshot;
 import io.viewq.group.Status;
 import io.viewq.group.View;
@@ -64,6 +65,11 @@ public interface Backend {
    */
   default CompletableFuture<Optional<String>> findTrouble() {
     return CompletableFuture.completedFuture(Optional.empty());
+  }
+
+  /** Returns the nodes that share a group with this one, and that it does not trust just now. */
+  default List<NodeId> suspected() {
+    return List.of();
   }
 
   /** Says why no group may move to this node, and what to do about it. */

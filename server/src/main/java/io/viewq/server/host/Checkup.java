@@ -2,6 +2,7 @@ package io.viewq.server.host;
 
 import io.viewq.group.Clock;
 import io.viewq.server.loop.IoLoop;
+import io.viewq.storage.NodeStorage;
 import io.viewq.storage.log.SharedLog;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -9,7 +10,8 @@ import java.util.function.LongSupplier;
 
 /**
  * Tells whether groups could depend on this node. That it is not stuck just now shows little: an
- * idle disk may have frozen, and a slow one is stuck only towards the end of each sync.
+ * idle disk may have frozen, a slow one is stuck only towards the end of each sync, and a full one
+ * still syncs the space that its log has set aside.
  */
 final class Checkup {
   private static final int SYNC_MILLIS = 1_000;
@@ -17,13 +19,15 @@ final class Checkup {
   private static final int POLL_MILLIS = 5;
 
   private final IoLoop ordering;
+  private final NodeStorage storage;
   private final SharedLog log;
   private final Clock clock;
   private final LongSupplier lastStuckMillis;
 
-  Checkup(IoLoop ordering, SharedLog log, Clock clock, LongSupplier lastStuckMillis) {
+  Checkup(IoLoop ordering, NodeStorage storage, Clock clock, LongSupplier lastStuckMillis) {
     this.ordering = ordering;
-    this.log = log;
+    this.storage = storage;
+    this.log = storage.directory().log();
     this.clock = clock;
     this.lastStuckMillis = lastStuckMillis;
   }
@@ -43,6 +47,8 @@ final class Checkup {
           Optional.of(
               "its disk or a thread has stalled in the last %s s"
                   .formatted(STALL_MEMORY_MILLIS / 1_000)));
+    } else if (storage.isDiskLow()) {
+      trouble.complete(Optional.of("its disk is low on space"));
     } else if (log.syncs() >= syncs) {
       trouble.complete(Optional.empty());
     } else if (nowMillis >= endMillis) {

@@ -70,7 +70,7 @@ public final class Host implements AutoCloseable {
             ordering,
             stallWatches(node.storage(), node.log()),
             applying.admitted().bulkPace());
-    checkup = new Checkup(loop, node.log(), node.clock(), detector::lastStuckMillis);
+    checkup = new Checkup(loop, node.storage(), node.clock(), detector::lastStuckMillis);
     mover = new Mover(node, ordering, detector, tenants);
     loop.every(Mover.PERIOD_MILLIS, mover::check);
     loop.every(DIRECTORY_SAVE_MILLIS, () -> tenants.directory().ifPresent(HostedDirectory::save));

@@ -123,7 +123,12 @@ final class NodePages {
   CompletableFuture<Response> checkup() {
     return inTime(
         backend.findTrouble(),
-        trouble -> Response.ok(json -> ownName(json).put("trouble", trouble.orElse(""))));
+        trouble ->
+            Response.ok(
+                json ->
+                    ownName(json)
+                        .put("trouble", trouble.orElse(""))
+                        .strings("suspected", backend.suspected())));
   }
 
   CompletableFuture<Response> group(String group) {
