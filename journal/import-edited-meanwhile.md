@@ -15,7 +15,7 @@ after the input's path. A model that reviewed it found these faults. Each has a 
 | Standard input and renamed copies were added again | The mark knew only the path. That they had nothing else to be known by was wrong: they have their rows | The mark holds hashes of up to 65,536 rows, without their ids, priorities and delays |
 | A reboot emptied `/tmp` | The mark was in `--scratch` | It is synced to the user's state directory, if that can be written |
 
-Files that are imported side by side may well share rows, so a running import locks its mark, and a locked mark refuses nothing. Nor is the rerun of a marked
+Files that are imported side by side may well share rows, so a running import locks its mark, and the rows of a locked mark refuse nothing ([its path does](import-suspended.md)). Nor is the rerun of a marked
 import ever refused, or two interrupted ones would wait for each other.
 
 The cost: after an import that nobody finished, a later file at that path or with an equal row needs a `--label`, or the mark deleted. A file with rows that have

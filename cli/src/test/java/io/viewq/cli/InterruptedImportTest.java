@@ -10,7 +10,6 @@ import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.IntStream;
@@ -89,15 +88,23 @@ class InterruptedImportTest extends CommandTest {
   void anImportThatStillRunsHoldsUpNoOther() throws IOException {
     load("orders.csv", ROWS, FAILS);
 
-    try (Stream<Path> marks = Files.list(scratch);
-        FileChannel mark = FileChannel.open(marks.findFirst().orElseThrow(), WRITE);
-        FileLock _ = mark.lock()) {
+    try (FileChannel _ = lockTheMark()) {
       assertThat(load("other.csv", EDITED, FAILS).exitCode()).isEqualTo(5);
     }
 
     // Now both are interrupted, and neither may wait for the other.
     assertThat(load("orders.csv", ROWS, SUCCEEDS).exitCode()).isZero();
     assertThat(load("other.csv", EDITED, SUCCEEDS).exitCode()).isZero();
+  }
+
+  @Test
+  void anEditOfAFileWhoseImportIsSuspendedIsRefused() throws IOException {
+    load("orders.csv", ROWS, FAILS);
+
+    try (FileChannel _ = lockTheMark()) {
+      assertRefused(load("orders.csv", EDITED, SUCCEEDS), "running or suspended");
+      assertThat(load("orders.csv", ROWS, SUCCEEDS).exitCode()).isZero();
+    }
   }
 
   @Test
@@ -147,6 +154,25 @@ class InterruptedImportTest extends CommandTest {
     load("orders.csv", ROWS, FAILS);
 
     assertRefused(load("copy.csv", "sku,qty\na,1\nb,1\n", SUCCEEDS), "did not finish");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "files that are imported side by side may have equal rows too",
+      withExceptions = AssertionError.class)
+  void anEditedCopyOfAFileWhoseImportIsSuspendedIsRefused() throws IOException {
+    load("orders.csv", ROWS, FAILS);
+
+    try (FileChannel _ = lockTheMark()) {
+      assertRefused(load("copy.csv", EDITED, SUCCEEDS), "did not finish");
+    }
+  }
+
+  /** A process holds this lock until it ends, whether it runs or is suspended. */
+  private FileChannel lockTheMark() throws IOException {
+    try (Stream<Path> marks = Files.list(scratch)) {
+      return FileChannel.open(marks.findFirst().orElseThrow(), WRITE).lock().channel();
+    }
   }
 
   private static String numbers(int from, int to) {

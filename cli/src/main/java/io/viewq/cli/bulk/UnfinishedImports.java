@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.DirectoryStream;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each has a mark: a file that is named after its digest, and holds hashes of its path and of
  * its rows without an id. It is locked while the import runs, so that files which are imported side
- * by side may have equal rows.
+ * by side may have equal rows. Its path counts all the same, since a suspended run keeps the lock.
  */
 final class UnfinishedImports implements Closeable {
   /** The launcher names a directory that, unlike /tmp, outlasts a reboot. */
@@ -70,7 +71,13 @@ final class UnfinishedImports implements Closeable {
     if (directories.stream().map(this::markIn).anyMatch(Files::exists)) {
       return; // Finishing an import is always allowed.
     }
-    refuseIfAnyIsIn(interrupted(), spool);
+    Map<Long, Path> marked = new HashMap<>();
+    for (Path mark : marks()) {
+      for (LongBuffer hashes = rowsToRefuse(mark); hashes.hasRemaining(); ) {
+        marked.put(hashes.get(), mark);
+      }
+    }
+    refuseIfAnyIsIn(marked, spool);
     if (rowsWithoutId > 0) {
       mark(hashes(spool, rowsWithoutId));
     }
@@ -99,30 +106,40 @@ final class UnfinishedImports implements Closeable {
     }
   }
 
-  /** Returns the hashes in the marks of imports that no longer run, each with its mark. */
-  private Map<Long, Path> interrupted() throws IOException {
-    Map<Long, Path> marked = new HashMap<>();
+  private List<Path> marks() throws IOException {
+    List<Path> found = new ArrayList<>();
     for (Path directory : directories) {
-      if (!Files.isDirectory(directory) || !Files.isReadable(directory)) {
-        continue;
-      }
-      try (DirectoryStream<Path> marks = Files.newDirectoryStream(directory, prefix + '*')) {
-        for (Path mark : marks) {
-          for (ByteBuffer hashes = unlessRunning(mark); hashes.remaining() >= Long.BYTES; ) {
-            marked.put(hashes.getLong(), mark);
-          }
+      if (Files.isDirectory(directory) && Files.isReadable(directory)) {
+        try (DirectoryStream<Path> marks = Files.newDirectoryStream(directory, prefix + '*')) {
+          marks.forEach(found::add);
         }
       }
     }
-    return marked;
+    return found;
   }
 
-  private static ByteBuffer unlessRunning(Path mark) throws IOException {
+  /** Refuses a mark of this path. Returns the hashes in any other, unless its import still runs. */
+  private LongBuffer rowsToRefuse(Path mark) throws IOException {
     try (FileChannel file = FileChannel.open(mark)) {
-      boolean isFree = file.tryLock(0, Long.MAX_VALUE, /* shared= */ true) != null;
-      return isFree ? ByteBuffer.wrap(Files.readAllBytes(mark)) : ByteBuffer.allocate(0);
-    } catch (NoSuchFileException | OverlappingFileLockException endedOrRunning) {
-      return ByteBuffer.allocate(0);
+      boolean isRunning = isLocked(file);
+      LongBuffer hashes = ByteBuffer.wrap(Files.readAllBytes(mark)).asLongBuffer();
+      if (hashes.hasRemaining() && path.equals(Optional.of(hashes.get(0)))) {
+        throw refusal(
+            "an import of this file did not finish%s, and its tasks have changed since"
+                .formatted(isRunning ? " (it is still running or suspended)" : ""),
+            mark);
+      }
+      return isRunning ? LongBuffer.allocate(0) : hashes;
+    } catch (NoSuchFileException ended) {
+      return LongBuffer.allocate(0);
+    }
+  }
+
+  private static boolean isLocked(FileChannel mark) throws IOException {
+    try {
+      return mark.tryLock(0, Long.MAX_VALUE, /* shared= */ true) == null;
+    } catch (OverlappingFileLockException byThisProcess) {
+      return true;
     }
   }
 
@@ -130,12 +147,6 @@ final class UnfinishedImports implements Closeable {
       throws IOException, InterruptedException {
     if (marked.isEmpty()) {
       return;
-    }
-    Optional<Path> atThisPath = path.map(marked::get);
-    if (atThisPath.isPresent()) {
-      throw refusal(
-          "an import of this file did not finish, and its tasks have changed since",
-          atThisPath.get());
     }
     spool.forEach(
         batch -> {
