@@ -209,6 +209,14 @@ class ImportReadingTest extends CommandTest {
             "id,item,lock,note\no1,Nut,p1,x\no2,Bolt,M8,p1,\n", "line 3: It has 5 cells", "Quote"),
         arguments("id,item,lock,note\no1,Bolt,M8,p1,\no2,Nut,p1,x\n", "line 2 has 5", "Quote"),
         arguments("id,kg,lock,note\no1,1,5,p1,\no2,2,25,p2,\n", "line 2: It has 5 cells", "Quote"),
+        arguments("sku,qty,priority\nA,2,1,\nB,3,1,\n", "line 2: It has 4 cells", "--quotes csv"),
+        arguments("id,item\no1,\"Shelf\no2,Rack\"\n", "line 2: A quote", "--quotes csv"),
+        arguments("id,item\no1,\"Max\"\no2,\"Shelf\no3,Pipe 3\"\n", "line 3: A quote", ""),
+        arguments("id,sku,qty\n71,S-1,4\n72,S-1,5\n2,S-1 Count,\n", "line 4: It looks like", ""),
+        arguments("sku,bin,qty\nS-1,A,4\nS-1,B,5\nS-1,S-1 Total,9\n", "line 4: It looks like", ""),
+        arguments("sku,bin,qty\nS-1,A-1,5\n,,5\n", "line 3 looks like a total", "--literal '5'"),
+        arguments("sku,bin,qty\nS-1,A-1,5\nTotal qty,,5\n", "line 3 looks like a total", ""),
+        arguments("id,sku,eur\no1,S-1,2.5\n,,2.50\n", "line 3 looks like a total", ""),
         arguments("id,Lock?\no1,Y\no2,N\n", "line 3: `lock` is 'N'", "--none 'N'"),
         arguments("id,lock,Lock\no1,a,b\n", "line 1: Columns 2 and 3", "--ignore"),
         arguments("ï»¿id,sku\no1,a\n", "line 1: It is not in the expected encoding", "--encoding"),
@@ -299,6 +307,16 @@ class ImportReadingTest extends CommandTest {
         "sku,qty,lock\nColgate Total,4,\nNut,5,p1\n",
         "sku,qty,lock\nNut,4,p1\nColgate Total,4,\n",
         "type,bin,lock\nPick,12-03,P1\nCycle count,12-04,\n",
+        "id,lock,task,qty\n1001,A-17,Restock A-17,4\n1002,A-17,Count A-17,9\n",
+        "task,bin,qty\nCount A-17,A-17,\nRestock A-17,A-17,4\n",
+        "id,item\n1,Colgate\n2,Colgate Total\n",
+        "id,item\n1,Colgate Total\n2,Colgate\n",
+        "lock,qty\nP1,1\n,1\n",
+        "sku,qty,note\n100234,1,fragile\n100234,1,\n",
+        "note,qty\nfragile,1\n,2\n",
+        "id,item\no1,\"Nut, large\",\no2,\"Bolt, small\",\n",
+        "\"id\",\"address\"\n\"1\",\"12 Main St\nLeeds,LS1\"\n\"2\",\"x\"\n",
+        "id,address,qty,lock\n1,\"12 Main St,Flat 2\nLeeds,LS1 4AB\",2,P1\n2,x,1,P2\n",
         "pallet,robot\nP 17,Ada\nP 2 left,Bob\n",
         "order,customer\nbolts,Ada\nnuts,Bob\n",
         "id,address\no1,\"12 Main St\nSpringfield, IL\"\no2,x\n",
@@ -310,6 +328,29 @@ class ImportReadingTest extends CommandTest {
     Outcome outcome = check(table);
 
     assertThat(outcome.out()).as(outcome.err()).contains("2 tasks were valid");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "location,sku,qty\nA-01-2-B,S1,1\nRECV-001,S2,2\n12-A-004,S3,3\n",
+        "location\nA-01-2-B\nRECV-001\n12-A-004\n",
+        "serial,dock\nA1B2C3,1\n9XK22Z,2\nQQ7781,3\n",
+        "shipment,carrier\nSH-1001,DHL\n"
+      })
+  void aHeaderAboveCodesIsFound(String table) {
+    Outcome outcome = check(table);
+
+    assertThat(outcome.out())
+        .as(outcome.err())
+        .contains("Rows: %d.".formatted(table.lines().count() - 1));
+  }
+
+  @Test
+  void aTableThatIsSaidToQuoteMayEndItsRowsWithADelimiter() throws IOException {
+    assertThat(sent("id,qty,priority\no1,2,1,\n", "--quotes=csv"))
+        .extracting(ImportReadingTest::describe)
+        .containsExactly("o1 1  {\"qty\":\"2\"}");
   }
 
   @Test
@@ -357,6 +398,7 @@ class ImportReadingTest extends CommandTest {
   @ValueSource(
       strings = {
         "lock,sku,priority\nP-1,100234,0\nP-2,100871,0\n,100555,0\n",
+        "note,qty\nfragile,1\n,1\nheavy,3\n",
         "lock,priority\nP-1,0\nP-2,0\n,0\n",
         "lock,sku,qty\nP-1,100234,1\nP-2,100871,1\n,100555,2\n",
         "lock,sku,qty\nP-1,100234,1\nP-2,100234,1\n,100234,2\n",

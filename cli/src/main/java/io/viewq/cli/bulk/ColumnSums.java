@@ -79,7 +79,16 @@ final class ColumnSums {
 
   /** Zeros add up by themselves, and so does a single amount, so neither shows a total. */
   boolean addUpTo(Amount amount) {
-    for (int i = 0; i < sums.length && count > 1; i++) {
+    return count > 1 && isSum(amount);
+  }
+
+  /** Returns whether it is the column's one amount, and not zero. */
+  boolean hasOnly(@Nullable Amount amount) {
+    return count == 1 && amount != null && isSum(amount);
+  }
+
+  private boolean isSum(Amount amount) {
+    for (int i = 0; i < sums.length; i++) {
       double value = amount.value(DECIMAL_MARKS.charAt(i));
       double step = amount.step(DECIMAL_MARKS.charAt(i));
       double slack = step < 1 ? Math.max(step / 2, Math.abs(value) * ROUNDING) : ROUNDING;

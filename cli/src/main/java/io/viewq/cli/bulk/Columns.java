@@ -77,6 +77,11 @@ final class Columns {
     return List.copyOf(payloadFields.keySet());
   }
 
+  /** Returns whether the column is a part of the payload, which rows seldom leave out. */
+  boolean isInPayload(int column) {
+    return payloadFields.containsValue(column);
+  }
+
   /** Returns the row's id, or an empty one. */
   String idOf(List<String> cells) {
     return Objects.requireNonNullElse(cell(Field.ID, cells), "");

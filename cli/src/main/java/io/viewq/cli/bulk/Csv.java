@@ -5,11 +5,13 @@ import static io.viewq.cli.bulk.Records.label;
 import static io.viewq.dispatch.validation.InvalidRequestException.invalid;
 
 import io.viewq.cli.bulk.PassedOver.Kind;
+import io.viewq.cli.bulk.TableOptions.Quotes;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
@@ -24,13 +26,13 @@ final class Csv implements Source {
   private static final Pattern RULE = Pattern.compile("[-:+=]*");
 
   private final PassedOver passedOver = new PassedOver();
-  private final Totals totals = new Totals();
   private final Records records;
   private final Values values;
   private final char delimiter;
   private final List<String> header;
   private final Set<String> headings = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
   private final Columns columns;
+  private final Totals totals;
   private final Widths widths;
   private @Nullable Unparsed last;
 
@@ -51,8 +53,8 @@ final class Csv implements Source {
     passedOver.add(Kind.ABOVE_HEADER, 1, skipped);
     this.values = values;
     this.delimiter = options.delimiter().orElseGet(top::delimiter);
-    this.records =
-        new Records(text, delimiter, top.pads(delimiter), options.quotes, skipped, passedOver);
+    Optional<Quotes> quotes = options.quotes.or(top::quotes);
+    this.records = new Records(text, delimiter, top.pads(delimiter), quotes, skipped, passedOver);
     boolean hasHeader = options.names.isEmpty() || options.headerLine.isPresent();
     Unparsed first = hasHeader ? records.next() : new Unparsed(skipped + 1, options.names);
     if (first == null) {
@@ -68,7 +70,10 @@ final class Csv implements Source {
     headings.addAll(header);
     List<String> names = options.names.isEmpty() ? header : options.names;
     this.columns = new Columns(first.line(), names, options, defaults);
-    this.widths = new Widths(names.size(), delimiter == ',' && top.mayAllRowsHaveStrayCommas());
+    this.totals = new Totals(columns);
+    boolean mayLeaveCommasBare =
+        delimiter == ',' && !options.quotes.equals(Optional.of(Quotes.CSV));
+    this.widths = new Widths(names.size(), mayLeaveCommasBare && top.mayAllRowsHaveStrayCommas());
   }
 
   @Override
@@ -77,7 +82,7 @@ final class Csv implements Source {
     while (row != null && passesOver(row)) {
       row = records.next();
     }
-    if (row == null && last != null && last.problem() == null && isBareTotal(last.cells())) {
+    if (row == null && last != null && last.problem() == null && isClosingTotal(last.cells())) {
       throw usage(
           "line %d looks like a total, not a task. %s"
               .formatted(last.line(), removeOrKeep(last.cells())));
@@ -103,12 +108,12 @@ final class Csv implements Source {
 
   private @Nullable String problemOf(Unparsed row) {
     List<String> cells = row.cells();
-    if (totals.mayBeTotal(row, columns.idOf(cells)) && !values.isLiteral(label(cells))) {
+    if (totals.mayBeTotal(row) && !values.isLiteral(label(cells))) {
       return "It looks like a total, not a task. " + removeOrKeep(cells);
     }
     if (last != null
         && last.problem() == null
-        && Totals.isSubtotalOf(last.cells(), cells)
+        && totals.isSubtotalOf(last.cells(), cells)
         && !values.isLiteral(label(last.cells()))) {
       return "Line %d above it looks like a total, not a task. %s"
           .formatted(last.line(), removeOrKeep(last.cells()));
@@ -164,8 +169,9 @@ final class Csv implements Source {
     return label(cells).contains("--") && cells.stream().allMatch(RULE.asMatchPredicate());
   }
 
-  private boolean isBareTotal(List<String> cells) {
-    return Totals.isBare(label(cells)) && !values.isLiteral(label(cells));
+  private boolean isClosingTotal(List<String> cells) {
+    return (Totals.isBare(label(cells)) || totals.endsWithTotalOfOneRow())
+        && !values.isLiteral(label(cells));
   }
 
   private boolean isUnits(List<String> cells) {

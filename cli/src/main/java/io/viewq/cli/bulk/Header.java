@@ -2,12 +2,14 @@ package io.viewq.cli.bulk;
 
 import static io.viewq.cli.CommandException.usage;
 
+import io.viewq.cli.bulk.TableOptions.Quotes;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.CharBuffer;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -156,7 +158,7 @@ final class Header {
             isUsual(heading)
                 || !Field.resembledBy(heading).isEmpty()
                 || (isThing(heading) && values.stream().allMatch(Spelling::hasDigit))
-                || areCodes(values);
+                || (areCodes(values) && !mayBeRandomCode(heading, values));
       }
     }
     if (likeValues > known || !hasLabel) {
@@ -168,7 +170,16 @@ final class Header {
 
   /** Returns whether each line below the first has a comma that may be part of a cell. */
   boolean mayAllRowsHaveStrayCommas() {
-    return filled().skip(1).allMatch(line -> COMMA_IN_TEXT.matcher(line).find());
+    return filled()
+        .skip(1)
+        .allMatch(line -> COMMA_IN_TEXT.matcher(QUOTED.matcher(line).replaceAll("\"")).find());
+  }
+
+  /** A first line of nothing but quoted cells shows that the file's writer quotes. */
+  Optional<Quotes> quotes() {
+    String unquoted = QUOTED.matcher(filled().findFirst().orElse("")).replaceAll("");
+    boolean quotesAll = !unquoted.isEmpty() && DELIMITER.matcher(unquoted).replaceAll("").isBlank();
+    return quotesAll ? Optional.of(Quotes.CSV) : Optional.empty();
   }
 
   /** Returns whether the header or the first row has a space after its first delimiter. */
@@ -188,21 +199,24 @@ final class Header {
   }
 
   private boolean isLikeValues(String heading, List<String> values) {
-    boolean isAsLong =
-        heading.length() >= CODE_CHARS
-            && !values.isEmpty()
-            && values.stream().allMatch(value -> value.length() == heading.length())
-            && values.stream().anyMatch(Spelling::hasDigit);
     if (!Spelling.hasDigit(heading)) {
-      // A short random code may lack digits by chance.
-      return !isKnown.test(heading)
-          && (values.contains(heading)
-              || (isAsLong && values.stream().map(Header::form).distinct().count() > 2));
+      return !isKnown.test(heading) && values.contains(heading);
     }
     return heading.chars().noneMatch(Character::isLetter)
-        || isAsLong
+        || isAsLong(heading, values)
         || values.stream().anyMatch(value -> form(value).equals(form(heading)))
         || (!NUMBERED_HEADING.matcher(heading).matches() && areCodes(values));
+  }
+
+  /** A short random code may lack digits by chance, so such a word proves nothing either way. */
+  private static boolean mayBeRandomCode(String heading, List<String> values) {
+    return isAsLong(heading, values) && values.stream().map(Header::form).distinct().count() > 2;
+  }
+
+  private static boolean isAsLong(String heading, List<String> values) {
+    return heading.length() >= CODE_CHARS
+        && values.stream().allMatch(value -> value.length() == heading.length())
+        && values.stream().anyMatch(Spelling::hasDigit);
   }
 
   /** Returns whether they are all numbers, or all alike and with digits, as free text is not. */
@@ -211,9 +225,8 @@ final class Header {
       return false;
     }
     return values.stream().allMatch(value -> value.chars().noneMatch(Character::isLetter))
-        || (values.size() > 1
-            && (values.stream().noneMatch(value -> value.contains(" "))
-                || values.stream().map(Header::form).distinct().count() == 1));
+        || values.stream().noneMatch(value -> value.contains(" "))
+        || (values.size() > 1 && values.stream().map(Header::form).distinct().count() == 1);
   }
 
   /** Returns the same for A-17 and BC-2. */

@@ -24,6 +24,9 @@ import tools.jackson.dataformat.csv.CsvSchema;
 final class Records {
   private static final Pattern LINE_END = Pattern.compile("\r\n|\r|\n");
 
+  /** A quote after a letter is neither an inch mark nor a ditto mark. */
+  private static final Pattern ENDS_IN_WORD = Pattern.compile("\\p{L}[.!?)]?\\z");
+
   private final JsonParser parser;
   private final char delimiter;
 
@@ -128,13 +131,16 @@ final class Records {
 
   /**
    * Swallowed rows leave their delimiters in the cell. Text has commas too, so there a later line
-   * must also be as wide as a row. A quote within the cell was doubled, so its writer does quote.
+   * must also be as wide as a row, and so must the first if the closing quote follows a word. A
+   * quote within the cell was doubled, so its writer does quote.
    */
   private boolean mayHoldRows(String cell, List<String> lines, int width) {
     return hasLineEnd(cell)
         && cell.indexOf('"') < 0
         && (width == 1 || width(cell) > 1)
-        && (delimiter == '\t' || lines.stream().skip(1).anyMatch(each -> width(each) >= width));
+        && (delimiter == '\t'
+            || (lines.stream().skip(1).anyMatch(each -> width(each) >= width)
+                && (width(lines.getFirst()) >= width || !ENDS_IN_WORD.matcher(cell).find())));
   }
 
   private long width(String line) {

@@ -4,9 +4,11 @@ import io.viewq.cli.bulk.ColumnSums.Amount;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +48,7 @@ final class Totals {
     }
   }
 
+  private final Columns columns;
   private final Range whole = new Range();
 
   /** Since the last blank line or total. */
@@ -53,27 +56,40 @@ final class Totals {
 
   private List<String> previous = List.of();
   private long nextLine;
+  private boolean endsWithTotalOfOneRow;
+
+  Totals(Columns columns) {
+    this.columns = columns;
+  }
 
   /** Returns whether the label is only a word such as Total. */
   static boolean isBare(String label) {
     return BARE.matcher(label).matches();
   }
 
-  /** Returns whether the first row is labelled as the subtotal of a value in the second. */
-  static boolean isSubtotalOf(List<String> cells, List<String> neighbour) {
+  /**
+   * Returns whether the first row is labelled as the subtotal of a value in the second. A task to
+   * count a bin has such a label too, but also has that bin, or an id and no gap.
+   */
+  boolean isSubtotalOf(List<String> cells, List<String> neighbour) {
     String label = onlyWords(cells, neighbour);
     Matcher words = OF_A_VALUE.matcher(label);
-    return label.indexOf(' ') > 0
-        && words.matches()
-        && neighbour.contains(words.group(words.group("before") != null ? "before" : "after"));
+    if (label.indexOf(' ') <= 0 || !words.matches()) {
+      return false;
+    }
+    String value = words.group(words.group("before") != null ? "before" : "after");
+    return neighbour.contains(value)
+        && !cells.contains(value)
+        && (!hasId(cells, label) || hasNewGap(cells, neighbour, _ -> true));
   }
 
-  /**
-   * Takes each row in turn, and returns whether it may be a total of those above.
-   *
-   * @param id a row that has one is no sum, though 3 is that of the ids 1 and 2
-   */
-  boolean mayBeTotal(Source.Unparsed row, String id) {
+  /** Within a longer table, a row that repeats one other's amounts is more likely a task. */
+  boolean endsWithTotalOfOneRow() {
+    return endsWithTotalOfOneRow;
+  }
+
+  /** Takes each row in turn, and returns whether it may be a total of those above. */
+  boolean mayBeTotal(Source.Unparsed row) {
     List<String> cells = row.cells();
     List<@Nullable Amount> amounts = Arrays.asList(new Amount[cells.size()]);
     for (int i = 0; i < cells.size(); i++) {
@@ -81,8 +97,8 @@ final class Totals {
     }
     String label = onlyWords(cells, previous);
     boolean isLabelled = NAMES_A_SUM.matcher(label).matches();
-    boolean hasGap = hasNewGap(cells);
-    boolean mayBeSum = (isVoid(id) || id.equals(label)) && (isLabelled || hasGap);
+    boolean hasGap = hasNewGap(cells, previous, _ -> true);
+    boolean mayBeSum = !hasId(cells, label) && (isLabelled || hasGap);
     // Beside a label and a gap, one sum is enough. Otherwise the row may hold nothing of its own.
     Predicate<String> isExcused =
         cell -> isVoid(cell) || (isLabelled && (hasGap || isBare(label) || hasLetter(cell)));
@@ -92,6 +108,7 @@ final class Totals {
             || (mayBeSum
                 && (sumsUp(whole, cells, amounts, isExcused)
                     || sumsUp(block, cells, amounts, isExcused)));
+    endsWithTotalOfOneRow = whole.rows == 1 && mayBeSum && repeatsAmounts(cells, label);
     if (isTotal || row.line() > nextLine) {
       block = new Range();
     }
@@ -119,9 +136,26 @@ final class Totals {
     return words;
   }
 
-  private boolean hasNewGap(List<String> cells) {
-    for (int i = 0; i < Math.min(cells.size(), previous.size()); i++) {
-      if (isVoid(cells.get(i)) && !isVoid(previous.get(i))) {
+  /** A row that has one is no sum, though 3 is that of the ids 1 and 2. */
+  private boolean hasId(List<String> cells, String label) {
+    String id = columns.idOf(cells);
+    return !isVoid(id) && !id.equals(label);
+  }
+
+  /** Returns whether the row has a total's label or none, and amounts of the row above. */
+  private boolean repeatsAmounts(List<String> cells, String label) {
+    String name = NAMES_A_SUM.matcher(label).matches() ? label : "";
+    Predicate<String> isOwn = cell -> !isVoid(cell) && !cell.equals(name);
+    int[] own = IntStream.range(0, cells.size()).filter(i -> isOwn.test(cells.get(i))).toArray();
+    return own.length > 0
+        && own[0] > 0
+        && hasNewGap(cells, previous, columns::isInPayload)
+        && Arrays.stream(own).allMatch(i -> whole.column(i).hasOnly(Amount.of(cells.get(i))));
+  }
+
+  private static boolean hasNewGap(List<String> cells, List<String> neighbour, IntPredicate among) {
+    for (int i = 0; i < Math.min(cells.size(), neighbour.size()); i++) {
+      if (isVoid(cells.get(i)) && !isVoid(neighbour.get(i)) && among.test(i)) {
         return true;
       }
     }

@@ -46,7 +46,7 @@ final class Widths {
       return problem;
     }
     return isWide && mayAllBeShifted
-        ? "It has %d cells, and the header %d. Quote cells that hold the delimiter. If each row ends with one, end the header with one too."
+        ? "It has %d cells, and the header %d. Quote cells that hold the delimiter. If each row ends with one, end the header with one too, or give --quotes csv."
             .formatted(cells.size(), headerWidth)
         : null;
   }
