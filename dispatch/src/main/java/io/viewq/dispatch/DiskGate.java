@@ -25,7 +25,7 @@ final class DiskGate {
   /** A claim ends with the task that takes its payloads to the size of the largest request. */
   private static final long MOST_CLAIMED_BYTES = Limits.REQUEST_BYTES + Limits.PAYLOAD_BYTES;
 
-  /** A claimed task may have index pages of its own, which are stored again with their undo. */
+  /** A changed task may have index pages of its own, which are stored again with their undo. */
   private static final long PAGE_BYTES = 64 << 10;
 
   private final StateMachine state;
@@ -38,12 +38,14 @@ final class DiskGate {
 
   /**
    * Returns what a request that was just admitted reserves in flight. Index pages take the disk
-   * only until they are merged, so they refuse no claim. But one with too many for the room goes
+   * only until they are merged, so they refuse no request. But one with too many for the room goes
    * alone.
    */
   long reservationFor(Request request) {
     long mostBytes = mostBytesOf(request);
-    long furtherBytes = PAGE_BYTES * mostTasksOf(request.getWrite()) - mostBytes;
+    Write write = request.getWrite();
+    long tasks = mostTasksOf(write) + (changesOneTask(write) ? 1 : 0);
+    long furtherBytes = PAGE_BYTES * tasks - mostBytes;
     return furtherBytes <= 0
         ? mostBytes
         : mostBytes + Math.clamp(room.unreservedBytes(), 0, furtherBytes);
@@ -52,6 +54,13 @@ final class DiskGate {
   private static long mostTasksOf(Write write) {
     Claim claim = claimIn(write);
     return claim.getQueuesCount() > 0 || write.hasClaimTask() ? Math.max(1, claim.getMax()) : 0;
+  }
+
+  private static boolean changesOneTask(Write write) {
+    return switch (write.getCommandCase()) {
+      case COMPLETE, REQUEUE, EXTEND, CANCEL, RELEASE, UPDATE -> true;
+      case ENQUEUE, CLAIM, CLAIM_TASK, CONFIGURE, COMMAND_NOT_SET -> false;
+    };
   }
 
   /** Returns the most that a request can add to a disk for longer. */
@@ -85,6 +94,16 @@ final class DiskGate {
     return reservedBytes < room.unreservedBytes();
   }
 
+  /** Whether a timer message may end leases. */
+  boolean hasRoomForTimers() {
+    return room.admits(Growth.TIMERS);
+  }
+
+  /** Whether the cache holds more changes than the disk could take by surprise. */
+  boolean needsWriteBack() {
+    return state.unwrittenTaskBytes() > room.mostUnwrittenBytes();
+  }
+
   /** Whether the request adds too little to have to wait for those in flight. */
   boolean isSlight(Request request) {
     return growthOf(request) == Growth.SLIGHT;
@@ -114,7 +133,10 @@ final class DiskGate {
         write.hasClaimTask()
             || claimIn(write).getQueuesList().stream()
                 .anyMatch(queue -> state.claimable(request.getZone(), queue) > 0);
-    return mayFindTasks ? Growth.PAYLOADS : Growth.SLIGHT;
+    if (mayFindTasks) {
+      return Growth.PAYLOADS;
+    }
+    return changesOneTask(write) ? Growth.PAGES : Growth.SLIGHT;
   }
 
   private static Claim claimIn(Write write) {

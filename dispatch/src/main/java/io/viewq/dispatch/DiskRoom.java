@@ -17,6 +17,11 @@ public interface DiskRoom {
 
         @Override
         public void reserve(long bytes) {}
+
+        @Override
+        public long mostUnwrittenBytes() {
+          return Long.MAX_VALUE;
+        }
       };
 
   /** Whether there is room for an operation of that kind, for which bytes have been reserved. */
@@ -27,4 +32,7 @@ public interface DiskRoom {
 
   /** Counts that much more as in flight, or less if it is negative. */
   void reserve(long bytes);
+
+  /** Returns how much a group may have changed in its cache, which the room does not count. */
+  long mostUnwrittenBytes();
 }

@@ -211,7 +211,7 @@ public final class Dispatcher implements Application {
         service.delivered(message.tag(), outcome);
       }
     }
-    if (state.needsWriteBack()) {
+    if (state.needsWriteBack() || service.needsWriteBackForDisk()) {
       state.writeBack();
     }
     service.endEntry(hasDeferred, hasTimer);

@@ -83,7 +83,7 @@ final class Service {
     this.waiters = waiters;
     this.state = state;
     this.flights = new Flights(state, group, disk, clock, this::lose);
-    this.timekeeper = new Timekeeper(state, standing, flights, clock);
+    this.timekeeper = new Timekeeper(state, standing, flights, disk, clock);
     this.reads = new Reads(group, clock);
   }
 
@@ -93,6 +93,11 @@ final class Service {
 
   void setDiskRoom(DiskRoom room) {
     disk.setRoom(room);
+  }
+
+  /** See {@link DiskGate#needsWriteBack}. */
+  boolean needsWriteBackForDisk() {
+    return disk.needsWriteBack();
   }
 
   void setLogCrowded(boolean logCrowded) {

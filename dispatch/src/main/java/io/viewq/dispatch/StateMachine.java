@@ -239,6 +239,10 @@ final class StateMachine {
     board.resize(cacheBytes - sessionsShare());
   }
 
+  long unwrittenTaskBytes() {
+    return board.unwrittenBytes();
+  }
+
   boolean needsWriteBack() {
     return sessions.needsWriteBack() || board.needsWriteBack();
   }

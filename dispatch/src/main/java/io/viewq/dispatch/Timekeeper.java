@@ -13,6 +13,9 @@ import io.viewq.group.Clock;
  * <p>While any lease or delay runs, one is sent each second in which nothing else is logged. After
  * a restart of all replicas, group time goes on from the last entry, so that is all that it can
  * lose. And a longer gap in the log then shows a stall, whether or not a view records one.
+ *
+ * <p>One message can change a thousand tasks' index pages. While the disk has no room for those,
+ * only these beats are sent, and they end no lease.
  */
 final class Timekeeper {
   static final long BEAT_MILLIS = 1_000;
@@ -23,15 +26,17 @@ final class Timekeeper {
   private final StateMachine state;
   private final Standing standing;
   private final Flights flights;
+  private final DiskGate disk;
   private final Clock clock;
   private final Rest rest = new Rest(BURST_MILLIS);
 
   private long graceEndMillis;
 
-  Timekeeper(StateMachine state, Standing standing, Flights flights, Clock clock) {
+  Timekeeper(StateMachine state, Standing standing, Flights flights, DiskGate disk, Clock clock) {
     this.state = state;
     this.standing = standing;
     this.flights = flights;
+    this.disk = disk;
     this.clock = clock;
   }
 
@@ -51,7 +56,8 @@ final class Timekeeper {
         && isDueBy(groupMillis)
         && rest.endMillis() <= clock.monotonicMillis()) {
       noteGapUntil(standing.groupMillis(), state.elapsedAt(standing.groupMillis()));
-      flights.sendTimer(state.checkpoint().timeMillis(), graceEndMillis);
+      flights.sendTimer(
+          disk.hasRoomForTimers() ? state.checkpoint().timeMillis() : 0, graceEndMillis);
     }
   }
 
@@ -64,7 +70,7 @@ final class Timekeeper {
   }
 
   private boolean isDueBy(long groupMillis) {
-    return state.nextTimerMillis() <= groupMillis
+    return (state.nextTimerMillis() <= groupMillis && disk.hasRoomForTimers())
         || (groupMillis - state.checkpoint().timeMillis() >= BEAT_MILLIS
             && state.hasRunningTimers());
   }

@@ -3,12 +3,16 @@ package io.viewq.dispatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.viewq.group.Checkpoint;
 import io.viewq.protocol.Limits;
+import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Requeue;
 import io.viewq.protocol.wire.TaskState;
+import io.viewq.protocol.wire.Update;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -21,6 +25,7 @@ class DiskGateTest extends GroupScenario {
     final Set<Growth> refused = EnumSet.noneOf(Growth.class);
     long limitBytes = Long.MAX_VALUE;
     long reservedBytes;
+    long mostUnwrittenBytes = Long.MAX_VALUE;
 
     @Override
     public boolean admits(Growth growth) {
@@ -35,6 +40,11 @@ class DiskGateTest extends GroupScenario {
     @Override
     public void reserve(long bytes) {
       reservedBytes += bytes;
+    }
+
+    @Override
+    public long mostUnwrittenBytes() {
+      return mostUnwrittenBytes;
     }
 
     void refuseUpTo(Growth last) {
@@ -146,6 +156,71 @@ class DiskGateTest extends GroupScenario {
   }
 
   @Test
+  void everyChangeToATaskWaitsForRoomForItsPages() {
+    b.send(manager.enqueue("x"));
+    ClaimedTask held = b.send(robot.claim()).tasks().getFirst();
+    Requeue.Builder requeue = Requeue.newBuilder().setTask("x").setToken(held.getToken());
+    Update.Builder update = Update.newBuilder().setTask("x").setPriority(1);
+    room.refuseUpTo(Growth.PAGES);
+
+    assertThat(
+            List.of(
+                cancel("x"),
+                manager.release("x"),
+                Device.edit(cancel("x"), write -> write.setUpdate(update)),
+                robot.extend(held),
+                Device.edit(robot.extend(held), write -> write.setRequeue(requeue)),
+                complete(held, 2)))
+        .extracting(request -> b.send(request).error())
+        .containsOnly(ErrorCode.OVERLOADED);
+    assertThat(b.send(claimOfNothing()).tasks()).isEmpty();
+  }
+
+  @Test
+  void onlyAsManyCancelsAreInFlightAsCouldAllHavePagesOfTheirOwn() {
+    b.send(manager.enqueue("1", "2", "3", "4"));
+    room.limitBytes = 256 << 10;
+    b.hearing = false;
+    int entries = group.logSize();
+
+    List<Client> cancels = Stream.of("1", "2", "3", "4").map(id -> b.send(cancel(id))).toList();
+    assertThat(group.logSize()).as("the group takes half of the room").isEqualTo(entries + 2);
+
+    b.hearing = true;
+    group.settle();
+    assertThat(cancels).allMatch(cancel -> cancel.result().getPosition() > 0);
+    assertThat(room.reservedBytes).isZero();
+  }
+
+  @Test
+  void leasesEndOnlyWithRoomForTheirPagesAndTimeIsStillLogged() {
+    group.nodes.forEach(node -> node.dispatcher.setDiskRoom(room));
+    b.send(manager.enqueue("x"));
+    b.send(robot.claim(0, Claim.newBuilder().addQueues(Device.QUEUE).setLeaseMs(1_000)));
+    room.refuseUpTo(Growth.TIMERS);
+    int entries = group.logSize();
+
+    group.pass(5 * Timekeeper.BEAT_MILLIS);
+    assertThat(group.logSize()).isEqualTo(entries + 5);
+    assertThat(stateOf("x")).isEqualTo(TaskState.CLAIMED);
+
+    room.refused.clear();
+    group.pass(Dispatcher.TICK_MILLIS);
+    assertThat(stateOf("x")).isEqualTo(TaskState.OVERDUE);
+  }
+
+  @Test
+  void changesThatTheRoomDoesNotCountAreWrittenBackEarly() {
+    Checkpoint before = b.dispatcher.writeBack();
+    a.send(manager.enqueue("x"));
+    assertThat(b.store.checkpoint()).isEqualTo(before);
+
+    room.mostUnwrittenBytes = 1;
+    a.send(manager.enqueue("y"));
+    assertThat(b.store.checkpoint().index()).isEqualTo(group.logSize());
+  }
+
+  @Test
   void anEmptyClaimDoesNotWaitForOtherGroups() {
     room.limitBytes = 0;
 
@@ -177,6 +252,11 @@ class DiskGateTest extends GroupScenario {
     room.refused.clear();
 
     assertThat(tight.a.send(large).result().hasEnqueued()).isTrue();
+  }
+
+  private Request cancel(String id) {
+    return Device.edit(
+        manager.release(id), write -> write.setCancel(Cancel.newBuilder().setTask(id)));
   }
 
   private Request claimOfNothing() {

@@ -35,8 +35,8 @@ record Reserve(long bytes, long mostBytes) {
   /** A merge takes its rows again, and their former versions, and the next claim adds as much. */
   private static final int UNMERGED_WEIGHT = 4;
 
-  /** One entry's pages and their merge have been seen to take 80 MiB for some seconds. */
-  private static final long BURST_BYTES = 128 << 20;
+  /** One entry's pages have been seen to take 80 MiB, and level 0 may hold as much again. */
+  private static final long BURST_BYTES = 256 << 20;
 
   /**
    * What has used the reserve.
@@ -76,6 +76,9 @@ record Reserve(long bytes, long mostBytes) {
       case LASTING -> Math.max(roomAt(1), stopForMerges(pressure));
       case SESSION -> bytes / 12;
       case PAYLOADS -> Math.max(stopForResults(pressure), stopForMerges(pressure));
+      case TIMERS -> stopForMerges(pressure);
+      // Holders can finish or extend their tasks for as long as leases end.
+      case PAGES -> Math.max(stopBytes(Growth.SLIGHT, pressure), stopForMerges(pressure) / 8 * 7);
       // After a failed flush RocksDB waits for room for a memtable, which is up to 1/32.
       case SLIGHT -> bytes / 24;
     };
@@ -94,11 +97,12 @@ record Reserve(long bytes, long mostBytes) {
   }
 
   /**
-   * Claims can outrun the merges until none fits, and RocksDB then frees nothing more. A large
-   * disk, whose merges take minutes, keeps that much from claims anyway.
+   * Changes to tasks can outrun the merges until none fits, and RocksDB then frees nothing more. A
+   * large disk, whose merges take minutes, waits for them only once half of its reserve is gone.
    */
   private long stopForMerges(Pressure pressure) {
-    return Math.min(UNMERGED_WEIGHT * pressure.unmergedBytes(), Math.min(bytes, BURST_BYTES));
+    return Math.min(
+        UNMERGED_WEIGHT * pressure.unmergedBytes(), Math.clamp(BURST_BYTES, bytes / 2, bytes));
   }
 
   /**

@@ -35,6 +35,12 @@ public final class SpaceWatch implements Closeable {
   /** One large operation may exceed that part, if there is room for this many nodes to do alike. */
   private static final int ADMITTING_NODES = 3;
 
+  /** All the groups write back at a checkpoint, so each may hold only this part of the room. */
+  private static final int UNWRITTEN_SHARE = 64;
+
+  /** With less, every entry would write the same pages again. */
+  private static final long LEAST_UNWRITTEN_BYTES = 1 << 20;
+
   /** A store that takes less than this part of a full disk is not what has filled it. */
   private static final int CULPRIT_SHARE = 4;
 
@@ -166,8 +172,11 @@ public final class SpaceWatch implements Closeable {
       @Override
       public boolean admits(Growth growth) {
         return spareBytes(growth) > 0
-            && (growth == Growth.SLIGHT
-                || spareBytes(Growth.SLIGHT) > ADMITTING_NODES * inFlightBytes.get());
+            && switch (growth) {
+              case LASTING, SESSION, PAYLOADS ->
+                  spareBytes(Growth.SLIGHT) > ADMITTING_NODES * inFlightBytes.get();
+              case TIMERS, PAGES, SLIGHT -> true;
+            };
       }
 
       // With no room at all, operations must not wait, but go on to be refused.
@@ -182,6 +191,11 @@ public final class SpaceWatch implements Closeable {
       @Override
       public void reserve(long bytes) {
         inFlightBytes.addAndGet(bytes);
+      }
+
+      @Override
+      public long mostUnwrittenBytes() {
+        return Math.max(roomBytes() / UNWRITTEN_SHARE, LEAST_UNWRITTEN_BYTES);
       }
 
       private long spareBytes(Growth growth) {

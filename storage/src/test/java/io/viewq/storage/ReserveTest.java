@@ -6,6 +6,8 @@ import io.viewq.dispatch.Growth;
 import io.viewq.storage.Reserve.Pressure;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReserveTest {
   private static final long MIB = 1 << 20;
@@ -77,11 +79,32 @@ class ReserveTest {
   }
 
   @Test
-  void aLargeDisksClaimsNeverWaitForItsLongMerges() {
+  void aLargeDiskWaitsForItsLongMergesOnlyOnceHalfOfItsReserveIsGone() {
     Reserve large = Reserve.ofDisk(8_192 * MIB);
 
     assertThat(large.stopBytes(Growth.PAYLOADS, new Pressure(0, 0, 0, 10 * MANY)))
-        .isEqualTo(large.stopBytes(Growth.PAYLOADS, new Pressure(0, 0, 0, 0)));
+        .isEqualTo(large.bytes() / 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {400, 1_024, 8_192, 1_048_576})
+  void changesToTasksLeaveRoomForMergesAndStopAfterClaimsAndLeases(long diskMebibytes) {
+    Reserve any = Reserve.ofDisk(diskMebibytes * MIB);
+    Pressure unmerged = new Pressure(0, 0, 0, any.bytes());
+
+    assertThat(any.stopBytes(Growth.PAGES, unmerged))
+        .isStrictlyBetween(any.bytes() / 3, any.stopBytes(Growth.TIMERS, unmerged));
+    assertThat(any.stopBytes(Growth.TIMERS, unmerged))
+        .isLessThanOrEqualTo(any.stopBytes(Growth.PAYLOADS, unmerged));
+  }
+
+  @Test
+  void leasesAndChangesToTasksDoNotWaitForResults() {
+    Pressure merged = new Pressure(MANY, MANY, 0, 0);
+
+    assertThat(reserve.stopBytes(Growth.TIMERS, merged)).isZero();
+    assertThat(reserve.stopBytes(Growth.PAGES, merged))
+        .isEqualTo(reserve.stopBytes(Growth.SLIGHT, merged));
   }
 
   @Test

@@ -227,7 +227,8 @@ public final class TaskBoard {
     return cache.needsWriteBack() || !undo.isEmpty();
   }
 
-  long unwrittenBytes() {
+  /** Returns the size of the changes that the store does not have yet. */
+  public long unwrittenBytes() {
     return cache.unwrittenBytes();
   }
 
