@@ -17,7 +17,7 @@ the rest last ten minutes. That buys time for a copy that is under way, and this
 
 ## Cost
 
-While one replica's disk is low, another that is copying the same group gets no reprieve, and may have to begin again under a heavy load.
+At first, another replica that was copying the same group lost its reprieve too. See [low-disk-could-not-be-replaced.md](low-disk-could-not-be-replaced.md).
 
 ## Test
 

@@ -67,6 +67,20 @@ final class DiskGuard {
     return worst;
   }
 
+  /**
+   * Whether no reprieve is worth its price. A replica on a low disk may take no entries for hours,
+   * and the majority is to go on without it. But one with room that is catching up needs the time,
+   * above all if it is to take the other's place.
+   */
+  static boolean isHeldUpOnlyByALowDisk(
+      List<NodeId> nodes,
+      List<NodeId> members,
+      Predicate<NodeId> isSuspected,
+      Predicate<NodeId> isLow) {
+    return nodes.stream().anyMatch(isLow)
+        && nodes.stream().allMatch(isLow.or(isSuspected).or(members::contains));
+  }
+
   /** For the ordering thread. */
   void check() {
     boolean isOwnLow = node.storage().isDiskLow();
@@ -75,7 +89,7 @@ final class DiskGuard {
     }
     refusing.retainAll(groups);
     int refusedBefore = refusing.size();
-    node.log().forgoReprieveIn(groupsWithALowDisk());
+    node.log().forgoReprieveIn(groupsHeldUpOnlyByALowDisk());
     for (HostedGroup group : groups) {
       List<NodeId> roster = group.replica().roster();
       boolean refuse =
@@ -99,10 +113,15 @@ final class DiskGuard {
     }
   }
 
-  /** Such a replica may take no entries for hours, and the majority is to go on without it. */
-  private Set<Integer> groupsWithALowDisk() {
+  private Set<Integer> groupsHeldUpOnlyByALowDisk() {
     return groups.stream()
-        .filter(group -> group.replica().roster().stream().anyMatch(suspicions::isDiskLow))
+        .filter(
+            group ->
+                isHeldUpOnlyByALowDisk(
+                    group.replica().nodes(),
+                    group.views().members().orElseGet(group.replica()::roster),
+                    suspicions::isSuspected,
+                    suspicions::isDiskLow))
         .map(HostedGroup::number)
         .collect(toSet());
   }

@@ -61,6 +61,11 @@ final class ReplicaHost {
     return assignment.lineup().replicas();
   }
 
+  /** Returns the roster, and the nodes that the group is moving to. */
+  List<NodeId> nodes() {
+    return assignment.nodes();
+  }
+
   /** Whether the group is moving away from this node. For any thread. */
   boolean isLeaving() {
     return !assignment.wish().wants(self);

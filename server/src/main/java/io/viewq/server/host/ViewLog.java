@@ -7,6 +7,7 @@ import io.viewq.group.Status;
 import io.viewq.group.View;
 import io.viewq.server.api.Backend.SeenView;
 import java.util.List;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,6 +20,7 @@ final class ViewLog {
   private final Incarnation incarnation;
   private final long recoveredIndex;
   private final RecentViews recent;
+  private Optional<List<NodeId>> members = Optional.empty();
   private boolean isLive;
   private boolean hasRefused;
 
@@ -45,6 +47,7 @@ final class ViewLog {
 
   void delivered(View view, Checkpoint after) {
     hasRefused = false;
+    members = Optional.of(view.members());
     recent.followDowntime(view);
     isLive |= view.index() > recoveredIndex && includesThisNode(view);
     if (isLive) {
@@ -57,6 +60,11 @@ final class ViewLog {
           view.members(),
           view.reason());
     }
+  }
+
+  /** Returns the latest view's members, unless none has been delivered since the start. */
+  Optional<List<NodeId>> members() {
+    return members;
   }
 
   /** Returns the last views of note, oldest first. Like the rest, it is for the ordering thread. */

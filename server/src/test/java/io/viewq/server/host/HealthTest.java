@@ -89,6 +89,20 @@ class HealthTest {
         .isEqualTo(isThreatened);
   }
 
+  /** Each letter is a node: a Member, Low on disk space, Suspected, or Catching up. */
+  @ParameterizedTest
+  @CsvSource({"MMM,false", "MMC,false", "MML,true", "MMMLS,true", "MMLC,false", "MMMLC,false"})
+  void aLowDiskCostsNoReplicaWithRoomItsReprieve(String states, boolean isForgone) {
+    List<NodeId> nodes = IntStream.range(0, states.length()).mapToObj(NodeId::new).toList();
+    assertThat(
+            DiskGuard.isHeldUpOnlyByALowDisk(
+                nodes,
+                nodes.stream().filter(node -> states.charAt(node.number()) == 'M').toList(),
+                node -> states.charAt(node.number()) == 'S',
+                node -> states.charAt(node.number()) == 'L'))
+        .isEqualTo(isForgone);
+  }
+
   /** Each character is a replica: its shortage, or S if it is suspected. */
   @ParameterizedTest
   @CsvSource({"00099,0", "01299,2", "0129S,2", "012SS,2", "019SS,9", "00SSS,0", "370,3"})
