@@ -104,6 +104,11 @@ final class Call {
     return work >= LEAST_BATCH_WORK && write().getEnqueue().getTasksCount() > 1;
   }
 
+  /** Whether it is a write whose every copy in the order costs the group's links dearly. */
+  boolean isLargeWrite() {
+    return request().hasWrite() && request().getSerializedSize() > RequestMemory.SMALL_BYTES;
+  }
+
   long waitEndMillis() {
     return waitEndMillis;
   }

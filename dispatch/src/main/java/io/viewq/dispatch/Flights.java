@@ -78,7 +78,7 @@ final class Flights {
             new ArrayList<>(1));
     Flight earlier = copy == null ? null : byCopy.putIfAbsent(copy, flight);
     if (earlier != null) {
-      if (flight.sentMillis() - earlier.sentMillis() <= BOARDING_MILLIS) {
+      if (takesDuplicates(earlier)) {
         earlier.calls().add(call);
         return;
       }
@@ -91,6 +91,16 @@ final class Flights {
     LogMessage message =
         new LogMessage(kind, ++sentTag, terms, state.fingerprintOf(call.valid()), call.request());
     group.multicast(message.encode(state.checkNovelty(call.request()), encoder));
+  }
+
+  /** Whether a copy of that write is in flight, and it is too late to share its message. */
+  boolean hasLeftWithout(Call call) {
+    Flight earlier = byCopy.get(copyOf(LogMessage.Kind.REQUEST, call));
+    return earlier != null && !takesDuplicates(earlier);
+  }
+
+  private boolean takesDuplicates(Flight flight) {
+    return clock.monotonicMillis() - flight.sentMillis() <= BOARDING_MILLIS;
   }
 
   /** Multicasts an {@link Ordered.Timer}, unless one is in flight. */

@@ -372,7 +372,11 @@ final class Service {
     }
     if (call.request().hasOpenSession() && call.isAbandoned()) {
       endIfAbandoned(call); // Nobody would learn of the session, and it might end one in use.
-    } else if (lacksRoomForAnswer(call)) {
+    } else if (call.isLargeWrite() && state.wouldReplay(call.valid(), groupMillis())) {
+      // On a slow link a copy that was ordered would time out just as the first did, without end.
+      largeCalls.end(call);
+      answerLater(call, () -> state.replay(call.zone(), call.write()));
+    } else if (lacksRoomForAnswer(call) || (call.isLargeWrite() && flights.hasLeftWithout(call))) {
       shed(call);
     } else if (!disk.admit(call.request())) {
       refuse(call, call.write().hasEnqueue() ? Refusals.DISK_FULL : Refusals.DISK_RESERVE_USED);

@@ -187,6 +187,23 @@ final class StateMachine {
     return check(zone, write.getSession(), write.getSeq()) instanceof Verdict.Done;
   }
 
+  /** Whether a write that is ordered at that group time would only get its result again. */
+  boolean wouldReplay(ValidRequest valid, long nowMillis) {
+    Request request = valid.request();
+    String zone = request.getZone();
+    Write write = request.getWrite();
+    return sessions.check(zone, write.getSession(), write.getSeq(), elapsedAt(nowMillis))
+            instanceof Verdict.Done done
+        && done.fingerprint() == fingerprintOf(valid)
+        && !isForeign(request.getActingAs(), zone, write.getSession());
+  }
+
+  /** Answers a write that {@link #wouldReplay}, without its being ordered. */
+  Reply replay(String zone, Write write) {
+    return withResultOf(zone, write.getSession(), write.getSeq(), it -> replay(zone, write, it))
+        .reply();
+  }
+
   /**
    * Returns the fingerprint to log, which is the former one for a retry from before the upgrade.
    */
@@ -384,7 +401,8 @@ final class StateMachine {
   }
 
   /** Answers from a stored result, which may have expired by the time that the reply is built. */
-  private Outcome withResultOf(String zone, String session, long seq, UnaryOperator<Reply> answer) {
+  private Outcome.Lookup withResultOf(
+      String zone, String session, long seq, UnaryOperator<Reply> answer) {
     return new Outcome.Lookup(
         () ->
             switch (check(zone, session, seq)) {

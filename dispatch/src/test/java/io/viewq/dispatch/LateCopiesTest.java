@@ -44,7 +44,7 @@ class LateCopiesTest extends GroupScenario {
     c.sending = false;
     Client client = c.send(manager.enqueue("x"));
     c.setServing(false);
-    while (client.isWaiting()) {
+    for (long millis = 0; client.isWaiting() && millis < 4_000; millis += Dispatcher.TICK_MILLIS) {
       group.pass(Dispatcher.TICK_MILLIS);
     }
     assertThat(client.error()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);

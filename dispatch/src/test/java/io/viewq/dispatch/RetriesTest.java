@@ -2,6 +2,7 @@ package io.viewq.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.ErrorCode;
@@ -29,6 +30,43 @@ class RetriesTest extends GroupScenario {
     assertThat(original.result().getReplayed()).isFalse();
     assertThat(retry.result()).isEqualTo(original.result().toBuilder().setReplayed(true).build());
     assertThat(stateOf("y")).isEqualTo(TaskState.READY);
+  }
+
+  @Test
+  void aLargeWriteIsOrderedOnceHoweverOftenItIsRetried() {
+    Request enqueue = largeEnqueue();
+    int before = group.logSize();
+    b.sending = false;
+    Client original = b.send(enqueue);
+    group.pass(1_000);
+    assertThat(b.send(enqueue).error()).isEqualTo(ErrorCode.OVERLOADED);
+    b.sending = true;
+    group.settle();
+    group.pass(1_000);
+
+    assertThat(c.send(enqueue).result())
+        .isEqualTo(original.result().toBuilder().setReplayed(true).build());
+    assertThat(group.logSize()).isEqualTo(before + 1);
+  }
+
+  @Test
+  void aLargeRetryIsJudgedLikeASmallOne() {
+    Request enqueue = largeEnqueue();
+    a.send(enqueue);
+    Request other =
+        Device.edit(
+            enqueue, write -> write.setEnqueue(write.getEnqueue().toBuilder().setQueue("other")));
+
+    assertThat(b.send(other).error()).isEqualTo(ErrorCode.OPERATION_MISMATCH);
+    assertThat(c.send(enqueue.toBuilder().setActingAs("robot").build()).error())
+        .isEqualTo(ErrorCode.FORBIDDEN);
+    group.pass(WINDOW + 2_000);
+    assertThat(b.send(enqueue).error()).isEqualTo(ErrorCode.OPERATION_EXPIRED);
+  }
+
+  private Request largeEnqueue() {
+    ByteString payload = ByteString.copyFromUtf8("1".repeat(20 << 10));
+    return manager.enqueue(Device.QUEUE, Device.task("x").setPayload(payload));
   }
 
   @Test
