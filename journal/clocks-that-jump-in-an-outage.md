@@ -11,7 +11,8 @@ But a model testing the clients showed, with clocks two days ahead, that finishe
 ## The fix
 
 A replica notes its machine's boot id and uptime beside its wall clock. In the same boot it measures downtime by the uptime, which nobody sets. A virtual machine that was frozen counts too little, which is the harmless way.
-A replica's state has version 2 for that, and an anchor costs two small reads of `/proc`.
+A second model showed that a container can have its host's boot id and an uptime of its own; `SystemClock` now notices that (`SystemClockTest`), and the wall clock is used.
+A replica's state has version 2 for this, and an anchor costs three small reads of `/proc`.
 
 ## Why no fix is possible after a reboot
 

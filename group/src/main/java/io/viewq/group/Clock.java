@@ -5,8 +5,11 @@ import java.util.function.LongSupplier;
 
 /** A node's clocks. Any thread may read them. */
 public interface Clock {
-  /** How long the machine has been up, or up to 10 ms less, in the boot that has this number. */
-  record Uptime(long boot, long millis) {}
+  /** How long the machine has been up, in the boot that has this number. */
+  record Uptime(long boot, long millis) {
+    /** It may be up to this much behind. */
+    public static final long STEP_MILLIS = 10;
+  }
 
   /** Milliseconds from some origin; never jumps. */
   long monotonicMillis();

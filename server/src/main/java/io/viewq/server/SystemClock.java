@@ -9,10 +9,12 @@ import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.UUID;
 
 /** The machine's clocks. */
 public final class SystemClock implements Clock {
   private static final Path UPTIME = Path.of("/proc/uptime");
+  private static final Path CLOCK_OFFSETS = Path.of("/proc/self/timens_offsets");
 
   @Override
   public long monotonicMillis() {
@@ -27,11 +29,23 @@ public final class SystemClock implements Clock {
   @Override
   public Optional<Uptime> uptime() {
     try {
-      String seconds = Files.readString(UPTIME).split(" ", 2)[0];
-      long millis = new BigDecimal(seconds).movePointRight(3).longValue();
-      return Optional.of(new Uptime(MappedWitness.presentBoot().getMostSignificantBits(), millis));
+      long monotonicMillis = monotonicMillis();
+      String offsets = Files.exists(CLOCK_OFFSETS) ? Files.readString(CLOCK_OFFSETS) : "";
+      return uptimeOf(
+          MappedWitness.presentBoot(), offsets, Files.readString(UPTIME), monotonicMillis);
     } catch (IOException _) {
       return Optional.empty(); // A service may be kept from reading it, or be out of files.
     }
+  }
+
+  /**
+   * A container can share its host's boot id and not its uptime. With other offsets it counts as
+   * another boot, and an uptime below the monotonic clock is the container's own.
+   */
+  static Optional<Uptime> uptimeOf(UUID boot, String offsets, String text, long monotonicMillis) {
+    long millis = new BigDecimal(text.split(" ", 2)[0]).movePointRight(3).longValue();
+    return millis + Uptime.STEP_MILLIS < monotonicMillis
+        ? Optional.empty()
+        : Optional.of(new Uptime(boot.getMostSignificantBits() ^ offsets.hashCode(), millis));
   }
 }

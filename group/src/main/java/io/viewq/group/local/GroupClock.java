@@ -37,8 +37,6 @@ public final class GroupClock {
    */
   private static final long WALL_DRIFT_MILLIS = 20;
 
-  private static final long UPTIME_STEP_MILLIS = 10;
-
   /** A replica's report, and when it arrived by the monotonic clock. */
   public record Answer(Report report, long receivedMillis) {}
 
@@ -195,7 +193,7 @@ public final class GroupClock {
         clock
             .uptime()
             .filter(up -> up.boot() == anchor.boot())
-            .map(up -> up.millis() - anchor.uptimeOffsetMillis() - UPTIME_STEP_MILLIS)
+            .map(up -> up.millis() - anchor.uptimeOffsetMillis() - Clock.Uptime.STEP_MILLIS)
             .orElseGet(() -> clock.wallMillis() - anchor.offsetMillis());
     return new Reading(anchor.epoch(), elapsedMillis - WALL_DRIFT_MILLIS);
   }

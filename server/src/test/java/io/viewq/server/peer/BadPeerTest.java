@@ -192,7 +192,12 @@ class BadPeerTest {
             .setAfter(1)
             .setWaitMs(9)
             .setClaim(Claim.newBuilder().addQueues("pick").setMax(3));
-    List<byte[]> samples = List.of(ask(READ), ask(READ.toBuilder().setWrite(write).build()));
+    OpenSession.Builder opening = OpenSession.newBuilder().setWorker("robot");
+    List<byte[]> samples =
+        List.of(
+            ask(READ),
+            ask(READ.toBuilder().setWrite(write).build()),
+            ask(READ.toBuilder().setOpenSession(opening).build()));
     for (int i = 0; i < 500; i++) {
       try (Peer peer = new Peer(2, Purpose.RELAY)) {
         peer.send(Mutations.of(samples.get(i % samples.size()), random));
@@ -291,7 +296,9 @@ class BadPeerTest {
   }
 
   private static byte[] ask(Request request) {
-    ByteString terms = ByteString.copyFrom(new byte[1 + 2 * Long.BYTES]);
+    ByteBuffer insistingAndUnstamped = ByteBuffer.allocate(1 + 2 * Long.BYTES);
+    insistingAndUnstamped.put((byte) 1).putLong(0).putLong(Long.MIN_VALUE);
+    ByteString terms = ByteString.copyFrom(insistingAndUnstamped.array());
     return relayed(1, terms.concat(request.toByteString()).toByteArray());
   }
 
