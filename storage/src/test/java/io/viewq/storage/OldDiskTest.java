@@ -221,6 +221,37 @@ class OldDiskTest {
 
   @Test
   @ExpectedToFail(
+      value = "a disk with other groups may hold the only copy of some",
+      withExceptions = AssertionError.class)
+  void aReplacedDiskIsSetAsideAfterTheNodesGroupsHaveChanged() throws Exception {
+    try (RealNode node = start("home", "other")) {
+      for (int group = 0; group < 2; group++) {
+        node.journal(group).append(1, new byte[1]);
+      }
+      node.sync();
+      node.storage.directory().admissions().add(0);
+      node.storage.directory().admissions().add(1);
+      node.sync();
+    }
+    reboot();
+
+    assertThat(standingWith("home", "data")).isEqualTo(Standing.BLANK);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no note names it, so it looks like a disk that was brought in on purpose",
+      withExceptions = AssertionError.class)
+  void aDiskThatWasReplacedBeforeTheUpgradeIsSetAside() throws Exception {
+    leaveAsAnEarlierReleaseWould("data");
+    serve("upgraded-home", "other", 1);
+    reboot();
+
+    assertThat(standingWith("upgraded-home", "data")).isEqualTo(Standing.BLANK);
+  }
+
+  @Test
+  @ExpectedToFail(
       value = "the machine is then bit for bit one that lost power when the image was taken",
       withExceptions = AssertionError.class)
   void anImageOfBothDirectoriesIsSetAside() throws IOException {
