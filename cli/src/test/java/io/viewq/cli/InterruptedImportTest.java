@@ -8,6 +8,7 @@ import io.viewq.protocol.Replies;
 import io.viewq.protocol.wire.Enqueued;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -62,9 +63,11 @@ class InterruptedImportTest extends CommandTest {
   @Test
   void anEditIsRefusedUnderAnotherNameAndOnStandardInput() throws IOException {
     load("-", ROWS, FAILS);
+    Request interrupted = node.lastRequest;
 
     assertRefused(load("-", EDITED, SUCCEEDS), "line 2");
     assertRefused(load("copy.csv", "sku\nc\nb\n", SUCCEEDS), "line 3");
+    assertThat(node.lastRequest).isSameAs(interrupted);
     assertThat(load("copy.csv", ROWS, SUCCEEDS).exitCode()).isZero();
     assertThat(load("-", EDITED, SUCCEEDS).exitCode()).isZero();
   }
