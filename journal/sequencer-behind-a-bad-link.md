@@ -37,7 +37,7 @@ and the first small frame on the new one began each wait again. And a link that 
 
 ## Cost
 
-On a network that is slow for all, a message that takes over 5 s costs one failover, and one of over 20 s two. A mended node waits five minutes for its groups, unless it is restarted.
+On a network that is slow for all, [below 256 KiB a second on each link](busy-link-taken-for-bad.md), a message that takes over 5 s costs one failover, and one of over 20 s two. A mended node waits five minutes for its groups, unless it is restarted.
 
 ## Tests
 

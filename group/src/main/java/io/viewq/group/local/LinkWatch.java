@@ -105,13 +105,15 @@ public final class LinkWatch {
         : suspicions.trusts(node);
   }
 
+  /** A link that carries much is behind because of its load, which would follow the role. */
   private boolean isClear(NodeId node, Lineup lineup) {
     if (!node.equals(self)) {
-      return flowTo(node) == Flow.CLEAR;
+      return flowTo(node) == Flow.CLEAR || transport.getsMuchFrom(node);
     }
     int clear = 0;
     for (NodeId replica : lineup.replicas()) {
-      clear += suspicions.trusts(replica) && flowTo(replica) == Flow.CLEAR ? 1 : 0;
+      boolean works = flowTo(replica) == Flow.CLEAR || transport.getsMuchTo(replica);
+      clear += suspicions.trusts(replica) && works ? 1 : 0;
     }
     return clear >= lineup.majority();
   }

@@ -19,4 +19,14 @@ public interface Transport {
   default Flow flowTo(NodeId peer) {
     return Flow.CLEAR;
   }
+
+  /** Whether more bytes have lately come from the peer, for any group, than a bad link carries. */
+  default boolean getsMuchFrom(NodeId peer) {
+    return false;
+  }
+
+  /** Whether as many have lately reached the peer. */
+  default boolean getsMuchTo(NodeId peer) {
+    return false;
+  }
 }

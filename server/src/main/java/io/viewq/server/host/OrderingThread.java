@@ -146,6 +146,18 @@ final class OrderingThread {
         Link link = mesh.linkTo(peer);
         return link == null ? Flow.STUCK : link.flow();
       }
+
+      @Override
+      public boolean getsMuchFrom(NodeId peer) {
+        Link link = mesh.linkTo(peer);
+        return link != null && link.bringsMuch();
+      }
+
+      @Override
+      public boolean getsMuchTo(NodeId peer) {
+        Link link = mesh.linkTo(peer);
+        return link != null && link.deliversMuch();
+      }
     };
   }
 

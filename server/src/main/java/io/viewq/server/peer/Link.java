@@ -73,6 +73,7 @@ public final class Link {
   private final Listener listener;
   private final Agenda.Item flush;
   private final Echoes echoes = new Echoes();
+  private final Throughput throughput = new Throughput();
   private Future<?> checks;
   private boolean isResting;
   private boolean isAmidFrame;
@@ -115,6 +116,16 @@ public final class Link {
       return Flow.CLEAR;
     }
     return silentMillis > STUCK_MILLIS ? Flow.STUCK : Flow.BEHIND;
+  }
+
+  /** Whether much has lately come from the peer. Only a data link finds that out. */
+  public boolean bringsMuch() {
+    return throughput.bringsMuch();
+  }
+
+  /** Whether much has lately reached the peer, likewise. */
+  public boolean deliversMuch() {
+    return throughput.deliversMuch();
   }
 
   /** Whether a frame from the peer has begun to arrive, and is not yet whole. */
@@ -202,6 +213,9 @@ public final class Link {
       checks = loop.repeat(MAX_REST_MILLIS, this::checkRest);
       return;
     }
+    if (isData() && throughput.check()) {
+      signal(Throughput.MUCH);
+    }
     silentMillis += channel.config().isAutoRead() ? CHECK_MILLIS : 0;
     if (silentMillis > theirs.purpose().silenceMillis) {
       abort();
@@ -247,11 +261,20 @@ public final class Link {
 
   private final class Reader extends ByteToMessageDecoder {
     @Override
+    public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
+      if (message instanceof ByteBuf bytes) {
+        throughput.received(bytes.readableBytes());
+      }
+      super.channelRead(context, message);
+    }
+
+    @Override
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
       silentMillis = 0;
       while (channel.isActive() && in.readableBytes() >= Integer.BYTES) {
         int bytes = in.getInt(in.readerIndex());
-        if (isData() && (bytes == Echoes.CALL || bytes == Echoes.ECHO)) {
+        if (isData()
+            && (bytes == Echoes.CALL || bytes == Echoes.ECHO || bytes == Throughput.MUCH)) {
           onSignal(in.readInt());
           continue;
         }
@@ -273,10 +296,10 @@ public final class Link {
     }
 
     private void onSignal(int signal) {
-      if (signal == Echoes.CALL) {
-        signal(Echoes.ECHO);
-      } else {
-        echoes.heard();
+      switch (signal) {
+        case Echoes.CALL -> signal(Echoes.ECHO);
+        case Echoes.ECHO -> echoes.heard();
+        default -> throughput.heardOfMuch();
       }
     }
 

@@ -26,6 +26,9 @@ public final class Network {
 
   private static final int BEHIND_MICROS = 100_000;
 
+  /** Scaled down from a real link's, as the simulator's messages are. */
+  public static final int MUCH_BYTES_PER_SECOND = 32 << 10;
+
   /** A real link is replaced after this much silence. */
   private static final int STUCK_MICROS = 2_000_000;
 
@@ -180,7 +183,21 @@ public final class Network {
         boolean isLate = out.isStuck || idleMicros > scheduler.nowMicros() + BEHIND_MICROS;
         return isLate ? Flow.BEHIND : Flow.CLEAR;
       }
+
+      @Override
+      public boolean getsMuchFrom(NodeId peer) {
+        return carriesMuch(link(peer, sender.node()));
+      }
+
+      @Override
+      public boolean getsMuchTo(NodeId peer) {
+        return carriesMuch(link(sender.node(), peer));
+      }
     };
+  }
+
+  private boolean carriesMuch(Link link) {
+    return link.bytesPerSecond >= MUCH_BYTES_PER_SECOND && link.idleMicros > scheduler.nowMicros();
   }
 
   /** A replica is bound by what it says, whether or not that arrives. */

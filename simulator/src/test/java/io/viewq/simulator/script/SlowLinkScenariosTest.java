@@ -17,6 +17,7 @@ import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Write;
 import io.viewq.simulator.clients.Queues;
 import io.viewq.simulator.cluster.Interception;
+import io.viewq.simulator.cluster.Network;
 import io.viewq.simulator.cluster.Packet;
 import io.viewq.simulator.observe.Operation;
 import java.time.Duration;
@@ -120,6 +121,20 @@ final class SlowLinkScenariosTest extends DeviceStory {
     }
 
     assertThat(story.sequencer()).contains(B);
+    story.finish();
+  }
+
+  @Test
+  void aSequencerWhoseLinksAreBehindOnlyBecauseTheyCarryMuchKeepsItsRole() {
+    int viewsBefore = story.views().size();
+    story.limitBandwidth(Network.MUCH_BYTES_PER_SECOND);
+
+    for (int i = 0; i < 16; i++) {
+      story.send(manager.prepare(Verbs.enqueue(Queues.PICK, largeTask("t" + i))), A);
+      story.runFor(Duration.ofMillis(700));
+    }
+
+    assertThat(story.views()).hasSize(viewsBefore);
     story.finish();
   }
 
