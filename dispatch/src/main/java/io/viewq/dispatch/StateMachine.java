@@ -245,6 +245,11 @@ final class StateMachine {
     return Math.min(board.nextTimerMillis(), dropMillis);
   }
 
+  /** See {@link TaskBoard#nextSlightTimerMillis}. */
+  long nextSlightTimerMillis() {
+    return board.nextSlightTimerMillis();
+  }
+
   /** See {@link TaskBoard#hasRunningTimers}. */
   boolean hasRunningTimers() {
     return board.hasRunningTimers();

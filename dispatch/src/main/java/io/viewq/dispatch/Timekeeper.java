@@ -15,7 +15,7 @@ import io.viewq.group.Clock;
  * lose. And a longer gap in the log then shows a stall, whether or not a view records one.
  *
  * <p>One message can change a thousand tasks' index pages. While the disk has no room for those,
- * only these beats are sent, and they end no lease.
+ * messages end no lease, and none is sent just for a lease or a lock.
  */
 final class Timekeeper {
   static final long BEAT_MILLIS = 1_000;
@@ -70,7 +70,8 @@ final class Timekeeper {
   }
 
   private boolean isDueBy(long groupMillis) {
-    return (state.nextTimerMillis() <= groupMillis && disk.hasRoomForTimers())
+    return (state.nextTimerMillis() <= groupMillis
+            && (disk.hasRoomForTimers() || state.nextSlightTimerMillis() <= groupMillis))
         || (groupMillis - state.checkpoint().timeMillis() >= BEAT_MILLIS
             && state.hasRunningTimers());
   }

@@ -210,6 +210,17 @@ class DiskGateTest extends GroupScenario {
   }
 
   @Test
+  void delaysEndWhileLeasesWait() {
+    group.nodes.forEach(node -> node.dispatcher.setDiskRoom(room));
+    b.send(manager.enqueue(Device.QUEUE, Device.task("x").setDelayMs(1)));
+    room.refuseUpTo(Growth.TIMERS);
+
+    group.pass(2 * Dispatcher.TICK_MILLIS);
+
+    assertThat(stateOf("x")).isEqualTo(TaskState.READY);
+  }
+
+  @Test
   void changesThatTheRoomDoesNotCountAreWrittenBackEarly() {
     Checkpoint before = b.dispatcher.writeBack();
     a.send(manager.enqueue("x"));
