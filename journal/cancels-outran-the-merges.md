@@ -24,7 +24,7 @@ and their former versions stay until a merge. Cancels counted as a few hundred b
 On a full disk, changes to tasks go at the pace of the merges: 3,000 such cancels took 5 to 7 s instead of 3 s, on a loaded machine. Leases can end late there.
 A large disk with under half of its reserve left can now wait for a merge, which may take minutes. With under 2 GiB of room, groups write back sooner.
 
-One entry still cannot be held back once it has begun. On 400 MiB, a thousand such leases that ended together left as little as 6 MiB free for a moment.
+One entry still cannot be held back once it has begun. On 400 MiB, a thousand such leases that ended together still took the free space to 0 for a moment in one run of six. That node went on.
 
 ## Tests
 
