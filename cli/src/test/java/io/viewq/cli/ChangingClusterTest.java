@@ -189,6 +189,25 @@ class ChangingClusterTest {
     }
   }
 
+  @ExpectedToFail(
+      value = "nothing that is left on the node shows that it has had another disk",
+      withExceptions = AssertionError.class)
+  @Test
+  void aDrainedNodeThatWasInstalledAnewTakesNoOnlyCopyOnAWrongPath() throws Exception {
+    found(2, "--groups=4", "--replicas=1");
+    await(() -> Files.exists(home(2).resolve("synced")));
+    succeed(cluster("drain", "n2"));
+    await(() -> mapAt(2).groupsOf(new NodeId(2)).isEmpty());
+    nodes.remove(2).close();
+    Files.move(home(2).resolve("data"), scratch.resolve("unmounted"));
+    Files.delete(home(2).resolve("synced"));
+    start(2);
+
+    succeed(cluster("undrain", "n2"));
+
+    assertThat(nodes.get(2).backend().replicas().join()).isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aDrainedNodeOnAnotherDiskTakesNoOnlyCopyAndSaysHowToGoOn(boolean isNew) throws Exception {

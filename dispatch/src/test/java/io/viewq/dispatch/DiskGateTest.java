@@ -8,7 +8,9 @@ import io.viewq.protocol.Limits;
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.OnOverdue;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Requeue;
 import io.viewq.protocol.wire.TaskState;
@@ -19,6 +21,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DiskGateTest extends GroupScenario {
   private static final class Room implements DiskRoom {
@@ -207,6 +210,24 @@ class DiskGateTest extends GroupScenario {
     room.refused.clear();
     group.pass(Dispatcher.TICK_MILLIS);
     assertThat(stateOf("x")).isEqualTo(TaskState.OVERDUE);
+  }
+
+  @ExpectedToFail(
+      value = "an entry ends as many leases as its own budget allows, whatever the room",
+      withExceptions = AssertionError.class)
+  @Test
+  void noMoreLeasesEndAtOnceThanHaveRoomForTheirPages() {
+    group.nodes.forEach(node -> node.dispatcher.setDiskRoom(room));
+    Configure.Builder requeues =
+        Configure.newBuilder().setQueue(Device.QUEUE).setOnOverdue(OnOverdue.REQUEUE);
+    b.send(Device.edit(manager.claim(), write -> write.setConfigure(requeues)));
+    b.send(manager.enqueue("x", "y"));
+    b.send(robot.claim(0, Claim.newBuilder().addQueues(Device.QUEUE).setMax(2).setLeaseMs(1_000)));
+    room.limitBytes = 1;
+
+    group.pass(2_000);
+
+    assertThat(List.of(stateOf("x"), stateOf("y"))).contains(TaskState.CLAIMED);
   }
 
   @Test

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A disk is slow, so that its node counts as stuck for a part of each sync, or never. */
 final class SlowDiskScenariosTest extends DeviceStory {
@@ -97,6 +98,14 @@ final class SlowDiskScenariosTest extends DeviceStory {
     }
     assertThat(slow.views().getLast().epoch()).isEqualTo(before.getLast().epoch());
     slow.finish();
+  }
+
+  @ExpectedToFail(
+      value = "a group whose rounds take over 2 s counts as not serving",
+      withExceptions = AssertionError.class)
+  @Test
+  void aGroupServesAlthoughEverySyncTakesSeconds() {
+    aColdStartEndsAlthoughEveryDiskIsSlow(3, 2_500);
   }
 
   @Test
