@@ -97,7 +97,11 @@ final class WrongPathScenariosTest {
 
   @Test
   void suchAnAdmissionDoesNotCostTheGroupTheDiskThatItCouldLose() {
-    loseADiskBeforeAnAdmissionIsStable(/* reboots= */ false);
+    Scenario story = loseADiskBeforeAnAdmissionIsStable(/* reboots= */ false);
+
+    story.awaitView(A, B, C);
+    assertThat(story.stateOf("x", C)).isEqualTo(TaskState.READY);
+    story.finish();
   }
 
   @ExpectedToFail(
@@ -105,10 +109,13 @@ final class WrongPathScenariosTest {
       withExceptions = AssertionError.class)
   @Test
   void norDoesItIfTheNodeReboots() {
-    loseADiskBeforeAnAdmissionIsStable(/* reboots= */ true);
+    Scenario story = loseADiskBeforeAnAdmissionIsStable(/* reboots= */ true);
+    story.runFor(ofSeconds(15));
+
+    assertThat(List.of(A, B, C)).allMatch(story::isReady);
   }
 
-  private static void loseADiskBeforeAnAdmissionIsStable(boolean reboots) {
+  private static Scenario loseADiskBeforeAnAdmissionIsStable(boolean reboots) {
     Scenario story = withTask(3);
     Interception toC = story.intercept(packets().to(C));
     switchPaths(story, false, B);
@@ -118,11 +125,7 @@ final class WrongPathScenariosTest {
 
     switchPaths(story, reboots, B);
     story.start(C);
-    story.runFor(ofSeconds(15));
-
-    assertThat(List.of(A, B, C)).allMatch(story::isReady);
-    assertThat(story.stateOf("x", C)).isEqualTo(TaskState.READY);
-    story.finish();
+    return story;
   }
 
   /** To the disks that are left, this looks just like the case above. But "y" is on neither. */
