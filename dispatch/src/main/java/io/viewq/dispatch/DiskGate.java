@@ -44,7 +44,7 @@ final class DiskGate {
   long reservationFor(Request request) {
     long mostBytes = mostBytesOf(request);
     Write write = request.getWrite();
-    long tasks = mostTasksOf(write) + (changesOneTask(write) ? 1 : 0);
+    long tasks = mostTasksOf(write) + (waitsForItsPages(write) ? 1 : 0);
     long furtherBytes = PAGE_BYTES * tasks - mostBytes;
     return furtherBytes <= 0
         ? mostBytes
@@ -56,9 +56,11 @@ final class DiskGate {
     return claim.getQueuesCount() > 0 || write.hasClaimTask() ? Math.max(1, claim.getMax()) : 0;
   }
 
-  private static boolean changesOneTask(Write write) {
+  /** A holder's commands never wait for merges, since its lease would run out meanwhile. */
+  private static boolean waitsForItsPages(Write write) {
     return switch (write.getCommandCase()) {
-      case COMPLETE, REQUEUE, EXTEND, CANCEL, RELEASE, UPDATE -> true;
+      case CANCEL, RELEASE, UPDATE -> true;
+      case COMPLETE, REQUEUE, EXTEND -> false;
       case ENQUEUE, CLAIM, CLAIM_TASK, CONFIGURE, COMMAND_NOT_SET -> false;
     };
   }
@@ -92,11 +94,6 @@ final class DiskGate {
    */
   boolean hasRoomInFlight() {
     return reservedBytes < room.unreservedBytes();
-  }
-
-  /** Whether a timer message may end leases. */
-  boolean hasRoomForTimers() {
-    return room.admits(Growth.TIMERS);
   }
 
   /** Whether the cache holds more changes than the disk could take by surprise. */
@@ -136,7 +133,7 @@ final class DiskGate {
     if (mayFindTasks) {
       return Growth.PAYLOADS;
     }
-    return changesOneTask(write) ? Growth.PAGES : Growth.SLIGHT;
+    return waitsForItsPages(write) ? Growth.PAGES : Growth.SLIGHT;
   }
 
   private static Claim claimIn(Write write) {

@@ -8,8 +8,6 @@ public enum Growth {
   SESSION,
   /** The payloads of claimed tasks, which the claim's result holds for the retry window. */
   PAYLOADS,
-  /** The index pages of the many tasks whose leases one timer message ends. */
-  TIMERS,
   /** The index pages of one task, which take the disk twice until they are merged. */
   PAGES,
   /** A few names and numbers. */

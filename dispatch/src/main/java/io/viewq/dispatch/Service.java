@@ -83,7 +83,7 @@ final class Service {
     this.waiters = waiters;
     this.state = state;
     this.flights = new Flights(state, group, disk, clock, this::lose);
-    this.timekeeper = new Timekeeper(state, standing, flights, disk, clock);
+    this.timekeeper = new Timekeeper(state, standing, flights, clock);
     this.reads = new Reads(group, clock);
   }
 
@@ -372,10 +372,10 @@ final class Service {
     }
     if (call.request().hasOpenSession() && call.isAbandoned()) {
       endIfAbandoned(call); // Nobody would learn of the session, and it might end one in use.
-    } else if (call.isLargeWrite() && state.wouldReplay(call.valid(), groupMillis())) {
+    } else if (call.isLargeWrite() && state.isDecided(call.valid(), groupMillis())) {
       // On a slow link a copy that was ordered would time out just as the first did, without end.
       largeCalls.end(call);
-      answerLater(call, () -> state.replay(call.zone(), call.write()));
+      answerLater(call, () -> state.decisionOn(call.valid(), groupMillis()));
     } else if (lacksRoomForAnswer(call) || (call.isLargeWrite() && flights.hasLeftWithout(call))) {
       shed(call);
     } else if (!disk.admit(call.request())) {

@@ -187,21 +187,34 @@ final class StateMachine {
     return check(zone, write.getSession(), write.getSeq()) instanceof Verdict.Done;
   }
 
-  /** Whether a write that is ordered at that group time would only get its result again. */
-  boolean wouldReplay(ValidRequest valid, long nowMillis) {
+  /**
+   * Whether a write's ID has been decided by that group time, so that ordering it would do nothing.
+   * A session that is unknown here may only be too new for this replica.
+   */
+  boolean isDecided(ValidRequest valid, long nowMillis) {
     Request request = valid.request();
-    String zone = request.getZone();
-    Write write = request.getWrite();
-    return sessions.check(zone, write.getSession(), write.getSeq(), elapsedAt(nowMillis))
-            instanceof Verdict.Done done
-        && done.fingerprint() == fingerprintOf(valid)
-        && !isForeign(request.getActingAs(), zone, write.getSession());
+    Verdict verdict = verdictOn(request, nowMillis);
+    return !(verdict instanceof Verdict.Undecided)
+        && verdict != Verdict.Barred.SESSION_EXPIRED
+        && !isForeign(request.getActingAs(), request.getZone(), request.getWrite().getSession());
   }
 
-  /** Answers a write that {@link #wouldReplay}, without its being ordered. */
-  Reply replay(String zone, Write write) {
-    return withResultOf(zone, write.getSession(), write.getSeq(), it -> replay(zone, write, it))
-        .reply();
+  /** Answers a write that {@link #isDecided}, as its ordering would. */
+  Reply decisionOn(ValidRequest valid, long nowMillis) {
+    Request request = valid.request();
+    return switch (verdictOn(request, nowMillis)) {
+      case Verdict.Done done when done.fingerprint() != fingerprintOf(valid) -> Refusals.MISMATCH;
+      case Verdict.Done done ->
+          replay(request.getZone(), request.getWrite(), StoredResult.decode(done.result().get()));
+      case Verdict.Barred barred -> Refusals.of(barred);
+      case Verdict.Undecided _ -> Refusals.OUTCOME_UNKNOWN;
+    };
+  }
+
+  private Verdict verdictOn(Request request, long nowMillis) {
+    Write write = request.getWrite();
+    return sessions.check(
+        request.getZone(), write.getSession(), write.getSeq(), elapsedAt(nowMillis));
   }
 
   /**
@@ -243,11 +256,6 @@ final class StateMachine {
     long keptMillis = sessions.emptyAtMillis() - checkpoint.elapsedMillis();
     long dropMillis = keptMillis > 0 ? checkpoint.timeMillis() + keptMillis : Long.MAX_VALUE;
     return Math.min(board.nextTimerMillis(), dropMillis);
-  }
-
-  /** See {@link TaskBoard#nextSlightTimerMillis}. */
-  long nextSlightTimerMillis() {
-    return board.nextSlightTimerMillis();
   }
 
   /** See {@link TaskBoard#hasRunningTimers}. */
@@ -406,8 +414,7 @@ final class StateMachine {
   }
 
   /** Answers from a stored result, which may have expired by the time that the reply is built. */
-  private Outcome.Lookup withResultOf(
-      String zone, String session, long seq, UnaryOperator<Reply> answer) {
+  private Outcome withResultOf(String zone, String session, long seq, UnaryOperator<Reply> answer) {
     return new Outcome.Lookup(
         () ->
             switch (check(zone, session, seq)) {

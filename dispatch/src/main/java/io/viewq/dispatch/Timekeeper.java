@@ -13,9 +13,6 @@ import io.viewq.group.Clock;
  * <p>While any lease or delay runs, one is sent each second in which nothing else is logged. After
  * a restart of all replicas, group time goes on from the last entry, so that is all that it can
  * lose. And a longer gap in the log then shows a stall, whether or not a view records one.
- *
- * <p>One message can change a thousand tasks' index pages. While the disk has no room for those,
- * messages end no lease, and none is sent just for a lease or a lock.
  */
 final class Timekeeper {
   static final long BEAT_MILLIS = 1_000;
@@ -26,17 +23,15 @@ final class Timekeeper {
   private final StateMachine state;
   private final Standing standing;
   private final Flights flights;
-  private final DiskGate disk;
   private final Clock clock;
   private final Rest rest = new Rest(BURST_MILLIS);
 
   private long graceEndMillis;
 
-  Timekeeper(StateMachine state, Standing standing, Flights flights, DiskGate disk, Clock clock) {
+  Timekeeper(StateMachine state, Standing standing, Flights flights, Clock clock) {
     this.state = state;
     this.standing = standing;
     this.flights = flights;
-    this.disk = disk;
     this.clock = clock;
   }
 
@@ -56,8 +51,7 @@ final class Timekeeper {
         && isDueBy(groupMillis)
         && rest.endMillis() <= clock.monotonicMillis()) {
       noteGapUntil(standing.groupMillis(), state.elapsedAt(standing.groupMillis()));
-      flights.sendTimer(
-          disk.hasRoomForTimers() ? state.checkpoint().timeMillis() : 0, graceEndMillis);
+      flights.sendTimer(state.checkpoint().timeMillis(), graceEndMillis);
     }
   }
 
@@ -70,8 +64,7 @@ final class Timekeeper {
   }
 
   private boolean isDueBy(long groupMillis) {
-    return (state.nextTimerMillis() <= groupMillis
-            && (disk.hasRoomForTimers() || state.nextSlightTimerMillis() <= groupMillis))
+    return state.nextTimerMillis() <= groupMillis
         || (groupMillis - state.checkpoint().timeMillis() >= BEAT_MILLIS
             && state.hasRunningTimers());
   }

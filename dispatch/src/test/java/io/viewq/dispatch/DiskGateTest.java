@@ -12,7 +12,6 @@ import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.OnOverdue;
 import io.viewq.protocol.wire.Request;
-import io.viewq.protocol.wire.Requeue;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Update;
 import java.util.EnumSet;
@@ -159,10 +158,9 @@ class DiskGateTest extends GroupScenario {
   }
 
   @Test
-  void everyChangeToATaskWaitsForRoomForItsPages() {
+  void everyChangeToATaskButItsHoldersWaitsForRoomForItsPages() {
     b.send(manager.enqueue("x"));
     ClaimedTask held = b.send(robot.claim()).tasks().getFirst();
-    Requeue.Builder requeue = Requeue.newBuilder().setTask("x").setToken(held.getToken());
     Update.Builder update = Update.newBuilder().setTask("x").setPriority(1);
     room.refuseUpTo(Growth.PAGES);
 
@@ -170,13 +168,12 @@ class DiskGateTest extends GroupScenario {
             List.of(
                 cancel("x"),
                 manager.release("x"),
-                Device.edit(cancel("x"), write -> write.setUpdate(update)),
-                robot.extend(held),
-                Device.edit(robot.extend(held), write -> write.setRequeue(requeue)),
-                complete(held, 2)))
+                Device.edit(cancel("x"), write -> write.setUpdate(update))))
         .extracting(request -> b.send(request).error())
         .containsOnly(ErrorCode.OVERLOADED);
     assertThat(b.send(claimOfNothing()).tasks()).isEmpty();
+    assertThat(b.send(robot.extend(held)).result().hasChanged()).isTrue();
+    assertThat(b.send(complete(held, 2)).result().hasCompleted()).isTrue();
   }
 
   @Test
@@ -196,19 +193,14 @@ class DiskGateTest extends GroupScenario {
   }
 
   @Test
-  void leasesEndOnlyWithRoomForTheirPagesAndTimeIsStillLogged() {
+  void leasesEndOnTimeThoughTheSequencersDiskIsFull() {
     group.nodes.forEach(node -> node.dispatcher.setDiskRoom(room));
     b.send(manager.enqueue("x"));
     b.send(robot.claim(0, Claim.newBuilder().addQueues(Device.QUEUE).setLeaseMs(1_000)));
-    room.refuseUpTo(Growth.TIMERS);
-    int entries = group.logSize();
+    room.refuseUpTo(Growth.SLIGHT);
 
-    group.pass(5 * Timekeeper.BEAT_MILLIS);
-    assertThat(group.logSize()).isEqualTo(entries + 5);
-    assertThat(stateOf("x")).isEqualTo(TaskState.CLAIMED);
+    group.pass(1_000 + 2 * Dispatcher.TICK_MILLIS);
 
-    room.refused.clear();
-    group.pass(Dispatcher.TICK_MILLIS);
     assertThat(stateOf("x")).isEqualTo(TaskState.OVERDUE);
   }
 
@@ -228,17 +220,6 @@ class DiskGateTest extends GroupScenario {
     group.pass(2_000);
 
     assertThat(List.of(stateOf("x"), stateOf("y"))).contains(TaskState.CLAIMED);
-  }
-
-  @Test
-  void delaysEndWhileLeasesWait() {
-    group.nodes.forEach(node -> node.dispatcher.setDiskRoom(room));
-    b.send(manager.enqueue(Device.QUEUE, Device.task("x").setDelayMs(1)));
-    room.refuseUpTo(Growth.TIMERS);
-
-    group.pass(2 * Dispatcher.TICK_MILLIS);
-
-    assertThat(stateOf("x")).isEqualTo(TaskState.READY);
   }
 
   @Test

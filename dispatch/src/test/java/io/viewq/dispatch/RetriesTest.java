@@ -13,6 +13,7 @@ import io.viewq.protocol.wire.TaskState;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RetriesTest extends GroupScenario {
   private static final long WINDOW = FakeGroup.RETRY_WINDOW_MILLIS;
@@ -62,6 +63,28 @@ class RetriesTest extends GroupScenario {
         .isEqualTo(ErrorCode.FORBIDDEN);
     group.pass(WINDOW + 2_000);
     assertThat(b.send(enqueue).error()).isEqualTo(ErrorCode.OPERATION_EXPIRED);
+  }
+
+  @Test
+  void aLargeWriteOfASupersededSessionIsNotOrdered() {
+    group.open("manager");
+    int before = group.logSize();
+
+    assertThat(b.send(largeEnqueue()).error()).isEqualTo(ErrorCode.SESSION_SUPERSEDED);
+    assertThat(group.logSize()).isEqualTo(before);
+  }
+
+  @ExpectedToFail(
+      value = "a replica cannot tell an expired session from one that it has yet to hear of",
+      withExceptions = AssertionError.class)
+  @Test
+  void aLargeWriteOfAnExpiredSessionIsNotOrdered() {
+    group.pass(Duration.ofHours(25).toMillis());
+    int before = group.logSize();
+
+    b.send(largeEnqueue());
+
+    assertThat(group.logSize()).isEqualTo(before);
   }
 
   private Request largeEnqueue() {

@@ -76,8 +76,6 @@ record Reserve(long bytes, long mostBytes) {
       case LASTING -> Math.max(roomAt(1), stopForMerges(pressure));
       case SESSION -> bytes / 12;
       case PAYLOADS -> Math.max(stopForResults(pressure), stopForMerges(pressure));
-      case TIMERS -> stopForMerges(pressure);
-      // Holders can finish or extend their tasks for as long as leases end.
       case PAGES -> Math.max(stopBytes(Growth.SLIGHT, pressure), stopForMerges(pressure) / 8 * 7);
       // After a failed flush RocksDB waits for room for a memtable, which is up to 1/32.
       case SLIGHT -> bytes / 24;

@@ -175,7 +175,7 @@ public final class SpaceWatch implements Closeable {
             && switch (growth) {
               case LASTING, SESSION, PAYLOADS ->
                   spareBytes(Growth.SLIGHT) > ADMITTING_NODES * inFlightBytes.get();
-              case TIMERS, PAGES, SLIGHT -> true;
+              case PAGES, SLIGHT -> true;
             };
       }
 

@@ -88,21 +88,18 @@ class ReserveTest {
 
   @ParameterizedTest
   @ValueSource(longs = {400, 1_024, 8_192, 1_048_576})
-  void changesToTasksLeaveRoomForMergesAndStopAfterClaimsAndLeases(long diskMebibytes) {
+  void changesToTasksLeaveRoomForMergesAndStopAfterClaims(long diskMebibytes) {
     Reserve any = Reserve.ofDisk(diskMebibytes * MIB);
     Pressure unmerged = new Pressure(0, 0, 0, any.bytes());
 
     assertThat(any.stopBytes(Growth.PAGES, unmerged))
-        .isStrictlyBetween(any.bytes() / 3, any.stopBytes(Growth.TIMERS, unmerged));
-    assertThat(any.stopBytes(Growth.TIMERS, unmerged))
-        .isLessThanOrEqualTo(any.stopBytes(Growth.PAYLOADS, unmerged));
+        .isStrictlyBetween(any.bytes() / 3, any.stopBytes(Growth.PAYLOADS, unmerged));
   }
 
   @Test
-  void leasesAndChangesToTasksDoNotWaitForResults() {
+  void changesToTasksDoNotWaitForResults() {
     Pressure merged = new Pressure(MANY, MANY, 0, 0);
 
-    assertThat(reserve.stopBytes(Growth.TIMERS, merged)).isZero();
     assertThat(reserve.stopBytes(Growth.PAGES, merged))
         .isEqualTo(reserve.stopBytes(Growth.SLIGHT, merged));
   }

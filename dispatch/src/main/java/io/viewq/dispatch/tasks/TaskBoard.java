@@ -155,12 +155,6 @@ public final class TaskBoard {
     return timers.nextMillis();
   }
 
-  /** Like {@link #nextTimerMillis}, but only for work that rewrites no task's index pages. */
-  public long nextSlightTimerMillis() {
-    cache.trim();
-    return timers.nextSlightMillis();
-  }
-
   /** Whether any lease or delay has yet to end. */
   public boolean hasRunningTimers() {
     cache.trim();

@@ -27,11 +27,8 @@ final class Timers {
       return 0;
     }
     long leaseMillis = Math.max(firstLeaseMillis(), tables.ledger().leasesHeldUntilMillis);
-    return Math.min(leaseMillis, nextSlightMillis());
-  }
-
-  long nextSlightMillis() {
-    return Math.min(firstDueMillis(tables.delays()), tables.finished().nextDropMillis());
+    return Math.min(
+        Math.min(firstDueMillis(tables.delays()), leaseMillis), tables.finished().nextDropMillis());
   }
 
   boolean areRunning() {
