@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class SeedsTest {
   static LongStream seeds() {
@@ -44,6 +45,14 @@ final class SeedsTest {
           """)
   void aSeedThatOnceFailedPasses(long seed) {
     everyPromiseHolds(seed);
+  }
+
+  @ExpectedToFail(
+      value = "a restarted replica takes its time from its first word, however late that is",
+      withExceptions = AssertionError.class)
+  @Test
+  void aLeaseGetsItsGraceThoughRestartedReplicasHearTheDeadSequencerLate() {
+    everyPromiseHolds(202_048);
   }
 
   @ParameterizedTest
