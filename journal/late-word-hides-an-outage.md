@@ -1,12 +1,17 @@
 # A dead sequencer's late messages hid an outage
 
-Found by the simulator, in one of 10,000 fresh seeds. It is not fixed.
+Found by the simulator, in one of 10,000 fresh seeds.
 
-**How it shows.** In seed 202048 all three replicas are down for 9 s. The group then goes on as if a second had passed, and a lease that fell due meanwhile gets no grace.
+**How it showed.** In seed 202048 all three replicas are down for 9 s. The group then went on as if a second had passed, and a lease that fell due meanwhile got no grace.
 
-**Cause.** Two replicas restart, and each gets a message of the dead sequencer that is 8 to 10 s old. A replica with no clock takes its time from its first word, so a majority seem to have run throughout.
-On real links a message dies with either process, so this needs a word that is seconds late on a new connection.
+**Cause.** Two replicas restart, and each gets a message of the dead sequencer that is 8 to 10 s old. A replica takes its time from an epoch's first word, so a majority seemed to have run throughout.
+On real links a message dies with either process, so this needs a word that is seconds late on a new connection. It was never seen on real processes.
 
-**What could fix it.** In the same boot, a restarted replica knows from its anchor how far the epoch's time must have got, and could ignore a word that is behind that. This has not been tried.
+**Fix.** A replica knows from its own clock, or from its anchor after a restart, what time that first word should tell. As long as the words that it has heard are behind that, it takes
+the difference off the last service that it reports to a flush, so the outage is seen at its full length.
 
-**Test.** `SeedsTest.aLeaseGetsItsGraceThoughRestartedReplicasHearTheDeadSequencerLate` is expected to fail.
+Ignoring such words was the other way. But a replica whose clock had drifted or jumped would then never follow the epoch, and taking the time from the anchor could end a lease early.
+
+**Cost.** If most replicas rebooted with wall clocks that jumped ahead, the next failover can give leases a grace that they did not need. No format changed.
+
+**Test.** `LeaseGraceScenariosTest.afterAnOutageThatTheOldSequencersLateMessagesHideFromAMajority`, and the seed in `SeedsTest`.

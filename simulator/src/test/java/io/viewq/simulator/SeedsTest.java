@@ -11,7 +11,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class SeedsTest {
   static LongStream seeds() {
@@ -38,6 +37,7 @@ final class SeedsTest {
           5733, a retry after the window shared a flight with its original
           5942, a checker took a wiped disk for lost although a true copy was put back
           6675, a checker took a wiped disk for lost although a true copy was put back
+          202048, a dead sequencer's late messages hid an outage
           1290037, a late probe made a follower give up on its sequencer for good
           1311523, a late request made a donor mix two snapshots in one transfer
           3081520, retries kept a slow group's queue longer than their timeout for ever
@@ -45,14 +45,6 @@ final class SeedsTest {
           """)
   void aSeedThatOnceFailedPasses(long seed) {
     everyPromiseHolds(seed);
-  }
-
-  @ExpectedToFail(
-      value = "a restarted replica takes its time from its first word, however late that is",
-      withExceptions = AssertionError.class)
-  @Test
-  void aLeaseGetsItsGraceThoughRestartedReplicasHearTheDeadSequencerLate() {
-    everyPromiseHolds(202_048);
   }
 
   @ParameterizedTest

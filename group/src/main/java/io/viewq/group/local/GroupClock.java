@@ -49,6 +49,9 @@ public final class GroupClock {
   private long downtimeMillis;
   private long servedAtMillis = NEVER;
 
+  /** The time that the epoch's first word should have told, by what this replica knew before. */
+  private long expectedMillis;
+
   GroupClock(Clock clock, DurableState state) {
     this.clock = clock;
     this.state = state;
@@ -66,9 +69,13 @@ public final class GroupClock {
     return new Times(now(), downtimeMillis, servedAtMillis);
   }
 
-  /** Returns the last group time at which the group is known to have worked. */
-  public long servedAtMillis() {
-    return servedAtMillis;
+  /**
+   * Returns the last group time at which this replica vouches that the group worked. A clock that a
+   * late word has set is behind, and would hide as much of an outage, so that much is taken off.
+   * The clock is not put forward on suspicion, since that could end a lease early.
+   */
+  long vouchedServiceMillis() {
+    return Math.max(NEVER, servedAtMillis - Math.max(0, expectedMillis - floorMillis));
   }
 
   /** Returns for how long before that group time the group had not been known to work. */
@@ -87,6 +94,7 @@ public final class GroupClock {
   /** Follows the word of that epoch's sequencer. */
   public void follow(Epoch followed, Times word) {
     if (!followed.equals(epoch)) {
+      expectedMillis = elapsedReading().timeMillis() - word.downtimeMillis();
       begin(followed, word);
       return;
     }
@@ -133,6 +141,7 @@ public final class GroupClock {
         Math.max(
             last == null ? 0 : last.downtimeMillis(),
             Downtime.missedBy(new Reading(previous, timeMillis), elapsed, unbroken, majority));
+    expectedMillis = timeMillis;
     begin(next, new Times(timeMillis, missedMillis, servedMillis));
     return missedMillis;
   }

@@ -79,7 +79,7 @@ public record Local(
         whereabouts.isKnownFounded(),
         groupClock.timeReading(),
         groupClock.elapsedReading(),
-        groupClock.servedAtMillis());
+        groupClock.vouchedServiceMillis());
   }
 
   /** See {@link Environment#await}. */

@@ -90,6 +90,27 @@ final class LeaseGraceScenariosTest extends DeviceStory {
     story.finish();
   }
 
+  /** A majority then seem to have run throughout, by clocks that have missed the outage. */
+  @Test
+  void afterAnOutageThatTheOldSequencersLateMessagesHideFromAMajority() {
+    Interception late = story.intercept(packets().from(A).of(Message.Append.class));
+    story.runFor(Duration.ofMillis(100));
+    story.crash(ALL);
+    story.runFor(Duration.ofSeconds(9));
+    Interception apart = story.intercept(packets().of(Message.Probe.class));
+    story.start(B, C, D, E);
+    late.release();
+    story.runFor(Duration.ofMillis(100));
+    apart.lift();
+    story.start(A);
+
+    story.awaitView(ALL);
+    story.runFor(Duration.ofSeconds(5));
+    assertThat(causes()).contains(View.Cause.RESUMED);
+    assertThat(story.stateOf("x", D)).isEqualTo(TaskState.CLAIMED);
+    story.finish();
+  }
+
   @Test
   void notAfterAFailover() {
     story.crash(A);
