@@ -7,9 +7,9 @@ Found by a model testing [the fixes for slow links](slow-links.md).
 **Cause.** The entry took longer than the 4 s after which a node answers 504. Every retry was ordered whole again, and so took as long.
 
 **Fix.** A replica that has the result of a large write answers its retry behind a barrier. One that still has a copy in flight refuses another with `overloaded`.
-A second model showed the same of a superseded session, so any ID that has been decided is now answered in that way. An expired session's is not: a replica that lags sees the same of a new one.
-A read behind a barrier could tell them apart, and was not built.
+A second model showed the same of a superseded session, so any ID that has been decided is now answered in that way. A replica that lags cannot tell an expired session from a new one.
+So that write waits behind a barrier, with its session's later writes behind it, and is then refused or sent.
 
-**Cost.** A look-up for each large write. Copies that reach several replicas before the first is delivered are still ordered, once for each.
+**Cost.** A look-up for each large write, and a barrier for one whose session the replica does not know. Copies that reach several replicas before the first is delivered are still ordered, once for each.
 
-**Test.** `RetriesTest.aLargeWriteIsOrderedOnceHoweverOftenItIsRetried`, and the two after it. `aLargeWriteOfAnExpiredSessionIsNotOrdered` is expected to fail.
+**Test.** `RetriesTest.aLargeWriteIsOrderedOnceHoweverOftenItIsRetried`, and the four after it.

@@ -116,7 +116,7 @@ final class Flights {
    * for a timer, or for a message that crossed a snapshot's installation and was taken for lost.
    */
   List<Call> land(long tag) {
-    loseUpTo(tag - 1);
+    loseUpTo(tag - 1, onLost);
     endedTag = Math.max(endedTag, tag);
     if (!hasFlightUpTo(tag)) {
       return List.of();
@@ -155,8 +155,8 @@ final class Flights {
   }
 
   /** Gives up every flight, as the group does when it installs a snapshot. */
-  void loseAll() {
-    loseUpTo(sentTag);
+  void loseAll(Consumer<Call> taker) {
+    loseUpTo(sentTag, taker);
     endedTag = sentTag;
   }
 
@@ -164,9 +164,9 @@ final class Flights {
     inOrder.forEach(flight -> flight.calls().forEach(action));
   }
 
-  private void loseUpTo(long tag) {
+  private void loseUpTo(long tag, Consumer<Call> taker) {
     while (hasFlightUpTo(tag)) {
-      removeFirst().forEach(onLost);
+      removeFirst().forEach(taker);
     }
   }
 

@@ -37,7 +37,7 @@ final class Reads {
    */
   private static final long REST_MILLIS = 20;
 
-  private record Read(long barrier, Call call, Supplier<Reply> answer) {}
+  private record Read(long barrier, Call call, Supplier<@Nullable Reply> answer) {}
 
   private record Line(String zone, Request.KindCase kind) {}
 
@@ -58,7 +58,8 @@ final class Reads {
     this.group = group;
   }
 
-  void add(Call call, Supplier<Reply> answer) {
+  /** An answer of null means that the call has gone elsewhere. */
+  void add(Call call, Supplier<@Nullable Reply> answer) {
     waiting.add(new Read(requested + 1, call, answer));
   }
 
@@ -144,6 +145,9 @@ final class Reads {
       return 0;
     }
     Reply reply = read.answer().get();
+    if (reply == null) {
+      return 0;
+    }
     read.call().finish(reply);
     return reply.getSerializedSize();
   }

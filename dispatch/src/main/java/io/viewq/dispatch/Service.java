@@ -1,6 +1,7 @@
 package io.viewq.dispatch;
 
 import io.viewq.dispatch.LogMessage.Kind;
+import io.viewq.dispatch.sessions.Verdict;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Clock;
@@ -14,12 +15,13 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes this replica's own requests from admission to their answers. A call is in one place at a
- * time: pending, queued, in flight, deferred, held behind a deferred one, parked, or behind a
- * barrier. What this class sees of the state only steers calls; an operation is decided nowhere but
- * at its delivery.
+ * time: pending, queued, in flight, deferred, held behind a deferred one, parked, expiring, or
+ * behind a barrier. What this class sees of the state only steers calls; an operation is decided
+ * nowhere but at its delivery.
  */
 final class Service {
   /** While there is no room to wait, how often to look for claims whose callers have left. */
@@ -51,6 +53,9 @@ final class Service {
 
   /** Calls on their way in, in order of arrival. They stay here while the replica cannot serve. */
   private final Queue<Call> pending = new ArrayDeque<>();
+
+  /** Calls whose fate a snapshot has hidden, while their copies may yet be ordered. */
+  private final Queue<Call> expiring = new ArrayDeque<>();
 
   private final FairQueue queue = new FairQueue();
   private final DeferredCalls deferred = new DeferredCalls();
@@ -202,7 +207,7 @@ final class Service {
 
   /** The new state may hold anything, so each parked claim has to look at it afresh. */
   void snapshotInstalled() {
-    flights.loseAll();
+    flights.loseAll(this::awaitExpiry);
     waiters.endWaitsIf(_ -> true);
   }
 
@@ -219,7 +224,7 @@ final class Service {
   /** Nothing more will be delivered, so what is in flight must give back its share of the node. */
   void depart() {
     standing.depart();
-    flights.loseAll();
+    flights.loseAll(this::lose);
     allotment.setClaimed(false);
     largeCalls.close();
     disk.setReserved(0);
@@ -238,6 +243,11 @@ final class Service {
     deferred.releaseIfRested(out ? Long.MAX_VALUE : nowMillis, this::sendAgain);
     // A caller that is told to go on must not have its copy take effect behind its next request.
     giveUp(call -> call.isOverdue(nowMillis) || (out && !call.hasLiveCopy(nowMillis)));
+    Call.giveUpIn(
+        expiring,
+        call -> call,
+        call ->
+            call.isOverdue(nowMillis) || !call.hasLiveCopy(nowMillis) || standing.hasDeparted());
     Predicate<Call> isTooLate = call -> out || call.isOverdue(nowMillis + FLIGHT_ALLOWANCE_MILLIS);
     Consumer<Call> refuse = standing.isServing() ? this::shed : this::lose;
     queue.removeIf(isTooLate, refuse);
@@ -376,6 +386,10 @@ final class Service {
       // On a slow link a copy that was ordered would time out just as the first did, without end.
       largeCalls.end(call);
       answerLater(call, () -> state.decisionOn(call.valid(), groupMillis()));
+    } else if (call.isLargeWrite() && state.lacksSession(call.request(), groupMillis())) {
+      largeCalls.end(call);
+      pipelines.defer(call);
+      reads.add(call, () -> refuseOrSendAgain(call));
     } else if (lacksRoomForAnswer(call) || (call.isLargeWrite() && flights.hasLeftWithout(call))) {
       shed(call);
     } else if (!disk.admit(call.request())) {
@@ -387,6 +401,15 @@ final class Service {
     }
     disk.setReserved(flights.diskBytes());
     pipelines.releaseAfter(call, this::enqueue);
+  }
+
+  /** Behind a barrier, a session that is still unknown is not merely new. */
+  private @Nullable Reply refuseOrSendAgain(Call call) {
+    if (state.lacksSession(call.request(), groupMillis())) {
+      return Refusals.of(Verdict.Barred.SESSION_EXPIRED);
+    }
+    enqueue(call);
+    return null;
   }
 
   private void multicast(Kind kind, Call call) {
@@ -467,10 +490,19 @@ final class Service {
   }
 
   private void lose(Call call) {
+    letGo(call);
+    call.giveUp();
+  }
+
+  private void awaitExpiry(Call call) {
+    letGo(call);
+    expiring.add(call);
+  }
+
+  private void letGo(Call call) {
     pipelines.land(call);
     largeCalls.end(call);
     waiters.leave(call);
-    call.giveUp();
   }
 
   /** Ends a call for which a serving replica found no room in time. */

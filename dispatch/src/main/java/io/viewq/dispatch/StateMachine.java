@@ -189,7 +189,7 @@ final class StateMachine {
 
   /**
    * Whether a write's ID has been decided by that group time, so that ordering it would do nothing.
-   * A session that is unknown here may only be too new for this replica.
+   * It leaves out a write that {@link #lacksSession}.
    */
   boolean isDecided(ValidRequest valid, long nowMillis) {
     Request request = valid.request();
@@ -197,6 +197,11 @@ final class StateMachine {
     return !(verdict instanceof Verdict.Undecided)
         && verdict != Verdict.Barred.SESSION_EXPIRED
         && !isForeign(request.getActingAs(), request.getZone(), request.getWrite().getSession());
+  }
+
+  /** Whether a write's session has expired, or else is too new for this replica. */
+  boolean lacksSession(Request request, long nowMillis) {
+    return verdictOn(request, nowMillis) == Verdict.Barred.SESSION_EXPIRED;
   }
 
   /** Answers a write that {@link #isDecided}, as its ordering would. */

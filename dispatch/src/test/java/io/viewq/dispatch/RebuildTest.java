@@ -30,8 +30,26 @@ class RebuildTest extends GroupScenario {
 
     c.rebuildFrom(a).join();
 
-    assertThat(inFlight.error()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
     assertThat(waiter.taskIds()).containsExactly("x");
+    group.pass(4_000);
+    assertThat(inFlight.error()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void aWriteThatCrossedTheSnapshotDoesNothingAfterItsCallerWasToldToGoOn() {
+    c.sending = false;
+    Client crossed = c.send(manager.enqueue("x"));
+    c.rebuildFrom(a).join();
+    for (long millis = 0; crossed.isWaiting() && millis < 4_000; millis += Dispatcher.TICK_MILLIS) {
+      group.pass(Dispatcher.TICK_MILLIS);
+    }
+    assertThat(crossed.error()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+
+    group.pass(10);
+    c.sending = true;
+    group.settle();
+
+    assertThat(a.send(Device.getTask("x")).error()).isEqualTo(ErrorCode.TASK_NOT_FOUND);
   }
 
   @Test
@@ -44,8 +62,9 @@ class RebuildTest extends GroupScenario {
     c.sending = true;
     group.settle();
 
-    assertThat(crossed.error()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
     assertThat(later.taskIds()).containsExactly("x");
+    group.pass(4_000);
+    assertThat(crossed.error()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
   }
 
   @Test

@@ -13,7 +13,6 @@ import io.viewq.protocol.wire.TaskState;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RetriesTest extends GroupScenario {
   private static final long WINDOW = FakeGroup.RETRY_WINDOW_MILLIS;
@@ -74,22 +73,35 @@ class RetriesTest extends GroupScenario {
     assertThat(group.logSize()).isEqualTo(before);
   }
 
-  @ExpectedToFail(
-      value = "a replica cannot tell an expired session from one that it has yet to hear of",
-      withExceptions = AssertionError.class)
   @Test
   void aLargeWriteOfAnExpiredSessionIsNotOrdered() {
     group.pass(Duration.ofHours(25).toMillis());
     int before = group.logSize();
 
-    b.send(largeEnqueue());
-
+    assertThat(b.send(largeEnqueue()).error()).isEqualTo(ErrorCode.SESSION_EXPIRED);
     assertThat(group.logSize()).isEqualTo(before);
   }
 
+  @Test
+  void aLargeWriteOfASessionThatALaggingReplicaHasYetToHearOfKeepsItsPlace() {
+    b.hearing = false;
+    Device loader = group.open("loader");
+    Client large = b.send(largeEnqueueBy(loader));
+    Client claim = b.send(loader.claim());
+    b.hearing = true;
+    group.settle();
+
+    assertThat(large.result().getEnqueued().getTasks(0).getCreated()).isTrue();
+    assertThat(claim.taskIds()).containsExactly("x");
+  }
+
   private Request largeEnqueue() {
+    return largeEnqueueBy(manager);
+  }
+
+  private static Request largeEnqueueBy(Device device) {
     ByteString payload = ByteString.copyFromUtf8("1".repeat(20 << 10));
-    return manager.enqueue(Device.QUEUE, Device.task("x").setPayload(payload));
+    return device.enqueue(Device.QUEUE, Device.task("x").setPayload(payload));
   }
 
   @Test
