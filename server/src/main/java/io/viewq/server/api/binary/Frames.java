@@ -26,6 +26,9 @@ final class Frames {
 
   private static final int SMALLEST_FIELD_BYTES = 2;
 
+  private static final int ZONE_TAG =
+      Request.ZONE_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+
   /** The messages of a request, as far as they contain others. */
   private enum Nesting {
     REQUEST,
@@ -83,6 +86,16 @@ final class Frames {
           : 0;
     } catch (IOException e) {
       return 0;
+    }
+  }
+
+  /** Returns the zone of a frame that has not been decoded, if it follows the id; otherwise "". */
+  static String zoneOf(byte[] frame) {
+    CodedInputStream in = CodedInputStream.newInstance(frame);
+    try {
+      return in.skipField(in.readTag()) && in.readTag() == ZONE_TAG ? in.readString() : "";
+    } catch (IOException e) {
+      return "";
     }
   }
 

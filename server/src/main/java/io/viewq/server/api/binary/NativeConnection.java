@@ -18,6 +18,7 @@ import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.server.api.Backend;
 import io.viewq.server.api.WrongCluster;
+import io.viewq.server.api.connection.BulkyRequests;
 import io.viewq.server.api.connection.Connection;
 import io.viewq.server.api.connection.Drop;
 import io.viewq.server.api.connection.Exchange;
@@ -44,6 +45,8 @@ public final class NativeConnection extends Connection {
 
   private static final Reply NO_MEMORY =
       overloaded("The node has no memory left for large requests. Try again.");
+
+  private static final Reply NO_TIME = overloaded(BulkyRequests.REFUSAL);
 
   private final Backend backend;
 
@@ -116,7 +119,11 @@ public final class NativeConnection extends Connection {
             "The frame has %s bytes, and a request may have %s. Split it."
                 .formatted(length, Limits.REQUEST_BYTES));
       }
-      serve(Frames.decode(frame));
+      if (mayDecode(frame)) {
+        serve(Frames.decode(frame));
+      } else {
+        refuse(Frames.idOf(frame), NO_TIME);
+      }
     } catch (InvalidRequestException e) {
       refuse(Frames.idOf(frame), e.reply());
     }
@@ -201,6 +208,13 @@ public final class NativeConnection extends Connection {
     input.skipBytes(skipped);
     bytesToSkip -= skipped;
     return bytesToSkip == 0;
+  }
+
+  /** A refusal needs the request's id. */
+  private boolean mayDecode(byte[] frame) {
+    return frame.length <= BulkyRequests.SMALL_BYTES
+        || loop().bulky().admit(Frames.zoneOf(frame))
+        || Frames.idOf(frame) == NO_REQUEST;
   }
 
   private void serve(Request request) {

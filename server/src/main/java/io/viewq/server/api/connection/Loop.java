@@ -39,6 +39,7 @@ public final class Loop {
   private final ReplyBacklog backlog;
   private final PortMetrics metrics;
   private final Arrivals arrivals;
+  private final BulkyRequests bulky;
   private final Set<Connection> connections = new HashSet<>();
 
   /** Those that may have a deadline. A sweep of all would hold the loop up for milliseconds. */
@@ -66,6 +67,7 @@ public final class Loop {
     this.backlog = backlog;
     this.metrics = metrics;
     this.arrivals = new Arrivals(thread);
+    this.bulky = new BulkyRequests(System::nanoTime, this::afterPass);
     long periodNanos = limits.patience().toNanos() / SWEEPS_OF_PATIENCE;
     this.sweeps = thread.scheduleWithFixedDelay(this::sweep, periodNanos, periodNanos, NANOSECONDS);
   }
@@ -76,6 +78,10 @@ public final class Loop {
 
   public PortMetrics metrics() {
     return metrics;
+  }
+
+  public BulkyRequests bulky() {
+    return bulky;
   }
 
   Budget buffers() {
@@ -183,6 +189,11 @@ public final class Loop {
       var _ = thread.schedule(connection::leave, delayNanos, NANOSECONDS);
       delayNanos += gapNanos;
     }
+  }
+
+  /** A timer, unlike a task, also lets the tasks go first that this pass has yet to add. */
+  private void afterPass(Runnable step) {
+    var _ = thread.schedule(step, 0, NANOSECONDS);
   }
 
   private void deliverReplies() {

@@ -11,6 +11,7 @@ import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.server.SystemClock;
 import io.viewq.server.api.Backend;
 import io.viewq.server.api.WrongCluster;
+import io.viewq.server.api.connection.BulkyRequests;
 import io.viewq.server.api.survey.Surveyor;
 import io.viewq.server.security.Gate;
 import io.viewq.server.security.Grant;
@@ -57,7 +58,7 @@ public final class HttpApi {
     this.directory = new DirectoryPages(backend);
   }
 
-  Route route(Received received, Gate gate) throws InvalidRequestException {
+  Route route(Received received, Gate gate, BulkyRequests bulky) throws InvalidRequestException {
     checkHost(received.head());
     String objection = guard.objectionTo(received.head().headers());
     if (objection != null) {
@@ -81,6 +82,11 @@ public final class HttpApi {
                   + Commands.VERBS
                   + ", or GET tasks/ID, queues, queues/QUEUE, queues/QUEUE/tasks, locks/LOCK,"
                   + " operations/SESSION:SEQ or workers/WORKER."));
+    }
+    if (received.body().length > BulkyRequests.SMALL_BYTES
+        && isBelow(ZONES, target.path())
+        && !bulky.admit(target.path().get(ZONES.size()))) {
+      throw new InvalidRequestException(ErrorCode.OVERLOADED, BulkyRequests.REFUSAL);
     }
     return endpoint.route(received, target);
   }

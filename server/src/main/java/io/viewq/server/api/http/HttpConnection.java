@@ -181,7 +181,7 @@ public final class HttpConnection extends Connection {
   private void route(Received received) {
     awaitingCheck = null;
     try {
-      switch (api.route(received, gate())) {
+      switch (api.route(received, gate(), loop().bulky())) {
         case Route.Call(Request request) -> submit(request);
         case Route.Done(Response response) -> respond(response);
         case Route.Pending(CompletableFuture<Response> future) -> {
