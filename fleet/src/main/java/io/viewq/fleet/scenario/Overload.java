@@ -71,6 +71,9 @@ final class Overload implements Script {
     stage.gauge("refused").atLeast(1).count(refusals.count());
     stage.gauge("p50 of a refusal, ms").record(refusals.p50Millis());
     stage.gauge("p99 of a refusal, ms").atMost(100).record(refusals.p99Millis());
+    Waits lags = flood.takeLags();
+    stage.gauge("p50 of the producers' own lag, ms").record(lags.p50Millis());
+    stage.gauge("p99 of the producers' own lag, ms").record(lags.p99Millis());
     stage.gauge("p50 of what was served, ms").record(flood.takeServices().p50Millis());
     stage.gauge("answered outcome_unknown").atMost(0).count(flood.undecided());
     stage.gauge("not sent, as the node was not reading").count(flood.unsent());

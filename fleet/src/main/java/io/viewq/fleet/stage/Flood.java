@@ -45,6 +45,7 @@ public final class Flood {
     final AtomicLong undecided = new AtomicLong();
     final SingleWriterRecorder refusalMicros = new SingleWriterRecorder(SIGNIFICANT_DIGITS);
     final SingleWriterRecorder serviceMicros = new SingleWriterRecorder(SIGNIFICANT_DIGITS);
+    final SingleWriterRecorder lagMicros = new SingleWriterRecorder(SIGNIFICANT_DIGITS);
     long dueNanos;
 
     Lane(Producer producer) {
@@ -62,6 +63,7 @@ public final class Flood {
       boolean hasRoom = producer.pipeline().hasRoom();
       for (int i = 0; i < MAX_BURST && dueNanos <= nowNanos; i++, dueNanos += gapNanos) {
         if (hasRoom) {
+          lagMicros.recordValue((nowNanos - dueNanos) / 1_000);
           send(out, dueNanos);
         } else {
           unsent.increment();
@@ -127,6 +129,11 @@ public final class Flood {
   /** Returns the waits of the refusals since the last call. */
   public Waits takeRefusals() {
     return take(lane -> lane.refusalMicros);
+  }
+
+  /** Returns how late the producers sent what was due, which is part of each wait. */
+  public Waits takeLags() {
+    return take(lane -> lane.lagMicros);
   }
 
   /** Returns the waits of what was served since {@link #offer} began, or since the last call. */
