@@ -14,7 +14,7 @@ and their former versions stay until a merge. Cancels counted as a few hundred b
 
 ## Fix
 
-- A cancel, update or release waits for the merges, at 7/8 of the room at which claims do. In flight it reserves 64 KiB for its pages.
+- A cancel, update or release waits for the merges, [at the same room](cancels-starved-claims.md) as claims do. In flight it reserves 64 KiB for its pages.
 - The limit on that room was 128 MiB, less than level 0 of a larger disk can hold. It is now 256 MiB or half of the reserve, and still at most the reserve.
 - A group writes back once its changed rows take 1/64 of the room. The room does not count them, and all groups could hand over 32 MiB each at one checkpoint.
 
@@ -23,10 +23,10 @@ and their former versions stay until a merge. Cancels counted as a few hundred b
 On a full disk, those writes go at the pace of the merges: 3,000 such cancels took 5 to 7 s instead of 3 s, on a loaded machine.
 A large disk with under half of its reserve left can now wait for a merge, which may take minutes. With under 2 GiB of room, groups write back sooner.
 
-Holders' commands and the ending of leases [must not wait](leases-waited-for-merges.md). So on 400 MiB, a thousand such leases that end together can still take the free space to 0.
+Holders' commands and the ending of leases [must not wait](leases-waited-for-merges.md). A flood of lapsed leases is [only slowed](requeues-outran-the-merges.md).
 
 ## Tests
 
 In `DiskGateTest`: `everyChangeToATaskButItsHoldersWaitsForRoomForItsPages`, `onlyAsManyCancelsAreInFlightAsCouldAllHavePagesOfTheirOwn`
-and `changesThatTheRoomDoesNotCountAreWrittenBackEarly`; `noMoreLeasesEndAtOnceThanHaveRoomForTheirPages` is expected to fail.
-`ReserveTest.changesToTasksLeaveRoomForMergesAndStopAfterClaims`.
+and `changesThatTheRoomDoesNotCountAreWrittenBackEarly`.
+`ReserveTest.changesToTasksLeaveRoomForMergesAndStopWithClaims`.

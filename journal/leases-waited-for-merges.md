@@ -8,6 +8,6 @@ Found by a model testing [the fix for cancels](cancels-outran-the-merges.md), wh
 
 **Fix.** Both parts were undone, since a task given to a second robot is worse than a stalled disk.
 
-**Cost.** Many requeues at once can use up a very small disk's reserve, as in the earlier releases.
+**Cost.** Many requeues at once could again use up a very small disk's reserve, until they were [slowed instead](requeues-outran-the-merges.md).
 
 **Test.** In `DiskGateTest`, `everyChangeToATaskButItsHoldersWaitsForRoomForItsPages` and `leasesEndOnTimeThoughTheSequencersDiskIsFull`.

@@ -96,6 +96,16 @@ final class DiskGate {
     return reservedBytes < room.unreservedBytes();
   }
 
+  /** Returns how many tasks one timer message may requeue. Each may have pages of its own. */
+  int mostRequeues() {
+    return Math.clamp(room.mostUnwrittenBytes() / PAGE_BYTES, 1, Integer.MAX_VALUE);
+  }
+
+  /** Whether further pages should wait until those that were written have been merged. */
+  boolean awaitsMerges() {
+    return !room.admits(Growth.PAGES);
+  }
+
   /** Whether the cache holds more changes than the disk could take by surprise. */
   boolean needsWriteBack() {
     return state.unwrittenTaskBytes() > room.mostUnwrittenBytes();

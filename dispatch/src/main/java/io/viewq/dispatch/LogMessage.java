@@ -2,6 +2,7 @@ package io.viewq.dispatch;
 
 import io.viewq.dispatch.store.RowReader;
 import io.viewq.dispatch.store.RowWriter;
+import io.viewq.dispatch.tasks.Instruction.Hold;
 import io.viewq.dispatch.tasks.Instructions;
 import io.viewq.dispatch.tasks.LogVersion;
 import io.viewq.dispatch.tasks.Novelty;
@@ -25,6 +26,7 @@ record LogMessage(Kind kind, long tag, Terms terms, long fingerprint, Request re
   private static final int PROBING_OPERATION = 2;
   private static final int TIMER = 3;
   private static final int ABOUT_SESSION = 4;
+  private static final int LEASE_NOTICE = 5;
 
   enum Kind {
     /** A write, a {@code resolve} or the opening of a session. */
@@ -34,9 +36,18 @@ record LogMessage(Kind kind, long tag, Terms terms, long fingerprint, Request re
   }
 
   /** Encodes an {@link Ordered.Timer}. */
-  static byte[] timer(long tag, long leasesDueByMillis, long graceEndMillis) {
-    RowWriter out = new RowWriter().unsigned(LogVersion.CURRENT.number).unsigned(TIMER);
-    return out.unsigned(tag).unsigned(leasesDueByMillis).unsigned(graceEndMillis).finish();
+  static byte[] timer(long tag, long leasesDueByMillis, long graceEndMillis, int mostRequeues) {
+    RowWriter out = begin(TIMER, tag).unsigned(leasesDueByMillis).unsigned(graceEndMillis);
+    return out.unsigned(mostRequeues).finish();
+  }
+
+  /** Encodes an {@link Ordered.LeaseNotice}. */
+  static byte[] leaseNotice(long tag, String zone, Hold hold) {
+    return begin(LEASE_NOTICE, tag).text(zone).text(hold.task()).unsigned(hold.token()).finish();
+  }
+
+  private static RowWriter begin(int form, long tag) {
+    return new RowWriter().unsigned(LogVersion.CURRENT.number).unsigned(form).unsigned(tag);
   }
 
   /** Encodes it without the sender's word on whether its ids are free. */
@@ -117,8 +128,12 @@ record LogMessage(Kind kind, long tag, Terms terms, long fingerprint, Request re
               Instructions.read(version, in));
       case TIMER ->
           version.isAtLeast(LogVersion.V5)
-              ? new Ordered.Timer(version, tag, in.unsigned(), in.unsigned())
-              : new Ordered.Timer(version, tag, Long.MAX_VALUE, 0);
+              ? new Ordered.Timer(version, tag, in.unsigned(), in.unsigned(), in.unsignedInt())
+              : new Ordered.Timer(version, tag, Long.MAX_VALUE, 0, Integer.MAX_VALUE);
+      case LEASE_NOTICE ->
+          version.isAtLeast(LogVersion.V5)
+              ? new Ordered.LeaseNotice(version, tag, in.text(), new Hold(in.text(), in.unsigned()))
+              : null;
       case ABOUT_SESSION -> {
         Terms terms = readTerms(version, in);
         Request request = in.message(Request.parser());

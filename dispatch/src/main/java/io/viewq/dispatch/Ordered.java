@@ -35,7 +35,13 @@ sealed interface Ordered {
    *
    * @param leasesDueByMillis it ends no lease that is due later
    * @param graceEndMillis no lease may end before this
+   * @param mostRequeues it requeues no more tasks, and leaves the later leases due
    */
-  record Timer(LogVersion version, long tag, long leasesDueByMillis, long graceEndMillis)
+  record Timer(
+      LogVersion version, long tag, long leasesDueByMillis, long graceEndMillis, int mostRequeues)
+      implements Ordered {}
+
+  /** Keeps the lease of a holder whose command the disks have no room for. */
+  record LeaseNotice(LogVersion version, long tag, String zone, Instruction.Hold hold)
       implements Ordered {}
 }

@@ -8,8 +8,16 @@ import org.jspecify.annotations.Nullable;
  * What a delivered message came to. Only its sender asks, so only its sender pays for the reply.
  */
 interface Outcome {
-  /** That of a timer, and of a probe that found no task. */
+  /** That of a timer, of a lease notice, and of a probe that found no task. */
   Outcome NONE = () -> null;
+
+  /** That of a timer that has requeued as many tasks as it was allowed to. */
+  record RequeuesUsedUp() implements Outcome {
+    @Override
+    public @Nullable Reply reply() {
+      return null;
+    }
+  }
 
   /**
    * That of an operation for which its entry had no room, or whose turn has not come. It is

@@ -1,7 +1,7 @@
 package io.viewq.dispatch;
 
 import io.viewq.dispatch.sessions.SessionTable;
-import io.viewq.dispatch.tasks.Instruction;
+import io.viewq.dispatch.tasks.Instruction.Hold;
 import io.viewq.dispatch.tasks.TaskBoard;
 import org.jspecify.annotations.Nullable;
 
@@ -25,11 +25,11 @@ public final class Ownership {
   }
 
   /** So can a claim's token. One that is merely stale is left to get its usual answer. */
-  static boolean usesForeignClaim(Ordered.Operation operation, TaskBoard board) {
-    Instruction.Hold hold = operation.actingAs().isEmpty() ? null : operation.instruction().hold();
+  static boolean usesForeignClaim(
+      String actingAs, String zone, @Nullable Hold hold, TaskBoard board) {
     return hold != null
-        && isForeign(
-            operation.actingAs(), board.holderWith(operation.zone(), hold.task(), hold.token()));
+        && !actingAs.isEmpty()
+        && isForeign(actingAs, board.holderWith(zone, hold.task(), hold.token()));
   }
 
   private static boolean isForeign(String actingAs, @Nullable String worker) {

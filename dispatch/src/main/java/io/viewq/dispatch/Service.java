@@ -2,6 +2,7 @@ package io.viewq.dispatch;
 
 import io.viewq.dispatch.LogMessage.Kind;
 import io.viewq.dispatch.sessions.Verdict;
+import io.viewq.dispatch.tasks.Instruction.Hold;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Clock;
@@ -88,7 +89,7 @@ final class Service {
     this.waiters = waiters;
     this.state = state;
     this.flights = new Flights(state, group, disk, clock, this::lose);
-    this.timekeeper = new Timekeeper(state, standing, flights, clock);
+    this.timekeeper = new Timekeeper(state, standing, flights, disk, clock);
     this.reads = new Reads(group, clock);
   }
 
@@ -151,6 +152,9 @@ final class Service {
 
   /** Answers those who wait for one of this process's messages, which has just been applied. */
   void delivered(long tag, Outcome outcome) {
+    if (outcome instanceof Outcome.RequeuesUsedUp) {
+      timekeeper.noteRequeuesUsedUp();
+    }
     List<Call> calls = flights.land(tag);
     if (calls.isEmpty()) {
       return;
@@ -311,7 +315,18 @@ final class Service {
         && (disk.hasRoomInFlight() || disk.isSlight(request))) {
       send(call, nowMillis);
     } else {
+      if (!disk.hasRoomInFlight()) {
+        keepLeaseOf(call);
+      }
       queue.add(call, nowMillis);
+    }
+  }
+
+  /** A holder that has asked in time must not lose its task because the disks make it wait. */
+  private void keepLeaseOf(Call call) {
+    Hold hold = state.holdAtRisk(call.request(), groupMillis());
+    if (hold != null) {
+      flights.sendLeaseNotice(call.zone(), hold);
     }
   }
 
@@ -393,6 +408,7 @@ final class Service {
     } else if (lacksRoomForAnswer(call) || (call.isLargeWrite() && flights.hasLeftWithout(call))) {
       shed(call);
     } else if (!disk.admit(call.request())) {
+      keepLeaseOf(call);
       refuse(call, call.write().hasEnqueue() ? Refusals.DISK_FULL : Refusals.DISK_RESERVE_USED);
     } else if (Call.isWaitingClaim(call.request())) {
       routeWaitingClaim(call);

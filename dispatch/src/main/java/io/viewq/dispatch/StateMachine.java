@@ -32,6 +32,7 @@ import io.viewq.protocol.wire.WorkerInfo;
 import io.viewq.protocol.wire.Write;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated state: tasks behind the deduplication table. It is a function of the delivered
@@ -116,7 +117,13 @@ final class StateMachine {
       case Ordered.Timer timer -> {
         long nowMillis = checkpoint.timeMillis();
         board.holdLeasesUntil(timer.graceEndMillis());
-        board.runTimers(timer.version(), nowMillis, Math.min(nowMillis, timer.leasesDueByMillis()));
+        long dueByMillis = Math.min(nowMillis, timer.leasesDueByMillis());
+        yield board.runTimers(timer.version(), nowMillis, dueByMillis, timer.mostRequeues())
+            ? new Outcome.RequeuesUsedUp()
+            : Outcome.NONE;
+      }
+      case Ordered.LeaseNotice notice -> {
+        board.putOff(notice.zone(), notice.hold(), notice.version(), checkpoint.timeMillis());
         yield Outcome.NONE;
       }
     };
@@ -175,6 +182,18 @@ final class StateMachine {
         && sessions.check(zone, claim.getSession(), claim.getSeq(), elapsedAt(nowMillis))
             instanceof Verdict.Undecided(Session session)
         && isInOrder(session, claim.getAfter(), claim.getAfterApplied());
+  }
+
+  /** Returns the hold that a write would act on, if its task is soon to be requeued. */
+  @Nullable Hold holdAtRisk(Request request, long nowMillis) {
+    String zone = request.getZone();
+    Hold hold = Hold.of(request.getWrite());
+    return hold != null
+            && board.isLeaseAtRisk(zone, hold, nowMillis)
+            && verdictOn(request, nowMillis) instanceof Verdict.Undecided
+            && !Ownership.usesForeignClaim(request.getActingAs(), zone, hold, board)
+        ? hold
+        : null;
   }
 
   /** Returns the elapsed time that goes with a group time at or after the checkpoint. */
@@ -347,17 +366,13 @@ final class StateMachine {
   }
 
   private Outcome execute(Session session, Ordered.Operation operation, long position) {
-    if (Ownership.usesForeignClaim(operation, board)) {
+    Hold hold = operation.instruction().hold();
+    if (Ownership.usesForeignClaim(operation.actingAs(), operation.zone(), hold, board)) {
       return () -> Refusals.FOREIGN_CLAIM;
     }
     boolean isInOrder = isInOrder(session, operation.after(), operation.afterApplied());
     if (!isInOrder || !isInOrder(session, operation.terms().follows())) {
-      board.putOff(
-          operation.zone(),
-          session.worker(),
-          operation.instruction(),
-          operation.version(),
-          checkpoint.timeMillis());
+      board.putOff(operation.zone(), hold, operation.version(), checkpoint.timeMillis());
       return isInOrder ? new Outcome.Deferred() : () -> Refusals.OUT_OF_ORDER;
     }
     Result result =

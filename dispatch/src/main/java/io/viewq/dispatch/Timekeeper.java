@@ -13,6 +13,9 @@ import io.viewq.group.Clock;
  * <p>While any lease or delay runs, one is sent each second in which nothing else is logged. After
  * a restart of all replicas, group time goes on from the last entry, so that is all that it can
  * lose. And a longer gap in the log then shows a stall, whether or not a view records one.
+ *
+ * <p>A flood of requeues could outrun the merges of a full disk, so it is slowed there. It is never
+ * stopped, since the full disk may be this replica's alone.
  */
 final class Timekeeper {
   static final long BEAT_MILLIS = 1_000;
@@ -20,18 +23,24 @@ final class Timekeeper {
   /** Timers should end within a second, so only a backlog that misses that anyway is slowed. */
   private static final long BURST_MILLIS = 1_000;
 
+  /** On a full disk, the pause after a message that has requeued all that it might. */
+  static final long MERGE_PAUSE_MILLIS = 250;
+
   private final StateMachine state;
   private final Standing standing;
   private final Flights flights;
+  private final DiskGate disk;
   private final Clock clock;
   private final Rest rest = new Rest(BURST_MILLIS);
 
   private long graceEndMillis;
+  private long mergePauseEndMillis = Long.MIN_VALUE;
 
-  Timekeeper(StateMachine state, Standing standing, Flights flights, Clock clock) {
+  Timekeeper(StateMachine state, Standing standing, Flights flights, DiskGate disk, Clock clock) {
     this.state = state;
     this.standing = standing;
     this.flights = flights;
+    this.disk = disk;
     this.clock = clock;
   }
 
@@ -45,13 +54,18 @@ final class Timekeeper {
     rest.noteEntry(beganMillis, endedMillis);
   }
 
+  void noteRequeuesUsedUp() {
+    mergePauseEndMillis = clock.monotonicMillis() + MERGE_PAUSE_MILLIS;
+  }
+
   void sendIfDueBy(long groupMillis) {
     if (standing.isServing()
         && standing.isSequencer()
         && isDueBy(groupMillis)
-        && rest.endMillis() <= clock.monotonicMillis()) {
+        && rest.endMillis() <= clock.monotonicMillis()
+        && (mergePauseEndMillis <= clock.monotonicMillis() || !disk.awaitsMerges())) {
       noteGapUntil(standing.groupMillis(), state.elapsedAt(standing.groupMillis()));
-      flights.sendTimer(state.checkpoint().timeMillis(), graceEndMillis);
+      flights.sendTimer(state.checkpoint().timeMillis(), graceEndMillis, disk.mostRequeues());
     }
   }
 

@@ -20,7 +20,8 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class DiskGateTest extends GroupScenario {
   private static final class Room implements DiskRoom {
@@ -53,6 +54,8 @@ class DiskGateTest extends GroupScenario {
       refused.addAll(EnumSet.range(Growth.LASTING, last));
     }
   }
+
+  private static final int LEASE_MILLIS = 1_000;
 
   private final Room room = new Room();
 
@@ -204,22 +207,98 @@ class DiskGateTest extends GroupScenario {
     assertThat(stateOf("x")).isEqualTo(TaskState.OVERDUE);
   }
 
-  @ExpectedToFail(
-      value = "an entry ends as many leases as its own budget allows, whatever the room",
-      withExceptions = AssertionError.class)
   @Test
   void noMoreLeasesEndAtOnceThanHaveRoomForTheirPages() {
     group.nodes.forEach(node -> node.dispatcher.setDiskRoom(room));
-    Configure.Builder requeues =
-        Configure.newBuilder().setQueue(Device.QUEUE).setOnOverdue(OnOverdue.REQUEUE);
-    b.send(Device.edit(manager.claim(), write -> write.setConfigure(requeues)));
-    b.send(manager.enqueue("x", "y"));
-    b.send(robot.claim(0, Claim.newBuilder().addQueues(Device.QUEUE).setMax(2).setLeaseMs(1_000)));
-    room.limitBytes = 1;
+    claimInAQueueThatRequeues("x", "y", "z");
+    room.mostUnwrittenBytes = 1;
+    room.refuseUpTo(Growth.SLIGHT);
 
-    group.pass(2_000);
+    group.pass(LEASE_MILLIS + 2 * Dispatcher.TICK_MILLIS);
+    assertThat(heldByRobot()).isEqualTo(2);
 
-    assertThat(List.of(stateOf("x"), stateOf("y"))).contains(TaskState.CLAIMED);
+    group.pass(Timekeeper.MERGE_PAUSE_MILLIS);
+    assertThat(heldByRobot()).as("they are slowed, and not stopped").isEqualTo(1);
+  }
+
+  @Test
+  void requeuesDoNotPauseWhileTheMergesKeepUp() {
+    group.nodes.forEach(node -> node.dispatcher.setDiskRoom(room));
+    claimInAQueueThatRequeues("x", "y", "z");
+    room.mostUnwrittenBytes = 1;
+    room.refuseUpTo(Growth.PAYLOADS);
+
+    group.pass(LEASE_MILLIS + 2 * Dispatcher.TICK_MILLIS);
+
+    assertThat(heldByRobot()).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LASTING", "PAYLOADS", "SLIGHT"})
+  void aHolderThatIsRefusedKeepsItsTaskForAsLongAsItTries(Growth growth) {
+    ClaimedTask held = claimInAQueueThatRequeues("x");
+    b.send(manager.enqueue("y"));
+    Request write =
+        switch (growth) {
+          case LASTING -> complete(held, 1_000);
+          case PAYLOADS -> robot.completeAndClaim(held);
+          default -> robot.extend(held);
+        };
+    room.refuseUpTo(growth);
+
+    for (int tries = 0; tries < 30; tries++) {
+      assertThat(b.send(write).error()).isEqualTo(ErrorCode.OVERLOADED);
+      group.pass(2_000);
+    }
+    room.refused.clear();
+
+    assertThat(b.send(write).result().hasFailure()).isFalse();
+  }
+
+  @Test
+  void aHolderThatWaitsForRoomInFlightKeepsItsTask() {
+    ClaimedTask held = claimInAQueueThatRequeues("x");
+    b.send(manager.enqueue("y"));
+    room.limitBytes = 0;
+
+    Client completion = b.send(robot.completeAndClaim(held));
+    group.pass(2 * LEASE_MILLIS);
+    room.limitBytes = Long.MAX_VALUE;
+    group.pass(Dispatcher.TICK_MILLIS);
+
+    assertThat(completion.result().hasCompleted()).isTrue();
+  }
+
+  @Test
+  void aRefusedHoldersTriesShareOneMessageAndItsLeaseEndsOnceItGivesUp() {
+    Request extension = robot.extend(claimInAQueueThatRequeues("x"));
+    room.refuseUpTo(Growth.SLIGHT);
+    int entries = group.logSize();
+
+    b.hearing = false;
+    b.send(extension);
+    b.send(extension);
+    b.hearing = true;
+    group.settle();
+    b.send(extension);
+    assertThat(group.logSize()).isEqualTo(entries + 1);
+
+    group.pass(10_000 + 2 * Dispatcher.TICK_MILLIS);
+    assertThat(stateOf("x")).isEqualTo(TaskState.READY);
+  }
+
+  @Test
+  void noRefusalKeepsALeaseThatItsWriteCouldNotExtend() {
+    ClaimedTask held = claimInAQueueThatRequeues("x");
+    group.open("robot");
+    room.refuseUpTo(Growth.SLIGHT);
+
+    b.send(robot.extend(held));
+    b.send(manager.extend(held).toBuilder().setActingAs("manager").build());
+    b.send(manager.extend(held.toBuilder().setToken(held.getToken() + 1).build()));
+    group.pass(LEASE_MILLIS + 2 * Dispatcher.TICK_MILLIS);
+
+    assertThat(stateOf("x")).isEqualTo(TaskState.READY);
   }
 
   @Test
@@ -265,6 +344,20 @@ class DiskGateTest extends GroupScenario {
     room.refused.clear();
 
     assertThat(tight.a.send(large).result().hasEnqueued()).isTrue();
+  }
+
+  /** Returns the first of them. */
+  private ClaimedTask claimInAQueueThatRequeues(String... ids) {
+    Configure.Builder requeues =
+        Configure.newBuilder().setQueue(Device.QUEUE).setOnOverdue(OnOverdue.REQUEUE);
+    b.send(Device.edit(manager.claim(), write -> write.setConfigure(requeues)));
+    b.send(manager.enqueue(ids));
+    Claim.Builder all = Claim.newBuilder().addQueues(Device.QUEUE).setMax(ids.length);
+    return b.send(robot.claim(0, all.setLeaseMs(LEASE_MILLIS))).tasks().getFirst();
+  }
+
+  private int heldByRobot() {
+    return a.send(Device.getWorker("robot")).result().getWorker().getHeldCount();
   }
 
   private Request cancel(String id) {

@@ -63,7 +63,7 @@ class LogMessageTest {
 
   @Test
   void refusesAnotherVersion() {
-    byte[] bytes = LogMessage.timer(1, 0, 0);
+    byte[] bytes = LogMessage.timer(1, 0, 0, 1);
     bytes[0] = 6;
 
     assertThatIllegalArgumentException()

@@ -76,7 +76,8 @@ record Reserve(long bytes, long mostBytes) {
       case LASTING -> Math.max(roomAt(1), stopForMerges(pressure));
       case SESSION -> bytes / 12;
       case PAYLOADS -> Math.max(stopForResults(pressure), stopForMerges(pressure));
-      case PAGES -> Math.max(stopBytes(Growth.SLIGHT, pressure), stopForMerges(pressure) / 8 * 7);
+      // If these went further than claims, a stream of them would keep every claim out.
+      case PAGES -> Math.max(stopBytes(Growth.SLIGHT, pressure), stopForMerges(pressure));
       // After a failed flush RocksDB waits for room for a memtable, which is up to 1/32.
       case SLIGHT -> bytes / 24;
     };

@@ -88,12 +88,13 @@ class ReserveTest {
 
   @ParameterizedTest
   @ValueSource(longs = {400, 1_024, 8_192, 1_048_576})
-  void changesToTasksLeaveRoomForMergesAndStopAfterClaims(long diskMebibytes) {
+  void changesToTasksLeaveRoomForMergesAndStopWithClaims(long diskMebibytes) {
     Reserve any = Reserve.ofDisk(diskMebibytes * MIB);
     Pressure unmerged = new Pressure(0, 0, 0, any.bytes());
 
     assertThat(any.stopBytes(Growth.PAGES, unmerged))
-        .isStrictlyBetween(any.bytes() / 3, any.stopBytes(Growth.PAYLOADS, unmerged));
+        .isGreaterThan(any.bytes() / 3)
+        .isEqualTo(any.stopBytes(Growth.PAYLOADS, unmerged));
   }
 
   @Test

@@ -9,7 +9,6 @@ import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.Configured;
 import io.viewq.protocol.wire.Expected;
 import io.viewq.protocol.wire.Extend;
-import io.viewq.protocol.wire.OnOverdue;
 import io.viewq.protocol.wire.QueueSettings;
 import io.viewq.protocol.wire.Release;
 import io.viewq.protocol.wire.Reply;
@@ -34,9 +33,6 @@ record Command(
   /** An enqueue of this many tasks is taken for a load, which devices will not keep up with. */
   private static final int BULK_TASKS = 500;
 
-  /** Twice what a node spends on a request, so it lasts until the client's retry has arrived. */
-  static final long DEFERRED_LEASE_MILLIS = 10_000;
-
   /** Returns null, having changed no task, if a claim has run out of budget. */
   @Nullable Result apply(Instruction instruction) throws Refusal {
     return switch (instruction) {
@@ -45,24 +41,6 @@ record Command(
       case Instruction.Finish finish -> complete(finish);
       case Instruction.Other(Write write) -> apply(write);
     };
-  }
-
-  /**
-   * A holder whose command is deferred has asked in time, so its task must not go to another device
-   * before the next copy is ordered.
-   */
-  void keepLeaseOfDeferred(Instruction instruction) {
-    Instruction.Hold hold = version.isAtLeast(LogVersion.V5) ? instruction.hold() : null;
-    if (hold == null) {
-      return;
-    }
-    Task task = tables.live().find(Keys.task(zone, hold.task()));
-    if (task != null
-        && task.isHeldWith(hold.token())
-        && Deadlines.remainingMillis(task.dueMillis, nowMillis) < DEFERRED_LEASE_MILLIS
-        && tables.queues().of(task).settings.getOnOverdue() == OnOverdue.REQUEUE) {
-      lifecycle.extend(task, DEFERRED_LEASE_MILLIS, nowMillis);
-    }
   }
 
   private Result apply(Write write) throws Refusal {

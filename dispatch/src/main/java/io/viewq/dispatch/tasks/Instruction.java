@@ -14,16 +14,23 @@ public sealed interface Instruction {
   long QUEUES_LEASE = 0;
 
   /** A task, and the token with which the sender believes that it holds it. */
-  record Hold(String task, long token) {}
+  record Hold(String task, long token) {
+    /** Returns the one that a write acts on, if it is one of a holder's verbs. */
+    public static @Nullable Hold of(Write write) {
+      return switch (write.getCommandCase()) {
+        case COMPLETE -> new Hold(write.getComplete().getTask(), write.getComplete().getToken());
+        case REQUEUE -> new Hold(write.getRequeue().getTask(), write.getRequeue().getToken());
+        case EXTEND -> new Hold(write.getExtend().getTask(), write.getExtend().getToken());
+        default -> null;
+      };
+    }
+  }
 
   /** Returns the hold that it acts on, if it is one of a holder's verbs. */
   default @Nullable Hold hold() {
     return switch (this) {
       case Finish finish -> new Hold(finish.task(), finish.token());
-      case Other(Write write) when write.hasRequeue() ->
-          new Hold(write.getRequeue().getTask(), write.getRequeue().getToken());
-      case Other(Write write) when write.hasExtend() ->
-          new Hold(write.getExtend().getTask(), write.getExtend().getToken());
+      case Other(Write write) -> Hold.of(write);
       default -> null;
     };
   }

@@ -4,6 +4,7 @@ import io.viewq.dispatch.store.Changes;
 import io.viewq.dispatch.store.RowCache;
 import io.viewq.dispatch.store.Store;
 import io.viewq.dispatch.store.UndoLog;
+import io.viewq.dispatch.tasks.Instruction.Hold;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
@@ -37,6 +38,7 @@ public final class TaskBoard {
   private final Lifecycle lifecycle;
   private final Reads reads;
   private final Timers timers;
+  private final WaitingHolders waitingHolders;
 
   /**
    * Resumes from the store, with the heap for its cache roughly bounded by {@code cacheBytes}.
@@ -61,6 +63,7 @@ public final class TaskBoard {
     lifecycle = new Lifecycle(tables, filing);
     reads = new Reads(tables);
     timers = new Timers(tables, lifecycle);
+    waitingHolders = new WaitingHolders(tables, lifecycle);
   }
 
   /** Begins a log entry, whose commands and timers share the {@link EntryLimits}. */
@@ -82,7 +85,7 @@ public final class TaskBoard {
     try {
       Result result = tables.budget().hasRoom() ? command.apply(instruction) : null;
       if (result == null) {
-        command.keepLeaseOfDeferred(instruction);
+        keepLeaseOfDeferred(zone, instruction.hold(), version, nowMillis);
       }
       return result;
     } catch (Refusal refusal) {
@@ -91,13 +94,24 @@ public final class TaskBoard {
   }
 
   /** Keeps the lease of a holder whose command must wait its turn, as if it had been deferred. */
-  public void putOff(
-      String zone, String worker, Instruction instruction, LogVersion version, long nowMillis) {
+  public void putOff(String zone, @Nullable Hold hold, LogVersion version, long nowMillis) {
     if (version.isAtLeast(LogVersion.V5)) {
       beginOperation(zone, version);
-      new Command(tables, lifecycle, zone, worker, version, nowMillis)
-          .keepLeaseOfDeferred(instruction);
+      keepLeaseOfDeferred(zone, hold, version, nowMillis);
     }
+  }
+
+  private void keepLeaseOfDeferred(
+      String zone, @Nullable Hold hold, LogVersion version, long nowMillis) {
+    if (hold != null && version.isAtLeast(LogVersion.V5)) {
+      waitingHolders.keepLease(zone, hold, nowMillis);
+    }
+  }
+
+  /** Whether a holder whose command is not sent now could lose its task before its next try. */
+  public boolean isLeaseAtRisk(String zone, Hold hold, long nowMillis) {
+    cache.trim();
+    return waitingHolders.isAtRisk(zone, hold, nowMillis);
   }
 
   /**
@@ -165,10 +179,12 @@ public final class TaskBoard {
    * Does a bounded part of the work of ending timers and reopening locks, and drops old tasks.
    *
    * @param leasesDueByMillis stands in for the present, at most, for leases
+   * @return whether it has requeued {@code mostRequeues} tasks, and so may have left some due
    */
-  public void runTimers(LogVersion version, long nowMillis, long leasesDueByMillis) {
+  public boolean runTimers(
+      LogVersion version, long nowMillis, long leasesDueByMillis, int mostRequeues) {
     beginOperation("", version); // Timers belong to no zone.
-    timers.run(nowMillis, leasesDueByMillis);
+    return timers.run(nowMillis, leasesDueByMillis, mostRequeues);
   }
 
   /** Takes the time that group time has missed in all. Must come before each entry. */

@@ -16,6 +16,9 @@ final class Timers {
 
   private final Lifecycle lifecycle;
 
+  /** How many more tasks the present run may requeue. */
+  private int requeuesLeft;
+
   Timers(Tables tables, Lifecycle lifecycle) {
 
     this.tables = tables;
@@ -35,7 +38,9 @@ final class Timers {
     return Math.min(firstDueMillis(tables.delays()), firstLeaseMillis()) < Long.MAX_VALUE;
   }
 
-  void run(long nowMillis, long leasesDueByMillis) {
+  /** See {@link TaskBoard#runTimers}. */
+  boolean run(long nowMillis, long leasesDueByMillis, int mostRequeues) {
+    requeuesLeft = Math.max(1, mostRequeues);
     if (firstDueMillis(tables.delays()) <= nowMillis) {
       // This ends them all. The alarms only tell the claims that are waiting.
       tables.ledger().delaysEndedMillis = nowMillis;
@@ -50,6 +55,7 @@ final class Timers {
     }
     tables.locks().reopenSome();
     tables.finished().dropExpired(nowMillis);
+    return requeuesLeft == 0;
   }
 
   void holdLeasesUntil(long millis) {
@@ -68,7 +74,7 @@ final class Timers {
 
   /** The action must move its queue's alarm on. */
   private void answerAlarms(Timetable timers, long nowMillis, Consumer<TaskQueue> action) {
-    for (int answered = 0; answered < ALARMS_PER_RUN; answered++) {
+    for (int answered = 0; answered < ALARMS_PER_RUN && requeuesLeft > 0; answered++) {
       tables.room().make();
       IndexEntry alarm = timers.firstAlarm();
       if (alarm == null || alarm.rank().value() > nowMillis) {
@@ -90,6 +96,7 @@ final class Timers {
     if (queue.settings.getOnOverdue() == OnOverdue.REQUEUE) {
       Task task = tables.live().get(Linked.row(leases.next(queue), queue.key));
       lifecycle.requeue(task, new Lifecycle.Comeback(task.priority, 0, null), nowMillis);
+      requeuesLeft--;
     } else {
       leases.pass(queue, dueByMillis);
       long lapsed = leases.countDueBy(queue, dueByMillis) - queue.count(TaskState.OVERDUE);

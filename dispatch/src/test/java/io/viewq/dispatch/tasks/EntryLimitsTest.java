@@ -163,7 +163,7 @@ class EntryLimitsTest {
       assertThat(board.applyInThisEntry(board.send(command))).isNull();
       assertThat(board.applyInThisEntry(board.send(completion(held.getLast()).setToken(1))))
           .matches(reply -> reply == null || reply.hasFailure());
-      board.pass(Command.DEFERRED_LEASE_MILLIS);
+      board.pass(WaitingHolders.KEPT_LEASE_MILLIS);
 
       assertThat(board.state("silent")).isEqualTo(TaskState.READY);
       assertThat(board.apply(command).hasFailure()).isFalse();
