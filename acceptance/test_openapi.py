@@ -67,9 +67,7 @@ class OpenApiTest(unittest.TestCase):
         self.tour_reads()
         self.tour_inspection()
         self.tour_outage()
-        # Only a drained node with one replica and another disk has it, as in ChangingClusterTest.
-        elsewhere = "#/paths//v1/node/get/responses/200/content/application/json/schema"
-        self.assertEqual(self.contract.uncovered(), [f"{elsewhere}/arrival_obstacle"])
+        self.assertEqual(self.contract.uncovered(), [])
 
     def tour_writes(self) -> None:
         settings = {"paused": False, "lease_ms": 9_000, "max_attempts": 9, "on_overdue": "hold"}

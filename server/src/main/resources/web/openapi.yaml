@@ -733,11 +733,13 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [node, groups]
+                required: [node, groups, suspected, arrival_obstacle, empty_start_obstacle]
                 properties:
                   node: { type: string }
                   groups: { type: array, items: { $ref: "#/components/schemas/Replica" } }
-                  arrival_obstacle: { type: string, description: Why no group may move to the node. }
+                  suspected: { type: array, items: { type: string }, description: The nodes that share a group with it and that it does not trust just now. }
+                  arrival_obstacle: { type: string, description: "Why no group may move to the node, or empty." }
+                  empty_start_obstacle: { type: string, description: "Why a recovery starts no group empty on the node, or empty." }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/node/checkup:
@@ -752,11 +754,10 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [node, trouble, suspected]
+                required: [node, trouble]
                 properties:
                   node: { type: string }
                   trouble: { type: string }
-                  suspected: { type: array, items: { type: string }, description: The nodes that share a group with it and that it does not trust just now. }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/node/groups/{group}:

@@ -42,6 +42,28 @@ class AdminCommandsTest extends CommandTest {
   }
 
   @Test
+  void statusCountsOnlyOneEndOfABrokenLink() {
+    serve();
+    nodes.getLast().suspected = List.of(new NodeId(2));
+
+    Outcome outcome = viewq("status --groups");
+
+    assertThat(outcome.exitCode()).isZero();
+    assertThat(outcome.out())
+        .contains("each can take 0 more failures.")
+        .containsPattern("0 +n1 +n1,n3 +0 +n2: cut off from n3");
+  }
+
+  @Test
+  void statusCallsNoServingGroupWaitingForItsBrokenLinks() {
+    serve();
+    nodes.getFirst().suspected = List.of(new NodeId(2), new NodeId(3));
+    nodes.getLast().suspected = List.of(new NodeId(2));
+
+    assertThat(viewq("status").out()).contains("groups serve, and each can take 0 more");
+  }
+
+  @Test
   void aNodeCanStopOnlyIfAMajorityIsLeft() {
     assertThat(viewq("can-stop n1").exitCode()).isEqualTo(3);
     serve();

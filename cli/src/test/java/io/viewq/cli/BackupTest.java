@@ -35,6 +35,7 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -168,6 +169,95 @@ class BackupTest {
   }
 
   @Test
+  @Tag("slow")
+  void aNodeThatWasLeftOutOfAnEarlierReleasesClusterIsSentItsGroups() throws Exception {
+    Path site = initAsEarlierRelease("earlier-left-out", 3);
+    succeed("restore", backup, site.resolve("n2"));
+
+    try (LocalCluster restored = open(site);
+        ViewqClient client = restored.client()) {
+      restored.start();
+      assertThat(client.zone("yard").queue("pick").run().getReady()).isEqualTo(TASKS);
+      succeed("cluster wait --cluster", site);
+      forget(restored);
+    }
+  }
+
+  @Test
+  @Tag("slow")
+  void anEarlierReleasesClusterForARestoreFoundsNothingOnEmptyDisks() throws Exception {
+    Path site = initAsEarlierRelease("earlier-empty", 1);
+
+    try (LocalCluster restored = open(site)) {
+      restored.node("n1").start();
+      Pattern waits = Pattern.compile("directory +waiting.*may have served");
+      while (!waits.matcher(viewq("status --cluster", site).out()).find()) {
+        Thread.sleep(100);
+      }
+      forget(restored);
+    }
+  }
+
+  private static Path initAsEarlierRelease(String name, int nodes) throws IOException {
+    Path site = init(name, nodes, "--for-restore --groups=2");
+    for (int number = 1; number <= nodes; number++) {
+      Path file = site.resolve("n" + number).resolve(NodeFile.NAME);
+      Files.writeString(
+          file,
+          Files.readString(file)
+              .replace("version = 2", "version = 1")
+              .replaceFirst("created = [0-9]+", ""));
+    }
+    return site;
+  }
+
+  @Test
+  @Tag("slow")
+  void aRecoveryPrefersNoNewerBackupToAGroupsOwnHistory() throws Exception {
+    Path site = init("outranked", 3, "--for-restore --groups=2");
+    succeed("restore", backup, site);
+    try (LocalCluster restored = open(site);
+        ViewqClient client = restored.client()) {
+      restored.start();
+      client.zone("yard").openSession().run().enqueue("pick", List.of(named("live"))).run();
+      for (String name : List.of("n1", "n2")) {
+        restored.node(name).kill();
+        restored.node(name).wipe();
+      }
+      Files.delete(site.resolve("n1").resolve(FoundingRecord.NAME));
+      succeed("restore", backupTakenAt(Instant.now().plusSeconds(3_600)), site.resolve("n1"));
+      restored.node("n1").start();
+
+      assertThat(recoverOnceItCan(site).err()).contains("would go back to a backup", "Start n1 on");
+      forget(restored);
+    }
+  }
+
+  private static Path backupTakenAt(Instant time) throws Exception {
+    Path copy = scratch.resolve("redated");
+    Directories.copy(backup, copy);
+    Path manifest = copy.resolve("manifest.json");
+    String sumBefore = sha256(manifest);
+    Files.writeString(
+        manifest,
+        Files.readString(manifest).replaceFirst("(\"taken_at\" ?: ?\")[^\"]+", "$1" + time));
+    assertThat(sha256(manifest)).isNotEqualTo(sumBefore);
+    Path sums = copy.resolve("SHA256SUMS");
+    Files.writeString(sums, Files.readString(sums).replace(sumBefore, sha256(manifest)));
+    return copy;
+  }
+
+  private static CommandTest.Outcome recoverOnceItCan(Path site) throws InterruptedException {
+    while (true) {
+      CommandTest.Outcome outcome = viewq("recover --yes --cluster", site);
+      if (outcome.out().contains("TO-RECOVER")) {
+        return outcome;
+      }
+      Thread.sleep(100);
+    }
+  }
+
+  @Test
   void aGroupThatHasServedIsNotRestoredAgain() throws Exception {
     Path site = init("served", 1, "--for-restore --groups=2");
     Path home = site.resolve("n1");
@@ -179,7 +269,8 @@ class BackupTest {
 
     Directories.delete(home.resolve("data"));
     record.add(1).join();
-    assertThat(viewq("restore", backup, site).err()).contains("have served already");
+    assertThat(viewq("restore", backup, site).err())
+        .contains("have served already", "no other copy");
     assertThat(home.resolve("data")).doesNotExist();
   }
 

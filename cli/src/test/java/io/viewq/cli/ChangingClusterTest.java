@@ -189,12 +189,32 @@ class ChangingClusterTest {
     }
   }
 
+  @Test
+  void aDrainedFirstNodeThatWasInstalledAnewTakesNoOnlyCopyOnAWrongPath() throws Exception {
+    found(2, "--groups=4", "--replicas=1");
+
+    undrainInstalledAnewOnAWrongPath();
+
+    assertThat(nodes.get(2).backend().replicas().join()).isEmpty();
+  }
+
   @ExpectedToFail(
       value = "nothing that is left on the node shows that it has had another disk",
       withExceptions = AssertionError.class)
   @Test
-  void aDrainedNodeThatWasInstalledAnewTakesNoOnlyCopyOnAWrongPath() throws Exception {
-    found(2, "--groups=4", "--replicas=1");
+  void aDrainedAddedNodeThatWasInstalledAnewTakesNoOnlyCopyOnAWrongPath() throws Exception {
+    found(1, "--groups=4");
+    succeed(cluster("add", address(2)));
+    start(2);
+    succeed(cluster("wait"));
+
+    undrainInstalledAnewOnAWrongPath();
+
+    assertThat(nodes.get(2).backend().replicas().join()).isEmpty();
+  }
+
+  /** Returns once n2 has been asked to take a group, and has taken it or said why it will not. */
+  private void undrainInstalledAnewOnAWrongPath() throws Exception {
     await(() -> Files.exists(home(2).resolve("synced")));
     succeed(cluster("drain", "n2"));
     await(() -> mapAt(2).groupsOf(new NodeId(2)).isEmpty());
@@ -203,9 +223,12 @@ class ChangingClusterTest {
     Files.delete(home(2).resolve("synced"));
     start(2);
 
-    succeed(cluster("undrain", "n2"));
-
-    assertThat(nodes.get(2).backend().replicas().join()).isEmpty();
+    succeed(cluster("undrain", "n2", "--no-wait"));
+    await(() -> !mapAt(2).groupsOf(new NodeId(2)).isEmpty());
+    await(
+        () ->
+            run("status", "--cluster=" + site()).out().contains("n2 takes no group's only copy")
+                || !nodes.get(2).backend().replicas().join().isEmpty());
   }
 
   @ParameterizedTest
@@ -272,6 +295,20 @@ class ChangingClusterTest {
 
     Outcome outcome = run("revoke", "f".repeat(16), "--cluster=" + site());
     assertThat(outcome.err()).doesNotContain("at most 20000 tokens");
+  }
+
+  @Test
+  void aRevocationNamesTheNodesThatMayLackIt() throws Exception {
+    found(3, "--groups=1");
+    assertThat(run("revoke", "e".repeat(16), "--cluster=" + site()).out())
+        .contains("That holds from")
+        .doesNotContain("may not have it");
+
+    nodes.remove(2).stop();
+
+    Outcome outcome = run("revoke", "f".repeat(16), "--cluster=" + site());
+    succeed(outcome);
+    assertThat(outcome.out()).contains("may not have it yet: n2.");
   }
 
   @Test

@@ -143,6 +143,21 @@ class RecoverCommandTest extends CommandTest {
     assertThat(outcome.err()).contains("the log that was listed");
   }
 
+  @Test
+  @Tag("slow")
+  void saysWhyTheNodesStartNoGroupEmpty() {
+    for (ScriptedNode node : nodes) {
+      node.logEnd = Optional.empty();
+      node.emptyStartObstacle = Optional.of("its map may be outdated");
+      node.onRecover = _ -> List.of();
+    }
+
+    Outcome outcome = viewq("recover --yes --start-empty");
+
+    assertThat(outcome.exitCode()).isEqualTo(4);
+    assertThat(outcome.err()).contains("its map may be outdated").doesNotContain("listed");
+  }
+
   private void serve() {
     for (ScriptedNode node : nodes) {
       Role role = node.equals(nodes.getFirst()) ? Role.SEQUENCER : Role.FOLLOWER;

@@ -58,6 +58,7 @@ final class ScriptedNode implements Backend, AutoCloseable {
   volatile boolean isDirectoryEmpty;
   volatile Optional<String> trouble = Optional.empty();
   volatile List<NodeId> suspected = List.of();
+  volatile Optional<String> emptyStartObstacle = Optional.empty();
   volatile Optional<Mark> logEnd = Optional.empty();
   volatile Function<RecoveryOrder, List<Integer>> onRecover = _ -> List.of();
   volatile Runnable onReadingMap = () -> {};
@@ -127,6 +128,11 @@ final class ScriptedNode implements Backend, AutoCloseable {
   @Override
   public List<NodeId> suspected() {
     return suspected;
+  }
+
+  @Override
+  public Optional<String> emptyStartObstacle() {
+    return emptyStartObstacle;
   }
 
   @Override

@@ -231,7 +231,11 @@ public final class Node implements AutoCloseable {
         storage.recoveredGroups().stream()
             .anyMatch(group -> storage.store(group).checkpoint().index() > 0);
     // Only a restore gives such a cluster its first rows, so they show that the path is right.
-    boolean mayHaveServed = cluster.mayHaveServed() && !(cluster.isRestored() && hasRows);
+    // A node without them may have been left out, and must not veto those that have them.
+    if (cluster.mayHaveServed() && cluster.isRestored() && !hasRows) {
+      directory.leaveFoundingToOthers();
+    }
+    boolean mayHaveServed = cluster.mayHaveServed() && !cluster.isRestored();
     FoundingRecord founded =
         new FoundingRecord(home, cluster.name(), mayHaveServed, directory::execute);
     directory.every(FoundingRecord.RETRY_MILLIS, founded::save);

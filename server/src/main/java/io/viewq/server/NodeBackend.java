@@ -72,6 +72,11 @@ final class NodeBackend implements Backend {
   }
 
   @Override
+  public Optional<String> emptyStartObstacle() {
+    return node.emptyStartObstacle();
+  }
+
+  @Override
   public ClusterMap clusterMap() {
     return map.get();
   }

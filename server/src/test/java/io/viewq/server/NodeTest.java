@@ -353,6 +353,7 @@ class NodeTest {
     await("n1 to wait", () -> waitsFor(1, "viewq recover --start-empty"));
     assertThat(recover(1, true)).isEmpty();
     assertThat(nodes.get(1).backend().administration().recover().join()).isFalse();
+    assertThat(nodes.get(1).backend().emptyStartObstacle().orElse("")).contains(MapSeed.NAME);
 
     Files.delete(obstacle);
     await("the operator's word", () -> !recover(1, true).isEmpty());
@@ -373,10 +374,34 @@ class NodeTest {
 
   @Test
   @Tag("slow")
+  void aSeedThatAloneCannotBeWrittenStartsNoGroupEmpty() throws Exception {
+    drainBehindAnOutdatedSeed();
+    Path home = withNoRoomForASeedsDraft(disks.resolve("first-home1"));
+
+    start(new NodeConfig(new NodeId(1), cluster), home, disks.resolve("empty1"));
+    await("n1 to wait", () -> waitsFor(1, "viewq recover --start-empty"));
+
+    assertThat(recover(1, true)).isEmpty();
+  }
+
+  /**
+   * Moves a node's directory to so long a path that only its files with short names can be made.
+   * Permissions would not stop root.
+   */
+  private static Path withNoRoomForASeedsDraft(Path home) throws IOException {
+    Path parent = home.resolveSibling("deep");
+    while (parent.toString().length() < 4_050) {
+      parent = parent.resolve("d".repeat(9));
+    }
+    return Files.move(home, Files.createDirectories(parent).resolve("h"));
+  }
+
+  @Test
+  @Tag("slow")
   @ExpectedToFail(
-      value = "nothing shows that the directory was read-only during the moves",
+      value = "nothing shows that the seed is from before the moves",
       withExceptions = AssertionError.class)
-  void anOutdatedSeedStartsNoGroupEmptyOnceItsDirectoryIsWritable() throws Exception {
+  void anOutdatedSeedInAWritableDirectoryStartsNoGroupEmpty() throws Exception {
     drainBehindAnOutdatedSeed();
 
     start(new NodeConfig(new NodeId(1), cluster), "first", "empty");
@@ -786,10 +811,13 @@ class NodeTest {
 
   private void start(NodeConfig config, String home, String disk) throws IOException {
     int number = config.self().number();
-    MapSeed seed = new MapSeed(disks.resolve(home + "-home" + number), cluster.name());
-    Path data = disks.resolve(disk + number);
+    start(config, disks.resolve(home + "-home" + number), disks.resolve(disk + number));
+  }
+
+  private void start(NodeConfig config, Path home, Path data) throws IOException {
+    MapSeed seed = new MapSeed(home, cluster.name());
     nodes.put(
-        number,
+        config.self().number(),
         Node.start(
             config, seed, data, new Sizing(2, 1, 1, new MemoryPlan(32 << 20)), failures::add));
   }

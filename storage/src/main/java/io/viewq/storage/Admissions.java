@@ -53,7 +53,7 @@ public final class Admissions {
   }
 
   /** Whether any group has ever admitted the disk. For any thread. */
-  boolean hasAny() {
+  public boolean hasAny() {
     return hasAny;
   }
 

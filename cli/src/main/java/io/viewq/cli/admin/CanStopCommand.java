@@ -52,10 +52,13 @@ public final class CanStopCommand implements Callable<Integer> {
       List<String> stopping =
           names.stream().flatMap(name -> find(health, name).stream()).distinct().toList();
       Checkups checkups = nodes.checkUp(standIns(health, stopping));
+      Links links = Links.among(health.nodes());
       List<Health.Group> endangered =
-          endangered(health.groups().stream(), stopping, checkups).toList();
+          endangered(health.groups().stream(), stopping, checkups, links).toList();
       Health.Group directory =
-          endangered(Stream.of(health.directory()), stopping, checkups).findAny().orElse(null);
+          endangered(Stream.of(health.directory()), stopping, checkups, links)
+              .findAny()
+              .orElse(null);
       boolean isSafe = endangered.isEmpty() && directory == null;
       Verdict verdict = new Verdict(isSafe, stopping, endangered, directory);
       output.print(verdict, out -> print(out, verdict));
@@ -74,10 +77,10 @@ public final class CanStopCommand implements Callable<Integer> {
   }
 
   private Stream<Health.Group> endangered(
-      Stream<Health.Group> groups, List<String> stopping, Checkups checkups) {
+      Stream<Health.Group> groups, List<String> stopping, Checkups checkups, Links links) {
     return groups
         .filter(group -> stopping.stream().anyMatch(group::isOn))
-        .map(group -> checkups.after(group, stopping))
+        .map(group -> checkups.after(group, stopping, links))
         .filter(group -> !group.serves() || group.canLose() < spare);
   }
 

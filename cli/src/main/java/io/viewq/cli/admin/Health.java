@@ -19,7 +19,8 @@ record Health(String clusterId, List<Node> nodes, List<Group> groups, Group dire
    * One node.
    *
    * @param state {@code ready}, {@code not ready}, or why it did not answer
-   * @param arrivalObstacle why no group may move to it
+   * @param suspected the neighbours that it does not trust just now
+   * @param arrivalObstacle why no group may move to it; empty if one may
    */
   record Node(
       String node,
@@ -29,7 +30,8 @@ record Health(String clusterId, List<Node> nodes, List<Group> groups, Group dire
       long ready,
       long sequences,
       boolean diskLow,
-      @Nullable String arrivalObstacle) {
+      List<String> suspected,
+      String arrivalObstacle) {
     boolean answered() {
       return state.equals("ready") || state.equals("not ready");
     }
@@ -67,6 +69,12 @@ record Health(String clusterId, List<Node> nodes, List<Group> groups, Group dire
       return serves() && spare >= 0
           ? new Group(group, left.getFirst(), left, unready, spare)
           : new Group(group, null, left, unready, 0);
+    }
+
+    /** It goes on serving under the sequencer that joins them, which may be the next to fail. */
+    private Group withoutCutOff(Links links) {
+      Group left = without(links.cutOffAmong(ready));
+      return new Group(group, sequencer, left.ready(), left.notReady(), left.canLose());
     }
   }
 
@@ -111,10 +119,21 @@ record Health(String clusterId, List<Node> nodes, List<Group> groups, Group dire
                         it.ready(),
                         it.sequences(),
                         low.contains(it.node()),
+                        it.suspected(),
                         it.arrivalObstacle()))
             .toList(),
         groups,
         directory);
+  }
+
+  /** Counts only one end of each broken link as ready. */
+  Health withoutCutOff() {
+    Links links = Links.among(nodes);
+    return new Health(
+        clusterId,
+        nodes,
+        groups.stream().map(group -> group.withoutCutOff(links)).toList(),
+        directory.withoutCutOff(links));
   }
 
   List<Group> waiting() {
@@ -137,7 +156,8 @@ record Health(String clusterId, List<Node> nodes, List<Group> groups, Group dire
         ready,
         report.replicas().stream().filter(Replica::sequences).count(),
         /* diskLow= */ false,
-        report.arrivalObstacle());
+        report.notes().suspected(),
+        report.notes().arrivalObstacle());
   }
 
   private static Group group(int group, List<NodeReport> roster) {

@@ -50,7 +50,7 @@ final class HealthText {
     }
     health.nodes().stream()
         .map(Health.Node::arrivalObstacle)
-        .filter(Objects::nonNull)
+        .filter(why -> !why.isEmpty())
         .forEach(why -> out.println(Terminal.escape(why) + "."));
   }
 

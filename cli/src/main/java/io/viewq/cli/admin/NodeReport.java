@@ -9,17 +9,39 @@ import org.jspecify.annotations.Nullable;
  * What one node said about its replicas.
  *
  * @param problem why it said nothing; empty if it answered
- * @param arrivalObstacle why no group may move to it
  */
-record NodeReport(
-    NodeAddress address, String problem, List<Replica> replicas, @Nullable String arrivalObstacle) {
+record NodeReport(NodeAddress address, String problem, List<Replica> replicas, Notes notes) {
   NodeReport(NodeAddress address, String problem, List<Replica> replicas) {
-    this(address, problem, replicas, null);
+    this(address, problem, replicas, Notes.NONE);
+  }
+
+  /**
+   * What the node says beside its replicas. An obstacle is empty if there is none.
+   *
+   * @param suspected the neighbours that it does not trust just now
+   * @param arrivalObstacle why no group may move to it
+   * @param emptyStartObstacle why a recovery starts no group empty on it
+   */
+  record Notes(List<String> suspected, String arrivalObstacle, String emptyStartObstacle) {
+    static final Notes NONE = new Notes(List.of(), "", "");
   }
 
   /** One entry of {@code GET /v1/node}. */
   record Replica(
-      int group, String role, boolean ready, @Nullable String waitingFor, @Nullable String logEnd) {
+      int group,
+      String role,
+      @Nullable View view,
+      boolean ready,
+      @Nullable String waitingFor,
+      @Nullable String logEnd) {
+    /** The last that it has delivered. */
+    record View(String cause) {}
+
+    /** Whether it has delivered nothing since a restore wrote it. */
+    boolean isAsRestored() {
+      return view != null && view.cause().equals("restored");
+    }
+
     boolean sequences() {
       return ready && role.equals("sequencer");
     }

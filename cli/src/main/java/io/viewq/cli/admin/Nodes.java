@@ -1,5 +1,6 @@
 package io.viewq.cli.admin;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.toSet;
 
@@ -26,8 +27,10 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -47,8 +50,20 @@ final class Nodes implements AutoCloseable {
   /** A node that takes longer is waited for, but no longer holds up the others. */
   private static final int TURN_MILLIS = 500;
 
+  /** A node of an earlier release gives only the first two. */
   private record NodePage(
-      String node, List<NodeReport.Replica> groups, @Nullable String arrivalObstacle) {}
+      String node,
+      List<NodeReport.Replica> groups,
+      @Nullable List<String> suspected,
+      @Nullable String arrivalObstacle,
+      @Nullable String emptyStartObstacle) {
+    NodeReport.Notes notes() {
+      return new NodeReport.Notes(
+          requireNonNullElse(suspected, List.of()),
+          requireNonNullElse(arrivalObstacle, ""),
+          requireNonNullElse(emptyStartObstacle, ""));
+    }
+  }
 
   private record VitalsPage(String node, Vitals vitals) {
     record Vitals(boolean diskLow) {}
@@ -119,13 +134,12 @@ final class Nodes implements AutoCloseable {
     if (!node.answered()) {
       return CompletableFuture.completedFuture(node);
     }
-    return report(
-        node.address(),
-        fetch(request(node.address(), "/v1/node/directory"), NodeReport.Replica.class)
-            .thenApply(replica -> new NodePage(node.name(), List.of(replica), null)));
+    return fetch(request(node.address(), "/v1/node/directory"), NodeReport.Replica.class)
+        .thenApply(replica -> new NodeReport(node.address(), "", List.of(replica), node.notes()))
+        .exceptionally(failure -> unanswered(node.address(), failure));
   }
 
-  /** Has those nodes try their disks, and say whom they cannot reach. */
+  /** Has those nodes try their disks. */
   Checkups checkUp(List<String> names) {
     Map<String, CompletableFuture<Checkups.Page>> asked = new TreeMap<>();
     for (NodeAddress node : map.getNodesList()) {
@@ -134,7 +148,7 @@ final class Nodes implements AutoCloseable {
         asked.put(
             name,
             fetch(request(node, "/v1/node/checkup"), Checkups.Page.class)
-                .exceptionally(failure -> new Checkups.Page(describe(failure), List.of())));
+                .exceptionally(failure -> new Checkups.Page(describe(failure))));
       }
     }
     Map<String, Checkups.Page> pages = new TreeMap<>();
@@ -154,6 +168,30 @@ final class Nodes implements AutoCloseable {
         .filter(page -> page.vitals().diskLow())
         .map(VitalsPage::node)
         .collect(toSet());
+  }
+
+  /** Returns the version of the map at each of those nodes that answers. It needs no good token. */
+  Map<NodeAddress, Long> mapVersionsAt(List<NodeAddress> nodes) {
+    Map<NodeAddress, CompletableFuture<Optional<Long>>> asked = new HashMap<>();
+    for (NodeAddress node : nodes) {
+      asked.put(
+          node,
+          sendInTurn(request(node, "/live").build())
+              .thenApply(this::mapVersionIn)
+              .exceptionally(_ -> Optional.empty()));
+    }
+    Map<NodeAddress, Long> versions = new HashMap<>();
+    asked.forEach((node, answer) -> answer.join().ifPresent(it -> versions.put(node, it)));
+    return versions;
+  }
+
+  private Optional<Long> mapVersionIn(HttpResponse<?> response) {
+    String prefix = map.getClusterId() + ":";
+    return response
+        .headers()
+        .firstValue("Viewq-Map")
+        .filter(stamp -> stamp.startsWith(prefix))
+        .map(stamp -> Long.valueOf(stamp.substring(prefix.length())));
   }
 
   /**
@@ -220,13 +258,14 @@ final class Nodes implements AutoCloseable {
         .thenApply(
             page ->
                 page.node().equals("n" + node.getNumber())
-                    ? new NodeReport(node, "", page.groups(), page.arrivalObstacle())
+                    ? new NodeReport(node, "", page.groups(), page.notes())
                     : new NodeReport(node, page.node() + " answers instead", List.of()))
-        .exceptionally(
-            failure -> {
-              rethrowDenial(failure);
-              return new NodeReport(node, describe(failure), List.of());
-            });
+        .exceptionally(failure -> unanswered(node, failure));
+  }
+
+  private static NodeReport unanswered(NodeAddress node, Throwable failure) {
+    rethrowDenial(failure);
+    return new NodeReport(node, describe(failure), List.of());
   }
 
   private <T> CompletableFuture<T> fetch(HttpRequest.Builder request, Class<T> page) {

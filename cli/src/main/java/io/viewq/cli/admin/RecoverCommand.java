@@ -2,6 +2,7 @@ package io.viewq.cli.admin;
 
 import static io.viewq.cli.CommandException.usage;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import io.viewq.cli.ClusterOptions;
 import io.viewq.cli.CommandException;
@@ -78,17 +79,40 @@ public final class RecoverCommand implements Callable<Integer> {
       }
       out.println();
       plan.print(out);
+      requireHistoryKept(plan);
       out.println(RISK);
       requireConsentToStartEmpty(plan, out);
       confirm(out);
-      Health recovered = new Recovery(nodes, plan, out).run();
+      Health recovered = new Recovery(nodes, plan, out).run().withoutCutOff();
       output.print(recovered, words -> HealthText.summary(words, recovered));
       if (recovered.waiting().isEmpty() && plan.isDone(recovered)) {
         return ExitCode.OK.number();
       }
       HealthText.likeGroups(out, recovered.waiting(), recovered.directory());
-      throw new CommandException(
-          ExitCode.UNAVAILABLE, plan.isDone(recovered) ? NO_MAJORITY : STUCK);
+      throw new CommandException(ExitCode.UNAVAILABLE, whyUnfinished(plan, recovered));
+    }
+  }
+
+  private static String whyUnfinished(RecoveryPlan plan, Health now) {
+    if (plan.isDone(now)) {
+      return NO_MAJORITY;
+    }
+    List<String> refusals = plan.refusalsToStartEmpty(now);
+    return refusals.isEmpty() ? STUCK : String.join(". ", refusals) + ". Then run this again.";
+  }
+
+  private static void requireHistoryKept(RecoveryPlan plan) {
+    List<RecoveryPlan.Step> steps =
+        plan.steps().stream().filter(RecoveryPlan.Step::prefersBackupToHistory).toList();
+    if (!steps.isEmpty()) {
+      throw usage(
+          "%s would go back to a backup, though other nodes have what has happened since the cluster began, so nothing was changed. Start %s on an empty data directory, and run this again. To go back to a backup, make a new cluster with 'viewq init --for-restore'."
+              .formatted(
+                  plan.describe(steps.stream().map(RecoveryPlan.Step::group).toList()),
+                  steps.stream()
+                      .map(step -> step.newest().node().name())
+                      .distinct()
+                      .collect(joining(", "))));
     }
   }
 

@@ -49,6 +49,23 @@ record RecoveryPlan(Health health, List<Step> steps) {
       return (isDirectory ? health.directory() : health.groups().get(group)).serves();
     }
 
+    /**
+     * Whether the newest log is only a backup, while another has the group's own history. A backup
+     * is dated by when it was taken, which may be after the group began from an earlier one.
+     */
+    boolean prefersBackupToHistory() {
+      return isBackup(newest())
+          && sources.stream().anyMatch(it -> it.hasData() && !isAsRestored(it));
+    }
+
+    private boolean isBackup(Source source) {
+      return isAsRestored(source) && source.end().index() == 1;
+    }
+
+    private boolean isAsRestored(Source source) {
+      return source.node().replicaOf(group).filter(NodeReport.Replica::isAsRestored).isPresent();
+    }
+
     private List<String> cells() {
       return List.of(
           newest().hasData() ? newest().node().name() : "nothing",
@@ -109,6 +126,17 @@ record RecoveryPlan(Health health, List<Step> steps) {
   /** Returns the groups that would start empty. */
   List<Integer> withoutData() {
     return steps.stream().filter(step -> !step.newest().hasData()).map(Step::group).toList();
+  }
+
+  /** Returns what the nodes of the groups that would start empty and still wait say against it. */
+  List<String> refusalsToStartEmpty(Health now) {
+    return steps.stream()
+        .filter(step -> !step.newest().hasData() && !step.servesIn(now))
+        .flatMap(step -> step.sources().stream())
+        .map(source -> source.node().notes().emptyStartObstacle())
+        .filter(why -> !why.isEmpty())
+        .distinct()
+        .toList();
   }
 
   /** Prints one row for all the groups that are in the same condition. */

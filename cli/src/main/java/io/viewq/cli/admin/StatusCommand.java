@@ -30,7 +30,7 @@ public final class StatusCommand implements Callable<Integer> {
       Health surveyed = nodes.survey();
       List<String> running =
           surveyed.nodes().stream().filter(Health.Node::answered).map(Health.Node::node).toList();
-      Health health = surveyed.withLowDisks(nodes.withLowDisks(running));
+      Health health = surveyed.withLowDisks(nodes.withLowDisks(running)).withoutCutOff();
       output.print(health, out -> print(out, health));
       return (health.waiting().isEmpty() ? ExitCode.OK : ExitCode.UNAVAILABLE).number();
     }

@@ -41,11 +41,14 @@ abstract class DirectoryCommand implements Callable<Integer> {
   @Mixin ClusterOptions cluster;
   @Mixin Output output;
 
+  /** The cluster as it was when the command began. */
+  ClusterOptions.Reached reached;
+
   abstract void run(DirectoryClient directory) throws IOException, InterruptedException;
 
   @Override
   public final Integer call() throws IOException, InterruptedException {
-    ClusterOptions.Reached reached = cluster.reach(output);
+    reached = cluster.reach(output);
     try (DirectoryClient directory =
         new DirectoryClient(addresses(reached.map()), reached.credentials(), PATIENCE)) {
       run(directory);

@@ -12,6 +12,7 @@ import io.viewq.server.topology.Topology;
 import io.viewq.server.topology.TopologyJson;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
 
@@ -58,6 +59,7 @@ final class MapCommands {
   static final class RecoverCommand extends DirectoryCommand {
     @Override
     void run(DirectoryClient directory) throws IOException, InterruptedException {
+      List<String> refusals = new ArrayList<>();
       for (Member member : keepers(directory.map(0).map())) {
         if (directory.recoverAt(member.address())) {
           output.progress().println(member.node() + " is recovering the directory.");
@@ -68,10 +70,14 @@ final class MapCommands {
                   .formatted(map.version()));
           return;
         }
+        directory.emptyStartObstacleAt(member.address()).ifPresent(refusals::add);
       }
       throw new CommandException(
           ExitCode.REFUSED,
-          "the directory is serving, or most of its nodes are not running; 'viewq cluster show' says which");
+          "the directory is serving, or most of its nodes are not running; 'viewq cluster show' says which"
+              + (refusals.isEmpty()
+                  ? ""
+                  : ". Or no node has its data: " + String.join(". ", refusals)));
     }
   }
 

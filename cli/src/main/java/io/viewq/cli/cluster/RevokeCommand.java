@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toMap;
 
 import io.viewq.cli.IssuedTokens;
 import io.viewq.cli.IssuedTokens.Entry;
+import io.viewq.cli.admin.MapSpread;
 import io.viewq.cli.text.Terminal;
 import io.viewq.fleet.cluster.DirectoryClient;
 import io.viewq.server.topology.Change;
@@ -30,7 +31,7 @@ public final class RevokeCommand extends DirectoryCommand {
   /** Its name is null if the token is not on record. */
   private record Token(String id, @Nullable String name) {}
 
-  private record Revoked(long version, List<Token> tokens) {
+  private record Revoked(long version, List<Token> tokens, List<String> unconfirmed) {
     void print(PrintWriter out) {
       for (Token token : tokens) {
         String whose =
@@ -40,6 +41,11 @@ public final class RevokeCommand extends DirectoryCommand {
         out.printf("Revoked %s, %s.%n", token.id(), whose);
       }
       out.printf("That holds from version %d of the map.%n", version);
+      if (!unconfirmed.isEmpty()) {
+        out.printf(
+            "These nodes are down or cut off, and may not have it yet: %s. Each learns it from the first node that it reaches and that has it, so start them only where they reach the rest.%n",
+            String.join(", ", unconfirmed));
+      }
     }
   }
 
@@ -79,7 +85,10 @@ public final class RevokeCommand extends DirectoryCommand {
     }
     long version = commit(directory, Proposal.of(new Change.Revoke(all))).map().version();
     Revoked revoked =
-        new Revoked(version, all.stream().map(id -> new Token(id, owners.get(id))).toList());
+        new Revoked(
+            version,
+            all.stream().map(id -> new Token(id, owners.get(id))).toList(),
+            MapSpread.nodesWithout(version, reached));
     output.print(revoked, revoked::print);
   }
 

@@ -33,7 +33,7 @@ class RecoveryPlanTest {
         new NodeReport(
             node(1),
             "",
-            List.of(new NodeReport.Replica(0, "joining", /* ready= */ false, "data", null)));
+            List.of(new NodeReport.Replica(0, "joining", null, /* ready= */ false, "data", null)));
     NodeReport silent = new NodeReport(node(2), "silent", List.of());
 
     RecoveryPlan plan = RecoveryPlan.of(map, moving, List.of(blank, silent), List.of());

@@ -112,14 +112,25 @@ public final class DirectoryClient implements AutoCloseable {
 
   /** Returns why no group may move to a node, if it answers and says so. */
   public Optional<String> arrivalObstacleAt(Address node) throws Refusal, InterruptedException {
-    return send(credentials.request(node, "/v1/node"))
-        .map(page -> page.get("arrival_obstacle"))
-        .map(JsonNode::asString);
+    return obstacleAt(node, "arrival_obstacle");
+  }
+
+  /** Returns why a recovery starts no group empty on a node, if it answers and says so. */
+  public Optional<String> emptyStartObstacleAt(Address node) throws Refusal, InterruptedException {
+    return obstacleAt(node, "empty_start_obstacle");
   }
 
   @Override
   public void close() {
     http.shutdownNow();
+  }
+
+  private Optional<String> obstacleAt(Address node, String field)
+      throws Refusal, InterruptedException {
+    return send(credentials.request(node, "/v1/node"))
+        .map(page -> page.get(field))
+        .map(JsonNode::asString)
+        .filter(why -> !why.isEmpty());
   }
 
   private HttpRequest.Builder post(Address node, String path, byte[] body) {

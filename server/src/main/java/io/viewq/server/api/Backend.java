@@ -77,6 +77,11 @@ public interface Backend {
     return Optional.empty();
   }
 
+  /** Says why a recovery starts no group empty on this node, and what to do about it. */
+  default Optional<String> emptyStartObstacle() {
+    return Optional.empty();
+  }
+
   /** Whether a load balancer should send requests here: some of them can be served. */
   default boolean isServing() {
     return isReady();

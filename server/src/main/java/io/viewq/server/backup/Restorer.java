@@ -41,8 +41,13 @@ public final class Restorer {
     this.groups = seated.stream().filter(group -> !founded.contains(group)).toList();
     if (groups.isEmpty() && !seated.isEmpty()) {
       throw new ConfigException(
-          "all groups of %s have served already, as %s shows. On an empty disk it copies them from the other nodes. To go back to a backup, make a new cluster with 'viewq init --for-restore'"
-              .formatted(node.self(), home.resolve(FoundingRecord.NAME)));
+          "all groups of %s have served already, as %s shows. %s. To go back to a backup, make a new cluster with 'viewq init --for-restore'"
+              .formatted(
+                  node.self(),
+                  home.resolve(FoundingRecord.NAME),
+                  cluster.replicas() == 1
+                      ? "They have no other copy, so start it on the disk that has them"
+                      : "On an empty disk it copies them from the other nodes"));
     }
   }
 

@@ -76,6 +76,7 @@ public final class Directory implements AutoCloseable {
   private boolean isRevokingAgain;
   private volatile int ticksSinceRollCall;
   private volatile boolean wasCalledByAddedNode;
+  private volatile boolean leavesFoundingToOthers;
   private volatile boolean isInTouch;
   private volatile boolean isReady;
 
@@ -141,6 +142,11 @@ public final class Directory implements AutoCloseable {
     return cache.mayHaveSeenMoves();
   }
 
+  /** See {@link MapCache#keepsSeedCurrent}. */
+  public boolean keepsSeedCurrent() {
+    return cache.keepsSeedCurrent();
+  }
+
   /** Whether the map has been compared with another node's since this one started. */
   public boolean isInTouch() {
     return isInTouch;
@@ -156,6 +162,11 @@ public final class Directory implements AutoCloseable {
     return wasCalledByAddedNode && group == cluster.directory();
   }
 
+  /** Has this node begin no founding, since it may be on a wrong path. Call it before the start. */
+  public void leaveFoundingToOthers() {
+    leavesFoundingToOthers = true;
+  }
+
   /**
    * Says what the group must wait for if all its replicas are empty, or nothing if it may then be
    * founded. Only a published map can show whether it has been.
@@ -163,6 +174,12 @@ public final class Directory implements AutoCloseable {
    * @param followed the map that this node's replicas have been told
    */
   public Optional<String> foundingAwaits(int group, Topology followed) {
+    if (leavesFoundingToOthers) {
+      return Optional.of(
+          "a node that has its data, since the cluster may have served under an earlier release:"
+              + " check each node's --data and its mount; or, only if it has never served, run"
+              + " 'viewq restore' on one of the group's nodes");
+    }
     boolean isDirectory = group == cluster.directory();
     if (!isDirectory && cluster.isRestored()) {
       return Optional.of(

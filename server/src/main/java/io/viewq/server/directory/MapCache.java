@@ -40,7 +40,7 @@ public final class MapCache implements Supplier<Topology> {
   private Register.Content packed;
   private long savedVersion;
   private boolean hasComplained;
-  private boolean hasWarnedOfSeed;
+  private volatile boolean hasSeedFailed;
 
   /** Begins with the newest of the copy, the seed, and what the configuration implies. */
   public MapCache(NodeConfig node, MapSeed seed, WholeFile file) throws IOException {
@@ -57,6 +57,9 @@ public final class MapCache implements Supplier<Topology> {
     keepRevocationsOf(seeded);
     this.packed = new Register.Content(map.version(), TopologyJson.pack(map));
     this.savedVersion = isSeedBehind() ? 0 : map.version();
+    if (seeded.isPublished()) {
+      writeSeed(seeded); // To learn whether that is possible.
+    }
   }
 
   @Override
@@ -70,6 +73,11 @@ public final class MapCache implements Supplier<Topology> {
    */
   boolean mayHaveSeenMoves() {
     return seeded.isPublished() || map.hasMoved();
+  }
+
+  /** Whether the last try to write the seed succeeded, if one was needed. For any thread. */
+  boolean keepsSeedCurrent() {
+    return !hasSeedFailed;
   }
 
   Register.Content packed() {
@@ -112,7 +120,7 @@ public final class MapCache implements Supplier<Topology> {
     }
     renewSeed();
     try {
-      if (seedCallsAnOldGroupNew()) {
+      if (seedCallsAnOldGroupNew() || seedKeepsAnOnlyCopyHere()) {
         complain(
             "%s must be written first; allow that, or copy it from another node and restart"
                 .formatted(seed));
@@ -132,21 +140,24 @@ public final class MapCache implements Supplier<Topology> {
 
   /** Brings the seed up to date if it can, blocking. */
   void renewSeed() {
-    if (mustKeepOlderMaps() || !isSeedBehind()) {
-      return;
+    if (!mustKeepOlderMaps() && isSeedBehind()) {
+      writeSeed(map);
     }
+  }
+
+  private void writeSeed(Topology newer) {
     try {
-      seed.write(map);
-      seeded = map;
-      hasWarnedOfSeed = false;
+      seed.write(newer);
+      seeded = newer;
+      hasSeedFailed = false;
     } catch (IOException e) {
-      if (!hasWarnedOfSeed) {
+      if (!hasSeedFailed) {
         LOG.warn(
             "cannot write {} ({}); allow that, since the node needs it if it loses its data",
             seed,
             e.toString());
       }
-      hasWarnedOfSeed = true;
+      hasSeedFailed = true;
     }
   }
 
@@ -206,6 +217,19 @@ public final class MapCache implements Supplier<Topology> {
         .filter(group -> !seeded.group(group).founded())
         .mapToObj(map::group)
         .anyMatch(group -> group.hasSetOut() || (group.founded() && seeded.isPublished()));
+  }
+
+  /**
+   * Whether the seed would hide that a group of one is leaving this node. With no other replica to
+   * ask, a recovery would begin it here again, so it must not leave until the seed says so.
+   */
+  private boolean seedKeepsAnOnlyCopyHere() {
+    return IntStream.range(0, seeded.groups().size())
+        .filter(group -> seeded.replicasOf(group).equals(List.of(self)))
+        .anyMatch(
+            group ->
+                map.group(group).hasSetOut()
+                    && !map.group(group).assignment().equals(seeded.group(group).assignment()));
   }
 
   private void complain(String obstacle) {

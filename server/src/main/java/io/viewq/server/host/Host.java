@@ -10,7 +10,6 @@ import io.viewq.group.replica.Replica;
 import io.viewq.server.api.Backend.ReplicaState;
 import io.viewq.server.api.RecoveryOrder;
 import io.viewq.server.config.Sizing;
-import io.viewq.server.directory.MapSeed;
 import io.viewq.server.loop.IoLoop;
 import io.viewq.server.loop.Workers;
 import io.viewq.server.peer.PeerPort;
@@ -256,20 +255,12 @@ public final class Host implements AutoCloseable {
     return watches;
   }
 
-  /**
-   * A node that cannot write its directory may have started from an outdated seed, and would begin
-   * a group empty whose data has since moved to other nodes.
-   */
   private Consent allowed(Consent given) {
-    Optional<String> obstacle = node.founded().obstacle();
-    if (!given.mayStartEmpty() || obstacle.isEmpty() || !node.directory().mayHaveSeenMoves()) {
+    Optional<String> obstacle = node.emptyStartObstacle();
+    if (!given.mayStartEmpty() || obstacle.isEmpty()) {
       return given;
     }
-    LOG.warn(
-        "a recovery starts no group empty here, since groups may have moved away since {} was"
-            + " written. It needs that file from a node that has kept it current, and {}",
-        MapSeed.NAME,
-        obstacle.get());
+    LOG.warn(obstacle.get());
     return new Consent(given.leastEnd(), /* mayStartEmpty= */ false);
   }
 

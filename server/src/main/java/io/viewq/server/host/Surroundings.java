@@ -5,7 +5,10 @@ import io.viewq.group.NodeId;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.directory.Directory;
 import io.viewq.server.directory.FoundingRecord;
+import io.viewq.server.directory.MapSeed;
 import io.viewq.server.peer.Identity;
+import io.viewq.server.topology.Topology;
+import io.viewq.storage.Admissions;
 import io.viewq.storage.NodeStorage;
 import io.viewq.storage.log.SharedLog;
 import java.util.Optional;
@@ -37,12 +40,36 @@ public record Surroundings(
    */
   public Optional<String> arrivalObstacle() {
     return cluster().replicas() == 1
-            && storage.directory().admissions().isSubstitute()
             && directory.map().groups().stream()
                 .noneMatch(group -> group.replicas().contains(self()))
+            && isOnAnotherDisk()
         ? Optional.of(
             "%1$s takes no group's only copy, since it has served from another data directory. If its path is wrong or its disk is not mounted, restart it on the right one. If the disk is new, give its place to a new node: 'viewq cluster undrain %1$s --no-wait', and 'viewq cluster replace %1$s %2$s'"
                 .formatted(self(), identity.config().address()))
+        : Optional.empty();
+  }
+
+  /**
+   * Whether groups have admitted a disk of this node, which has no seat now, but not the present
+   * one. A first node needs no file to show that: its groups of one could only be copied from it.
+   */
+  private boolean isOnAnotherDisk() {
+    Admissions admissions = storage.directory().admissions();
+    return admissions.isSubstitute()
+        || (!admissions.hasAny() && !Topology.of(cluster()).groupsOf(self()).isEmpty());
+  }
+
+  /**
+   * Says why a recovery may start no group empty on this node, if it may not. A node that cannot
+   * renew its seed may have started from an outdated one, and would begin a group whose data has
+   * since moved to other nodes. For any thread.
+   */
+  public Optional<String> emptyStartObstacle() {
+    return directory.mayHaveSeenMoves()
+            && (founded.obstacle().isPresent() || !directory.keepsSeedCurrent())
+        ? Optional.of(
+            "%s starts no group empty, since groups may have moved away while it could not write its %s. Copy that file from a node that has kept it current, let the node write it and the directory that it is in, and restart the node"
+                .formatted(self(), MapSeed.NAME))
         : Optional.empty();
   }
 

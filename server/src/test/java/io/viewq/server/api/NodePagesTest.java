@@ -76,7 +76,8 @@ class NodePagesTest {
             """
             {"node":"n1","groups":[
               {"group":0,"role":"joining","view":null,"delivered":0,"digest":"0000000000000000",
-               "ready":false,"waiting_for":"start-up"}, {%s}]}"""
+               "ready":false,"waiting_for":"start-up"}, {%s}],
+             "suspected":[],"arrival_obstacle":"","empty_start_obstacle":""}"""
                 .formatted(follower));
     assertThat(client.get("/v1/node/groups/4").body())
         .isEqualToIgnoringWhitespace(

@@ -32,7 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 class MapCacheTest {
   private static final Address NEWCOMER = new Address("127.0.0.9", 17_400);
 
-  private final ClusterConfig cluster = TestClusters.cluster(3, 1, 3);
+  private ClusterConfig cluster = TestClusters.cluster(3, 1, 3);
 
   /** It would take itself for removed, stop asking, and refuse to start again. */
   @Test
@@ -227,6 +227,32 @@ class MapCacheTest {
         node, seed, disk, cache -> assertThat(cache.get()).isEqualTo(before.withRevoked(revoked)));
   }
 
+  @Test
+  void anOnlyCopyLeavesOnlyOnceTheSeedSaysSo(@TempDir Path disk, @TempDir Path root)
+      throws IOException {
+    cluster = TestClusters.cluster(1, 1, 1);
+    Path home = Files.createDirectory(root.resolve("home"));
+    MapSeed seed = new MapSeed(home, cluster.name());
+    Topology before = founding(0, founding(1, Topology.of(cluster)));
+    Topology moving = moving(before);
+    seed.write(before);
+
+    withCache(
+        new NodeConfig(new NodeId(1), cluster),
+        seed,
+        disk,
+        cache -> {
+          Path away = makeUnwritable(home);
+          cache.offer(packed(moving));
+          assertThat(cache.save()).isFalse();
+
+          Files.delete(home);
+          Files.move(away, home);
+          assertThat(cache.save()).isTrue();
+          assertThat(seed.read()).contains(moving);
+        });
+  }
+
   /** Permissions would not stop root, but a file in the directory's place does. */
   private static Path makeUnwritable(Path home) throws IOException {
     Path away = Files.move(home, home.resolveSibling("away"));
@@ -235,8 +261,8 @@ class MapCacheTest {
   }
 
   private Topology moving(Topology map) {
-    return after(
-        after(map, new Change.Replace(new NodeId(1), NEWCOMER)), new Change.Started(new NodeId(4)));
+    Topology replaced = after(map, new Change.Replace(new NodeId(1), NEWCOMER));
+    return after(replaced, new Change.Started(new NodeId(replaced.lastNumber())));
   }
 
   private void withCache(NodeConfig node, MapSeed seed, Path disk, ThrowingConsumer<MapCache> use)

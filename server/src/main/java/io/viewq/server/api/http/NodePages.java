@@ -114,21 +114,18 @@ final class NodePages {
         backend.replicas(),
         replicas ->
             Response.ok(
-                json -> {
-                  ownName(json).objects("groups", replicas, NodePages::replica);
-                  backend.arrivalObstacle().ifPresent(why -> json.put("arrival_obstacle", why));
-                }));
+                json ->
+                    ownName(json)
+                        .objects("groups", replicas, NodePages::replica)
+                        .strings("suspected", backend.suspected())
+                        .put("arrival_obstacle", backend.arrivalObstacle().orElse(""))
+                        .put("empty_start_obstacle", backend.emptyStartObstacle().orElse(""))));
   }
 
   CompletableFuture<Response> checkup() {
     return inTime(
         backend.findTrouble(),
-        trouble ->
-            Response.ok(
-                json ->
-                    ownName(json)
-                        .put("trouble", trouble.orElse(""))
-                        .strings("suspected", backend.suspected())));
+        trouble -> Response.ok(json -> ownName(json).put("trouble", trouble.orElse(""))));
   }
 
   CompletableFuture<Response> group(String group) {
