@@ -10,7 +10,11 @@ Found by a model testing the operator's tools, after [the first fix](moves-to-a-
 another. Its log, `status` and `cluster wait` say why. `founded.toml` would not do as the sign: a newcomer writes it before it is admitted, so a
 restart during its first copy would bar it for good. That `synced` now names its node, or a replacement that is installed over the old files would be barred too.
 
-**Cost.** A new disk looks the same, so such a node comes back through `cluster replace`, under a new name. A node whose own directory was
-installed anew, or is read-only, has no sign that it has served.
+**Cost.** A new disk looks the same, so such a node comes back through `cluster replace`, under a new name.
 
-**Test.** `ChangingClusterTest.aDrainedNodeOnAnotherDiskTakesNoOnlyCopyAndSaysHowToGoOn`.
+**Without that file.** A node whose own directory was installed anew, or is read-only, has no `synced`. A first node needs none: `node.toml` shows that it
+began with groups, and those could only have been copied from it. For an added node this stays open. Its files and the map are those of a node that has never
+started, which takes groups on whatever path it is given. A fix needs a mark for each node in the map, so a new format that the earlier commands would have to read, and was not built.
+
+**Tests.** In `ChangingClusterTest`, `aDrainedNodeOnAnotherDiskTakesNoOnlyCopyAndSaysHowToGoOn`, `aDrainedFirstNodeThatWasInstalledAnewTakesNoOnlyCopyOnAWrongPath`,
+and its twin for an added node, which is expected to fail.

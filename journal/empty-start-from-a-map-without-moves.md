@@ -7,13 +7,22 @@ the node that had its groups was off, and `viewq recover --start-empty` began th
 
 **Cause.** The guard against an outdated `cluster.map` held only once a group had moved, and it asked that very file whether one had.
 
-**Fix.** It now holds for every map that the directory has published, since any of those may let groups move without being renewed. The node's log says
-to fetch a current file as well as to make the directory writable.
+**Fix.** It now holds for every map that the directory has published, since any of those may let groups move without being renewed. Three gaps were
+then found by reading the code:
 
-**Cost.** A read-only node that has a `cluster.map` starts no group empty, even if none has ever moved.
+| gap | fix |
+|---|---|
+| The guard went by whether `founded.toml` could be written, so a `cluster.map` that alone is unwritable, such as a mounted file, escaped it | The node writes the file back at its start. After a failure the guard holds until it restarts or saves a newer map |
+| Once the directory was writable again with the old file in it, the guard was gone | A group of one does not leave a node until that has written the move down. It cannot leave without that node, so its file is then never too old |
+| Only the node's log said why nothing happened | `/v1/node` has the reason, and both `recover` commands print it |
 
-**Still open.** If the directory is made writable with the old file in it, the guard is gone. The node has then lost its data and could write nowhere
-else, and the nodes that know better are off, so it is in the very state of a node whose groups never moved, which must be able to start empty. Only to
-hold moves up would tell the two apart, and the build 6ff92d9 let read-only nodes follow them.
+**Cost.** A read-only node that has a `cluster.map` starts no group empty, even if none has ever moved. With one replica it cannot be drained, which the build
+6ff92d9 allowed after a copy by hand. A start makes two more syncs if there is such a file.
 
-**Tests.** In `NodeTest`, `aSeedFromBeforeTheFirstMoveStartsNoGroupEmptyEither`, and `anOutdatedSeedStartsNoGroupEmptyOnceItsDirectoryIsWritable`, which is expected to fail.
+**Still open.** A larger group moves without some of its nodes, and must, since they may be dead. So a majority of its old nodes may have old files whatever
+a running node does, and so may any node that is installed from an old copy. With their data lost and the nodes that know better off, they have the very files
+and see the very network of nodes whose group never moved, which must be able to start empty. No rule can tell the two apart.
+
+**Tests.** In `NodeTest`, `aSeedFromBeforeTheFirstMoveStartsNoGroupEmptyEither`, `aSeedThatAloneCannotBeWrittenStartsNoGroupEmpty`, and
+`anOutdatedSeedInAWritableDirectoryStartsNoGroupEmpty`, which is expected to fail. `MapCacheTest.anOnlyCopyLeavesOnlyOnceTheSeedSaysSo` and
+`RecoverCommandTest.saysWhyTheNodesStartNoGroupEmpty`.

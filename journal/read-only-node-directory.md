@@ -12,7 +12,7 @@ saved no newer map, so nothing moved to it or away, and a restart forgot new rev
 | an outdated file could | guard |
 |---|---|
 | Call a group new that has served, so that it is founded again | Moves wait, as they did in that build. Revocations are saved all the same. |
-| Place a group where it no longer is, so that a recovery begins it there, empty | Once any group has moved, a node that cannot write its directory takes no order to start a group empty, and logs why. |
+| Place a group where it no longer is, so that a recovery begins it there, empty | Once any group has moved, a node that cannot write its directory takes no order to start a group empty. Later, [groups of one came to wait too](empty-start-from-a-map-without-moves.md). |
 
 The node tries the write again each second.
 

@@ -11,7 +11,10 @@ Its history was set aside, and an acknowledged task was gone. With only one disk
 **Fix.** `restore` leaves out the groups that the node's `founded.toml` lists, and refuses if none is left. It does not refuse outright, because a
 node that was skipped may have been sent some groups while others still wait for a restore.
 
-**Cost.** None. A node without that file, such as one that never started, cannot tell. It copies each serving group when it starts. If a
-recovery is needed before that, its plan shows under `GOES-ON-FROM` which node it would follow.
+A node without that file, such as one that never started or was installed anew, cannot tell. So `viewq recover` also refuses a plan whose newest log is
+an untouched restore while another node has the group's own history. Dating all backups below the cluster's founding would need no such check, but a
+cluster whose clock is behind the backup would then give tokens out twice after a recovery.
 
-**Test.** `BackupTest.aGroupThatHasServedIsNotRestoredAgain`.
+**Cost.** The operator must empty the restored node before the recovery. `POST /v1/node/recover` makes no such check: it goes by the logs alone.
+
+**Tests.** In `BackupTest`, `aGroupThatHasServedIsNotRestoredAgain` and `aRecoveryPrefersNoNewerBackupToAGroupsOwnHistory`.

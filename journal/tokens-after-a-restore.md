@@ -12,7 +12,8 @@ backup, its id picks one of a million offsets instead, so no other cluster's tok
 
 **What stays open.** Such a standby cluster's tokens for held tasks can still be below those of a recovery or restore that came after
 both its `init` and the backup. Tokens of later claims are not. Nodes are restored apart and must end with the same state, so they can use
-only dates that they share. The time of each node's restore would give replicas different rows. Renewing the tokens in the group's
+only dates that they share. The time of each node's restore would give replicas different rows. Nor can any number that is worked out from the backup and
+`node.toml` do: the old cluster's last recovery may come at any later time, and a date far ahead would put the new cluster's later claims below its held tasks. Renewing the tokens in the group's
 first view would rewrite every held task in one entry, with no bound, and was weighed and not built.
 
 **Cost.** One more key in `node.toml`.

@@ -15,7 +15,7 @@ witness is gone. The node does so also if it has a `founded.toml`, because the b
 
 Two files of version 1 are exempt. One with the digits of another locale could never be read, so its node has not served. And in a cluster
 made `--for-restore`, rows on the disk show that the path is right. A node that such a restore left out has no rows, and looks just like one of a
-standby that has served and is now on a wrong path. So it too needs `version = 2`, or the restore.
+standby that has served and is now on a wrong path. So it begins no founding, but [lets the restored nodes begin one](left-out-node-vetoed-a-restore.md).
 
 **Cost.** A cluster that an earlier `init` made, and that has never served, waits until `version = 2` is set by hand. Its files and empty
 disks are the same as those of one that has served, so nothing else could tell them apart. The log says what to do. Earlier builds
