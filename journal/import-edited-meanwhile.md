@@ -15,7 +15,7 @@ after the input's path. A model that reviewed it found these faults. Each has a 
 | Standard input and renamed copies were added again | The mark knew only the path. That they had nothing else to be known by was wrong: they have their rows | The mark holds hashes of up to 65,536 rows, without their ids, priorities and delays |
 | A reboot emptied `/tmp` | The mark was in `--scratch` | It is synced to the user's state directory, if that can be written |
 
-Files that are imported side by side may well share rows, so a running import locks its mark, and the rows of a locked mark refuse nothing ([its path does](import-suspended.md)). Nor is the rerun of a marked
+Files that are imported side by side may well share rows, so a running import locks its mark, and the rows of a running one refuse nothing ([its path does](import-suspended.md)). Nor is the rerun of a marked
 import ever refused, or two interrupted ones would wait for each other.
 
 The cost: after an import that nobody finished, a later file at that path or with an equal row needs a `--label`, or the mark deleted. A file with rows that have
@@ -27,5 +27,6 @@ Both have an expected failure.
 
 - **Another machine or user, or a container that keeps no files.** This has a fix, which is not built: a mark in the cluster. A producer can store nothing there but tasks, so it takes a new
   operation and a new kind of record.
-- **A new path or a stream, with every marked row changed,** as by a new column. It then shares only its queues with the interrupted run. Refusing on those alone is possible, and was not
-  chosen: one abandoned import would stop all others into its queues.
+- **A new path or a stream, with every marked row changed and another number of rows.** A new column or a renamed heading leaves the number as it was, so the mark holds that too, and
+  `aCopyInWhichEveryRowHasChangedIsRefused` shows it. Its cost is that an unrelated file of just that size is refused. What is left shares only its queues with the interrupted run, as
+  every later file does. To refuse it, one abandoned import would stop all others into its queues.

@@ -11,7 +11,7 @@ Found by a model that compared `import` with the build 6ff92d9. No refused table
 | A quoted address of two lines with `Leeds,LS1` was refused | Any later line as wide as a row was enough | Not if every heading is quoted, or if the first line is too short and the quote closes after a word |
 | `,,5` under a single row became a task | One amount was no sum | It is one in the last of two rows, if that lacks a part of the payload. A missing lock is not enough |
 
-The cost: in the fifth row's cases a stray quote is no longer refused, and the lines that it swallows are only counted. A table of two rows without a header, with a word above a code, now
+The cost: in the fifth row's cases a stray quote is no longer refused, and the lines that it swallows are only counted ([since narrowed](import-stray-quote-under-quoted-headings.md)). A table of two rows without a header, with a word above a code, now
 loses its first, as longer ones do.
 
 These can be read in two ways, and stay refused with their line:

@@ -8,5 +8,6 @@ A suspended process keeps its locks. Now only a locked mark's rows are passed ov
 
 The cost: a job that overwrites one file and imports it again, while the last import of it still runs, must give a `--label`.
 
-An edit that comes from another path or standard input while the first run is suspended stays open, with an expected failure. It looks the same as a second file
-with some equal rows. Dropping the lock would close it, but imports side by side would then be refused or not by their timing.
+An edit from another path or standard input is known only by its rows. Dropping the lock would refuse imports side by side, by their timing. So the mark holds its process's id, and
+counts as interrupted while `/proc` shows that process as stopped. `anEditedCopyOfAFileWhoseImportIsSuspendedIsRefused` shows it. A copy that is imported while the first really runs is
+a second file, as it is after the first has finished.

@@ -14,5 +14,5 @@ Found by a model that reviewed the fix for [misread tables](import-misreadings.m
 
 The cost: a table of words alone, whose only usual heading is one such as `pallet`, needs `--header-line 1`.
 
-Two kinds stay open, each with an expected failure. `move,item,north` above other words, or a row of words above numbers, is, byte for byte, also a good table with a header. A row whose numbers do not add up, and whose label
+Two kinds stayed open, and were [narrowed later](import-two-readings.md). `move,item,north` above other words, or a row of words above numbers, is, byte for byte, also a good table with a header. A row whose numbers do not add up, and whose label
 is not just a word such as `Total` and names no neighbour, is also a good task. Refusing either would refuse files that were always read rightly.

@@ -93,6 +93,17 @@ class ImportReadingTest extends CommandTest {
   }
 
   @Test
+  void jsonLinesMayHaveTheWholeNumbersOfADataFrame() throws IOException {
+    String line = "{\"payload\": 1, \"priority\": -2.0, \"delay_ms\": 500.0}";
+
+    NewTask task = sent(line, "--format=jsonl").getFirst();
+
+    assertThat(task.getPriority()).isEqualTo(-2);
+    assertThat(task.getDelayMs()).isEqualTo(500);
+    assertRefused(check(line.replace("2.0", "2.5"), "--format=jsonl"), "must be an integer");
+  }
+
+  @Test
   void jsonLinesHaveTheirNamesReadInTheSameWay() throws IOException {
     String lines =
         Stream.of("Kühl 1", "Ku\u0308hl\u00A01 ", "N/A", "", "NA", "می\u200Cخ")
@@ -163,6 +174,18 @@ class ImportReadingTest extends CommandTest {
             "id\titem\tn\no1\t\"Shelf\t1\no2\tNut\t2\no3\tPipe 3\"\t3\n",
             "line 2: A quote",
             "--quotes none"),
+        arguments(
+            "\"id\",\"item\",\"n\"\no1,\"Shelf,3\no2,Nut,4\no3,Pipe 3\",5\n",
+            "line 2: A quote opens a cell that runs to line 4",
+            "--quotes none"),
+        arguments("\"id\"\t\"item\"\no1\t\"Shelf\no2\tPipe 3\"\n", "line 2: A quote", ""),
+        arguments(
+            "\"id\";\"item\"\n\"o1\";\"Nut\"\no2;\"Shelf\no3;Pipe 3\"\n", "line 3: A quote", ""),
+        arguments("\"id\",\"item\"\n\"o1\",\"Shelf\no2,Nut\no3,Pipe 3\"\n", "line 2: A quote", ""),
+        arguments("\"item\",\"lock\"\n\"Shelf,\nPipe 3\",\n", "line 2: A quote", ""),
+        arguments("\"item\"\n\"Shelf\nPipe 3\"\n", "line 2: A quote", ""),
+        arguments("id,item,lock\no1,\"Shelf\no2,Nut,p2\no3,size L\",p3\n", "line 2: A quote", ""),
+        arguments("id,item,n\no1,\"Shelf,3\no2,\"\",4\no3,Pipe 3\",5\n", "line 2: A quote", ""),
         arguments("id,item\no1,\"\no2,\"\n", "line 2: A quote", "--quotes none"),
         arguments("id\titem\tn\no1\t\"Shelf\no2\tNut\t2\no3\tPipe 3\"\t3\n", "line 2: A quote", ""),
         arguments("id\tn\titem\no1\t1\t\"Shelf\no2\tPipe 3\"\n", "line 2: A quote", ""),
@@ -214,6 +237,8 @@ class ImportReadingTest extends CommandTest {
         arguments("id,item\no1,\"Max\"\no2,\"Shelf\no3,Pipe 3\"\n", "line 3: A quote", ""),
         arguments("id,sku,qty\n71,S-1,4\n72,S-1,5\n2,S-1 Count,\n", "line 4: It looks like", ""),
         arguments("sku,bin,qty\nS-1,A,4\nS-1,B,5\nS-1,S-1 Total,9\n", "line 4: It looks like", ""),
+        arguments("aisle,sku,qty\n2,S-1,5\n2,S-2,4\n2 Count,,2\n", "line 4: It looks like", ""),
+        arguments("bin,group,qty\nA-17,A-17,5\nA-17,A-17 Total,5\n", "line 3: It looks like", ""),
         arguments("sku,bin,qty\nS-1,A-1,5\n,,5\n", "line 3 looks like a total", "--literal '5'"),
         arguments("sku,bin,qty\nS-1,A-1,5\nTotal qty,,5\n", "line 3 looks like a total", ""),
         arguments("id,sku,eur\no1,S-1,2.5\n,,2.50\n", "line 3 looks like a total", ""),
@@ -399,6 +424,9 @@ class ImportReadingTest extends CommandTest {
       strings = {
         "lock,sku,priority\nP-1,100234,0\nP-2,100871,0\n,100555,0\n",
         "note,qty\nfragile,1\n,1\nheavy,3\n",
+        "note,qty\n,1\nfragile,1\n,7\n",
+        "note,qty\nfragile,4\nheavy,5\n,3\n",
+        "lock,qty\nP-1,4\nP-2,5\n,12\n",
         "lock,priority\nP-1,0\nP-2,0\n,0\n",
         "lock,sku,qty\nP-1,100234,1\nP-2,100871,1\n,100555,2\n",
         "lock,sku,qty\nP-1,100234,1\nP-2,100234,1\n,100234,2\n",
@@ -467,19 +495,33 @@ class ImportReadingTest extends CommandTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the same text is a table whose header names an item",
-      withExceptions = AssertionError.class)
   void aFirstTaskWithTheWordOfAHeadingIsRefused() {
-    assertRefused(check("move,item,north\nload,crate,south\n"), "line 1 may be a task");
+    String table = "move,item,north\nload,crate,south\n";
+
+    assertRefused(check(table), "line 1 may be a task");
+    assertThat(check(table, "--header-line=1").out()).contains("1 task was valid");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {",12", ",7"})
+  void aBareSumThatNoLongerAddsUpIsRefused(String total) {
+    assertRefused(check("sku,qty\nS-1,4\nS-2,5\n%s\n".formatted(total)), "line 4 looks like");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the same text is a table whose header names its columns",
+      withExceptions = AssertionError.class)
+  void aFirstTaskOfWordsAboveCodesIsRefused() {
+    assertRefused(check("Dock,pick\nD4,pack\n"), "line 1 may be a task");
   }
 
   @Test
   @ExpectedToFail(
       value = "the same text is a task with an empty cell",
       withExceptions = AssertionError.class)
-  void aBareSumThatNoLongerAddsUpIsRefused() {
-    assertRefused(check("sku,qty\nS-1,4\nS-2,5\n,12\n"), "line 4");
+  void aSumAmongTheRowsThatNoLongerAddsUpIsRefused() {
+    assertRefused(check("sku,qty\nS-1,4\nS-2,5\n,12\nS-3,1\n"), "line 4");
   }
 
   @Test

@@ -13,8 +13,11 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,12 +35,18 @@ class InterruptedImportTest extends CommandTest {
 
   @TempDir private Path files;
   @TempDir private Path scratch;
+  private final List<Process> processes = new ArrayList<>();
   private ScriptedNode node;
 
   @BeforeEach
   void start() throws IOException {
     startNodes(1);
     node = nodes.getFirst();
+  }
+
+  @AfterEach
+  void endProcesses() {
+    processes.forEach(process -> process.destroyForcibly().onExit().join());
   }
 
   @Test
@@ -57,7 +66,7 @@ class InterruptedImportTest extends CommandTest {
     load("orders.csv", ROWS, FAILS);
 
     assertRefused(load("orders.csv", "id,sku,qty\no1,a,1\no2,b,2\n", SUCCEEDS), "this file");
-    assertRefused(load("copy.csv", "id,sku\no1,a\no2,b\n", SUCCEEDS), "line 2");
+    assertRefused(load("copy.csv", "id,sku\no1,a\no2,b\no3,c\n", SUCCEEDS), "line 2");
   }
 
   @Test
@@ -66,7 +75,7 @@ class InterruptedImportTest extends CommandTest {
     Request interrupted = node.lastRequest;
 
     assertRefused(load("-", EDITED, SUCCEEDS), "line 2");
-    assertRefused(load("copy.csv", "sku\nc\nb\n", SUCCEEDS), "line 3");
+    assertRefused(load("copy.csv", "sku\nc\nb\nd\n", SUCCEEDS), "line 3");
     assertThat(node.lastRequest).isSameAs(interrupted);
     assertThat(load("copy.csv", ROWS, SUCCEEDS).exitCode()).isZero();
     assertThat(load("-", EDITED, SUCCEEDS).exitCode()).isZero();
@@ -151,23 +160,74 @@ class InterruptedImportTest extends CommandTest {
 
   @Test
   @ExpectedToFail(
-      value = "with a new path and every payload changed, nothing is left to know the file by",
+      value = "with another path, size and payloads, it is like any other file",
       withExceptions = AssertionError.class)
-  void aCopyInWhichEveryRowHasChangedIsRefused() throws IOException {
+  void aLongerCopyInWhichEveryRowHasChangedIsRefused() throws IOException {
     load("orders.csv", ROWS, FAILS);
 
-    assertRefused(load("copy.csv", "sku,qty\na,1\nb,1\n", SUCCEEDS), "did not finish");
+    assertRefused(load("copy.csv", "sku,qty\na,1\nb,1\nc,1\n", SUCCEEDS), "did not finish");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "files that are imported side by side may have equal rows too",
-      withExceptions = AssertionError.class)
-  void anEditedCopyOfAFileWhoseImportIsSuspendedIsRefused() throws IOException {
+  void aCopyInWhichEveryRowHasChangedIsRefused() throws IOException {
     load("orders.csv", ROWS, FAILS);
 
-    try (FileChannel _ = lockTheMark()) {
-      assertRefused(load("copy.csv", EDITED, SUCCEEDS), "did not finish");
+    assertRefused(load("copy.csv", "sku,qty\na,1\nb,1\n", SUCCEEDS), "as many rows");
+    assertRefused(load("-", "article\na\nb\n", SUCCEEDS), "as many rows");
+  }
+
+  @Test
+  void anEditedCopyOfAFileWhoseImportIsSuspendedIsRefused() throws Exception {
+    Process first = startUnanswered("orders.csv", ROWS);
+    new ProcessBuilder("sh", "-c", "kill -STOP " + first.pid()).start().waitFor();
+    Path status = Path.of("/proc", Long.toString(first.pid()), "status");
+    while (!Files.readString(status).contains("(stopped)")) {
+      Thread.sleep(10);
+    }
+
+    assertRefused(load("copy.csv", EDITED, SUCCEEDS), "line 2");
+  }
+
+  @Test
+  void twoFilesOnDevStdinAreImportedSideBySide() throws Exception {
+    startUnanswered("orders.csv", ROWS);
+    startUnanswered("other.csv", EDITED);
+
+    assertRefused(load("orders.csv", "sku\nd\n", SUCCEEDS), "this file");
+  }
+
+  /** Imports a file as /dev/stdin in a process of its own, and waits until that has a mark. */
+  private Process startUnanswered(String name, String rows) throws Exception {
+    Path said = files.resolve(name + ".log");
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                Viewq.class.getName(),
+                "--scratch=" + scratch,
+                "--nodes=127.0.0.1:" + node.port));
+    command.addAll(
+        4,
+        List.of("import /dev/stdin --format=csv --zone=z --queue=q --timeout=1m".split(" ", -1)));
+    Process process =
+        new ProcessBuilder(command)
+            .redirectInput(Files.writeString(files.resolve(name), rows).toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(said.toFile())
+            .start();
+    processes.add(process);
+    while (marks() < processes.size()) {
+      assertThat(process.isAlive()).as(Files.readString(said)).isTrue();
+      Thread.sleep(10);
+    }
+    return process;
+  }
+
+  private long marks() throws IOException {
+    try (Stream<Path> all = Files.list(scratch)) {
+      return all.filter(file -> file.getFileName().toString().startsWith("viewq-import-")).count();
     }
   }
 

@@ -6,6 +6,7 @@ import java.util.Currency;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,11 +69,14 @@ final class ColumnSums {
   }
 
   private final double[] sums = new double[DECIMAL_MARKS.length()];
+  private final double[] largest = new double[DECIMAL_MARKS.length()];
   private long count;
 
   void add(Amount amount) {
     for (int i = 0; i < sums.length; i++) {
-      sums[i] += amount.value(DECIMAL_MARKS.charAt(i));
+      double value = amount.value(DECIMAL_MARKS.charAt(i));
+      sums[i] += value;
+      largest[i] = Math.max(largest[i], value);
     }
     count++;
   }
@@ -82,9 +86,16 @@ final class ColumnSums {
     return count > 1 && isSum(amount);
   }
 
-  /** Returns whether it is the column's one amount, and not zero. */
-  boolean hasOnly(@Nullable Amount amount) {
-    return count == 1 && amount != null && isSum(amount);
+  /**
+   * Returns whether it is the column's one amount, or more than each of several, as their sum still
+   * is after rows have been removed.
+   */
+  boolean mayHaveAddedUpTo(@Nullable Amount amount) {
+    if (amount == null || count <= 1) {
+      return amount != null && count == 1 && isSum(amount);
+    }
+    return IntStream.range(0, largest.length)
+        .anyMatch(i -> amount.value(DECIMAL_MARKS.charAt(i)) > largest[i]);
   }
 
   private boolean isSum(Amount amount) {

@@ -53,8 +53,8 @@ final class Csv implements Source {
     passedOver.add(Kind.ABOVE_HEADER, 1, skipped);
     this.values = values;
     this.delimiter = options.delimiter().orElseGet(top::delimiter);
-    Optional<Quotes> quotes = options.quotes.or(top::quotes);
-    this.records = new Records(text, delimiter, top.pads(delimiter), quotes, skipped, passedOver);
+    this.records =
+        new Records(text, delimiter, top.pads(delimiter), options.quotes, skipped, passedOver);
     boolean hasHeader = options.names.isEmpty() || options.headerLine.isPresent();
     Unparsed first = hasHeader ? records.next() : new Unparsed(skipped + 1, options.names);
     if (first == null) {
@@ -170,7 +170,7 @@ final class Csv implements Source {
   }
 
   private boolean isClosingTotal(List<String> cells) {
-    return (Totals.isBare(label(cells)) || totals.endsWithTotalOfOneRow())
+    return (Totals.isBare(label(cells)) || totals.mayEndWithTotal())
         && !values.isLiteral(label(cells));
   }
 

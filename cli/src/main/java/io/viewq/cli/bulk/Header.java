@@ -2,14 +2,12 @@ package io.viewq.cli.bulk;
 
 import static io.viewq.cli.CommandException.usage;
 
-import io.viewq.cli.bulk.TableOptions.Quotes;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.CharBuffer;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -138,6 +136,12 @@ final class Header {
             .toList();
     long known = headings.stream().filter(isKnown).count();
     long likeValues = 0;
+    // Where all is words, nothing but the headings' own sets them apart, and a task may have one.
+    boolean mayTrustOneWord =
+        below.isEmpty()
+            || below.stream().flatMap(List::stream).anyMatch(Spelling::hasDigit)
+            || 2 * headings.stream().filter(each -> isUsual(each) || isThing(each)).count()
+                >= headings.stream().filter(each -> !each.isEmpty()).count();
     boolean hasLabel = known > 0 || headings.stream().allMatch(Header::isThing);
     for (int i = 0; i < headings.size(); i++) {
       int column = i;
@@ -155,7 +159,7 @@ final class Header {
           && !Spelling.hasDigit(heading)
           && !Values.isPlaceholder(heading)) {
         hasLabel |=
-            isUsual(heading)
+            (mayTrustOneWord && isUsual(heading))
                 || !Field.resembledBy(heading).isEmpty()
                 || (isThing(heading) && values.stream().allMatch(Spelling::hasDigit))
                 || (areCodes(values) && !mayBeRandomCode(heading, values));
@@ -173,13 +177,6 @@ final class Header {
     return filled()
         .skip(1)
         .allMatch(line -> COMMA_IN_TEXT.matcher(QUOTED.matcher(line).replaceAll("\"")).find());
-  }
-
-  /** A first line of nothing but quoted cells shows that the file's writer quotes. */
-  Optional<Quotes> quotes() {
-    String unquoted = QUOTED.matcher(filled().findFirst().orElse("")).replaceAll("");
-    boolean quotesAll = !unquoted.isEmpty() && DELIMITER.matcher(unquoted).replaceAll("").isBlank();
-    return quotesAll ? Optional.of(Quotes.CSV) : Optional.empty();
   }
 
   /** Returns whether the header or the first row has a space after its first delimiter. */

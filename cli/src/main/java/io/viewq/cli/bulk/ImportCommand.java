@@ -100,9 +100,8 @@ public final class ImportCommand implements Callable<Integer> {
         Intake.Contents contents = check(bytes, spool);
         Tally.Totals totals;
         String scope = cluster.credentials().source().clusterId() + '\n' + label;
-        try (var unfinished =
-            new UnfinishedImports(scratch, scope, input.identity(), contents.digest())) {
-          unfinished.begin(spool, contents.counts().valid() - contents.counts().withId());
+        try (var unfinished = new UnfinishedImports(scratch, scope, input.identity(), contents)) {
+          unfinished.begin(spool);
           totals = send(clients, spool, contents, unfinished);
           unfinished.finish();
         }

@@ -76,10 +76,17 @@ final class InputOptions {
 
   /** Returns what tells this file from others, unless it is a stream. */
   Optional<String> identity() {
-    return file.equals("-") || !Files.isRegularFile(Path.of(file))
-        ? Optional.empty()
-        : Optional.of(
-            String.join("\n", Path.of(file).toAbsolutePath().normalize().toString(), zone, queue));
+    if (file.equals("-")) {
+      return Optional.empty();
+    }
+    try {
+      // Each process has another file behind a link such as /dev/stdin.
+      return Optional.of(Path.of(file).toRealPath())
+          .filter(Files::isRegularFile)
+          .map(real -> String.join("\n", real.toString(), zone, queue));
+    } catch (IOException pipeOrDeleted) {
+      return Optional.empty();
+    }
   }
 
   /** Returns where the rows go that do not say. */

@@ -13,11 +13,8 @@ import java.util.Optional;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
-import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.exc.JacksonIOException;
-import tools.jackson.dataformat.csv.CsvMapper;
-import tools.jackson.dataformat.csv.CsvReadFeature;
 import tools.jackson.dataformat.csv.CsvSchema;
 
 /** Divides a table's text into rows of cells. */
@@ -27,13 +24,16 @@ final class Records {
   /** A quote after a letter is neither an inch mark nor a ditto mark. */
   private static final Pattern ENDS_IN_WORD = Pattern.compile("\\p{L}[.!?)]?\\z");
 
-  private final JsonParser parser;
+  private final CellParser parser;
   private final char delimiter;
 
   /**
    * In running text a space follows the delimiter. Between cells none does, unless it is padded.
    */
   private final Pattern betweenCells;
+
+  /** One that is not a whole cell, as a ditto mark or an empty cell's quotes would be. */
+  private final Pattern quoteInText;
 
   private final boolean areQuotesSettled;
   private final long linesSkipped;
@@ -48,15 +48,16 @@ final class Records {
       PassedOver passedOver) {
     CsvSchema schema = CsvSchema.emptySchema().withColumnSeparator(delimiter);
     this.parser =
-        new CsvMapper()
-            .reader(quotes.equals(Optional.of(Quotes.NONE)) ? schema.withoutQuoteChar() : schema)
-            .with(CsvReadFeature.TRIM_SPACES)
-            .createParser(new ControlShield(text, delimiter));
+        new CellParser(
+            new ControlShield(text, delimiter),
+            quotes.equals(Optional.of(Quotes.NONE)) ? schema.withoutQuoteChar() : schema);
     this.delimiter = delimiter;
     this.betweenCells =
         Pattern.compile(
             Pattern.quote(String.valueOf(delimiter))
                 + (isPadded || delimiter == '\t' ? "" : "(?! )"));
+    this.quoteInText =
+        Pattern.compile("%1$s\"|\"%1$s".formatted("[^\r\n\\x{%x}]".formatted((int) delimiter)));
     this.areQuotesSettled = quotes.isPresent();
     this.linesSkipped = linesSkipped;
     this.passedOver = passedOver;
@@ -70,13 +71,15 @@ final class Records {
         line = linesSkipped + parser.currentLocation().getLineNr();
         List<String> cells = new ArrayList<>();
         boolean spansLines = false;
+        boolean quotesAll = true;
         while (parser.nextToken() == JsonToken.VALUE_STRING) {
           String cell = parser.getString();
           spansLines |= hasLineEnd(cell);
+          quotesAll &= cell.isEmpty() || parser.wasQuoted();
           cells.add(cell);
         }
         if (spansLines) {
-          checkSpan(line, cells);
+          checkSpan(line, cells, quotesAll);
         }
         cells.replaceAll(cell -> ControlShield.restore(cell.strip()));
         if (!label(cells).isEmpty()) {
@@ -118,12 +121,13 @@ final class Records {
   }
 
   /** In a file that quotes nothing, a stray quote swallows the rows up to the next inch mark. */
-  private void checkSpan(long line, List<String> cells) {
+  private void checkSpan(long line, List<String> cells, boolean quotesAll) {
     List<String> lines = List.of(LINE_END.split(String.join(String.valueOf(delimiter), cells), -1));
+    boolean isByQuoter = quotesAll && cells.stream().filter(cell -> !cell.isEmpty()).count() > 1;
     if (!areQuotesSettled
-        && cells.stream().anyMatch(cell -> mayHoldRows(cell, lines, cells.size()))) {
+        && cells.stream().anyMatch(cell -> mayHoldRows(cell, lines, cells.size(), isByQuoter))) {
       throw usage(
-          "line %d: A quote opens a cell that runs to line %d, but those lines could be rows of their own. Give --quotes none if they are, or --quotes csv if they are one row."
+          "line %d: A quote opens a cell that runs to line %d, but those lines could be rows of their own. If they are, remove that quote or give --quotes none. Give --quotes csv if they are one row."
               .formatted(line, line + lines.size() - 1));
     }
     passedOver.add(Kind.WITHIN_CELL, line + 1, lines.size() - 1);
@@ -131,16 +135,16 @@ final class Records {
 
   /**
    * Swallowed rows leave their delimiters in the cell. Text has commas too, so there a later line
-   * must also be as wide as a row, and so must the first if the closing quote follows a word. A
-   * quote within the cell was doubled, so its writer does quote.
+   * must also be as wide as a row. If only one is, the row's other cells and its ends decide. A
+   * quote within the cell's text was doubled, so its writer does quote.
    */
-  private boolean mayHoldRows(String cell, List<String> lines, int width) {
-    return hasLineEnd(cell)
-        && cell.indexOf('"') < 0
-        && (width == 1 || width(cell) > 1)
-        && (delimiter == '\t'
-            || (lines.stream().skip(1).anyMatch(each -> width(each) >= width)
-                && (width(lines.getFirst()) >= width || !ENDS_IN_WORD.matcher(cell).find())));
+  private boolean mayHoldRows(String cell, List<String> lines, int width, boolean isByQuoter) {
+    if (!hasLineEnd(cell) || quoteInText.matcher(cell).find() || (width > 1 && width(cell) == 1)) {
+      return false;
+    }
+    long rows = lines.stream().skip(1).filter(each -> width(each) >= width).count();
+    boolean hasEndsOfRows = width(lines.getFirst()) >= width || !ENDS_IN_WORD.matcher(cell).find();
+    return rows > 1 || (!isByQuoter && (delimiter == '\t' || (rows == 1 && hasEndsOfRows)));
   }
 
   private long width(String line) {

@@ -3,6 +3,7 @@ package io.viewq.cli.bulk;
 import io.viewq.cli.bulk.ColumnSums.Amount;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -54,9 +55,12 @@ final class Totals {
   /** Since the last blank line or total. */
   private Range block = new Range();
 
+  /** The columns in which a task has had nothing. */
+  private final BitSet gaps = new BitSet();
+
   private List<String> previous = List.of();
   private long nextLine;
-  private boolean endsWithTotalOfOneRow;
+  private boolean mayEndWithTotal;
 
   Totals(Columns columns) {
     this.columns = columns;
@@ -69,7 +73,7 @@ final class Totals {
 
   /**
    * Returns whether the first row is labelled as the subtotal of a value in the second. A task to
-   * count a bin has such a label too, but also has that bin, or an id and no gap.
+   * count a bin has such a label too, but that bin's cell is intact, or it has an id and no gap.
    */
   boolean isSubtotalOf(List<String> cells, List<String> neighbour) {
     String label = onlyWords(cells, neighbour);
@@ -79,13 +83,13 @@ final class Totals {
     }
     String value = words.group(words.group("before") != null ? "before" : "after");
     return neighbour.contains(value)
-        && !cells.contains(value)
+        && (!cells.contains(value) || standsAt(neighbour, cells.indexOf(label), value))
         && (!hasId(cells, label) || hasNewGap(cells, neighbour, _ -> true));
   }
 
-  /** Within a longer table, a row that repeats one other's amounts is more likely a task. */
-  boolean endsWithTotalOfOneRow() {
-    return endsWithTotalOfOneRow;
+  /** Returns whether the latest row may be a total if it is the last, though it adds nothing up. */
+  boolean mayEndWithTotal() {
+    return mayEndWithTotal;
   }
 
   /** Takes each row in turn, and returns whether it may be a total of those above. */
@@ -108,7 +112,7 @@ final class Totals {
             || (mayBeSum
                 && (sumsUp(whole, cells, amounts, isExcused)
                     || sumsUp(block, cells, amounts, isExcused)));
-    endsWithTotalOfOneRow = whole.rows == 1 && mayBeSum && repeatsAmounts(cells, label);
+    mayEndWithTotal = mayBeSum && hasOnlyLargeAmounts(cells, label);
     if (isTotal || row.line() > nextLine) {
       block = new Range();
     }
@@ -117,6 +121,7 @@ final class Totals {
       add(whole, amounts);
       add(block, amounts);
       previous = cells;
+      IntStream.range(0, cells.size()).filter(i -> isVoid(cells.get(i))).forEach(gaps::set);
     }
     return isTotal;
   }
@@ -142,15 +147,18 @@ final class Totals {
     return !isVoid(id) && !id.equals(label);
   }
 
-  /** Returns whether the row has a total's label or none, and amounts of the row above. */
-  private boolean repeatsAmounts(List<String> cells, String label) {
+  /**
+   * Returns whether the row has a total's label or none, a first gap, and only what sums could be.
+   */
+  private boolean hasOnlyLargeAmounts(List<String> cells, String label) {
     String name = NAMES_A_SUM.matcher(label).matches() ? label : "";
     Predicate<String> isOwn = cell -> !isVoid(cell) && !cell.equals(name);
     int[] own = IntStream.range(0, cells.size()).filter(i -> isOwn.test(cells.get(i))).toArray();
     return own.length > 0
         && own[0] > 0
-        && hasNewGap(cells, previous, columns::isInPayload)
-        && Arrays.stream(own).allMatch(i -> whole.column(i).hasOnly(Amount.of(cells.get(i))));
+        && hasNewGap(cells, previous, i -> columns.isInPayload(i) && !gaps.get(i))
+        && Arrays.stream(own)
+            .allMatch(i -> whole.column(i).mayHaveAddedUpTo(Amount.of(cells.get(i))));
   }
 
   private static boolean hasNewGap(List<String> cells, List<String> neighbour, IntPredicate among) {
@@ -193,7 +201,11 @@ final class Totals {
   }
 
   private static boolean repeats(List<String> cells, List<String> neighbour, int column) {
-    return column < neighbour.size() && cells.get(column).equals(neighbour.get(column));
+    return standsAt(neighbour, column, cells.get(column));
+  }
+
+  private static boolean standsAt(List<String> cells, int column, String value) {
+    return column < cells.size() && cells.get(column).equals(value);
   }
 
   private static boolean hasLetter(String cell) {

@@ -1,6 +1,7 @@
 package io.viewq.cli.bulk;
 
 import static io.viewq.cli.CommandException.usage;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.Closeable;
@@ -27,9 +28,9 @@ import org.jspecify.annotations.Nullable;
  * Remembers the imports that began and did not end. Made-up ids depend on all of a file's rows, so
  * a rerun after an edit would add again those that are in.
  *
- * <p>Each has a mark: a file that is named after its digest, and holds hashes of its path and of
- * its rows without an id. It is locked while the import runs, so that files which are imported side
- * by side may have equal rows. Its path counts all the same, since a suspended run keeps the lock.
+ * <p>Each has a mark: a file that is named after its digest, and holds its process's id and hashes
+ * of its path, of its queues with their counts, and of its rows without an id. It is locked while
+ * the import runs, so that files which are imported side by side may be alike in all but the path.
  */
 final class UnfinishedImports implements Closeable {
   /** The launcher names a directory that, unlike /tmp, outlasts a reboot. */
@@ -38,12 +39,17 @@ final class UnfinishedImports implements Closeable {
   /** Of a file with more, evenly spaced ones are marked. */
   private static final int MARKED_ROWS = 1 << 16;
 
+  /** The longs before a mark's rows. */
+  private static final int HEAD_LONGS = 3;
+
   /** Marks are written to the first of these that takes them. */
   private final List<Path> directories = new ArrayList<>();
 
   private final String prefix;
   private final String digest;
   private final Optional<Long> path;
+  private final long size;
+  private final long rowsWithoutId;
 
   /** The mark that this run made, if it made one, and its lock. */
   private @Nullable Path made;
@@ -56,18 +62,21 @@ final class UnfinishedImports implements Closeable {
    * @param scope what an import shares with every run that could repeat its rows
    * @param identity of the file, unless it is a stream
    */
-  UnfinishedImports(Path scratch, String scope, Optional<String> identity, String digest) {
+  UnfinishedImports(
+      Path scratch, String scope, Optional<String> identity, Intake.Contents contents) {
     Optional.ofNullable(System.getProperty(STATE_PROPERTY))
         .map(Path::of)
         .ifPresent(directories::add);
     directories.add(scratch);
     this.prefix = "viewq-import-" + hashOf(System.getProperty("user.name") + '\n' + scope) + '-';
-    this.digest = digest;
+    this.digest = contents.digest();
+    this.size = hashOf(contents.counts().queues().toString()).getMostSignificantBits();
+    this.rowsWithoutId = contents.counts().valid() - contents.counts().withId();
     this.path = identity.map(file -> hashOf(file).getMostSignificantBits());
   }
 
   /** Refuses what may be an edit of an interrupted import, and marks this one. */
-  void begin(Spool spool, long rowsWithoutId) throws IOException, InterruptedException {
+  void begin(Spool spool) throws IOException, InterruptedException {
     if (directories.stream().map(this::markIn).anyMatch(Files::exists)) {
       return; // Finishing an import is always allowed.
     }
@@ -79,7 +88,7 @@ final class UnfinishedImports implements Closeable {
     }
     refuseIfAnyIsIn(marked, spool);
     if (rowsWithoutId > 0) {
-      mark(hashes(spool, rowsWithoutId));
+      mark(hashes(spool));
     }
   }
 
@@ -118,20 +127,42 @@ final class UnfinishedImports implements Closeable {
     return found;
   }
 
-  /** Refuses a mark of this path. Returns the hashes in any other, unless its import still runs. */
+  /** Refuses a mark of this path or size. Returns the rows in any other, unless its import runs. */
   private LongBuffer rowsToRefuse(Path mark) throws IOException {
     try (FileChannel file = FileChannel.open(mark)) {
-      boolean isRunning = isLocked(file);
+      boolean isAlive = isLocked(file);
       LongBuffer hashes = ByteBuffer.wrap(Files.readAllBytes(mark)).asLongBuffer();
-      if (hashes.hasRemaining() && path.equals(Optional.of(hashes.get(0)))) {
+      if (hashes.remaining() < HEAD_LONGS) {
+        throw refusal("an import did not finish, and its mark is damaged", mark);
+      }
+      long process = hashes.get();
+      if (path.equals(Optional.of(hashes.get()))) {
         throw refusal(
             "an import of this file did not finish%s, and its tasks have changed since"
-                .formatted(isRunning ? " (it is still running or suspended)" : ""),
+                .formatted(isAlive ? " (it is still running or suspended)" : ""),
             mark);
       }
-      return isRunning ? LongBuffer.allocate(0) : hashes;
+      if (isAlive && !isSuspended(process)) {
+        return LongBuffer.allocate(0);
+      }
+      if (hashes.get() == size) {
+        throw refusal(
+            "an import of as many rows into the same queues did not finish, and this may be an edit of it",
+            mark);
+      }
+      return hashes;
     } catch (NoSuchFileException ended) {
       return LongBuffer.allocate(0);
+    }
+  }
+
+  /** A process keeps its locks after Ctrl-Z. */
+  private static boolean isSuspended(long process) {
+    try {
+      return Files.readString(Path.of("/proc", Long.toString(process), "status"), ISO_8859_1)
+          .contains("\nState:\tT");
+    } catch (IOException endedOrOutOfSight) {
+      return false;
     }
   }
 
@@ -167,10 +198,9 @@ final class UnfinishedImports implements Closeable {
             .formatted(cause, mark));
   }
 
-  private ByteBuffer hashes(Spool spool, long rowsWithoutId)
-      throws IOException, InterruptedException {
-    ByteBuffer hashes = ByteBuffer.allocate((MARKED_ROWS + 1) * Long.BYTES);
-    path.ifPresent(hashes::putLong);
+  private ByteBuffer hashes(Spool spool) throws IOException, InterruptedException {
+    ByteBuffer hashes = ByteBuffer.allocate((HEAD_LONGS + MARKED_ROWS) * Long.BYTES);
+    hashes.putLong(ProcessHandle.current().pid()).putLong(path.orElse(0L)).putLong(size);
     long stride = Math.ceilDiv(rowsWithoutId, MARKED_ROWS);
     long[] seen = {0};
     spool.forEach(

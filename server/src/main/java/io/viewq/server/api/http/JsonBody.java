@@ -82,6 +82,20 @@ final class JsonBody {
     }
   }
 
+  /** Also takes 2.0, as a data frame writes the integers of a column that has gaps. */
+  long wholeNumber() throws InvalidRequestException {
+    if (!parser.hasToken(JsonToken.VALUE_NUMBER_FLOAT)) {
+      return int64();
+    }
+    String number = parser.getString();
+    expect(number.endsWith(".0"), "an integer");
+    try {
+      return Long.parseLong(number, 0, number.length() - ".0".length(), 10);
+    } catch (NumberFormatException e) {
+      throw outOfRange();
+    }
+  }
+
   int int32() throws InvalidRequestException {
     long value = int64();
     if (value != (int) value) {

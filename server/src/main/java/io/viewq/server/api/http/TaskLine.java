@@ -10,7 +10,8 @@ public final class TaskLine {
   private static final Shape<TaskLine> SHAPE =
       Commands.NEW_TASK
           .within(TaskLine::task)
-          .reading("priority", (to, json) -> to.setPriority(json.int64()))
+          .reading("priority", (to, json) -> to.setPriority(json.wholeNumber()))
+          .reading("delay_ms", (to, json) -> to.task.setDelayMs(json.wholeNumber()))
           .optional("zone", (to, json) -> to.zone = json.string())
           .optional("queue", (to, json) -> to.queue = json.string());
 
