@@ -6,7 +6,8 @@ Found by a model testing [the fix of a wait](groups-of-three-that-waited.md), be
 
 **Cause.** The fix counted a disk that only a view "not known to be stable" had displaced. That view was stable, but n3 had crashed before it heard so.
 
-**Fix.** That part was undone. Only a replica that is still a voter counts against such a view.
+**Fix.** The full-roster flush counts disks against the last roster alone, as the releases did. At first it still counted a displaced replica that was a voter, on the word of its witness.
+A model testing that showed the same loss where the wrong directory had run with a `/dev/shm` of its own, as in a container without its volume.
 
 The disks that are left are the same whether or not the view became stable, so no rule that reads only them can serve in the one case and wait in the other.
 A note beside `node.toml`, synced before another directory's first vote in each group, could tell them apart. It was not built: it would save one `viewq recover` after two faults of three disks, and a mistake in it would lose work.

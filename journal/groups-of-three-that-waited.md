@@ -16,12 +16,10 @@ after a reboot while those are rebuilt. `WithdrawalFromThreeScenariosTest.thePow
 The sequencer had ordered the admission of a node's wrong directory, and that view never became stable. The node went back to its real disk, and
 another lost its own. The flush counted disks against the last roster, found one of three, and waited, though only one disk was lost.
 
-So the full-roster flush now counts a voter that any view since the last stable one seats. It has forgotten nothing, and no other disk of its node has voted: the witness would say so.
+The group still waits, for the wrong directory or `viewq recover`. Counting the real disk was tried, and then counting it only while its witness vouches for it. Both [lost acknowledged claims](displaced-disk-counted.md).
+So the simulator's seeds harm no disk until nodes that are back on their real ones are ready.
 
-If the node has also rebooted, the group still waits for `viewq recover`. Counting its disk was tried, and [lost acknowledged claims](displaced-disk-counted.md). So the simulator's seeds harm no disk
-until nodes that are back on their real ones are ready.
-
-`WrongPathScenariosTest.suchAnAdmissionDoesNotCostTheGroupTheDiskThatItCouldLose` shows the fix, and `norDoesItIfTheNodeReboots` is expected to fail.
+`WrongPathScenariosTest.suchAnAdmissionDoesNotCostTheGroupTheDiskThatItCouldLose` is expected to fail.
 
 ## The leaver and then the newcomer die
 

@@ -160,7 +160,8 @@ public final class FlushRules {
     Lineup lineup = lineupOf(log);
     List<NodeId> present = presentIn(lineup);
     boolean hasServed = answers.values().stream().anyMatch(FlushRules::holdsOperations);
-    List<NodeId> disks = present.stream().filter(node -> hasItsDisk(node, log)).toList();
+    // The last view may be stable although no log that is left says so, so it alone seats disks.
+    List<NodeId> disks = seated(log, FlushRules::hasSeatedDisk);
     boolean hasMostDisks = disks.size() >= lineup.majority();
     if (present.size() == lineup.replicas().size()
         && !isOutdated(log)
@@ -181,19 +182,6 @@ public final class FlushRules {
     return log.holdsData() || consent.mayStartEmpty()
         ? Optional.of(new Cut(Cause.RECOVERED, holder, log, lineup, present, seating))
         : Optional.empty();
-  }
-
-  /**
-   * Whether a replica has the disk that is seated for it. A view that may never have become stable
-   * does not displace a voter: that it still is one shows that no other disk of its node has voted.
-   * It does displace any other, since it may be stable although no log that is left says so.
-   */
-  private boolean hasItsDisk(NodeId node, LogOutline adopted) {
-    Report report = reportOf(node);
-    View last = adopted.lastView();
-    return (last != null && hasSeatedDisk(report, last.roster().incarnationOf(node)))
-        || adopted.viewsFrom(knownStable(adopted)).stream()
-            .anyMatch(view -> isVoter(report, view.roster().incarnationOf(node)));
   }
 
   /**

@@ -15,6 +15,7 @@ import io.viewq.group.View;
 import io.viewq.group.flush.Consent;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.simulator.cluster.Interception;
+import io.viewq.simulator.cluster.Node;
 import io.viewq.simulator.cluster.Setup;
 import io.viewq.simulator.observe.Observation.ViewDelivered;
 import java.util.List;
@@ -95,27 +96,11 @@ final class WrongPathScenariosTest {
     story.finish();
   }
 
-  @Test
-  void suchAnAdmissionDoesNotCostTheGroupTheDiskThatItCouldLose() {
-    Scenario story = loseADiskBeforeAnAdmissionIsStable(/* reboots= */ false);
-
-    story.awaitView(A, B, C);
-    assertThat(story.stateOf("x", C)).isEqualTo(TaskState.READY);
-    story.finish();
-  }
-
   @ExpectedToFail(
-      value = "after a reboot nothing shows that the node's other directory never voted",
+      value = "nothing shows for sure that the node's other directory never voted",
       withExceptions = AssertionError.class)
   @Test
-  void norDoesItIfTheNodeReboots() {
-    Scenario story = loseADiskBeforeAnAdmissionIsStable(/* reboots= */ true);
-    story.runFor(ofSeconds(15));
-
-    assertThat(List.of(A, B, C)).allMatch(story::isReady);
-  }
-
-  private static Scenario loseADiskBeforeAnAdmissionIsStable(boolean reboots) {
+  void suchAnAdmissionDoesNotCostTheGroupTheDiskThatItCouldLose() {
     Scenario story = withTask(3);
     Interception toC = story.intercept(packets().to(C));
     switchPaths(story, false, B);
@@ -123,15 +108,23 @@ final class WrongPathScenariosTest {
     story.wipe(C);
     toC.lift();
 
-    switchPaths(story, reboots, B);
+    switchPaths(story, false, B);
     story.start(C);
-    return story;
+    story.runFor(ofSeconds(15));
+
+    assertThat(List.of(A, B, C)).allMatch(story::isReady);
   }
 
-  /** To the disks that are left, this looks just like the case above. But "y" is on neither. */
-  @Test
-  void aDisplacedDiskDoesNotCountThoughNoSurvivorKnowsTheViewToBeStable() {
+  /**
+   * To the disks that are left, this looks just like the case above. But "y" is on neither. B's
+   * witness still vouches for its real disk if the other ran in a container with one of its own.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDisplacedDiskDoesNotCountThoughNoSurvivorKnowsTheViewToBeStable(boolean keepsItsWitness) {
     Scenario story = withTask(3);
+    story.crash(B);
+    Node.Machine real = story.node(B).machine();
     switchPaths(story, false, B);
     story.awaitLogged(C, view -> view.cause() == View.Cause.JOINED);
     Interception toC = story.intercept(packets().to(C));
@@ -142,8 +135,11 @@ final class WrongPathScenariosTest {
     story.wipe(A);
     toC.lift();
 
-    switchPaths(story, true, B);
-    story.start(A, C);
+    story.node(B).restore(real);
+    if (!keepsItsWitness) {
+      story.reboot(B);
+    }
+    story.start(A, B, C);
     story.runFor(ofSeconds(15));
 
     assertThat(List.of(A, B, C)).noneMatch(story::isReady);
