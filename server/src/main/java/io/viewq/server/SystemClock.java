@@ -43,6 +43,9 @@ public final class SystemClock implements Clock {
    * another boot, and an uptime below the monotonic clock is the container's own.
    */
   static Optional<Uptime> uptimeOf(UUID boot, String offsets, String text, long monotonicMillis) {
+    if (text.isEmpty()) {
+      return Optional.empty(); // A container may mask the file.
+    }
     long millis = new BigDecimal(text.split(" ", 2)[0]).movePointRight(3).longValue();
     return millis + Uptime.STEP_MILLIS < monotonicMillis
         ? Optional.empty()

@@ -21,6 +21,11 @@ final class SystemClockTest {
     assertThat(bootWith("boottime 172800 0")).isNotEqualTo(bootWith("boottime 0 0"));
   }
 
+  @Test
+  void aMaskedFileGivesNoUptime() {
+    assertThat(SystemClock.uptimeOf(BOOT, "", "", 0)).isEmpty();
+  }
+
   private static long bootWith(String offsets) {
     return SystemClock.uptimeOf(BOOT, offsets, "3.25 9.00\n", 0).orElseThrow().boot();
   }
