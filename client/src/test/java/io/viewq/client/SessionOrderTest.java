@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SessionOrderTest extends ScriptedTest {
@@ -86,6 +87,60 @@ class SessionOrderTest extends ScriptedTest {
     Received resolve = cluster.next();
     assertThat(resolve.request().getResolve().getSeq()).isEqualTo(2);
     resolve.answer(Reply.newBuilder().setResolved(Resolved.getDefaultInstance()));
+    expect(3, 2);
+  }
+
+  @Test
+  void operationsThatWereGivenUpAreResolvedSideBySideWhereTheClusterKeepsTheirOrder()
+      throws Exception {
+    cluster.identify("site");
+    Session session = open(cluster.client());
+    var calls = Stream.of("a", "b", "c").map(task -> session.cancel(task).start()).toList();
+    expect(1, 0);
+    expect(2, 1);
+    expect(3, 2);
+
+    calls.forEach(call -> call.cancel(true));
+    var _ = session.zone().queues().start();
+
+    for (long seq = 1; seq <= 3; seq++) {
+      assertThat(cluster.next().request().getResolve().getSeq()).isEqualTo(seq);
+    }
+  }
+
+  @Test
+  void elsewhereEachIsResolvedAsSoonAsTheOneBeforeItIs() throws Exception {
+    Session session = open(cluster.client());
+    var calls = Stream.of("a", "b").map(task -> session.cancel(task).start()).toList();
+    Received first = expect(1, 0);
+    expect(2, 1);
+    calls.getLast().cancel(true);
+    expectNothingElseSent(session);
+
+    first.answer(cancelled());
+    calls.getFirst().get();
+    var _ = session.zone().queues().start();
+
+    assertThat(cluster.next().request().getResolve().getSeq()).isEqualTo(2);
+  }
+
+  @Test
+  void anOperationWhoseOnlyCopyIsRefusedAfterItWasGivenUpKeepsNoRoom() throws Exception {
+    Session session = open(cluster.client().maxPending(2));
+    var impatient = session.cancel("a").start();
+    Received copy = expect(1, 0);
+    impatient.cancel(true);
+    assertThat(cluster.next().request().hasResolve()).isTrue();
+    var read = session.zone().queues().start();
+    Received readCopy = cluster.next();
+
+    copy.refuse(ErrorCode.NO_QUORUM);
+    readCopy.answer(Reply.newBuilder());
+    read.get();
+    var calls = Stream.of("b", "c").map(task -> session.cancel(task).start()).toList();
+
+    assertThat(calls).noneMatch(CompletableFuture::isDone);
+    expect(2, 0);
     expect(3, 2);
   }
 

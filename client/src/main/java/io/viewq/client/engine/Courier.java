@@ -108,6 +108,10 @@ final class Courier implements Link.Listener {
       from.ping();
     }
     exchange.fate.onReply(reply);
+    if (exchange.isNeedless()) {
+      finish(exchange);
+      return;
+    }
     if (!exchange.isReported() && !reply.hasFailure() && exchange.isOutdated(reply)) {
       return; // It may be as late as the answer that is being checked.
     }
@@ -271,11 +275,7 @@ final class Courier implements Link.Listener {
   }
 
   private void refuse(Exchange exchange, Reply refusal) {
-    if (exchange.fate.mayBeApplied()) {
-      withdraw(exchange);
-    } else {
-      finish(exchange);
-    }
+    withdraw(exchange);
     exchange.report(refusal);
   }
 
@@ -285,7 +285,7 @@ final class Courier implements Link.Listener {
    * after the caller has gone.
    */
   private void withdraw(Exchange exchange) {
-    if (exchange.request().hasWrite() && exchange.copy != null) {
+    if (exchange.request().hasWrite() && exchange.copy != null && exchange.fate.mayBeApplied()) {
       exchange.copy.abandon();
       exchange.turnIntoResolve();
       sender.send(exchange);
@@ -350,6 +350,7 @@ final class Courier implements Link.Listener {
     if (router.hasRejectedLink()) {
       failRejected();
     }
+    new ArrayList<>(pending.values()).stream().filter(Exchange::isNeedless).forEach(this::finish);
     List<Exchange> expired = new ArrayList<>();
     List<Exchange> refused = new ArrayList<>();
     List<Exchange> canvassing = new ArrayList<>();

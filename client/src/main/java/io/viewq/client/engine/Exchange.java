@@ -238,6 +238,11 @@ public final class Exchange {
     return listener == null;
   }
 
+  /** Whether its caller has gone, and every copy that it was to rule out has come to nothing. */
+  boolean isNeedless() {
+    return isReported() && !fate.mayBeApplied();
+  }
+
   void report(Reply reply) {
     Listener once = listener;
     listener = null;

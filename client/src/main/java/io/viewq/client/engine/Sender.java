@@ -107,12 +107,13 @@ final class Sender {
   }
 
   private boolean sendOne(Exchange exchange) {
-    if (order.isBehindUnsent(exchange)) {
+    boolean isEarly = !router.knowsAfterApplied() && order.isEarlyResolve(exchange);
+    if (order.isBehindUnsent(exchange) || (isEarly && exchange.predecessor != null)) {
       exchange.state = State.HELD;
       return false;
     }
     Route route = router.routeTo(exchange.request().getZone());
-    Link link = order.isEarlyResolve(exchange) ? null : choose(route, exchange);
+    Link link = isEarly ? null : choose(route, exchange);
     if (link == null) {
       rest(exchange, Backoff.millis(1, BLOCKED_PAUSE_MILLIS));
       return false;

@@ -12,9 +12,10 @@ import org.jspecify.annotations.Nullable;
  * remember, such as {@code INVALID_REQUEST}; its successor's next copy then names the one before.
  *
  * <p>That keeps the order only if none is decided before those ahead of it. So an operation that is
- * run again, and may be decided already, is sent only from the head of the line, and the same goes
- * for a {@code resolve}. Against another process's, {@code after_applied} has the cluster refuse a
- * copy that names an aborted predecessor, which then leaves the line with its answer.
+ * run again, and may be decided already, is sent only from the head of the line. Against a {@code
+ * resolve}, {@code after_applied} has the cluster refuse a copy that names an aborted predecessor,
+ * which then leaves the line with its answer. A cluster that does not know that field gets a {@code
+ * resolve} only from the head of the line.
  */
 final class SessionOrder {
   /** One session's undecided operations; never empty. */
