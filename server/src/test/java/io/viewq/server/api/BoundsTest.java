@@ -381,6 +381,26 @@ class BoundsTest {
   }
 
   @Test
+  @Tag("slow")
+  void aFrameThatItsLinkCannotCarryInTimeIsRefusedForGoodButNotOneThatStalled() throws Exception {
+    Duration patience = Duration.ofSeconds(6);
+    node = new TestPorts(new PortLimits(MANY, PLENTY, PLENTY, patience, MANY, LONG, MANY, MANY));
+    byte[] frame = NativeSocket.frame(read(7).setZone("z".repeat(100_000)).build().toByteArray());
+    NativeSocket stalled = node.greeted();
+    NativeSocket slow = node.greeted();
+    stalled.out.write(frame, 0, 100);
+    for (int sent = 0; slow.in.available() == 0; sent += 10) {
+      slow.out.write(frame, sent, 10);
+      Thread.sleep(10);
+    }
+
+    Reply refusal = slow.receive();
+    assertThat(refusal.getId()).isEqualTo(7);
+    assertThat(refusal.getFailure().getCode()).isEqualTo(ErrorCode.TOO_LARGE);
+    assertThat(stalled.receive().getId()).isZero();
+  }
+
+  @Test
   void refusalsAreSentWhileABurstIsStillBeingTaken() throws Exception {
     node = new TestPorts();
     int clients = 40;

@@ -48,6 +48,11 @@ public final class NativeConnection extends Connection {
 
   private static final Reply NO_TIME = overloaded(BulkyRequests.REFUSAL);
 
+  private static final Reply TOO_SLOW =
+      Replies.failure(
+          ErrorCode.TOO_LARGE,
+          "The link is too slow for a request of this size. Send fewer tasks at once.");
+
   private final Backend backend;
 
   /**
@@ -107,7 +112,7 @@ public final class NativeConnection extends Connection {
     if (input.readableBytes() < Integer.BYTES + needed) {
       return false;
     }
-    if (!backend.mayAdmit(needed) && refuseUnfinished(input)) {
+    if (!backend.mayAdmit(needed) && refuseUnfinished(input, Drop.BUFFERS_FULL)) {
       return true;
     }
     byte[] frame = ByteBufUtil.getBytes(input, input.readerIndex() + Integer.BYTES, needed);
@@ -136,7 +141,7 @@ public final class NativeConnection extends Connection {
   }
 
   @Override
-  protected boolean refuseUnfinished(ByteBuf input) {
+  protected boolean refuseUnfinished(ByteBuf input, Drop reason) {
     if (!greeted || bytesToSkip > 0 || input.readableBytes() < Integer.BYTES + Frames.ID_BYTES) {
       return false;
     }
@@ -148,7 +153,7 @@ public final class NativeConnection extends Connection {
     }
     bytesToSkip = input.readUnsignedInt();
     skip(input);
-    refuse(id, NO_MEMORY);
+    refuse(id, reason == Drop.SLOW_REQUEST ? TOO_SLOW : NO_MEMORY);
     return true;
   }
 

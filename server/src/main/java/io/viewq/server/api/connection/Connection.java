@@ -73,6 +73,11 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
   private int sweepsOfLingering = SWEEPS_OF_LINGERING;
   private int sweepsAwaitingInput;
   private int sweepsAwaitingReader;
+
+  /** How many of the {@link #sweepsAwaitingInput} found that more had come. */
+  private int sweepsWithInput;
+
+  private boolean hasNewInput;
   private boolean hasNewReplies;
   private boolean isStranger;
   private boolean closed;
@@ -116,10 +121,10 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
   protected abstract void explain(Drop reason);
 
   /**
-   * Refuses the unfinished request for lack of memory, and skips the rest of it, if the protocol
-   * can do that and keep the connection.
+   * Refuses the unfinished request, as too slow or for lack of memory, and skips the rest of it, if
+   * the protocol can do that and keep the connection.
    */
-  protected boolean refuseUnfinished(ByteBuf input) {
+  protected boolean refuseUnfinished(ByteBuf input, Drop reason) {
     return false;
   }
 
@@ -176,6 +181,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
   public final void channelRead(ChannelHandlerContext context, Object message) {
     input =
         ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(context.alloc(), input, (ByteBuf) message);
+    hasNewInput = true;
     takeRequests();
   }
 
@@ -260,6 +266,8 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
   }
 
   final void checkDeadlines() {
+    sweepsWithInput = (sweepsAwaitingInput == 0 ? 0 : sweepsWithInput) + (hasNewInput ? 1 : 0);
+    hasNewInput = false;
     sweepsAwaitingInput = awaitsInput() ? sweepsAwaitingInput + 1 : 0;
     sweepsAwaitingReader = outbox.blockedBytes() > 0 ? sweepsAwaitingReader + 1 : 0;
     if (sweepsAwaitingReader > Loop.SWEEPS_OF_PATIENCE
@@ -268,6 +276,10 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     } else if (phase == Phase.LINGERING && sweepsAwaitingInput > sweepsOfLingering) {
       close();
     } else if (sweepsAwaitingInput > Loop.SWEEPS_OF_PATIENCE) {
+      // A request that kept coming would fail again. One whose link was away may not.
+      if (2 * sweepsWithInput > sweepsAwaitingInput) {
+        guarded(() -> refuseUnfinished(input, Drop.SLOW_REQUEST));
+      }
       dropPartialRequest(Drop.SLOW_REQUEST);
     }
   }
@@ -406,7 +418,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void shedPartialRequest() {
-    if (refuseUnfinished(input)) {
+    if (refuseUnfinished(input, Drop.BUFFERS_FULL)) {
       proceed();
     } else {
       dropPartialRequest(Drop.BUFFERS_FULL);
