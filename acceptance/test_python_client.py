@@ -88,6 +88,27 @@ class PythonClientTest(unittest.TestCase):
             self.office.release(seen)
         self.assertEqual(caught.exception.holder, "next")
 
+    def test_a_release_spares_a_task_that_only_looks_as_it_did(self) -> None:
+        robot = self.zone.open_session("robot")
+        self.office.configure("q", max_attempts=1)
+        self.office.enqueue("q", NewTask(0, id="t", lock="pallet"))
+        (first,) = robot.claim("q")
+        earlier = [self.zone.task("t"), self.zone.lock("pallet"), *self.zone.tasks("q", "claimed")]
+        robot.requeue(first)
+        self.office.release("t")
+        robot.claim("q")
+        uncancelled = self.zone.task("t")
+        for seen in earlier:
+            assert seen is not None
+            self.assertEqual((seen.holder, seen.attempt), (uncancelled.holder, uncancelled.attempt))
+            with self.assertRaises(viewq.TaskError):
+                self.office.release(seen)
+
+        self.office.cancel("t")
+        with self.assertRaises(viewq.TaskError):
+            self.office.release(uncancelled)
+        self.assertEqual(self.office.release(self.zone.task("t")).state, "cancelled")
+
     def test_a_repeated_id(self) -> None:
         tasks = NewTask(0, id="t"), NewTask(0, id="t"), NewTask(1, id="t")
         self.assertEqual(

@@ -1,7 +1,7 @@
 """What calls take and return. The fields are those of the HTTP API."""
 
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, fields
+from dataclasses import dataclass, field, fields
 from typing import Any, Literal, TypeVar
 
 Unfinished = Literal["ready", "delayed", "claimed", "overdue", "dead"]
@@ -74,6 +74,8 @@ class Task(_Record):
     holder: str | None = None
     result: Any = None
     reason: str | None = None
+    # Tells this claim or death from every other of the id. It is only for `Session.release`.
+    episode: int | None = field(default=None, compare=False, repr=False)
 
 
 @dataclass(frozen=True)

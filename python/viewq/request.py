@@ -33,7 +33,8 @@ class Request:
         key = self.operation_id or self.opening_key
         headers = credentials() | ({"Idempotency-Key": key} if key else {})
         if self.body is None:
-            return Message("GET", self.path, headers)
+            # A task's episode lets `release` tell whether it has changed since this read.
+            return Message("GET", self.path, headers | {"Viewq-Episodes": "true"})
         wait = {"wait_ms": min(math.ceil(wait_s * 1000), self.wait_ms)} if self.wait_ms else {}
         body = exact.encode({**self.body, **wait})
         if len(body) > _MAX_BODY_BYTES:

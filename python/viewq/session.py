@@ -85,6 +85,8 @@ class Session:
         if isinstance(task, str):
             return self._change("release", task=task, reason=reason)
         seen = _given(state=task.state, holder=task.holder, attempt=task.attempt)
+        if task.episode is not None:  # A cluster of an earlier release knows neither field.
+            seen |= {"episode": task.episode, "cancel_requested": task.cancel_requested}
         return self._change("release", task=task.id, reason=reason, expect=seen)
 
     def update(

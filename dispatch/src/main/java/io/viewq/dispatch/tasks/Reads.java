@@ -34,13 +34,13 @@ final class Reads {
     String zone = request.getZone();
     Reply.Builder reply = Reply.newBuilder();
     return switch (request.getKindCase()) {
-      case GET_TASK -> reply.setTask(task(zone, request.getGetTask().getTask(), nowMillis));
+      case GET_TASK -> reply.setTask(task(request, request.getGetTask().getTask(), nowMillis));
       case GET_QUEUE -> reply.setQueue(queue(zone, request.getGetQueue().getQueue()));
       case LIST_QUEUES -> reply.setQueues(queues(zone));
-      case LIST_TASKS -> reply.setTasks(page(zone, request.getListTasks()));
+      case LIST_TASKS -> reply.setTasks(page(request));
       case GET_WORKER ->
           reply.setWorker(worker(zone, request.getGetWorker().getWorker(), nowMillis));
-      case GET_LOCK -> reply.setLock(lock(zone, request.getGetLock().getLock(), nowMillis));
+      case GET_LOCK -> reply.setLock(lock(request, nowMillis));
       case SEARCH -> reply.setFound(new Searches(tables, request.getSearch(), nowMillis).page());
       default -> throw new Invariant.Violation(request.getKindCase() + " is not a read");
     };
@@ -65,21 +65,26 @@ final class Reads {
     return info.build();
   }
 
-  private TaskInfo task(String zone, String id, long nowMillis) throws Refusal {
+  private TaskInfo task(Request request, String id, long nowMillis) throws Refusal {
+    String zone = request.getZone();
     Task task = tables.peek(Keys.task(zone, id));
     return task == null
         ? tables.finished().require(zone, id, nowMillis, /* needsResult= */ true)
-        : describe(task);
+        : describe(request, task);
   }
 
-  private TaskInfo describe(Task task) {
-    return tables.states().describe(task).setPayload(tables.live().payload(task)).build();
+  private TaskInfo describe(Request request, Task task) {
+    States states = tables.states();
+    TaskInfo.Builder info =
+        request.getWithEpisodes() ? states.describeWithEpisode(task) : states.describe(task);
+    return info.setPayload(tables.live().payload(task)).build();
   }
 
-  private LockInfo.Builder lock(String zone, String name, long nowMillis) throws Refusal {
+  private LockInfo.Builder lock(Request request, long nowMillis) throws Refusal {
+    String name = request.getGetLock().getLock();
     LockInfo.Builder info = LockInfo.newBuilder().setLock(name);
-    String held = tables.locks().named(zone, name).heldTask();
-    return held == null ? info : info.setTask(task(zone, held, nowMillis));
+    String held = tables.locks().named(request.getZone(), name).heldTask();
+    return held == null ? info : info.setTask(task(request, held, nowMillis));
   }
 
   private QueueInfo queue(String zone, String name) {
@@ -99,12 +104,13 @@ final class Reads {
     return list;
   }
 
-  private TaskPage.Builder page(String zone, ListTasks request) throws Refusal {
-    TaskState state = request.getState();
+  private TaskPage.Builder page(Request request) throws Refusal {
+    ListTasks listing = request.getListTasks();
+    TaskState state = listing.getState();
     Rank from =
-        request.hasAfter() ? PageCursor.parse(state, request.getAfter()).task() : Rank.LOWEST;
-    int limit = request.hasLimit() ? request.getLimit() : Limits.DEFAULT_PAGE_SIZE;
-    TaskQueue queue = tables.queues().find(zone, request.getQueue());
+        listing.hasAfter() ? PageCursor.parse(state, listing.getAfter()).task() : Rank.LOWEST;
+    int limit = listing.hasLimit() ? listing.getLimit() : Limits.DEFAULT_PAGE_SIZE;
+    TaskQueue queue = tables.queues().find(request.getZone(), listing.getQueue());
     // One entry more tells whether there is a next page.
     List<IndexEntry> entries =
         queue == null ? List.of() : tables.states().list(queue, state, from, limit + 1);
@@ -116,7 +122,7 @@ final class Reads {
             new PageCursor(Rank.ofTicket(0), entries.get(i - 1).rank().next()).format(state));
       }
       Key key = entries.get(i).target();
-      TaskInfo task = describe(Linked.row(tables.peek(key), key));
+      TaskInfo task = describe(request, Linked.row(tables.peek(key), key));
       page.addTasks(task);
       room.add(task.getPayload());
     }

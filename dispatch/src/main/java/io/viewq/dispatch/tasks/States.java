@@ -33,7 +33,11 @@ record States(Tables tables) {
 
   /** The same for a search, whose finds a supervisor may release. */
   TaskInfo.Builder describeAsFound(Task task) {
-    TaskInfo.Builder info = describe(task).setZone(task.zone);
+    return describeWithEpisode(task).setZone(task.zone);
+  }
+
+  TaskInfo.Builder describeWithEpisode(Task task) {
+    TaskInfo.Builder info = describe(task);
     return task.episode() == 0 ? info : info.setEpisode(task.episode());
   }
 

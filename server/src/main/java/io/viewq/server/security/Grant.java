@@ -83,6 +83,9 @@ public record Grant(
       return valid;
     }
     Request.Builder confined = request.toBuilder().setActingAs(name);
+    if (!role.has(Permission.READ_ANY_WORKER)) {
+      confined.clearWithEpisodes(); // A claim's episode is its token.
+    }
     if (request.hasOpenSession()) {
       confined.setOpenSession(confine(request.getOpenSession()));
     }

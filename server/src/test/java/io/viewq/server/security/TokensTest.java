@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.protocol.wire.GetTask;
 import io.viewq.protocol.wire.OpenSession;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Resolve;
@@ -92,6 +93,19 @@ class TokensTest {
 
     assertThat(ROBOT.permit(ValidRequest.of(request.build())).request().getActingAs())
         .isEqualTo("robot-1");
+  }
+
+  @Test
+  void aDeviceLearnsNoTokenOfAnotherFromAnEpisode() throws Exception {
+    Request.Builder read =
+        Request.newBuilder()
+            .setZone("wh07-a")
+            .setWithEpisodes(true)
+            .setGetTask(GetTask.newBuilder().setTask("t"));
+    ValidRequest valid = ValidRequest.of(read.build());
+
+    assertThat(ROBOT.permit(valid).request().getWithEpisodes()).isFalse();
+    assertThat(Grant.of(Role.SUPERVISOR, "ann").permit(valid).request().getWithEpisodes()).isTrue();
   }
 
   @Test

@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 final class ZoneRoutes {
   private static final List<String> LISTING_PARAMETERS = List.of("state", "limit", "after");
 
+  /** A header and not a parameter, since an earlier release would refuse that. */
+  private static final String EPISODES_HEADER = "Viewq-Episodes";
+
   /** Fills in a request's kind. */
   private interface Kind {
     Request.Builder addTo(Request.Builder request, Received received, Target target)
@@ -181,8 +184,10 @@ final class ZoneRoutes {
         method,
         (received, target) -> {
           target.allowOnly(parameters);
-          return new Route.Call(
-              kind.addTo(Request.newBuilder().setZone(zone), received, target).build());
+          Request.Builder request = Request.newBuilder().setZone(zone);
+          request.setWithEpisodes(
+              received.head().headers().contains(EPISODES_HEADER, "true", /* ignoreCase= */ true));
+          return new Route.Call(kind.addTo(request, received, target).build());
         });
   }
 }
