@@ -27,8 +27,8 @@ Safety rests on none of these waits, with one exception. Promises pass only betw
 ## Cost
 
 A group that could go on in some other way, but only by a wider flush or under another sequencer, may wait up to 10 seconds for a disk that then turns out to be frozen.
-The slow disk's own limits stay. A cold start of three needs all three disks, so it waits for a frozen one. And a group whose majority takes over two seconds for a sync
-cannot show that it has served lately, and answers `no_quorum`.
+The slow disk's own limits stay. A cold start of three needs all three disks, so it waits for a frozen one. A group whose majority took over two seconds for a sync
+still answered `no_quorum`, until [a later fix](slow-majority-served-nothing.md).
 
 ## Tests
 

@@ -37,6 +37,9 @@ final class Service {
   /** A write that may have waited so long would expire before it could be ordered. */
   private static final long STALE_MILLIS = 3_000;
 
+  /** Where entries take this long to be delivered, a write's copy may well time out. */
+  private static final long SLOW_ORDER_MILLIS = 2_000;
+
   private final Clock clock;
   private final Standing standing;
   private final StateMachine state;
@@ -64,6 +67,7 @@ final class Service {
 
   private boolean diskLow;
   private boolean logCrowded;
+  private boolean isOrderSlow;
   private long lookupBytes;
   private long entryBeganMillis;
   private long resumedMillis = Long.MIN_VALUE;
@@ -128,6 +132,7 @@ final class Service {
 
   void beforeAdvancingTo(Checkpoint next) {
     timekeeper.beforeAdvancingTo(next);
+    isOrderSlow = standing.groupMillis() - next.timeMillis() > SLOW_ORDER_MILLIS;
   }
 
   void beginEntry() {
@@ -397,9 +402,10 @@ final class Service {
     }
     if (call.request().hasOpenSession() && call.isAbandoned()) {
       endIfAbandoned(call); // Nobody would learn of the session, and it might end one in use.
-    } else if (call.isLargeWrite() && state.isDecided(call.valid(), groupMillis())) {
-      // On a slow link a copy that was ordered would time out just as the first did, without end.
+    } else if (isSlowToOrder(call) && state.isDecided(call.valid(), groupMillis())) {
+      // A copy that was ordered would time out just as the first did, without end.
       largeCalls.end(call);
+      waiters.leave(call);
       answerLater(call, () -> state.decisionOn(call.valid(), groupMillis()));
     } else if (call.isLargeWrite() && state.lacksSession(call.request(), groupMillis())) {
       largeCalls.end(call);
@@ -426,6 +432,11 @@ final class Service {
     }
     enqueue(call);
     return null;
+  }
+
+  /** Whether it is a write that slow links or slow disks may hold up for seconds. */
+  private boolean isSlowToOrder(Call call) {
+    return call.isLargeWrite() || (isOrderSlow && call.request().hasWrite());
   }
 
   private void multicast(Kind kind, Call call) {

@@ -65,6 +65,21 @@ class RetriesTest extends GroupScenario {
   }
 
   @Test
+  void noRetryIsOrderedWhileEntriesTakeSeconds() {
+    Request enqueue = manager.enqueue("x");
+    b.hearing = false;
+    Client first = b.send(enqueue);
+    group.pass(5_000);
+    assertThat(first.error()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    b.hearing = true;
+    group.settle();
+    int before = group.logSize();
+
+    assertThat(b.send(enqueue).result().getReplayed()).isTrue();
+    assertThat(group.logSize()).isEqualTo(before);
+  }
+
+  @Test
   void aLargeWriteOfASupersededSessionIsNotOrdered() {
     group.open("manager");
     int before = group.logSize();

@@ -5,6 +5,7 @@ import io.viewq.group.View;
 import io.viewq.group.View.Cause;
 import io.viewq.group.local.Local;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -29,14 +30,18 @@ final class Membership {
   }
 
   /** Returns a view to follow the stable one, if any is called for and could become stable. */
-  Optional<View> propose(View current, boolean awaitsOpening) {
-    Stream<Change> opening = awaitsOpening ? opening(current).stream() : Stream.empty();
+  Optional<View> propose(View current, OptionalLong outageMillis) {
+    Stream<Change> opening =
+        outageMillis.isPresent()
+            ? opening(current, outageMillis.getAsLong()).stream()
+            : Stream.empty();
     Stream<Change> joins =
         replicas.seatedIn(current).filter(r -> mayJoin(r, current)).map(r -> join(r, current));
     Stream<Change> removals =
         replicas.seatedIn(current).filter(r -> mustGo(r, current)).map(r -> removal(r, current));
-    Stream<Change> changes = Stream.of(opening, joins, removals).flatMap(some -> some);
-    return firstOf(changes, current, quorums::canServe)
+    // Slow disks that are out of step may never all be free of a stall at once.
+    return firstOf(opening, current, quorums::canServeSlowly)
+        .or(() -> firstOf(Stream.concat(joins, removals), current, quorums::canServe))
         .or(() -> firstOf(moves.steps(current), current, quorums::canMoveTo));
   }
 
@@ -51,9 +56,8 @@ final class Membership {
    * A log without a founding view may be discarded by any flush that the whole roster answers. So
    * the group is founded only when all replicas are voters, and can lose a minority from then on.
    */
-  private Optional<Change> opening(View current) {
+  private Optional<Change> opening(View current, long outageMillis) {
     if (current.founded()) {
-      long outageMillis = local.groupClock().outageMillis(local.groupClock().now());
       String gap = outageMillis == Long.MAX_VALUE ? "a restart" : outageMillis / 1000 + " s";
       return Optional.of(
           Change.of(current, Cause.RESUMED, "serving again after " + gap)

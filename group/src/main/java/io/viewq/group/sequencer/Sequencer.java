@@ -111,7 +111,7 @@ public final class Sequencer {
   public void tick(boolean retiring) {
     replicas.tick(view);
     if (view.index() <= log.stable()) {
-      membership.propose(view, service.awaitsOpening()).ifPresent(this::change);
+      membership.propose(view, service.outageToRecord()).ifPresent(this::change);
     }
     for (Feed feed : replicas.feeds()) {
       feed.spare(quorums.sparedIndex(feed.replica()));
@@ -119,6 +119,9 @@ public final class Sequencer {
     succession.step(view, retiring);
     if (quorums.canServeSlowly(view)) {
       ableAt = local.awake().now();
+      if (!quorums.canServe(view)) {
+        service.noteStall();
+      }
     }
     if (!quorums.isHeldByColdQuorumAlone()) {
       votersSufficedAt = local.awake().now();
@@ -171,6 +174,7 @@ public final class Sequencer {
     if (intake.isEmpty()
         || !view.founded()
         || !local.groupClock().hasServedLately()
+        || (service.owesWait() && view.index() <= log.stable())
         || succession.isUnderWay()) {
       return;
     }

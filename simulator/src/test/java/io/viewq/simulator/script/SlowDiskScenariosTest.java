@@ -100,12 +100,82 @@ final class SlowDiskScenariosTest extends DeviceStory {
     slow.finish();
   }
 
+  @ParameterizedTest
+  @CsvSource({"3, 2500", "3, 3500", "5, 2500", "5, 3500"})
+  void aGroupServesAlthoughEverySyncTakesSeconds(int size, int syncMillis) {
+    aColdStartEndsAlthoughEveryDiskIsSlow(size, syncMillis);
+  }
+
+  /** The disks are out of step, since each is a little slower than the one before. */
+  @ParameterizedTest
+  @CsvSource({
+    "3, ABC, 2500", "3, AB, 2500", "3, BC, 2500", "5, ABC, 2500", "5, CDE, 2500",
+    "3, ABC, 5000", "3, AB, 5000", "3, BC, 5000", "5, ABC, 5000", "5, CDE, 5000",
+    "3, ABC, 8000", "5, ABCDE, 8000"
+  })
+  void aGroupGoesOnServingWhenMostOfItsDisksTurnSlow(int size, String slow, int syncMillis) {
+    Scenario group = Scenario.founded(Setup.plain(size));
+    Session device = group.openSession("device");
+    slow.chars()
+        .map(name -> name - 'A')
+        .forEach(i -> group.node(ALL[i]).slowDiskBy(ofMillis(syncMillis / 2 + 70 * i)));
+    group.await(device.enqueue(A, "first"));
+    group.runFor(ofMillis(syncMillis));
+
+    Duration began = group.now();
+    for (int i = 0; i < 10; i++) {
+      assertThat(group.await(device.enqueue(ALL[i % size], "t" + i)).hasFailure()).isFalse();
+    }
+
+    assertThat(group.now().minus(began)).isLessThan(ofMillis(10 * (2L * syncMillis + 5_000)));
+    group.finish();
+  }
+
   @ExpectedToFail(
-      value = "a group whose rounds take over 2 s counts as not serving",
+      value = "each try needs a place in the order, and gets 504 before it has one",
       withExceptions = AssertionError.class)
   @Test
-  void aGroupServesAlthoughEverySyncTakesSeconds() {
-    aColdStartEndsAlthoughEveryDiskIsSlow(3, 2_500);
+  void aSessionOpensAlthoughEverySyncOutlastsARequest() {
+    Stream.of(ALL).forEach(node -> story.node(node).slowDiskBy(ofMillis(2_500)));
+
+    story.openSession("newcomer");
+  }
+
+  /** The first stalls are too short for a grace, and make a longer one expected. */
+  @Test
+  void aLongWaitForSlowDisksGivesLeasesTheirGraceAndShortOnesGiveNone() {
+    hold("x", ofSeconds(10));
+    hold("y", ofSeconds(30));
+    Duration dueAt = story.now().plusSeconds(30);
+    Stream.of(ALL).forEach(node -> story.node(node).slowDiskBy(ofMillis(900)));
+    runTo(dueAt.minusSeconds(6));
+    assertThat(story.stateOf("x", A)).isEqualTo(TaskState.OVERDUE);
+
+    Stream.of(ALL).forEach(node -> story.node(node).slowDiskBy(ofSeconds(3)));
+    runTo(dueAt.plusSeconds(1));
+    Stream.of(ALL).forEach(node -> story.node(node).slowDiskBy(Duration.ZERO));
+
+    runTo(dueAt.plusSeconds(25));
+    assertThat(story.stateOf("y", A)).isEqualTo(TaskState.CLAIMED);
+    runTo(dueAt.plusSeconds(45));
+    assertThat(story.stateOf("y", A)).isEqualTo(TaskState.OVERDUE);
+    story.finish();
+  }
+
+  @Test
+  void aMajorityThatWasSlowAndThenFreezesStopsServing() {
+    Stream.of(C, D, E).forEach(node -> story.node(node).slowDiskBy(ofMillis(1_250)));
+    keepBusy(A, 20);
+    assertThat(story.isReady(A)).isTrue();
+
+    Stream.of(C, D, E).forEach(node -> story.node(node).slowDiskBy(ofSeconds(20)));
+    var _ = manager.enqueue(A, "last");
+    story.runFor(ofSeconds(15));
+
+    assertThat(story.isReady(A)).isFalse();
+    Stream.of(C, D, E).forEach(node -> story.node(node).slowDiskBy(Duration.ZERO));
+    story.runFor(ofSeconds(30));
+    story.finish();
   }
 
   @Test
