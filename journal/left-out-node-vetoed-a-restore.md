@@ -13,4 +13,4 @@ either has the group's history, which then wins, or has just been restored.
 **Cost.** If such a cluster has served under 0.1.0, all its nodes are on wrong paths, and one of them is restored, the groups begin from that backup. Before, that took a restore
 of all of them. The waiting groups say to check the paths first.
 
-**Tests.** In `BackupTest`, `aNodeThatWasLeftOutOfAnEarlierReleasesClusterIsSentItsGroups` and `anEarlierReleasesClusterForARestoreFoundsNothingOnEmptyDisks`.
+**Tests.** `BackupTest.aNodeThatWasLeftOutOfAnEarlierReleasesClusterIsSentItsGroups`, and `NodeTest.aClusterOfAnEarlierReleaseFoundsNothingAtAnyStartOnAWrongPath` for what must still wait.

@@ -35,7 +35,6 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -179,21 +178,6 @@ class BackupTest {
       restored.start();
       assertThat(client.zone("yard").queue("pick").run().getReady()).isEqualTo(TASKS);
       succeed("cluster wait --cluster", site);
-      forget(restored);
-    }
-  }
-
-  @Test
-  @Tag("slow")
-  void anEarlierReleasesClusterForARestoreFoundsNothingOnEmptyDisks() throws Exception {
-    Path site = initAsEarlierRelease("earlier-empty", 1);
-
-    try (LocalCluster restored = open(site)) {
-      restored.node("n1").start();
-      Pattern waits = Pattern.compile("directory +waiting.*may have served");
-      while (!waits.matcher(viewq("status --cluster", site).out()).find()) {
-        Thread.sleep(100);
-      }
       forget(restored);
     }
   }

@@ -176,7 +176,7 @@ public final class Directory implements AutoCloseable {
   public Optional<String> foundingAwaits(int group, Topology followed) {
     if (leavesFoundingToOthers) {
       return Optional.of(
-          "a node that has its data, since the cluster may have served under an earlier release:"
+          "a node that has its data, in case an earlier release's cluster is not new:"
               + " check each node's --data and its mount; or, only if it has never served, run"
               + " 'viewq restore' on one of the group's nodes");
     }
