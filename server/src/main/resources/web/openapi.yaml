@@ -319,7 +319,7 @@ paths:
                     holder: { $ref: "#/components/schemas/Name" }
                     attempt: { type: integer, minimum: 1, maximum: 2147483647 }
                     cancel_requested: { type: boolean }
-                    episode: { type: integer, minimum: 1, maximum: 9007199254740991, description: As a search gave it. }
+                    episode: { type: integer, minimum: 1, maximum: 9007199254740991, description: As a read gave it. }
             example: { task: order-1, reason: robot towed away, expect: { holder: robot-12 } }
       responses:
         "200": { $ref: "#/components/responses/Changed" }
@@ -1175,7 +1175,7 @@ components:
         holder: { type: string }
         result: { $ref: "#/components/schemas/Payload" }
         reason: { type: string, description: That of the last `requeue` or `release`. }
-        episode: { type: integer, minimum: 1, description: "Only in a search, for a held or dead task. Each claim, and each death, has another." }
+        episode: { type: integer, minimum: 1, description: "For a held or dead task, in a search or with the header `Viewq-Episodes: true`. Each claim, and each death, has another." }
     Settings:
       type: object
       required: [queue, paused, lease_ms, max_attempts, on_overdue]

@@ -65,6 +65,33 @@ class LateAnswerTest extends ScriptedTest {
         .hasCauseInstanceOf(TaskException.class);
   }
 
+  /** Its pongs show only when it wrote the answer, and it may have been cut off from its group. */
+  @Test
+  void aLateExtensionIsCheckedThoughItsNodeHasTalkedAllAlong() throws Exception {
+    cluster.placeOn(1);
+    var extension = session().extend(TASK).start();
+    Received first = nextCopies(1).getFirst();
+    Thread.sleep(2_500);
+
+    cluster.script = copy -> copy.answer(extended().addRevoked("t"));
+    first.answer(extended());
+
+    assertThatThrownBy(extension::get).hasCauseInstanceOf(TaskException.class);
+  }
+
+  @Test
+  void soIsTheTaskOfAClaimThatHasWaitedThere() throws Exception {
+    Session session = open(cluster.client().minHedgeDelay(HEDGE).pingInterval(HEDGE));
+    var claim = session.claim(Duration.ofMinutes(10), "pick").start();
+    Received first = nextCopies(1).getFirst();
+    Thread.sleep(2_500);
+
+    cluster.script = copy -> copy.answer(claimed("kept", "t").addRevoked("t"));
+    first.answer(claimed("kept", "t"));
+
+    assertThat(claim.get()).extracting(ClaimedTask::getId).containsExactly("kept");
+  }
+
   @Test
   void aLateClaimIsChecked() throws Exception {
     var claim = session().claim(Duration.ofMinutes(1), "pick");

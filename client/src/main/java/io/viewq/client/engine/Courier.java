@@ -218,7 +218,8 @@ final class Courier implements Link.Listener {
       hedgeDelay.onAnswer(exchange.startedAt(), loop.polledAt());
     }
     long askedAt = latest.id == reply.getId() ? latest.sentAt : exchange.startedAt();
-    long ageMillis = EventLoop.now() - Math.max(askedAt, from.provenAt());
+    // A node that answers pings may be cut off from its group, or wait for another's answer.
+    long ageMillis = EventLoop.now() - askedAt;
     if (!exchange.isReported()
         && exchange.lateGrants.needsCheck(
             exchange.request(), reply, ageMillis, hedgeDelay.millis())) {

@@ -35,7 +35,7 @@ final class LateGrants {
   /**
    * Whether the request must go again, which is then counted.
    *
-   * @param awakeMillis the most monotonic time that can have passed since the node wrote the reply
+   * @param awakeMillis the most monotonic time that can have passed since the reply was true
    */
   boolean needsCheck(Request request, Reply reply, long awakeMillis, long usualMillis) {
     if (!isGrant(request, reply)) {
