@@ -160,6 +160,13 @@ class FailoverTest extends ScriptedTest {
   }
 
   @Test
+  void soIsOneWhoseDiskIsFull() throws Exception {
+    var _ = open(cluster.client()).cancel("t").start();
+    cluster.next().refuse(ErrorCode.DISK_FULL);
+    assertThat(cluster.next().node().number).isIn(2, 3);
+  }
+
+  @Test
   void anOverloadedNodeIsGivenItsRetryAfter() throws Exception {
     var _ = open(cluster.client()).cancel("t").start();
     Received first = cluster.next();

@@ -94,7 +94,11 @@ final class Sender {
     }
     exchange.refusals++;
     exchange.lastRefusal = failure.getMessage();
-    boolean othersMayServe = code == ErrorCode.NO_QUORUM || code == ErrorCode.OUTCOME_UNKNOWN;
+    // A node speaks for its own disk alone.
+    boolean othersMayServe =
+        code == ErrorCode.NO_QUORUM
+            || code == ErrorCode.OUTCOME_UNKNOWN
+            || code == ErrorCode.DISK_FULL;
     exchange.isTurnedAway = othersMayServe;
     if (othersMayServe) {
       copy.route.turnFrom(copy.link);
