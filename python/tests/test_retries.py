@@ -34,6 +34,17 @@ class RetriesTest(ScriptedTest):
         self.assertNotEqual(seen[0].port, seen[1].port)
         self.assertEqual(seen[1].port, seen[2].port)
 
+    def test_so_is_one_that_alone_refuses_the_token_or_is_no_node(self) -> None:
+        for odd in refusal(401, "unauthenticated"), Step(404, "No such page"):
+            with self.subTest(odd.status):
+                seen = self.play(odd, Step())
+
+                self.session.cancel("a")
+                self.session.cancel("b")
+
+                self.assertNotEqual(seen[0].port, seen[1].port)
+                self.assertEqual(seen[1].port, seen[2].port)
+
     def test_a_slow_first_copy_outlives_any_number_of_hedges(self) -> None:
         self.enterContext(unittest.mock.patch("viewq.exchange.MAX_HEDGE_S", 0.05))
         self.play(Step(until_copies=6), SILENT)
@@ -72,13 +83,23 @@ class RetriesTest(ScriptedTest):
             (refusal(410, "session_expired"), viewq.SessionEndedError),
             (refusal(409, "task_unavailable", holder="x"), viewq.TaskError),
             (refusal(403, "forbidden"), viewq.AccessError),
-            (Step(404, "Some other server"), viewq.ViewqError),
         ):
             seen = self.play(step)
             with self.assertRaises(viewq.ViewqError) as caught:
                 self.session.cancel("a")
             self.assertIs(type(caught.exception), raised)
             self.assertEqual(len(seen), 1)
+
+    def test_nor_is_one_that_a_second_address_confirms(self) -> None:
+        for step, raised in (
+            (refusal(401, "unauthenticated"), viewq.AccessError),
+            (Step(404, "Some other server"), viewq.ViewqError),
+        ):
+            seen = self.play(step)
+            with self.assertRaises(viewq.ViewqError) as caught:
+                self.session.cancel("a")
+            self.assertIs(type(caught.exception), raised)
+            self.assertEqual(len(seen), 2)
 
     def test_a_node_of_another_cluster_is_passed_over_unless_most_are(self) -> None:
         stranger = refusal(421, "wrong_cluster")

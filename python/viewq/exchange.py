@@ -56,6 +56,7 @@ class Exchange:
         self._hedge_s = nodes.hedge_delay_s()
         self._fresh_s = _FRESH_S
         self._slow_uploads = 0
+        self._has_one_opinion = False
         self._fate = Fate(request.operation_id, is_change=request.is_change)
         self._refusal: ViewqError | None = None
         self._deadline = math.inf
@@ -159,6 +160,10 @@ class Exchange:
         if answer is None or answer.status in _TRY_ELSEWHERE + _SLOW_DOWN:
             self._failed(attempt, answer)
             return None
+        if self._wants_second_opinion(answer):
+            self._has_one_opinion = True
+            self._failed(attempt, answer)
+            return None
         self._nodes.prefer(attempt.place)
         if not self._request.wait_ms:
             self._nodes.observe(time.monotonic() - attempt.begun)
@@ -172,6 +177,12 @@ class Exchange:
         else:
             return answer
         return None
+
+    def _wants_second_opinion(self, answer: Answer) -> bool:
+        """One node's clock or key may be wrong, and one address may lead to something else."""
+        is_foreign = answer.error is None and (answer.status != 200 or answer.body is None)
+        has_others = len(self._nodes.places()) > 1
+        return (answer.status == 401 or is_foreign) and has_others and not self._has_one_opinion
 
     def _ask_again(self, place: Place) -> None:
         """A replay says which tasks have been taken away since. It is due at once."""
