@@ -53,8 +53,8 @@ final class Refusals {
       Replies.retryAfter(
           100,
           ErrorCode.NO_QUORUM,
-          "The worker opened another session while this opening was held up. Send it again only if"
-              + " it is to supersede that one.");
+          "This opening was held up, and the worker opened another session meanwhile or just before."
+              + " Send it again only if it is to supersede that one.");
   static final Reply DISK_FULL =
       Replies.retryAfter(
           1_000,

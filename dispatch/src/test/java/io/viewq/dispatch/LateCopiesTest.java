@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Copies of requests that are held up until their clients have gone on to something else. */
 class LateCopiesTest extends GroupScenario {
@@ -121,7 +122,29 @@ class LateCopiesTest extends GroupScenario {
   }
 
   @Test
-  void norDoesOneWhoseCallerHasHungUp() {
+  void norDoesOneThatWasOnItsWayToTheNodeForAMoment() {
+    Request first = Device.open("scanner", "first");
+    Device scanner = open(Device.open("scanner", "second"));
+
+    arriveSoonAndBeHeldUp(first);
+
+    assertIsLive(scanner);
+  }
+
+  @ExpectedToFail(
+      value = "the cluster sees the same as when the opening was given up on its way",
+      withExceptions = AssertionError.class)
+  @Test
+  void anOpeningThatIsHeldUpSupersedesOneThatWasAnsweredJustBeforeIt() {
+    open(Device.open("scanner", "first"));
+
+    Client second = arriveSoonAndBeHeldUp(Device.open("scanner", "second"));
+
+    assertThat(second.answer().hasSessionOpened()).isTrue();
+  }
+
+  @Test
+  void anOpeningWhoseCallerHasHungUpEndsNoSession() {
     c.submit(Device.open("robot", "first")).leave();
     group.settle();
 
@@ -155,6 +178,15 @@ class LateCopiesTest extends GroupScenario {
       assertThat(b.send(opening).result().getReplayed()).isTrue();
     }
     assertIsLive(scanner);
+  }
+
+  private Client arriveSoonAndBeHeldUp(Request opening) {
+    group.pass(50);
+    c.sending = false;
+    Client client = c.send(opening);
+    group.pass(400);
+    letSend(c);
+    return client;
   }
 
   private Client sendAfterWaiting(long millis, Request request) {

@@ -24,6 +24,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One message takes longer on the wire than any of the protocol's waits. */
 final class SlowLinkScenariosTest extends DeviceStory {
@@ -136,6 +137,26 @@ final class SlowLinkScenariosTest extends DeviceStory {
 
     assertThat(story.views()).hasSize(viewsBefore);
     story.finish();
+  }
+
+  @ExpectedToFail(
+      value = "the room for batches in flight does not shrink with the links' speed",
+      withExceptions = AssertionError.class)
+  @Test
+  void aLoadThatIsFasterThanTheLinksLeavesRoomForAClaim() {
+    story.limitBandwidth(Network.MUCH_BYTES_PER_SECOND);
+    for (int i = 0; i < 8; i++) {
+      Enqueue.Builder batch = Enqueue.newBuilder().setQueue(Queues.PUT);
+      for (int task = 0; task < 3; task++) {
+        batch.addTasks(largeTask("t" + i + "-" + task));
+      }
+      story.send(manager.prepare(Write.newBuilder().setEnqueue(batch)), A);
+    }
+    story.runFor(Duration.ofSeconds(1));
+
+    Operation claim = robot.prepare(Verbs.claim());
+
+    assertThat(story.send(claim, A).await().hasClaims()).isTrue();
   }
 
   @Test
