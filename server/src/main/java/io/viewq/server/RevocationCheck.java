@@ -33,7 +33,7 @@ final class RevocationCheck {
   private volatile boolean isAsking;
   private volatile long directorysVersion = Long.MAX_VALUE;
   private long checks;
-  private int checksWithGroup;
+  private long checksWithGroup;
 
   RevocationCheck(Directory directory, TokenVerifier tokens, Scout scout) {
     this.directory = directory;
@@ -45,15 +45,25 @@ final class RevocationCheck {
     if (tokens.isCurrent() || !directory.map().isPublished()) {
       return;
     }
-    if (directory.map().version() >= directorysVersion || checksWithGroup > CHECKS_OF_PATIENCE) {
+    if (directory.map().version() >= directorysVersion || mayDoWithout()) {
       tokens.markCurrent();
       return;
+    }
+    if (directory.isReceivingMap()) {
+      return; // Each answer and each visit would bring another copy, and crowd a slow link.
     }
     if (!isAsking) {
       isAsking = true;
       var _ = directory.propose(QUESTION).thenAccept(this::take);
     }
     prepareToDoWithout();
+  }
+
+  /** A newer map that is known to exist is waited for, since a slow link may take long over it. */
+  private boolean mayDoWithout() {
+    return checksWithGroup > CHECKS_OF_PATIENCE
+        && directorysVersion == Long.MAX_VALUE
+        && !directory.knowsOfNewerMap();
   }
 
   private void prepareToDoWithout() {

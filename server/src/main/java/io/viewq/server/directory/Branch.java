@@ -24,6 +24,9 @@ final class Branch implements Link.Listener {
     /** Returns the newest map here. */
     Register.Content newest();
 
+    /** Notes the version that the other end has, which may take long to arrive. */
+    void announced(long version);
+
     /** Notes that the other end has no newer map than the newest here. */
     void heard(NodeId peer);
 
@@ -45,6 +48,7 @@ final class Branch implements Link.Listener {
   private long theirVersion = UNKNOWN;
   private long lastId;
   private boolean isCompared;
+  private boolean isClosed;
 
   Branch(Connection connection, End end) {
     this.end = end;
@@ -59,6 +63,17 @@ final class Branch implements Link.Listener {
   /** Whether the other end has shown that it has no newer map. It would send one that it got. */
   boolean isCompared() {
     return isCompared;
+  }
+
+  /**
+   * Whether the other end's newer map is on its way. A link that was closed now would have to begin
+   * again, and a slow one would never be done.
+   */
+  boolean isBringingMap() {
+    return !isClosed
+        && !isCompared
+        && theirVersion != UNKNOWN
+        && theirVersion > end.newest().version();
   }
 
   /** Sends the newest map if the other end lacks it. A slow link skips versions. */
@@ -86,6 +101,7 @@ final class Branch implements Link.Listener {
     switch (DirectoryFrame.decode(frame)) {
       case DirectoryFrame.Has(long version) -> {
         theirVersion = version;
+        end.announced(version);
         update();
         if (version > 0 && version <= end.newest().version()) {
           compared();
@@ -110,6 +126,7 @@ final class Branch implements Link.Listener {
 
   @Override
   public void closed(Link ended) {
+    isClosed = true;
     end.closed(this);
     List.copyOf(asked.values()).forEach(verdict -> verdict.complete(new Verdict.Unavailable()));
   }

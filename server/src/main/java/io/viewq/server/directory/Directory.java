@@ -77,6 +77,7 @@ public final class Directory implements AutoCloseable {
   private volatile int ticksSinceRollCall;
   private volatile boolean wasCalledByAddedNode;
   private volatile boolean leavesFoundingToOthers;
+  private volatile long newestAnnounced;
   private volatile boolean isInTouch;
   private volatile boolean isReady;
 
@@ -150,6 +151,16 @@ public final class Directory implements AutoCloseable {
   /** Whether the map has been compared with another node's since this one started. */
   public boolean isInTouch() {
     return isInTouch;
+  }
+
+  /** Whether another node has said that it has a newer map than has arrived here. */
+  public boolean knowsOfNewerMap() {
+    return newestAnnounced > map().version();
+  }
+
+  /** Whether a newer map is on its way here. Only for the directory's thread. */
+  public boolean isReceivingMap() {
+    return branches.stream().anyMatch(Branch::isBringingMap);
   }
 
   /** Whether this node has a replica of the directory group that is a caught-up voter. */
@@ -328,6 +339,11 @@ public final class Directory implements AutoCloseable {
     @Override
     public Register.Content newest() {
       return cache.packed();
+    }
+
+    @Override
+    public void announced(long version) {
+      newestAnnounced = Math.max(newestAnnounced, version);
     }
 
     @Override

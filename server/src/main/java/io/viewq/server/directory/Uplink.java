@@ -61,6 +61,7 @@ final class Uplink implements Dialer.Outcome {
             answer -> {
               if (answer instanceof Verdict.Unavailable
                   && used.equals(branch)
+                  && !used.isBringingMap()
                   && ageMillis() > SETTLED_MILLIS) {
                 drop(used, 1);
               }
@@ -70,6 +71,7 @@ final class Uplink implements Dialer.Outcome {
   void tick(Tree tree) {
     if (branch != null) {
       if (ageMillis() > STAND_IN_MILLIS
+          && !branch.isBringingMap()
           && !tree.parentOf(self).equals(Optional.of(branch.peer()))) {
         drop(branch, 0);
       }

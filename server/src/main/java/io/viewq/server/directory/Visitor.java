@@ -43,6 +43,18 @@ final class Visitor {
     }
   }
 
+  private void stayWith(Branch branch) {
+    loop.after(
+        STAY_MILLIS,
+        () -> {
+          if (branch.isBringingMap()) {
+            stayWith(branch);
+          } else {
+            branch.close();
+          }
+        });
+  }
+
   private final class Visit implements Dialer.Outcome {
     private final NodeId node;
 
@@ -53,7 +65,7 @@ final class Visitor {
     @Override
     public void connected(Connection connection) {
       dialling.remove(node);
-      loop.after(STAY_MILLIS, open.apply(connection)::close);
+      stayWith(open.apply(connection));
     }
 
     @Override
