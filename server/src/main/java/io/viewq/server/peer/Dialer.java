@@ -1,5 +1,7 @@
 package io.viewq.server.peer;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -19,9 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens connections to peers for one purpose, from this node's own address, on one loop. */
 public final class Dialer {
-  /** Shorter than the kernel's wait before it repeats a lost SYN, which then doubles each time. */
-  private static final int CONNECT_TIMEOUT_MILLIS = 500;
-
   /** Gets one call, on the loop, and never from inside {@link #dial}. */
   public interface Outcome {
     void connected(Connection connection);
@@ -34,6 +33,7 @@ public final class Dialer {
   private final Purpose purpose;
   private final IoLoop loop;
   private final Consumer<String> complaints;
+  private final ConnectPatience patience = new ConnectPatience();
 
   public Dialer(Identity identity, Purpose purpose, IoLoop loop) {
     this(identity, purpose, loop, new Complaints()::log);
@@ -102,6 +102,7 @@ public final class Dialer {
     private final Address address;
     private final InetAddress ip;
     private final Outcome outcome;
+    private final long beganNanos = System.nanoTime();
     private boolean isOver;
 
     Attempt(NodeId peer, Address address, InetAddress ip, Outcome outcome) {
@@ -117,7 +118,7 @@ public final class Dialer {
               .group(loop.netty())
               .channel(EpollSocketChannel.class)
               .option(ChannelOption.TCP_NODELAY, true)
-              .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+              .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, ConnectPatience.LONGEST_MILLIS)
               .handler(
                   new ChannelInitializer<>() {
                     @Override
@@ -128,6 +129,13 @@ public final class Dialer {
       InetSocketAddress remote = new InetSocketAddress(ip, address.peerPort());
       ChannelFuture connecting = bootstrap.connect(remote, identity.config().local(0));
       var _ = connecting.addListener(_ -> loop.execute(() -> sayHello(connecting)));
+      loop.after(patience.takeMillisFor(peer), () -> giveUpUnlessDone(connecting));
+    }
+
+    private void giveUpUnlessDone(ChannelFuture connecting) {
+      if (!connecting.isDone()) {
+        failed(null);
+      }
     }
 
     private void awaitHello(Channel channel) {
@@ -138,12 +146,17 @@ public final class Dialer {
     }
 
     private void sayHello(ChannelFuture connecting) {
-      if (connecting.isSuccess()) {
-        Channel channel = connecting.channel();
+      if (!connecting.isSuccess()) {
+        failed(connecting.cause());
+        return;
+      }
+      patience.connected(peer, NANOSECONDS.toMillis(System.nanoTime() - beganNanos));
+      Channel channel = connecting.channel();
+      if (isOver) {
+        var _ = channel.close();
+      } else {
         var _ = channel.writeAndFlush(identity.hello(peer, purpose).encode());
         var _ = channel.closeFuture().addListener(_ -> loop.execute(() -> failed(null)));
-      } else {
-        failed(connecting.cause());
       }
     }
 
