@@ -36,6 +36,9 @@ class Client:
         """
         if token and ca is None:
             raise ValueError("A token must not travel in plain text. Pass the cluster's `ca` too.")
+        cluster_id = cluster_id.strip()
+        if not (cluster_id.isascii() and cluster_id.isprintable()):
+            raise ValueError("The cluster's id is not one line of ASCII. See `client.toml`.")
         addresses = nodes.split(",") if isinstance(nodes, str) else nodes
         if ca is not None and not isinstance(ca, ssl.SSLContext):
             ca = _trusting(ca)
