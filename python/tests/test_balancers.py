@@ -37,19 +37,23 @@ class BalancersTest(ScriptedTest):
         self.assert_in_doubt(f"127.0.0.1:{self.start(handler=LowerCase)}", no_quorum)
 
     def test_a_connection_to_a_node_that_is_cut_off_is_given_up(self) -> None:
-        cut_off: list[object] = []
+        self.assertEqual(self.cancel_behind(refusal(503, "no_quorum")), "ready")
+
+    def test_so_is_one_to_a_node_whose_disk_is_full(self) -> None:
+        self.assertEqual(self.cancel_behind(refusal(507, "disk_full")), "ready")
+
+    def cancel_behind(self, lasting: Step) -> str:
+        """A TCP balancer has given the session's connection to a node that only says that."""
+        to_bad_node: list[object] = []
 
         class Balancer(Handler):
             def answer(self, step: Step, key: str) -> None:
-                super().answer(
-                    refusal(503, "no_quorum") if self.connection in cut_off else step, key
-                )
+                super().answer(lasting if self.connection in to_bad_node else step, key)
 
         session = self.session_at(f"127.0.0.1:{self.start(handler=Balancer)}")
-        cut_off += self.script.connections
+        to_bad_node += self.script.connections
         self.play(Step())
-
-        self.assertEqual(session.cancel("a").state, "ready")
+        return session.cancel("a").state
 
     def test_a_waiting_claim_is_renewed_though_other_nodes_answer_its_pings(self) -> None:
         self.enterContext(unittest.mock.patch("viewq.exchange._RENEWAL_INTERVAL_S", 1, create=True))

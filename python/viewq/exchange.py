@@ -26,6 +26,7 @@ _STEADY_S = 5.0  # An upload with no longer silence had all that its link can gi
 
 _TRY_ELSEWHERE = (408, 421, 500, 502, 503, 504)  # 500 and 502 are a load balancer's.
 _SLOW_DOWN = (429, 507)
+_SLOW_DOWNS_BY_ONE_NODE = 3  # Then the cause may be the memory or disk of one behind a balancer.
 
 _PING = Message("GET", "/live", {})
 
@@ -55,6 +56,7 @@ class Exchange:
         self._resting_until = self._due
         self._hedge_s = nodes.hedge_delay_s()
         self._fresh_s = _FRESH_S
+        self._slow_downs = 0
         self._slow_uploads = 0
         self._has_one_opinion = False
         self._fate = Fate(request.operation_id, is_change=request.is_change)
@@ -202,6 +204,9 @@ class Exchange:
             raise AccessError("unauthenticated", distrust + self._trouble)
         if answer and answer.status in _SLOW_DOWN:
             pause_s = max(pause_s, answer.retry_after_s or MAX_BACKOFF_S)
+            self._slow_downs += 1
+            if self._slow_downs >= _SLOW_DOWNS_BY_ONE_NODE:
+                self._nodes.redial(place)
         elif answer and answer.status == 408:
             self._note_slow_upload(attempt)
         elif answer:

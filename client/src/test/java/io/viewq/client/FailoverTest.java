@@ -177,6 +177,21 @@ class FailoverTest extends ScriptedTest {
   }
 
   @Test
+  void oneThatStaysOverloadedIsLeft() {
+    cluster.script =
+        copy -> {
+          if (copy.node().number == 1) {
+            copy.refuse(ErrorCode.OVERLOADED);
+          } else {
+            copy.answer(cancelled());
+          }
+        };
+    var cancel = open(cluster.client().minHedgeDelay(HEDGE)).cancel("t").start();
+
+    assertThat(cancel).succeedsWithin(Duration.ofSeconds(30));
+  }
+
+  @Test
   void requestsFollowTheSequencer() {
     cluster.script =
         copy -> copy.answer(cancelled().setSequencer(3).setPosition(copy.node().number));

@@ -20,6 +20,9 @@ final class Sender {
   private static final int SILENT_PATIENCE = 9;
   private static final int TALKING_PATIENCE = 40;
 
+  // An overload is mostly the group's, but one that lasts may be that of one node's memory or disk.
+  private static final int REFUSALS_BY_ONE_NODE = 3;
+
   private static final int MAX_DOUBLINGS = 4;
   private static final long BLOCKED_PAUSE_MILLIS = 25;
   private static final long LONGEST_BLOCKED_PAUSE_MILLIS = 250;
@@ -68,6 +71,9 @@ final class Sender {
     Copy copy = exchange.copy;
     if (exchange.state == State.RESTING) {
       if (loop.polledAt() >= exchange.restUntil && (exchange.refusals == 0 || withinBudget())) {
+        if (copy != null && !exchange.isTurnedAway && exchange.refusals >= REFUSALS_BY_ONE_NODE) {
+          copy.route.turnFrom(copy.link);
+        }
         send(exchange);
       } else {
         alarm.ringBy(exchange.restUntil);
