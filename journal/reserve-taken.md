@@ -14,6 +14,7 @@ and the question is only whether a node can keep space from other programs. Thes
 Only the file system can set space apart: a partition, or a quota on the other program. Nothing is lost meanwhile, and the drain goes on once there is room.
 [full-disks.md](full-disks.md) has a drain that lived on what the log gave back.
 
-A user's or group's quota on the node itself is the same case, and does not show in the free space. The log waits it out. By its source, RocksDB resumes by itself only after ENOSPC, so the node would stop. That was not run.
+A user's or group's quota on the node itself is the same case, and does not show in the free space. The log waits it out. RocksDB resumes by itself only after ENOSPC, so the node stops.
+With EDQUOT injected into the store's writes, all three nodes of a cluster stopped and named the quota, and had every task at their next start.
 
 `FullDiskTest.tasksCanBeClaimedAfterAnotherProgramHasTakenTheReserve` is expected to fail.

@@ -12,6 +12,7 @@ import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.OnOverdue;
 import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Requeue;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Update;
 import java.util.EnumSet;
@@ -162,8 +163,10 @@ class DiskGateTest extends GroupScenario {
 
   @Test
   void everyChangeToATaskButItsHoldersWaitsForRoomForItsPages() {
-    b.send(manager.enqueue("x"));
+    b.send(manager.enqueue("x", "y"));
     ClaimedTask held = b.send(robot.claim()).tasks().getFirst();
+    long otherToken = b.send(robot.claim()).tasks().getFirst().getToken();
+    Requeue.Builder requeue = Requeue.newBuilder().setTask("y").setToken(otherToken);
     Update.Builder update = Update.newBuilder().setTask("x").setPriority(1);
     room.refuseUpTo(Growth.PAGES);
 
@@ -176,6 +179,8 @@ class DiskGateTest extends GroupScenario {
         .containsOnly(ErrorCode.OVERLOADED);
     assertThat(b.send(claimOfNothing()).tasks()).isEmpty();
     assertThat(b.send(robot.extend(held)).result().hasChanged()).isTrue();
+    b.send(Device.edit(robot.extend(held), write -> write.setRequeue(requeue)));
+    assertThat(stateOf("y")).isEqualTo(TaskState.READY);
     assertThat(b.send(complete(held, 2)).result().hasCompleted()).isTrue();
   }
 
@@ -219,6 +224,20 @@ class DiskGateTest extends GroupScenario {
 
     group.pass(Timekeeper.MERGE_PAUSE_MILLIS);
     assertThat(heldByRobot()).as("they are slowed, and not stopped").isEqualTo(1);
+  }
+
+  @Test
+  void delaysEndWhileRequeuesAreSlowed() {
+    group.nodes.forEach(node -> node.dispatcher.setDiskRoom(room));
+    claimInAQueueThatRequeues("1", "2", "3", "4", "5", "6");
+    b.send(manager.enqueue(Device.QUEUE, Device.task("x").setDelayMs(LEASE_MILLIS + 200)));
+    room.mostUnwrittenBytes = 1;
+    room.refuseUpTo(Growth.SLIGHT);
+
+    group.pass(LEASE_MILLIS + 200 + Timekeeper.MERGE_PAUSE_MILLIS);
+
+    assertThat(stateOf("x")).isEqualTo(TaskState.READY);
+    assertThat(heldByRobot()).isPositive();
   }
 
   @Test

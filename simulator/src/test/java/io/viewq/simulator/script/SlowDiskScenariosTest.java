@@ -141,23 +141,27 @@ final class SlowDiskScenariosTest extends DeviceStory {
     story.openSession("newcomer");
   }
 
-  /** The first stalls are too short for a grace, and make a longer one expected. */
+  /** The second lease is due long after the grace that the first long wait has given. */
   @Test
   void aLongWaitForSlowDisksGivesLeasesTheirGraceAndShortOnesGiveNone() {
     hold("x", ofSeconds(10));
-    hold("y", ofSeconds(30));
-    Duration dueAt = story.now().plusSeconds(30);
+    hold("y", ofSeconds(100));
+    Duration dueAt = story.now().plusSeconds(100);
     Stream.of(ALL).forEach(node -> story.node(node).slowDiskBy(ofMillis(900)));
-    runTo(dueAt.minusSeconds(6));
+    runTo(dueAt.minusSeconds(80));
     assertThat(story.stateOf("x", A)).isEqualTo(TaskState.OVERDUE);
 
     Stream.of(ALL).forEach(node -> story.node(node).slowDiskBy(ofSeconds(3)));
-    runTo(dueAt.plusSeconds(1));
+    while (story.now().compareTo(dueAt.plusSeconds(15)) < 0) {
+      var _ = manager.enqueue(A, "t" + ++tasks);
+      story.runFor(ofSeconds(2));
+    }
     Stream.of(ALL).forEach(node -> story.node(node).slowDiskBy(Duration.ZERO));
 
-    runTo(dueAt.plusSeconds(25));
+    assertThat(causes()).as("the grace outlives this sequencer").contains(View.Cause.RESUMED);
+    runTo(dueAt.plusSeconds(30));
     assertThat(story.stateOf("y", A)).isEqualTo(TaskState.CLAIMED);
-    runTo(dueAt.plusSeconds(45));
+    runTo(dueAt.plusSeconds(60));
     assertThat(story.stateOf("y", A)).isEqualTo(TaskState.OVERDUE);
     story.finish();
   }
