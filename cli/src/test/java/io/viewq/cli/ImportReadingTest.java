@@ -525,6 +525,14 @@ class ImportReadingTest extends CommandTest {
   }
 
   @Test
+  void aSecondLineOfADrawnCellIsNoTask() {
+    String drawn = " sku | note\n-----+------\n S-1 | cold+\n     | wet\n S-2 | dry\n";
+
+    assertRefused(check(drawn), "line 4", "the rest of a cell");
+    assertThat(check(drawn.replace("     | wet", " S-3 |")).exitCode()).isZero();
+  }
+
+  @Test
   void badRowsAreListedInTheOrderOfTheirLines() {
     String table = "id,priority\no1,1\no1,2\n" + "o2,high\n".repeat(20);
 

@@ -35,6 +35,7 @@ final class Csv implements Source {
   private final Totals totals;
   private final Widths widths;
   private @Nullable Unparsed last;
+  private boolean isDrawn;
 
   Csv(BufferedReader text, TableOptions options, Values values, Destination defaults)
       throws IOException {
@@ -102,6 +103,7 @@ final class Csv implements Source {
     if ((!isHeader && !isRule(row.cells())) || values.isLiteral(label(row.cells()))) {
       return false;
     }
+    isDrawn |= !isHeader && delimiter == '|';
     passedOver.add(isHeader ? Kind.REPEATED_HEADER : Kind.RULE, row.line(), 1);
     return true;
   }
@@ -118,7 +120,16 @@ final class Csv implements Source {
       return "Line %d above it looks like a total, not a task. %s"
           .formatted(last.line(), removeOrKeep(last.cells()));
     }
+    if (last != null && mayContinue(last.cells(), cells) && !values.isLiteral(label(cells))) {
+      return "It may be the rest of a cell of the row above. Export the table as CSV, or give"
+          + " --literal '%s' if it is a task.".formatted(label(cells));
+    }
     return widths.problemOf(row);
+  }
+
+  /** A database shell draws a cell's further lines as rows whose other cells are empty. */
+  private boolean mayContinue(List<String> above, List<String> cells) {
+    return isDrawn && cells.indexOf(label(cells)) > above.indexOf(label(above));
   }
 
   @Override
