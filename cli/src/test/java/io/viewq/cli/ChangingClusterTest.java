@@ -298,6 +298,64 @@ class ChangingClusterTest {
   }
 
   @Test
+  void aRevocationReachesTheFilesFromWhichHostsAreInstalled() throws Exception {
+    found(1, "--groups=1");
+    await(() -> mapAt(1).groups().stream().allMatch(Placement::founded));
+    // No node runs in this one, so only commands write it.
+    Path spare = Files.createDirectory(scratch.resolve("spare"));
+    for (String file : List.of("client.toml", "ca.pem", "admin.token")) {
+      Files.copy(site().resolve(file), spare.resolve(file));
+    }
+    Path home = Files.createDirectory(spare.resolve("n1"));
+    MapSeed seed = new MapSeed(home, NodeFile.read(home(1)).cluster().name());
+    String first = "e".repeat(16);
+    String second = "f".repeat(16);
+
+    succeed(run("revoke", first, "--cluster=" + spare));
+    assertThat(seed.read().map(Topology::revoked)).hasValue(List.of(first));
+
+    succeed(run("revoke", second, "--cluster=" + site()));
+    succeed(run("cluster", "wait", "--cluster=" + spare));
+    assertThat(seed.read().map(Topology::revoked)).hasValue(List.of(first, second));
+
+    Topology newer = mapAt(1).withVersion(mapAt(1).version() + 100);
+    seed.writeIfAllFounded(newer);
+    succeed(run("revoke", first, "--cluster=" + spare));
+    assertThat(seed.read()).hasValue(newer);
+  }
+
+  @Test
+  void aNameIsNotRevokedWhileOneOfItsLinesCannotBeRead() throws Exception {
+    found(1, "--groups=1");
+    succeed(run("token", site().toString(), "--role=device", "--name=robot", "--name=robot"));
+    Path record = site().resolve(IssuedTokens.FILE);
+    String whole = Files.readString(record);
+    Files.writeString(record, whole.replaceFirst("\t(.*)\t(.*)\t", " $1 $2 "));
+
+    Outcome refused = run("revoke", "--name=robot", "--cluster=" + site());
+    assertThat(refused.exitCode()).isEqualTo(ExitCode.USAGE.number());
+    assertThat(refused.err()).contains("line 2 of " + record);
+
+    Files.writeString(record, whole.replace("\n", ""));
+    succeed(run("revoke", "--name=robot", "--cluster=" + site()));
+    await(() -> !mapAt(1).revoked().isEmpty());
+    assertThat(mapAt(1).revoked()).hasSize(2);
+  }
+
+  @Test
+  void addingAgainWritesSettingsThatWereLeftEmpty() throws Exception {
+    found(1, "--groups=1");
+    succeed(cluster("add", address(2)));
+    Path settings = home(2).resolve(NodeFile.NAME);
+    String whole = Files.readString(settings);
+    Files.writeString(settings, "");
+
+    succeed(cluster("add", address(2)));
+
+    assertThat(settings).hasContent(whole);
+  }
+
+  @Test
   void aRevocationNamesTheNodesThatMayLackIt() throws Exception {
     found(3, "--groups=1");
     assertThat(run("revoke", "e".repeat(16), "--cluster=" + site()).out())

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewq.cli.CommandTest.Outcome;
 import io.viewq.server.config.NodeFile;
 import io.viewq.server.config.Protection;
+import io.viewq.server.security.SecureDirectory;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
@@ -18,13 +19,13 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
-import java.util.Map;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
+import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -126,6 +127,37 @@ class SecureInitTest {
   }
 
   @Test
+  void renewSaysWhatBoundsTheNewCertificates() {
+    init("c", NODES, "--groups=1");
+
+    assertThat(run("renew", scratch.resolve("c").toString(), "n1").out())
+        .contains("Wrote node.pem and node.key", "good until", "only in its last year")
+        .doesNotContain("Prolonged");
+  }
+
+  @Test
+  void renewProlongsAnAuthorityThatIsEndingForEachNodeInItsTurn() throws Exception {
+    init("c", NODES, "--groups=1");
+    Path site = scratch.resolve("c");
+    KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+    generator.initialize(256);
+    KeyPair keys = generator.generateKeyPair();
+    Object ending = selfSigned(keys, "SHA256withECDSA", "authority");
+    writePem(site.resolve("keys/ca.key"), new JcaPKCS8Generator(keys.getPrivate(), null));
+    for (String file : List.of("ca.pem", "n1/ca.pem", "n2/ca.pem")) {
+      writePem(site.resolve(file), ending);
+    }
+
+    assertThat(run("renew", site.toString(), "n1").out()).contains("give every client that file");
+    assertThat(run("renew", site.toString(), "n2").out()).contains("Wrote ca.pem, node.pem and");
+
+    for (String node : List.of("n1", "n2")) {
+      assertThat(SecureDirectory.expiryIn(site.resolve(node)))
+          .isAfter(Instant.now().plus(Duration.ofDays(3_000)));
+    }
+  }
+
+  @Test
   void mistakesAreNamed() {
     init("plain", "127.0.0.1:7400", "--groups=1");
     String plain = scratch.resolve("plain").toString();
@@ -138,28 +170,33 @@ class SecureInitTest {
   }
 
   /** Writes what an operator might bring: an RSA key in PKCS #1, and no name but the host's. */
-  @SuppressWarnings("JavaUtilDate") // The library takes nothing else.
   private static void selfSign(Path directory, String host) throws Exception {
     KeyPairGenerator generator = KeyPairGenerator.getInstance("RSA");
     generator.initialize(2048);
     KeyPair keys = generator.generateKeyPair();
+    Object certificate = selfSigned(keys, "SHA256withRSA", host);
+    writePem(directory.resolve("ca.pem"), certificate);
+    writePem(directory.resolve("n1.pem"), certificate);
+    writePem(directory.resolve("n1.key"), keys.getPrivate());
+  }
+
+  /** Returns a certificate that ends in a day. */
+  @SuppressWarnings("JavaUtilDate") // The library takes nothing else.
+  private static Object selfSigned(KeyPair keys, String signature, String host) throws Exception {
     X500Name name = new X500Name("CN=" + host);
     Date end = Date.from(Instant.now().plus(Duration.ofDays(1)));
-    Object certificate =
-        new JcaX509v3CertificateBuilder(
-                name, BigInteger.ONE, new Date(0), end, name, keys.getPublic())
-            .addExtension(
-                Extension.subjectAlternativeName,
-                false,
-                new GeneralNames(new GeneralName(GeneralName.dNSName, host)))
-            .build(new JcaContentSignerBuilder("SHA256withRSA").build(keys.getPrivate()));
-    for (var file :
-        Map.of("ca.pem", certificate, "n1.pem", certificate, "n1.key", keys.getPrivate())
-            .entrySet()) {
-      try (JcaPEMWriter writer =
-          new JcaPEMWriter(Files.newBufferedWriter(directory.resolve(file.getKey())))) {
-        writer.writeObject(file.getValue());
-      }
+    return new JcaX509v3CertificateBuilder(
+            name, BigInteger.ONE, new Date(0), end, name, keys.getPublic())
+        .addExtension(
+            Extension.subjectAlternativeName,
+            false,
+            new GeneralNames(new GeneralName(GeneralName.dNSName, host)))
+        .build(new JcaContentSignerBuilder(signature).build(keys.getPrivate()));
+  }
+
+  private static void writePem(Path file, Object content) throws IOException {
+    try (JcaPEMWriter writer = new JcaPEMWriter(Files.newBufferedWriter(file))) {
+      writer.writeObject(content);
     }
   }
 

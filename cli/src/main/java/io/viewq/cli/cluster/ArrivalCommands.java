@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -73,11 +74,17 @@ final class ArrivalCommands {
     }
 
     /** Running the command again finishes what was interrupted, and overwrites nothing. */
-    private List<NodeConfig> unwritten(MapPage page) {
-      return addresses().stream()
-          .map(address -> page.configAt(address, founder))
-          .filter(node -> Files.notExists(homeOf(node).resolve(NodeFile.NAME)))
-          .toList();
+    private List<NodeConfig> unwritten(MapPage page) throws IOException {
+      List<NodeConfig> nodes = new ArrayList<>();
+      for (Address address : addresses()) {
+        NodeConfig node = page.configAt(address, founder);
+        Path file = homeOf(node).resolve(NodeFile.NAME);
+        // On a full disk, an earlier release left the file empty.
+        if (Files.notExists(file) || Files.size(file) == 0) {
+          nodes.add(node);
+        }
+      }
+      return nodes;
     }
 
     private Path homeOf(NodeConfig node) {

@@ -16,6 +16,10 @@ final class CertificateOption {
           "Use ca.pem, nK.pem and nK.key from DIR, instead of the cluster's own authority.")
   private Optional<Path> own;
 
+  boolean isGiven() {
+    return own.isPresent();
+  }
+
   Certificates source(Path clusterDirectory) throws IOException {
     return own.isPresent() ? Certificates.in(own.get()) : Certificates.ofCluster(clusterDirectory);
   }

@@ -84,27 +84,45 @@ abstract class DirectoryCommand implements Callable<Integer> {
    * has been made by then, so a file that cannot be written fails neither it nor the other files.
    */
   void updateFiles(MapPage page) {
+    updateMaps(page);
+    cluster.directory().ifPresent(files -> updateClientFile(files, page));
+  }
+
+  /**
+   * Does that for the nodes' maps alone. A host that is installed afresh from these files must not
+   * take the cluster for a new one, or a revoked token for a good one.
+   */
+  void updateMaps(MapPage page) {
     Path files = cluster.directory().orElse(null);
     if (files == null) {
       return;
     }
     try {
-      // A host that is installed afresh from these files must not take the cluster for a new one.
       for (NodeId node : ClusterDirectory.nodesIn(files)) {
         renew(new MapSeed(files.resolve(node.toString()), page.settings().clusterId()), page.map());
-      }
-      if (!ClusterDirectory.listNodes(
-          files, page.reachable().stream().map(Member::address).toList())) {
-        output.warn("'nodes' in client.toml has been edited, so keep it current yourself");
       }
     } catch (IOException e) {
       warnOfOutdated(files.toString(), e);
     }
   }
 
+  private void updateClientFile(Path files, MapPage page) {
+    try {
+      if (!ClusterDirectory.listNodes(
+          files, page.reachable().stream().map(Member::address).toList())) {
+        output.warn("'nodes' in client.toml has been edited, so keep it current yourself");
+      }
+    } catch (IOException e) {
+      warnOfOutdated(files.resolve(ClusterDirectory.CLIENT_FILE).toString(), e);
+    }
+  }
+
   private void renew(MapSeed seed, Topology map) {
     try {
-      seed.writeIfAllFounded(map);
+      // Another command, or a node that runs in this very directory, may have got there first.
+      if (!seed.isNewerThan(map)) {
+        seed.writeIfAllFounded(map);
+      }
     } catch (IOException e) {
       warnOfOutdated(seed.toString(), e);
     }
@@ -136,6 +154,8 @@ abstract class DirectoryCommand implements Callable<Integer> {
     }
     if (page.map().hasMoved()) {
       updateFiles(page); // The nodes that were leaving have gone now.
+    } else if (!page.map().revoked().isEmpty()) {
+      updateMaps(page);
     }
     return page.map();
   }

@@ -3,6 +3,7 @@ package io.viewq.cli.cluster;
 import static io.viewq.cli.CommandException.usage;
 
 import io.viewq.cli.ExitCode;
+import io.viewq.server.config.ClusterDirectory;
 import io.viewq.server.config.NodeConfig;
 import io.viewq.server.config.NodeFile;
 import io.viewq.server.security.Certificates;
@@ -55,11 +56,27 @@ public final class RenewCommand implements Callable<Integer> {
       issued.put(home, certificates.source(directory).issue(node));
     }
     PrintWriter out = spec.commandLine().getOut();
+    if (prolongsAuthorityIn(directory)) {
+      out.printf(
+          "Prolonged the authority in %s. Renew every node, and give every client that file, before the old one ends.%n",
+          directory.resolve(ClusterDirectory.AUTHORITY_FILE));
+    }
     for (Map.Entry<Path, Certificates.Issued> each : issued.entrySet()) {
-      SecureDirectory.renew(each.getKey(), each.getValue());
-      out.printf("Wrote node.pem and node.key in %s.%n", each.getKey());
+      Path home = each.getKey();
+      String files = (prolongsAuthorityIn(home) ? "ca.pem, " : "") + "node.pem and node.key";
+      SecureDirectory.renew(home, each.getValue());
+      out.printf(
+          "Wrote %s in %s. They are good until %s.%n", files, home, SecureDirectory.expiryIn(home));
     }
     out.println("Copy them into each node's directory on its host. It uses them within seconds.");
+    if (!certificates.isGiven()) {
+      out.println(
+          "None outlasts the cluster's authority. This command prolongs that only in its last year; see \"Renewing\" in docs/security.md.");
+    }
     return ExitCode.OK.number();
+  }
+
+  private boolean prolongsAuthorityIn(Path holder) throws IOException {
+    return !certificates.isGiven() && SecureDirectory.prolongAuthority(directory, holder);
   }
 }

@@ -9,6 +9,8 @@ import io.viewq.cli.admin.MapSpread;
 import io.viewq.cli.text.Terminal;
 import io.viewq.fleet.cluster.DirectoryClient;
 import io.viewq.server.topology.Change;
+import io.viewq.server.topology.MapPage;
+import io.viewq.server.topology.Placement;
 import io.viewq.server.topology.Proposal;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -16,6 +18,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -74,6 +77,9 @@ public final class RevokeCommand extends DirectoryCommand {
     }
     Optional<Path> files = cluster.directory();
     List<Entry> issued = files.isPresent() ? IssuedTokens.in(files.get()) : List.of();
+    if (files.isPresent()) {
+      requireLegible(files.get());
+    }
     List<String> all =
         Stream.concat(ids.stream(), names.stream().flatMap(name -> idsOf(name, issued).stream()))
             .distinct()
@@ -83,13 +89,32 @@ public final class RevokeCommand extends DirectoryCommand {
     if (!force && !owners.isEmpty()) {
       all.forEach(id -> requireOnRecord(id, owners));
     }
-    long version = commit(directory, Proposal.of(new Change.Revoke(all))).map().version();
+    MapPage made = commit(directory, Proposal.of(new Change.Revoke(all)));
+    updateMaps(made);
+    if (files.isPresent() && !made.map().groups().stream().allMatch(Placement::founded)) {
+      output.warn(
+          "%s lacks this revocation, since a group has yet to serve. Once all do, run 'viewq cluster wait' before you install a host from it"
+              .formatted(files.get()));
+    }
+    long version = made.map().version();
     Revoked revoked =
         new Revoked(
             version,
             all.stream().map(id -> new Token(id, owners.get(id))).toList(),
             MapSpread.nodesWithout(version, reached));
     output.print(revoked, revoked::print);
+  }
+
+  /** To pass over a line would leave its token working. */
+  private void requireLegible(Path files) throws IOException {
+    for (String name : names) {
+      OptionalInt line = IssuedTokens.spoiltLineOf(name, files);
+      if (line.isPresent()) {
+        throw usage(
+            "line %d of %s may be a token of '%s', but is not an id and a name with a tab between, so nothing was revoked. Mend that line."
+                .formatted(line.getAsInt(), files.resolve(IssuedTokens.FILE), name));
+      }
+    }
   }
 
   /** Any id can be revoked, so a typing mistake would leave the stolen token working. */

@@ -7,8 +7,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** What {@code viewq init} writes: a directory for each node, and a file for clients. */
@@ -27,9 +26,6 @@ public final class ClusterDirectory {
       """
           .formatted(AUTHORITY_FILE, ADMIN_TOKEN_FILE);
 
-  private static final Pattern NODES_AS_WRITTEN =
-      Pattern.compile("(?m)^nodes = \\[\\R(?:  \".*\",\\R)*+]\\R");
-
   private ClusterDirectory() {}
 
   /**
@@ -46,13 +42,13 @@ public final class ClusterDirectory {
     for (int number = 1; number <= cluster.nodes().size(); number++) {
       homes.add(add(directory, new NodeConfig(new NodeId(number), cluster)));
     }
-    Files.writeString(
+    DraftFile.write(
         directory.resolve(CLIENT_FILE),
         "version = %s\n".formatted(CLIENT_FILE_VERSION)
             + "# Any other cluster at these addresses refuses a client that names this id.\n"
             + "cluster_id = \"%s\"\n".formatted(cluster.name())
             + "# The nodes' HTTP addresses.\n"
-            + NodeFile.nodesSetting(cluster.nodes())
+            + ListedNodes.setting(cluster.nodes())
             + (cluster.isSecure() ? SECURE_CLIENT_SETTINGS : ""));
     return homes;
   }
@@ -88,12 +84,12 @@ public final class ClusterDirectory {
    */
   public static boolean listNodes(Path directory, List<Address> nodes) throws IOException {
     Path file = directory.resolve(CLIENT_FILE);
-    Matcher listed = NODES_AS_WRITTEN.matcher(Files.readString(file));
-    if (!listed.find()) {
-      return false;
+    String text = Files.readString(file);
+    Optional<String> updated = ListedNodes.replace(text, nodes, directory);
+    if (updated.isPresent() && !updated.get().equals(text)) {
+      DraftFile.write(file, updated.get());
     }
-    Files.writeString(file, listed.replaceFirst(NodeFile.nodesSetting(nodes)));
-    return true;
+    return updated.isPresent();
   }
 
   private static boolean isEmptyDirectory(Path path) throws IOException {

@@ -6,7 +6,6 @@ import static java.util.stream.Collectors.joining;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import io.viewq.group.NodeId;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
@@ -124,7 +123,7 @@ public final class NodeFile {
                 cluster.isSecure(),
                 cluster.protection() == Protection.INSECURE,
                 nodesSetting(cluster.nodes()) + originSetting(cluster.origin()));
-    Files.writeString(directory.resolve(NAME), text);
+    DraftFile.write(directory.resolve(NAME), text);
   }
 
   /** Returns the TOML that lists the nodes. An address has no character that needs an escape. */

@@ -48,6 +48,15 @@ public final class MapSeed {
     }
   }
 
+  /** Whether there is a seed that can be read, and it is of a later version. */
+  public boolean isNewerThan(Topology map) {
+    try {
+      return read().filter(seed -> seed.version() > map.version()).isPresent();
+    } catch (ConfigException _) {
+      return false;
+    }
+  }
+
   /** Replaces the seed, atomically and durably. A node and an operator may do so at once. */
   void write(Topology map) throws IOException {
     String draft = NAME + "." + UUID.randomUUID();

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Date;
 import java.util.List;
 import java.util.Optional;
+import org.bouncycastle.asn1.ASN1ObjectIdentifier;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
@@ -32,8 +33,10 @@ import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateHolder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
@@ -43,6 +46,12 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 final class OwnAuthority implements Certificates {
   /** An expiry stops a warehouse, so it is far off. */
   private static final Duration LIFETIME = Duration.ofDays(3_650);
+
+  /**
+   * No sooner is the authority prolonged. That ends the nodes' warning, which is the only one that
+   * clients with the old certificate get, so it must not be a side effect of a routine renewal.
+   */
+  private static final Duration LAST_YEAR = Duration.ofDays(365);
 
   /** For hosts and devices whose clocks are behind. */
   private static final Duration BACKDATING = Duration.ofDays(1);
@@ -54,6 +63,7 @@ final class OwnAuthority implements Certificates {
   private final KeyPair keys;
   private final X500Name name;
   private final String certificate;
+  private final Instant end;
 
   /** Reads an authority that was made earlier. */
   OwnAuthority(Path certificateFile, Path keyFile) throws IOException {
@@ -71,11 +81,13 @@ final class OwnAuthority implements Certificates {
     keys = new KeyPair(own.getPublicKey(), key);
     name = X500Name.getInstance(own.getSubjectX500Principal().getEncoded());
     certificate = Pem.certificatesIn(certificateFile);
+    end = own.getNotAfter().toInstant();
   }
 
   /** Makes a new one. */
   OwnAuthority(ClusterConfig cluster) throws IOException {
     keys = newKeys();
+    end = Instant.now().plus(LIFETIME);
     name = new X500Name("CN=viewq cluster " + cluster.name());
     certificate =
         sign(
@@ -106,6 +118,47 @@ final class OwnAuthority implements Certificates {
                 .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
                 .addExtension(Extension.subjectAlternativeName, false, namesOf(node)));
     return new Issued(chain, Pem.of(nodeKeys.getPrivate()));
+  }
+
+  /**
+   * Returns those certificates with this authority's, in its last year, made to last anew. Its name
+   * and key stay, so the old and the new one vouch for the same nodes.
+   */
+  @SuppressWarnings("JavaUtilDate") // The library takes nothing else.
+  String prolongedIn(List<X509Certificate> trusted) throws IOException {
+    Instant soon = Instant.now().plus(LAST_YEAR);
+    // A node's copy must not outlast the one that clients were given, or it would warn too late.
+    Date later = Date.from(end.isBefore(soon) ? Instant.now().plus(LIFETIME) : end);
+    StringBuilder text = new StringBuilder();
+    for (X509Certificate old : trusted) {
+      boolean isDue =
+          old.getPublicKey().equals(keys.getPublic())
+              && old.getSubjectX500Principal().equals(old.getIssuerX500Principal())
+              && old.getNotAfter().toInstant().isBefore(soon);
+      text.append(isDue ? sign(copyOf(old, later)) : Pem.of(old));
+    }
+    return text.toString();
+  }
+
+  private static X509v3CertificateBuilder copyOf(X509Certificate old, Date end) throws IOException {
+    X509CertificateHolder fields;
+    try {
+      fields = new JcaX509CertificateHolder(old);
+    } catch (CertificateException e) {
+      throw new IllegalStateException("cannot encode a certificate that was decoded", e);
+    }
+    X509v3CertificateBuilder copy =
+        new X509v3CertificateBuilder(
+            fields.getIssuer(),
+            new BigInteger(SERIAL_BITS, RANDOM),
+            fields.getNotBefore(),
+            end,
+            fields.getSubject(),
+            fields.getSubjectPublicKeyInfo());
+    for (Object id : fields.getExtensionOIDs()) {
+      copy.addExtension(fields.getExtension((ASN1ObjectIdentifier) id));
+    }
+    return copy;
   }
 
   private static GeneralNames namesOf(NodeConfig node) {

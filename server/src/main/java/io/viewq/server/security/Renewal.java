@@ -22,6 +22,7 @@ public final class Renewal {
   private static final Logger LOG = LoggerFactory.getLogger(Renewal.class);
 
   private final NodeConfig node;
+  private final Path home;
   private final Path authority;
   private final Path chain;
   private final Path key;
@@ -39,6 +40,7 @@ public final class Renewal {
    */
   Renewal(Path home, NodeConfig node, Runnable pause) throws IOException {
     this.node = node;
+    this.home = home;
     authority = home.resolve(ClusterDirectory.AUTHORITY_FILE);
     chain = home.resolve(NodeSecurity.CHAIN_FILE);
     key = home.resolve(NodeSecurity.KEY_FILE);
@@ -99,7 +101,7 @@ public final class Renewal {
   }
 
   private Instant readExpiry() throws IOException {
-    return ChainEnd.of(Pem.readCertificates(chain), Pem.readCertificates(authority));
+    return SecureDirectory.expiryIn(home);
   }
 
   private List<String> digests() {

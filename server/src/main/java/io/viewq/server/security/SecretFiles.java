@@ -1,18 +1,17 @@
 package io.viewq.server.security;
 
+import io.viewq.server.config.DraftFile;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 
 /** Creates files that only their owner can read, from their first moment. */
 public final class SecretFiles {
   private SecretFiles() {}
 
-  /** Writes a new file. It fails if there is one, which others might have open. */
+  /** Writes a new file, whole or not at all. It fails if there is one. */
   public static void write(Path file, String text) throws IOException {
-    Files.createFile(
-        file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-    Files.writeString(file, text);
+    try (DraftFile draft = DraftFile.ofSecret(file, text)) {
+      draft.create();
+    }
   }
 }

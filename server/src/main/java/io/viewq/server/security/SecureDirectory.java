@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.viewq.group.NodeId;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.ClusterDirectory;
+import io.viewq.server.config.DraftFile;
 import io.viewq.server.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,6 +15,7 @@ import java.security.KeyPairGenerator;
 import java.security.NoSuchAlgorithmException;
 import java.security.PrivateKey;
 import java.security.PublicKey;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -38,7 +40,7 @@ public final class SecureDirectory {
     for (int i = 0; i < homes.size(); i++) {
       writeKeys(homes.get(i), authority, issued.get(i), tokenKeys.getPublic());
     }
-    Files.writeString(directory.resolve(ClusterDirectory.AUTHORITY_FILE), authority);
+    DraftFile.write(directory.resolve(ClusterDirectory.AUTHORITY_FILE), authority);
     writeOperatorsSecrets(directory, certificates.authorityKey(), tokenKeys.getPrivate());
     return homes;
   }
@@ -55,18 +57,47 @@ public final class SecureDirectory {
     return ClusterDirectory.add(directory, node);
   }
 
-  /** Replaces the certificate and key in a node's directory. */
+  /**
+   * Replaces the certificate and key in a node's directory. A full disk leaves both as they were.
+   */
   public static void renew(Path home, Certificates.Issued issued) throws IOException {
-    Files.deleteIfExists(home.resolve(NodeSecurity.KEY_FILE));
-    SecretFiles.write(home.resolve(NodeSecurity.KEY_FILE), issued.key());
-    Files.writeString(home.resolve(NodeSecurity.CHAIN_FILE), issued.chain());
+    try (DraftFile key = DraftFile.ofSecret(home.resolve(NodeSecurity.KEY_FILE), issued.key());
+        DraftFile chain = DraftFile.of(home.resolve(NodeSecurity.CHAIN_FILE), issued.chain())) {
+      key.replace();
+      chain.replace();
+    }
+  }
+
+  /**
+   * Prolongs the cluster's own authority, if it is in its last year, in one {@code ca.pem}: that of
+   * the cluster's directory or of a node's. Returns whether it did.
+   */
+  public static boolean prolongAuthority(Path directory, Path holder) throws IOException {
+    OwnAuthority own =
+        new OwnAuthority(
+            directory.resolve(ClusterDirectory.AUTHORITY_FILE),
+            directory.resolve(AUTHORITY_KEY_FILE));
+    Path file = holder.resolve(ClusterDirectory.AUTHORITY_FILE);
+    String prolonged = own.prolongedIn(Pem.readCertificates(file));
+    if (prolonged.equals(Pem.certificatesIn(file))) {
+      return false;
+    }
+    DraftFile.write(file, prolonged);
+    return true;
+  }
+
+  /** Returns when the certificate in a node's directory ends, or one that it rests on. */
+  public static Instant expiryIn(Path home) throws IOException {
+    return ChainEnd.of(
+        Pem.readCertificates(home.resolve(NodeSecurity.CHAIN_FILE)),
+        Pem.readCertificates(home.resolve(ClusterDirectory.AUTHORITY_FILE)));
   }
 
   private static void writeKeys(
       Path home, String authority, Certificates.Issued issued, PublicKey tokenKey)
       throws IOException {
-    Files.writeString(home.resolve(ClusterDirectory.AUTHORITY_FILE), authority);
-    Files.writeString(home.resolve(NodeSecurity.TOKEN_KEY_FILE), Pem.of(tokenKey));
+    DraftFile.write(home.resolve(ClusterDirectory.AUTHORITY_FILE), authority);
+    DraftFile.write(home.resolve(NodeSecurity.TOKEN_KEY_FILE), Pem.of(tokenKey));
     renew(home, issued);
   }
 

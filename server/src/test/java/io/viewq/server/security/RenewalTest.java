@@ -175,6 +175,32 @@ class RenewalTest {
     assertThat(expiry()).as("with the authority's successor beside it").isAfter(end);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 29})
+  void anAuthorityThatIsEndingIsProlongedAndVouchesForTheSameNodes(int days) throws Exception {
+    Path authority = home.resolve("ca.pem");
+    reissue(authority, now.minus(9, DAYS), now.plus(days, DAYS));
+    String other = Certificates.generated(node.cluster()).authority();
+    Files.writeString(authority, other, APPEND);
+
+    assertThat(SecureDirectory.prolongAuthority(site, home)).isTrue();
+
+    assertThat(expiry()).isAfter(now.plus(3_000, DAYS));
+    assertThat(authority).content().endsWith(other);
+    assertThat(Pem.readCertificates(authority).getFirst().getBasicConstraints()).isZero();
+  }
+
+  @Test
+  void anAuthorityWithOverAYearLeftStays() throws Exception {
+    Path authority = home.resolve("ca.pem");
+    reissue(authority, now.minus(1, DAYS), now.plus(366, DAYS));
+    String before = Files.readString(authority);
+
+    assertThat(SecureDirectory.prolongAuthority(site, home)).isFalse();
+
+    assertThat(authority).hasContent(before);
+  }
+
   private Instant expiry() throws IOException {
     Renewal renewal = new Renewal(home, node, () -> {});
     renewal.tls().close();

@@ -1,0 +1,13 @@
+# An edited `nodes` in `client.toml` was overwritten
+
+Found by a model testing the operator's tools.
+
+**How it showed.** An operator put an address of their own into the list, and kept its layout. The next `viewq cluster` command dropped it without a word.
+
+**Cause.** Only a changed layout counted as an edit.
+
+**Fix.** A comment above the list has the checksum of the addresses that viewq wrote. An earlier release's list has none, and counts as edited if it has an address that no `node.toml` in the directory names.
+
+**Cost.** In such a list, an edit that only removed or reordered addresses goes unnoticed once.
+
+**Test.** `ClientFileTest`.

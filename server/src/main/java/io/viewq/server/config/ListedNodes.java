@@ -1,0 +1,80 @@
+package io.viewq.server.config;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.viewq.group.NodeId;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
+
+/** The {@code nodes} of {@code client.toml}, which commands keep current until someone edits it. */
+final class ListedNodes {
+  private static final String REMARK =
+      "# Commands keep this list current while it has the checksum ";
+
+  private static final Pattern AS_WRITTEN =
+      Pattern.compile(
+          "(?m)^(?:"
+              + Pattern.quote(REMARK)
+              + "(?<checksum>\\p{XDigit}{8})\\R)?nodes = \\[\\R(?<lines>(?:  \".*\",\\R)*+)]\\R");
+
+  private ListedNodes() {}
+
+  static String setting(List<Address> nodes) {
+    return REMARK + checksumOf(spell(nodes)) + "\n" + NodeFile.nodesSetting(nodes);
+  }
+
+  /**
+   * Returns the text of that directory's file with these nodes, unless its list has been edited.
+   */
+  static Optional<String> replace(String text, List<Address> nodes, Path directory)
+      throws IOException {
+    Matcher setting = AS_WRITTEN.matcher(text);
+    if (!setting.find()) {
+      return Optional.empty();
+    }
+    List<String> listed =
+        setting.group("lines").lines().map(line -> line.replaceAll("^  \"|\",$", "")).toList();
+    String checksum = setting.group("checksum");
+    // Earlier releases wrote no checksum, so there only a strange address shows an edit.
+    boolean isUnedited =
+        listed.equals(spell(nodes))
+            || (checksum == null
+                ? addressesIn(directory).containsAll(listed)
+                : checksum.equals(checksumOf(listed)));
+    return isUnedited
+        ? Optional.of(setting.replaceFirst(Matcher.quoteReplacement(setting(nodes))))
+        : Optional.empty();
+  }
+
+  /** Returns every address that the nodes' own files name. */
+  private static Set<String> addressesIn(Path directory) throws IOException {
+    Set<String> addresses = new HashSet<>();
+    for (NodeId node : ClusterDirectory.nodesIn(directory)) {
+      try {
+        addresses.addAll(
+            spell(NodeFile.read(directory.resolve(node.toString())).cluster().nodes()));
+      } catch (ConfigException _) {
+        // The other nodes' files name most of the same.
+      }
+    }
+    return addresses;
+  }
+
+  private static List<String> spell(List<Address> nodes) {
+    return nodes.stream().map(Address::toString).toList();
+  }
+
+  private static String checksumOf(List<String> addresses) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(String.join(",", addresses).getBytes(UTF_8));
+    return HexFormat.of().toHexDigits((int) checksum.getValue());
+  }
+}
