@@ -36,6 +36,7 @@ public final class LinkWatch {
   private final Transport transport;
   private final AwakeClock awake;
   private final Suspicions suspicions;
+  private final Starvation starvation;
   private final Map<NodeId, Long> replacedAt = new TreeMap<>();
 
   private @Nullable NodeId leader;
@@ -51,6 +52,7 @@ public final class LinkWatch {
     this.transport = transport;
     this.awake = awake;
     this.suspicions = suspicions;
+    starvation = new Starvation(awake);
   }
 
   public Flow flowTo(NodeId peer) {
@@ -68,8 +70,13 @@ public final class LinkWatch {
     }
     leader = next;
     epoch = nextEpoch;
+    startOver();
+  }
+
+  private void startOver() {
     clearAt = awake.now();
     isInSpell = false;
+    starvation.forget();
   }
 
   public void tick(Lineup lineup) {
@@ -80,19 +87,32 @@ public final class LinkWatch {
             it -> awake.since(it.getValue()) > MEMORY_MILLIS || !suspicions.trusts(it.getKey()));
     if (leader == null || !isTrusted(leader, lineup)) {
       // That is the failure detector's case, and ends when it says so.
-      clearAt = awake.now();
-      isInSpell = false;
-    } else if (isClear(leader, lineup)) {
-      clearAt = awake.now();
-    } else if (awake.since(clearAt) >= SLOW_MILLIS) {
-      spellBeganAt = isInSpell ? spellBeganAt : clearAt;
-      isInSpell = true;
-      slowAt = awake.now();
+      startOver();
+    } else {
+      clearAt = isClear(leader, lineup) ? awake.now() : clearAt;
+      noteWaitSince(clearAt);
+      if (leader.equals(self)) {
+        noteStarvation(lineup);
+      }
     }
     isInSpell &= awake.since(slowAt) <= RESPITE_MILLIS;
     if (awake.since(slowAt) > MEMORY_MILLIS) {
       allowanceMillis = FIRST_ALLOWANCE_MILLIS;
     }
+  }
+
+  private void noteWaitSince(long beganAt) {
+    if (awake.since(beganAt) >= SLOW_MILLIS) {
+      spellBeganAt = isInSpell ? spellBeganAt : beganAt;
+      isInSpell = true;
+      slowAt = awake.now();
+    }
+  }
+
+  /** One follower may have waited for long, but only since now is that laid to the sequencer. */
+  private void noteStarvation(Lineup lineup) {
+    long beganAt = starvation.beganAt(lineup, it -> suspicions.trusts(it) && !worksTo(it));
+    noteWaitSince(Math.max(beganAt, awake.now() - SLOW_MILLIS));
   }
 
   private boolean hasSpellOver(long millis) {
@@ -112,10 +132,17 @@ public final class LinkWatch {
     }
     int clear = 0;
     for (NodeId replica : lineup.replicas()) {
-      boolean works = flowTo(replica) == Flow.CLEAR || transport.getsMuchTo(replica);
-      clear += suspicions.trusts(replica) && works ? 1 : 0;
+      clear += suspicions.trusts(replica) && worksTo(replica) ? 1 : 0;
     }
     return clear >= lineup.majority();
+  }
+
+  /** Load excuses only the direction in which it travels. */
+  private boolean worksTo(NodeId follower) {
+    return flowTo(follower) == Flow.CLEAR
+        || (transport.isLateFrom(follower)
+            ? transport.getsMuchFrom(follower)
+            : transport.getsMuchTo(follower));
   }
 
   /** Says why the leader should be replaced, if it has used up its allowance. */

@@ -20,6 +20,11 @@ public interface Transport {
     return Flow.CLEAR;
   }
 
+  /** Whether what the peer sends is among what waits in the link, if that is not clear. */
+  default boolean isLateFrom(NodeId peer) {
+    return false;
+  }
+
   /** Whether more bytes have lately come from the peer, for any group, than a bad link carries. */
   default boolean getsMuchFrom(NodeId peer) {
     return false;

@@ -103,7 +103,8 @@ final class Allegiance {
     }
     if (!handover.mayDecline()) {
       flush(Flush.Intent.handover(handover.reason()));
-    } else if (!isTryingDisk) {
+    } else if (!isTryingDisk && !local.links().wasSlow(local.self())) {
+      // The sequencer need not know of that: its own link to this node may have been good enough.
       takeOverIfDiskIsQuick(handover);
     }
   }

@@ -148,6 +148,12 @@ final class OrderingThread {
       }
 
       @Override
+      public boolean isLateFrom(NodeId peer) {
+        Link link = mesh.linkTo(peer);
+        return link != null && link.bringsLate();
+      }
+
+      @Override
       public boolean getsMuchFrom(NodeId peer) {
         Link link = mesh.linkTo(peer);
         return link != null && link.bringsMuch();

@@ -1,5 +1,7 @@
 package io.viewq.server.peer;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
@@ -74,6 +76,7 @@ public final class Link {
   private final Agenda.Item flush;
   private final Echoes echoes = new Echoes();
   private final Throughput throughput = new Throughput();
+  private final Transit transit = new Transit();
   private Future<?> checks;
   private boolean isResting;
   private boolean isAmidFrame;
@@ -116,6 +119,15 @@ public final class Link {
       return Flow.CLEAR;
     }
     return silentMillis > STUCK_MILLIS ? Flow.STUCK : Flow.BEHIND;
+  }
+
+  /** Whether the peer's frames are late, though this end reads them. Only a data link knows. */
+  public boolean bringsLate() {
+    return channel.config().isAutoRead() && transit.isLate(nowMillis());
+  }
+
+  private static long nowMillis() {
+    return NANOSECONDS.toMillis(System.nanoTime());
   }
 
   /** Whether much has lately come from the peer. Only a data link finds that out. */
@@ -213,8 +225,11 @@ public final class Link {
       checks = loop.repeat(MAX_REST_MILLIS, this::checkRest);
       return;
     }
-    if (isData() && throughput.check()) {
-      signal(Throughput.MUCH);
+    if (isData()) {
+      reserve(Integer.BYTES + Long.BYTES).writeInt(Transit.STAMP).writeLong(nowMillis());
+      if (throughput.check()) {
+        signal(Throughput.MUCH);
+      }
     }
     silentMillis += channel.config().isAutoRead() ? CHECK_MILLIS : 0;
     if (silentMillis > theirs.purpose().silenceMillis) {
@@ -276,6 +291,13 @@ public final class Link {
         if (isData()
             && (bytes == Echoes.CALL || bytes == Echoes.ECHO || bytes == Throughput.MUCH)) {
           onSignal(in.readInt());
+          continue;
+        }
+        if (isData() && bytes == Transit.STAMP) {
+          if (in.readableBytes() < Integer.BYTES + Long.BYTES) {
+            return;
+          }
+          transit.heard(in.skipBytes(Integer.BYTES).readLong(), nowMillis());
           continue;
         }
         if (bytes < 0 || bytes > maxFrameBytes()) {

@@ -96,7 +96,12 @@ public final class Network {
 
   /** Limits only the links from that node. */
   public void limitBandwidth(NodeId from, int bytesPerSecond) {
-    forPeersOf(from, to -> link(from, to).bytesPerSecond = bytesPerSecond);
+    forPeersOf(from, to -> limitBandwidth(from, to, bytesPerSecond));
+  }
+
+  /** Limits only one direction of one link. */
+  public void limitBandwidth(NodeId from, NodeId to, int bytesPerSecond) {
+    link(from, to).bytesPerSecond = bytesPerSecond;
   }
 
   /** Has a node's links stick at each larger message, as they do with a wrong MTU. */
@@ -174,14 +179,16 @@ public final class Network {
 
       @Override
       public Flow flowTo(NodeId peer) {
-        Link out = link(sender.node(), peer);
         Link in = link(peer, sender.node());
         if (in.isStuck) {
           return Flow.STUCK;
         }
-        long idleMicros = Math.max(out.idleMicros, in.idleMicros);
-        boolean isLate = out.isStuck || idleMicros > scheduler.nowMicros() + BEHIND_MICROS;
-        return isLate ? Flow.BEHIND : Flow.CLEAR;
+        return isLate(in) || isLate(link(sender.node(), peer)) ? Flow.BEHIND : Flow.CLEAR;
+      }
+
+      @Override
+      public boolean isLateFrom(NodeId peer) {
+        return isLate(link(peer, sender.node()));
       }
 
       @Override
@@ -194,6 +201,10 @@ public final class Network {
         return carriesMuch(link(sender.node(), peer));
       }
     };
+  }
+
+  private boolean isLate(Link link) {
+    return link.isStuck || link.idleMicros > scheduler.nowMicros() + BEHIND_MICROS;
   }
 
   private boolean carriesMuch(Link link) {

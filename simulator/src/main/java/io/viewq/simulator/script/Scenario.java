@@ -144,6 +144,11 @@ public final class Scenario {
     cluster.network().limitBandwidth(from, bytesPerSecond);
   }
 
+  /** Limits only what one node sends to another. */
+  public void limitBandwidth(NodeId from, NodeId to, int bytesPerSecond) {
+    cluster.network().limitBandwidth(from, to, bytesPerSecond);
+  }
+
   /** See {@link io.viewq.simulator.cluster.Network#limitSize}. */
   public void limitSize(NodeId from, int mostBytes) {
     cluster.network().limitSize(from, mostBytes);

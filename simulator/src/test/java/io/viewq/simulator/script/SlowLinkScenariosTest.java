@@ -9,6 +9,7 @@ import static io.viewq.simulator.script.Scenario.E;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.viewq.group.NodeId;
 import io.viewq.group.View;
 import io.viewq.group.message.Message;
 import io.viewq.protocol.wire.Enqueue;
@@ -21,6 +22,7 @@ import io.viewq.simulator.cluster.Network;
 import io.viewq.simulator.cluster.Packet;
 import io.viewq.simulator.observe.Operation;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -160,6 +162,56 @@ final class SlowLinkScenariosTest extends DeviceStory {
   }
 
   @Test
+  void whatASequencerSendsDoesNotExcuseItsSlowIntake() {
+    story.limitBandwidth(A, Network.MUCH_BYTES_PER_SECOND);
+    for (NodeId follower : List.of(B, C, D, E)) {
+      NewTask.Builder task = largeTask("from" + follower);
+      story.limitBandwidth(follower, A, LARGE_BYTES / 12);
+      story.send(manager.prepare(Verbs.enqueue(Queues.PICK, task)), follower);
+    }
+
+    for (int i = 0; i < 12; i++) {
+      story.send(manager.prepare(Verbs.enqueue(Queues.PICK, largeTask("t" + i))), A);
+      story.runFor(Duration.ofMillis(700));
+    }
+
+    assertThat(story.sequencer()).contains(B);
+    story.finish();
+  }
+
+  @Test
+  void aSequencerWhoseSlowIntakeStarvesOneFollowerIsReplacedAndNotPreferredAgain() {
+    starveWhileOthersAreALittleLate(E, List.of(C, D));
+
+    assertThat(story.sequencer()).contains(B);
+    story.runFor(Duration.ofMinutes(1));
+    assertThat(story.sequencer()).contains(B);
+    story.finish();
+  }
+
+  @Test
+  void aSlowFollowerAndOneThatIsALittleLateChangeNoSequencer() {
+    starveWhileOthersAreALittleLate(E, List.of(D));
+
+    assertThat(causes()).doesNotContain(View.Cause.FAILOVER);
+    story.finish();
+  }
+
+  /** For eight seconds, on the way to the sequencer. The others' messages take 0.3 s. */
+  private void starveWhileOthersAreALittleLate(NodeId starved, List<NodeId> others) {
+    story.limitBandwidth(starved, A, BYTES_PER_SECOND);
+    others.forEach(other -> story.limitBandwidth(other, A, BYTES_PER_SECOND));
+    story.send(manager.prepare(enqueueOf(12)), starved);
+    for (int i = 0; i < 8; i++) {
+      for (NodeId other : others) {
+        NewTask.Builder task = taskOf(other + "t" + i, 3 * BYTES_PER_SECOND / 10);
+        story.send(manager.prepare(Verbs.enqueue(Queues.PICK, task)), other);
+      }
+      story.runFor(Duration.ofSeconds(1));
+    }
+  }
+
+  @Test
   void aNodeThatIsMendedAndRestartedGetsItsGroupBack() {
     story.limitSize(A, LARGE_BYTES);
     story.send(manager.prepare(largeEnqueue()), B);
@@ -229,7 +281,11 @@ final class SlowLinkScenariosTest extends DeviceStory {
   }
 
   private static NewTask.Builder largeTask(String id) {
-    return Verbs.task(id).setPayload(ByteString.copyFromUtf8('"' + "x".repeat(LARGE_BYTES) + '"'));
+    return taskOf(id, LARGE_BYTES);
+  }
+
+  private static NewTask.Builder taskOf(String id, int bytes) {
+    return Verbs.task(id).setPayload(ByteString.copyFromUtf8('"' + "x".repeat(bytes) + '"'));
   }
 
   private static boolean isLarge(Packet packet) {
