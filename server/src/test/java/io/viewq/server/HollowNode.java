@@ -41,7 +41,11 @@ final class HollowNode implements FailureDetector.Output, AutoCloseable {
             identity,
             Purpose.HEARTBEAT,
             loop,
-            (from, frame) -> detector.receive(from, Heartbeat.decode(frame)));
+            (from, frame) -> {
+              if (frame.remaining() == Heartbeat.BYTES) {
+                detector.receive(from, Heartbeat.decode(frame));
+              }
+            });
     Mesh data = new Mesh(identity, Purpose.DATA, loop, (_, _) -> {});
     loop.execute(() -> List.of(heartbeats, data).forEach(mesh -> mesh.setPeers(peers)));
     loop.every(FailureDetector.TICK_MILLIS, () -> detector.tick(health));

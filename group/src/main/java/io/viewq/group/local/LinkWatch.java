@@ -125,10 +125,9 @@ public final class LinkWatch {
         : suspicions.trusts(node);
   }
 
-  /** A link that carries much is behind because of its load, which would follow the role. */
   private boolean isClear(NodeId node, Lineup lineup) {
     if (!node.equals(self)) {
-      return flowTo(node) == Flow.CLEAR || transport.getsMuchFrom(node);
+      return worksFrom(node);
     }
     int clear = 0;
     for (NodeId replica : lineup.replicas()) {
@@ -137,12 +136,19 @@ public final class LinkWatch {
     return clear >= lineup.majority();
   }
 
-  /** Load excuses only the direction in which it travels. */
+  /** Only the leader's load is an excuse, since that would follow the role. */
+  private boolean worksFrom(NodeId node) {
+    return flowTo(node) == Flow.CLEAR
+        || transport.getsMuchFrom(node)
+        || (transport.isLateFrom(node) ? transport.sendsMuch(node) : transport.receivesMuch(node));
+  }
+
+  /** This node's load excuses only the direction in which it travels. */
   private boolean worksTo(NodeId follower) {
     return flowTo(follower) == Flow.CLEAR
         || (transport.isLateFrom(follower)
-            ? transport.getsMuchFrom(follower)
-            : transport.getsMuchTo(follower));
+            ? transport.getsMuchFrom(follower) || transport.receivesMuch(self)
+            : transport.getsMuchTo(follower) || transport.sendsMuch(self));
   }
 
   /** Says why the leader should be replaced, if it has used up its allowance. */

@@ -34,4 +34,14 @@ public interface Transport {
   default boolean getsMuchTo(NodeId peer) {
     return false;
   }
+
+  /** Whether more has lately reached all of a node's peers together than a bad uplink carries. */
+  default boolean sendsMuch(NodeId node) {
+    return false;
+  }
+
+  /** Whether as much has lately reached the node, which may be this one, from all of them. */
+  default boolean receivesMuch(NodeId node) {
+    return false;
+  }
 }

@@ -14,6 +14,7 @@ import io.viewq.server.peer.Link;
 import io.viewq.server.peer.Mesh;
 import io.viewq.server.peer.PeerPort;
 import io.viewq.server.peer.Purpose;
+import io.viewq.server.peer.Traffic;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;
@@ -53,6 +54,9 @@ final class DetectorThread implements AutoCloseable {
             node.self(), atStart, node.log()::syncs, List.of(), node.clock(), new Output());
     this.lifelines = new Lifelines(node.identity(), loop, detector::refused);
     loop.every(FailureDetector.TICK_MILLIS, this::tick);
+    ordering.watchTraffic(
+        node.identity().arrivals(),
+        (peer, note) -> loop.execute(() -> sendFrame(peer, note.encode())));
   }
 
   void start() {
@@ -119,13 +123,28 @@ final class DetectorThread implements AutoCloseable {
     bulkPace.setNeighbourBehind(ordering.suspicions().isAnyBehind());
   }
 
+  private void sendFrame(NodeId to, byte[] frame) {
+    Link link = mesh.linkTo(to);
+    if (link != null) {
+      link.send(frame.length).writeBytes(frame);
+    }
+  }
+
   private final class Input implements Mesh.Listener {
     @Override
     public void received(NodeId from, ByteBuffer frame) {
-      if (frame.remaining() != Heartbeat.BYTES) {
-        throw new BadFrameException("it sent a heartbeat of " + frame.remaining() + " bytes");
+      switch (frame.remaining()) {
+        case Heartbeat.BYTES -> detector.receive(from, Heartbeat.decode(frame));
+        case Traffic.Note.BYTES -> {
+          Traffic.Note note = Traffic.Note.decode(frame);
+          // They would pile up without bound before an ordering thread that is stuck.
+          if (!isStuck) {
+            ordering.loop().execute(() -> ordering.traffic().heard(from, note));
+          }
+        }
+        default ->
+            throw new BadFrameException("it sent a heartbeat of " + frame.remaining() + " bytes");
       }
-      detector.receive(from, Heartbeat.decode(frame));
     }
 
     @Override
@@ -142,10 +161,7 @@ final class DetectorThread implements AutoCloseable {
   private final class Output implements FailureDetector.Output {
     @Override
     public void send(NodeId to, Heartbeat heartbeat) {
-      Link link = mesh.linkTo(to);
-      if (link != null) {
-        link.send(Heartbeat.BYTES).writeBytes(heartbeat.encode());
-      }
+      sendFrame(to, heartbeat.encode());
     }
 
     @Override

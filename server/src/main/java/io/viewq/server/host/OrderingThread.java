@@ -10,16 +10,19 @@ import io.viewq.group.message.Transport;
 import io.viewq.group.replica.Replica;
 import io.viewq.server.config.MemoryPlan;
 import io.viewq.server.loop.IoLoop;
+import io.viewq.server.peer.Arrivals;
 import io.viewq.server.peer.BadFrameException;
 import io.viewq.server.peer.Link;
 import io.viewq.server.peer.Mesh;
 import io.viewq.server.peer.PeerPort;
 import io.viewq.server.peer.Purpose;
+import io.viewq.server.peer.Traffic;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +41,7 @@ final class OrderingThread {
 
   private final IoLoop loop;
   private final Mesh mesh;
+  private final Traffic traffic;
   private final EntryMemory memory;
   private final Suspicions suspicions;
   private final TransferSlots transferSlots = new TransferSlots(TRANSFER_SLOTS);
@@ -55,6 +59,7 @@ final class OrderingThread {
     this.byGroup = new ReplicaHost[node.cluster().directory() + 1];
     this.suspicions = new Suspicions(node.self(), loop, this::tellGroups);
     this.mesh = new Mesh(node.identity(), Purpose.DATA, loop, new DataListener());
+    this.traffic = new Traffic(node.self());
     loop.afterWork(
         () -> {
           node.log().commit();
@@ -111,6 +116,16 @@ final class OrderingThread {
     return suspicions;
   }
 
+  Traffic traffic() {
+    return traffic;
+  }
+
+  /** Begins to measure the links. {@code tell} is called on this thread. */
+  void watchTraffic(Arrivals arrivals, BiConsumer<NodeId, Traffic.Note> tell) {
+    loop.every(
+        Traffic.CHECK_MILLIS, () -> traffic.check(arrivals.take(suspicions.watched()), tell));
+  }
+
   /** The directory is tiny, and does not queue behind a rebuilt node's other groups. */
   TransferSlots transferSlots(int group) {
     return group == byGroup.length - 1 ? new TransferSlots(1) : transferSlots;
@@ -163,6 +178,16 @@ final class OrderingThread {
       public boolean getsMuchTo(NodeId peer) {
         Link link = mesh.linkTo(peer);
         return link != null && link.deliversMuch();
+      }
+
+      @Override
+      public boolean sendsMuch(NodeId node) {
+        return traffic.sendsMuch(node);
+      }
+
+      @Override
+      public boolean receivesMuch(NodeId node) {
+        return traffic.receivesMuch(node);
       }
     };
   }

@@ -9,10 +9,10 @@ public final class Connection {
   final IoLoop loop;
   final Channel channel;
   final Hello theirs;
-  final Incumbents incumbents;
+  final Identity identity;
 
-  Connection(IoLoop loop, Channel channel, Hello theirs, Incumbents incumbents) {
-    this.incumbents = incumbents;
+  Connection(IoLoop loop, Channel channel, Hello theirs, Identity identity) {
+    this.identity = identity;
     this.loop = loop;
     this.channel = channel;
     this.theirs = theirs;

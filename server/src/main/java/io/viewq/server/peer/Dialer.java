@@ -167,7 +167,7 @@ public final class Dialer {
       }
       isOver = true;
       identity.locator().reached(address, ip);
-      outcome.connected(new Connection(loop, channel, hello, identity.incumbents()));
+      outcome.connected(new Connection(loop, channel, hello, identity));
     }
 
     private void failed(@Nullable Throwable cause) {

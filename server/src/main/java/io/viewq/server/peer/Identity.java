@@ -30,10 +30,11 @@ public record Identity(
     @Nullable Tls tls,
     Supplier<Topology> map,
     Locator locator,
-    Incumbents incumbents) {
+    Incumbents incumbents,
+    Arrivals arrivals) {
   public Identity(
       NodeConfig config, long process, @Nullable Tls tls, Supplier<Topology> map, Locator locator) {
-    this(config, process, tls, map, locator, new Incumbents());
+    this(config, process, tls, map, locator, new Incumbents(), new Arrivals());
   }
 
   public Identity(NodeConfig config, long process, @Nullable Tls tls, Supplier<Topology> map) {

@@ -72,6 +72,7 @@ public final class Link {
   private final Channel channel;
   private final Hello theirs;
   private final Incumbents incumbents;
+  private final Arrivals arrivals;
   private final Listener listener;
   private final Agenda.Item flush;
   private final Echoes echoes = new Echoes();
@@ -90,7 +91,8 @@ public final class Link {
     this.loop = connection.loop;
     this.channel = connection.channel;
     this.theirs = connection.theirs;
-    this.incumbents = connection.incumbents;
+    this.incumbents = connection.identity.incumbents();
+    this.arrivals = connection.identity.arrivals();
     this.listener = listener;
     flush = loop.output().item(this::flush);
     checks = loop.repeat(CHECK_MILLIS, this::check);
@@ -279,6 +281,7 @@ public final class Link {
     public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
       if (message instanceof ByteBuf bytes) {
         throughput.received(bytes.readableBytes());
+        arrivals.add(peer(), bytes.readableBytes());
       }
       super.channelRead(context, message);
     }

@@ -123,7 +123,7 @@ public final class PeerPort implements AutoCloseable {
           }
           // A reset may show only when the answer is written, which then closes the channel.
           if (channel.isActive()) {
-            acceptor.accept().accept(new Connection(target, channel, hello, identity.incumbents()));
+            acceptor.accept().accept(new Connection(target, channel, hello, identity));
           }
         };
     var _ = target.netty().register(channel).addListener(_ -> target.execute(arrive));

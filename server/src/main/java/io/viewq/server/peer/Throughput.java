@@ -1,5 +1,7 @@
 package io.viewq.server.peer;
 
+import static io.viewq.server.peer.Rate.CHECKS_PER_SECOND;
+
 /**
  * Learns whether a link carries much in either direction. Only a receiver can tell, since the
  * sender's kernel takes megabytes at once, so it tells the sender.
@@ -11,15 +13,11 @@ final class Throughput {
   /** So much a second is more than a broken link carries. */
   private static final int MUCH_BYTES = 256 << 10;
 
-  private static final int CHECKS_PER_SECOND = 10;
-
-  /** About what has arrived in the last second, but so little more that a stop soon shows. */
-  private long recentBytes;
-
+  private final Rate intake = new Rate(MUCH_BYTES);
   private int checksSinceWord = CHECKS_PER_SECOND;
 
   void received(int bytes) {
-    recentBytes = Math.min(recentBytes + bytes, 2L * MUCH_BYTES);
+    intake.add(bytes);
   }
 
   void heardOfMuch() {
@@ -28,13 +26,13 @@ final class Throughput {
 
   /** Runs at each of the link's checks, and returns whether the peer is to be told of much. */
   boolean check() {
-    recentBytes -= recentBytes / CHECKS_PER_SECOND;
+    intake.check();
     checksSinceWord = Math.min(checksSinceWord + 1, CHECKS_PER_SECOND);
     return bringsMuch();
   }
 
   boolean bringsMuch() {
-    return recentBytes >= MUCH_BYTES;
+    return intake.isMuch();
   }
 
   boolean deliversMuch() {

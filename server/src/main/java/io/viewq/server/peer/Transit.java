@@ -22,7 +22,7 @@ final class Transit {
 
   void heard(long stampMillis, long nowMillis) {
     double expectedMillis = dueMillis + (stampMillis - latestStampMillis) * (1 + DRIFT);
-    dueMillis = hasStamp ? Math.min(expectedMillis, nowMillis) : nowMillis;
+    dueMillis = hasStamp ? Math.min(expectedMillis, (double) nowMillis) : nowMillis;
     latestStampMillis = stampMillis;
     hasStamp = true;
   }

@@ -30,6 +30,7 @@ import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -67,15 +68,19 @@ class MeshTest {
     }
 
     void awaitFlow(int peer, Flow expected) throws InterruptedException {
-      BlockingQueue<Flow> seen = new LinkedBlockingQueue<>();
+      awaitLink(peer, "its flow was " + expected, link -> link.flow() == expected);
+    }
+
+    void awaitLink(int peer, String what, Predicate<Link> holds) throws InterruptedException {
+      BlockingQueue<Boolean> seen = new LinkedBlockingQueue<>();
       for (int looks = 0; looks < 3_000; looks++) {
-        loop.execute(() -> seen.add(mesh.linkTo(new NodeId(peer)).flow()));
-        if (next(seen) == expected) {
+        loop.execute(() -> seen.add(holds.test(mesh.linkTo(new NodeId(peer)))));
+        if (next(seen)) {
           return;
         }
         Thread.sleep(10);
       }
-      throw new AssertionError("the flow never became " + expected);
+      throw new AssertionError("the link never showed that " + what);
     }
 
     void close() {
@@ -140,6 +145,34 @@ class MeshTest {
     one.awaitFlow(2, Flow.CLEAR);
 
     assertThat(one.events).as("the link stayed open").isEmpty();
+  }
+
+  @Test
+  void aLinkBringsLateIfThePeersStampsFallBehind() throws Exception {
+    Peer two = new Peer(2);
+    try (Socket socket = connect(2, hello(identity(cluster, 1), 2))) {
+      assertThat(next(two.events)).isEqualTo("connected n1");
+      DataOutputStream out = new DataOutputStream(socket.getOutputStream());
+      out.writeInt(Transit.STAMP);
+      out.writeLong(0);
+
+      two.awaitLink(1, "it brings late", Link::bringsLate);
+    }
+  }
+
+  @Test
+  void whatArrivesIsCountedForItsSenderWhateverTheLinkIsFor() throws Exception {
+    Identity identity = identity(cluster, 2);
+    Peer one = new Peer(identity(cluster, 1), Purpose.RELAY);
+    Peer two = new Peer(identity, Purpose.RELAY);
+    assertThat(next(one.events)).isEqualTo("connected n2");
+    assertThat(next(two.events)).isEqualTo("connected n1");
+
+    one.send(2, "x".repeat(50_000));
+    assertThat(next(two.events)).startsWith("n1: x");
+
+    assertThat(identity.arrivals().take(List.of()))
+        .hasEntrySatisfying(new NodeId(1), bytes -> assertThat(bytes).isBetween(50_000, 60_000));
   }
 
   @Test

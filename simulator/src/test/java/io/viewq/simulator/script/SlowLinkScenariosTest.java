@@ -162,6 +162,21 @@ final class SlowLinkScenariosTest extends DeviceStory {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "the others' links carry too little to show that they are faster",
+      withExceptions = AssertionError.class)
+  void aSequencerWhoseUplinkCarriesMuchButLessThanTheOthersCouldIsReplaced() {
+    story.limitBandwidth(A, Network.MUCH_BYTES_PER_SECOND);
+
+    for (int i = 0; i < 30; i++) {
+      story.send(manager.prepare(Verbs.enqueue(Queues.PICK, largeTask("t" + i))), B);
+      story.runFor(Duration.ofMillis(600));
+    }
+
+    assertThat(story.sequencer()).contains(B);
+  }
+
+  @Test
   void whatASequencerSendsDoesNotExcuseItsSlowIntake() {
     story.limitBandwidth(A, Network.MUCH_BYTES_PER_SECOND);
     for (NodeId follower : List.of(B, C, D, E)) {
