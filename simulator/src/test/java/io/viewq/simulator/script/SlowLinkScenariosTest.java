@@ -178,15 +178,15 @@ final class SlowLinkScenariosTest extends DeviceStory {
 
   @Test
   void whatASequencerSendsDoesNotExcuseItsSlowIntake() {
+    List<NodeId> followers = List.of(B, C, D, E);
     story.limitBandwidth(A, Network.MUCH_BYTES_PER_SECOND);
-    for (NodeId follower : List.of(B, C, D, E)) {
-      NewTask.Builder task = largeTask("from" + follower);
-      story.limitBandwidth(follower, A, LARGE_BYTES / 12);
-      story.send(manager.prepare(Verbs.enqueue(Queues.PICK, task)), follower);
-    }
+    followers.forEach(follower -> story.limitBandwidth(follower, A, BYTES_PER_SECOND));
 
     for (int i = 0; i < 12; i++) {
-      story.send(manager.prepare(Verbs.enqueue(Queues.PICK, largeTask("t" + i))), A);
+      for (NodeId follower : followers) {
+        NewTask.Builder task = taskOf(follower + "t" + i, LARGE_BYTES / 4);
+        story.send(manager.prepare(Verbs.enqueue(Queues.PICK, task)), follower);
+      }
       story.runFor(Duration.ofMillis(700));
     }
 
