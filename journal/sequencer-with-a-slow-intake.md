@@ -16,7 +16,7 @@ and the group gave a tenth to a third of its answers, with steady 504s. The buil
 2. One slow link counts against the sequencer if every majority needs a link that was late in the last second (`Starvation`). A follower's own bad link makes no other late.
 
 The followers may then have seen nothing wrong, so the node itself declines to take the role back for five minutes.
-On real nodes it was replaced within 10 s in 6 runs of 6.
+On real nodes it was replaced within 10 s in 8 runs of 8.
 
 **Cost.** Twelve bytes ten times a second on each data link. Each declined hand-back pauses the group for 200 ms, at most once in 10 s.
 Where round trips always take over 100 ms, one follower's bad link can move the sequencer, after waits that grow fourfold.
@@ -26,7 +26,7 @@ Where round trips always take over 100 ms, one follower's bad link can move the 
 
 ## Still open: a slower link that carries much
 
-With an uplink of 12 Mbit/s and more load than that, the sequencer stays, and over half of the requests fail, as in 6ff92d9.
+With an uplink of 12 Mbit/s and more load than that, the sequencer can stay, and over half of the requests then fail, as in 6ff92d9.
 Every measurement is then the same as on a network of 12 Mbit/s for all, since the followers send too little to show what they could.
 
 | option | verdict |
