@@ -6,7 +6,7 @@ Found by a model testing the clients, before any release had it.
 
 **Cause.** The client resolves each abandoned operation, and did so only from the head of the session's line. The next in line also slept out a pause, since nothing woke it.
 
-**Fix.** Where the cluster knows `after_applied`, that field keeps the order, so the resolves go out side by side. For a cluster of an earlier release they still go one at a time, but each wakes the next.
+**Fix.** Where the cluster knows `after_applied`, that field keeps the order, so the resolves go out side by side, but only if all that is ahead has been given up too. Without that condition, a model testing the fix saw an enqueue expire that still waited for disk space. For a cluster of an earlier release they still go one at a time, but each wakes the next.
 
 **Cost.** None.
 

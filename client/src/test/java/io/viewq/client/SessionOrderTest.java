@@ -108,6 +108,21 @@ class SessionOrderTest extends ScriptedTest {
     }
   }
 
+  /** Its record would age out first, and the cluster then takes all lower numbers for expired. */
+  @Test
+  void butNoneAheadOfAnOperationThatIsStillWanted() throws Exception {
+    cluster.identify("site");
+    Session session = open(cluster.client());
+    var calls = Stream.of("a", "b", "c").map(task -> session.cancel(task).start()).toList();
+    expect(1, 0);
+    expect(2, 1);
+    expect(3, 2);
+
+    calls.subList(1, 3).forEach(call -> call.cancel(true));
+
+    expectNothingElseSent(session);
+  }
+
   @Test
   void elsewhereEachIsResolvedAsSoonAsTheOneBeforeItIs() throws Exception {
     Session session = open(cluster.client());

@@ -117,7 +117,7 @@ final class Sender {
   }
 
   private boolean sendOne(Exchange exchange) {
-    boolean isEarly = !router.knowsAfterApplied() && order.isEarlyResolve(exchange);
+    boolean isEarly = order.isEarlyResolve(exchange, router.knowsAfterApplied());
     if (order.isBehindUnsent(exchange) || (isEarly && exchange.predecessor != null)) {
       exchange.state = State.HELD;
       return false;

@@ -12,10 +12,10 @@ import org.jspecify.annotations.Nullable;
  * remember, such as {@code INVALID_REQUEST}; its successor's next copy then names the one before.
  *
  * <p>That keeps the order only if none is decided before those ahead of it. So an operation that is
- * run again, and may be decided already, is sent only from the head of the line. Against a {@code
- * resolve}, {@code after_applied} has the cluster refuse a copy that names an aborted predecessor,
- * which then leaves the line with its answer. A cluster that does not know that field gets a {@code
- * resolve} only from the head of the line.
+ * run again, and may be decided already, is sent only from the head of the line, and the same goes
+ * for a {@code resolve}, unless only others of its kind are ahead. Against those and another
+ * process's, {@code after_applied} has the cluster refuse a copy that names an aborted predecessor,
+ * which then leaves the line with its answer.
  */
 final class SessionOrder {
   /** One session's undecided operations; never empty. */
@@ -102,10 +102,14 @@ final class SessionOrder {
 
   /**
    * Whether this is a {@code resolve} that would decide an operation out of turn. That would let
-   * the operation's successor overtake its predecessor.
+   * the operation's successor overtake its predecessor, and end the predecessor's retry window.
    */
-  boolean isEarlyResolve(Exchange exchange) {
-    if (!exchange.request().hasResolve()) {
+  boolean isEarlyResolve(Exchange exchange, boolean knowsAfterApplied) {
+    Exchange before = exchange.predecessor;
+    // One that is out has passed this test itself, so all that are ahead have been given up.
+    boolean followsItsKind =
+        before != null && before.state == Exchange.State.SENT && before.request().hasResolve();
+    if (!exchange.request().hasResolve() || (followsItsKind && knowsAfterApplied)) {
       return false;
     }
     Line line = lines.get(exchange.request().getResolve().getSession());
