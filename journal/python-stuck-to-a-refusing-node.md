@@ -6,7 +6,7 @@ Found by a model testing the clients.
 
 **Cause.** The client stays with the node that answered last, and a 401 counted as an answer. So did a page from something that is no node.
 
-**Fix.** The first such answer in a call counts as that address's failure, and the call goes on at the next. The second ends it.
+**Fix.** The first such answer in a call counts as that address's failure, and the call goes on at the next. The call ends if a second address agrees, or if no other could be reached in a whole round.
 
 **Cost.** A call with a bad token sends two requests.
 

@@ -45,6 +45,14 @@ class RetriesTest(ScriptedTest):
                 self.assertNotEqual(seen[0].port, seen[1].port)
                 self.assertEqual(seen[1].port, seen[2].port)
 
+    def test_its_word_is_not_taken_while_the_others_fail_over(self) -> None:
+        odd, busy = refusal(401, "unauthenticated"), refusal(503, "no_quorum")
+        others = [busy] * (len(self.nodes) - 1)
+        seen = self.play(odd, *others, odd, Step())
+
+        self.assertEqual(self.session.cancel("a").state, "ready")
+        self.assertEqual(seen[0].port, seen[-2].port)
+
     def test_a_slow_first_copy_outlives_any_number_of_hedges(self) -> None:
         self.enterContext(unittest.mock.patch("viewq.exchange.MAX_HEDGE_S", 0.05))
         self.play(Step(until_copies=6), SILENT)

@@ -58,7 +58,8 @@ class Exchange:
         self._fresh_s = _FRESH_S
         self._slow_downs = 0
         self._slow_uploads = 0
-        self._has_one_opinion = False
+        self._odd_place: Place | None = None
+        self._has_met_others = False
         self._fate = Fate(request.operation_id, is_change=request.is_change)
         self._refusal: ViewqError | None = None
         self._deadline = math.inf
@@ -159,11 +160,12 @@ class Exchange:
             return None
         self._copies.remove(attempt)
         self._fate.note(attempt)
+        self._has_met_others |= answer is not None and attempt.place != self._odd_place
         if answer is None or answer.status in _TRY_ELSEWHERE + _SLOW_DOWN:
             self._failed(attempt, answer)
             return None
-        if self._wants_second_opinion(answer):
-            self._has_one_opinion = True
+        if self._wants_second_opinion(attempt.place, answer):
+            self._odd_place, self._has_met_others = attempt.place, False
             self._failed(attempt, answer)
             return None
         self._nodes.prefer(attempt.place)
@@ -180,11 +182,18 @@ class Exchange:
             return answer
         return None
 
-    def _wants_second_opinion(self, answer: Answer) -> bool:
-        """One node's clock or key may be wrong, and one address may lead to something else."""
+    def _wants_second_opinion(self, place: Place, answer: Answer) -> bool:
+        """One node's clock or key may be wrong, and one address may lead to something else.
+
+        It is believed if a second agrees, or if no other could be reached since it last said so.
+        """
         is_foreign = answer.error is None and (answer.status != 200 or answer.body is None)
-        has_others = len(self._nodes.places()) > 1
-        return (answer.status == 401 or is_foreign) and has_others and not self._has_one_opinion
+        if not (answer.status == 401 or is_foreign) or len(self._nodes.places()) == 1:
+            return False
+        is_awaited = any(copy.is_sent for copy in self._copies if copy.place != place)
+        return self._odd_place is None or (
+            self._odd_place == place and (self._has_met_others or is_awaited)
+        )
 
     def _ask_again(self, place: Place) -> None:
         """A replay says which tasks have been taken away since. It is due at once."""
