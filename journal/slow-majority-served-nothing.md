@@ -16,6 +16,8 @@ Besides, a write then takes longer than the 4 s after which it gets 504, and eac
 - The sequencer times its waits for a majority that needs a stuck node. The first is an outage as before, since it cannot be told from frozen disks. After one has ended, a wait of up to twice that length
   needs only the majority's answers. Nothing changes while a majority has quick disks, and safety never rested on this proof.
 - Such a wait of over 5 s is still recorded by a view, which gives leases their grace. A holder that waits so long for each answer could not extend in time.
+- A model testing that found no grace, or too little, if the sequencer changed during such a wait or just after it. So a flush counts an outage from the first entry that no participant has seen become stable,
+  and each replica counts the grace from when it delivered the view. `soDoesOneWhoseSequencerDiesInItOrSoonAfter` shows both.
 - While entries take over 2 s to be delivered, the retry of any decided write is answered behind a barrier, as [a large one's](large-retry-without-end.md) is.
 
 Eight robots on three real nodes, one run of 70 s each on a busy machine:

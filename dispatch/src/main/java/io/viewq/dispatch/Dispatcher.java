@@ -221,7 +221,7 @@ public final class Dispatcher implements Application {
   public void viewChanged(View view, Checkpoint after) {
     advanceTo(after);
     state.apply(view);
-    service.viewChanged();
+    service.viewChanged(view);
   }
 
   @Override

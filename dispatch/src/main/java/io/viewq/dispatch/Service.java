@@ -7,6 +7,7 @@ import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Clock;
 import io.viewq.group.Group;
+import io.viewq.group.View;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import java.util.ArrayDeque;
@@ -209,7 +210,8 @@ final class Service {
   }
 
   /** A view change delays requests, and must not get them refused or held back afterwards. */
-  void viewChanged() {
+  void viewChanged(View view) {
+    timekeeper.noteOutage(view.outageMillis());
     resumedMillis = clock.monotonicMillis();
     flights.resume();
   }

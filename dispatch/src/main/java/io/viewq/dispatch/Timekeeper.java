@@ -26,6 +26,9 @@ final class Timekeeper {
   /** On a full disk, the pause after a message that has requeued all that it might. */
   static final long MERGE_PAUSE_MILLIS = 250;
 
+  /** A wait for slow disks that is longer than this ends with a view of its own. */
+  private static final long LONGEST_WAIT_MILLIS = 20_000;
+
   private final StateMachine state;
   private final Standing standing;
   private final Flights flights;
@@ -47,6 +50,19 @@ final class Timekeeper {
   /** Must hear of every entry, since this replica may be the next sequencer. */
   void beforeAdvancingTo(Checkpoint next) {
     noteGapUntil(next.timeMillis(), next.elapsedMillis());
+  }
+
+  /**
+   * A view can tell of a wait for slow disks that is not over yet, so the grace counts from its
+   * delivery. But a replica that is catching up delivers it long after the others.
+   */
+  void noteOutage(long outageMillis) {
+    boolean isRestart = outageMillis == Long.MAX_VALUE;
+    if (outageMillis > StateMachine.SHORT_OUTAGE_MILLIS && !isRestart) {
+      long backMillis =
+          Math.min(standing.groupMillis(), state.checkpoint().timeMillis() + LONGEST_WAIT_MILLIS);
+      graceEndMillis = Math.max(graceEndMillis, backMillis + StateMachine.LEASE_GRACE_MILLIS);
+    }
   }
 
   /** Must hear of each entry that ran timers. */

@@ -136,6 +136,7 @@ public final class GroupClock {
     if (unbroken.size() < majority) {
       servedMillis = NEVER;
     }
+    servedMillis = Math.min(servedMillis, waitingSince(adopted, answers));
     View last = adopted.lastView();
     long missedMillis =
         Math.max(
@@ -144,6 +145,16 @@ public final class GroupClock {
     expectedMillis = timeMillis;
     begin(next, new Times(timeMillis, missedMillis, servedMillis));
     return missedMillis;
+  }
+
+  /**
+   * Returns the time of the first entry that none of them has seen become stable. A sequencer
+   * counts a wait for slow disks as service, and only it would have told how long that wait was.
+   */
+  private static long waitingSince(GroupLog adopted, Collection<Answer> answers) {
+    long stable = answers.stream().mapToLong(it -> it.report.log().stable()).max().orElse(0);
+    long first = Math.max(stable, adopted.stable()) + 1;
+    return first <= adopted.last() ? adopted.entry(first).stamp().timeMillis() : Long.MAX_VALUE;
   }
 
   private void begin(Epoch next, Times times) {

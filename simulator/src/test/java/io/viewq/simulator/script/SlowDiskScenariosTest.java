@@ -166,6 +166,39 @@ final class SlowDiskScenariosTest extends DeviceStory {
     story.finish();
   }
 
+  /** The sequencer has counted the wait as service, and its heir was not there to time it. */
+  @ParameterizedTest
+  @CsvSource({"4500, 3000, 0", "6500, 2500, 0", "8000, 0, 7"})
+  void soDoesOneWhoseSequencerDiesInItOrSoonAfter(int beforeMillis, int afterMillis, int upMillis) {
+    hold("x", ofSeconds(12));
+    stallBehindA(ofMillis(4_500));
+    setMostDisksStalled(false);
+    keepBusy(A, 1);
+
+    stallBehindA(ofMillis(beforeMillis));
+    setMostDisksStalled(afterMillis > 0);
+    story.runFor(ofMillis(upMillis));
+    story.crash(A);
+    story.runFor(ofMillis(afterMillis));
+    setMostDisksStalled(false);
+
+    story.runFor(ofMillis(29_900 - upMillis));
+    assertThat(story.stateOf("x", B)).isEqualTo(TaskState.CLAIMED);
+    story.runFor(ofSeconds(5));
+    assertThat(story.stateOf("x", B)).isEqualTo(TaskState.OVERDUE);
+    story.finish();
+  }
+
+  private void stallBehindA(Duration length) {
+    setMostDisksStalled(true);
+    var _ = manager.enqueue(A, "t" + ++tasks);
+    story.runFor(length);
+  }
+
+  private void setMostDisksStalled(boolean isStalled) {
+    Stream.of(C, D, E).forEach(node -> story.node(node).setDiskStalled(isStalled));
+  }
+
   @Test
   void aMajorityThatWasSlowAndThenFreezesStopsServing() {
     Stream.of(C, D, E).forEach(node -> story.node(node).slowDiskBy(ofMillis(1_250)));
