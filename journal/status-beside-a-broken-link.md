@@ -9,6 +9,6 @@ failure. No group served once the third was stopped.
 
 **Fix.** `/v1/node` lists the neighbours that a node suspects, in place of the checkup, which makes the disk sync. Both commands go by that list, through `Links`.
 
-**Cost.** Like `can-stop`, it errs towards fewer spare failures. The dashboard and `ViewqGroupsAtRisk` still count ready replicas alone.
+**Cost.** Like `can-stop`, it errs towards fewer spare failures.
 
 **Tests.** In `AdminCommandsTest`, `statusCountsOnlyOneEndOfABrokenLink` and `statusCallsNoServingGroupWaitingForItsBrokenLinks`.

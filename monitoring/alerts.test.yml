@@ -49,6 +49,69 @@ tests:
             exp_annotations:
               summary: "1 group(s) would stop at one more failure."
 
+  - name: a link breaks in a group of three
+    interval: 1m
+    input_series:
+      - { series: 'viewq_group_replicas{job="viewq", instance="n1", group="0"}', values: 3x20 }
+      - { series: 'viewq_group_ready{job="viewq", instance="n1", group="0"}', values: 1x20 }
+      - { series: 'viewq_group_ready{job="viewq", instance="n2", group="0"}', values: 1x20 }
+      - { series: 'viewq_group_ready{job="viewq", instance="n3", group="0"}', values: 1x20 }
+      - { series: 'viewq_group_suspected_members{job="viewq", instance="n1", group="0"}', values: 0x9 1x10 }
+      - { series: 'viewq_group_suspected_members{job="viewq", instance="n2", group="0"}', values: 0x9 1x10 }
+      - { series: 'viewq_group_suspected_members{job="viewq", instance="n3", group="0"}', values: 0x20 }
+    alert_rule_test:
+      - { alertname: ViewqGroupsAtRisk, eval_time: 9m }
+      - alertname: ViewqGroupsAtRisk
+        eval_time: 13m
+        exp_alerts:
+          - exp_labels: { job: viewq, severity: critical }
+            exp_annotations:
+              summary: "1 group(s) would stop at one more failure."
+
+  - name: in a group of five, two links of one replica break, and then a link between two others
+    interval: 1m
+    input_series:
+      - { series: 'viewq_group_replicas{job="viewq", instance="n1", group="0"}', values: 5x20 }
+      - { series: 'viewq_group_ready{job="viewq", instance="n1", group="0"}', values: 1x20 }
+      - { series: 'viewq_group_ready{job="viewq", instance="n2", group="0"}', values: 1x20 }
+      - { series: 'viewq_group_ready{job="viewq", instance="n3", group="0"}', values: 1x20 }
+      - { series: 'viewq_group_ready{job="viewq", instance="n4", group="0"}', values: 1x20 }
+      - { series: 'viewq_group_ready{job="viewq", instance="n5", group="0"}', values: 1x20 }
+      - { series: 'viewq_group_suspected_members{job="viewq", instance="n1", group="0"}', values: 2x20 }
+      - { series: 'viewq_group_suspected_members{job="viewq", instance="n2", group="0"}', values: 1x20 }
+      - { series: 'viewq_group_suspected_members{job="viewq", instance="n3", group="0"}', values: 1x20 }
+      - { series: 'viewq_group_suspected_members{job="viewq", instance="n4", group="0"}', values: 0x9 1x10 }
+      - { series: 'viewq_group_suspected_members{job="viewq", instance="n5", group="0"}', values: 0x9 1x10 }
+    alert_rule_test:
+      - { alertname: ViewqGroupsAtRisk, eval_time: 9m }
+      - alertname: ViewqGroupsAtRisk
+        eval_time: 13m
+        exp_alerts:
+          - exp_labels: { job: viewq, severity: critical }
+            exp_annotations:
+              summary: "1 group(s) would stop at one more failure."
+
+  - name: in a group of five, one replica is cut off from all, and then a link between two others breaks
+    interval: 1m
+    input_series:
+      - { series: 'viewq_group_replicas{job="viewq", instance="n1", group="0"}', values: 5x20 }
+      - { series: 'viewq_group_ready{job="viewq", instance="n1", group="0"}', values: 1x20 }
+      - { series: 'viewq_group_ready{job="viewq", instance="n2", group="0"}', values: 1x20 }
+      - { series: 'viewq_group_ready{job="viewq", instance="n3", group="0"}', values: 1x20 }
+      - { series: 'viewq_group_ready{job="viewq", instance="n4", group="0"}', values: 1x20 }
+      - { series: 'viewq_group_ready{job="viewq", instance="n5", group="0"}', values: 0x20 }
+      - { series: 'viewq_group_suspected_members{job="viewq", instance="n1", group="0"}', values: 0x9 1x10 }
+      - { series: 'viewq_group_suspected_members{job="viewq", instance="n2", group="0"}', values: 0x9 1x10 }
+      - { series: 'viewq_group_suspected_members{job="viewq", instance="n5", group="0"}', values: 4x20 }
+    alert_rule_test:
+      - { alertname: ViewqGroupsAtRisk, eval_time: 9m }
+      - alertname: ViewqGroupsAtRisk
+        eval_time: 13m
+        exp_alerts:
+          - exp_labels: { job: viewq, severity: critical }
+            exp_annotations:
+              summary: "1 group(s) would stop at one more failure."
+
   - name: a node is down, and so is another service
     interval: 1m
     input_series:

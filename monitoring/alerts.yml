@@ -23,10 +23,19 @@ groups:
             {{- else }}No node can be scraped, so all zones may be at a standstill.{{ end }}
 
       - alert: ViewqGroupsAtRisk
+        # Only one end of a broken link counts, as in `viewq status`. Both ends report it, and the
+        # links divided by the most at one replica are the fewest replicas that must be left out.
         expr: |
           count by (job) (
             (sum by (job, group) (viewq_group_ready) < max by (job, group) (viewq_group_replicas))
             == floor(max by (job, group) (viewq_group_replicas) / 2) + 1
+            or
+            (sum by (job, group) (viewq_group_ready) > max by (job, group) (viewq_group_replicas) / 2)
+            - ceil(
+              sum by (job, group) (viewq_group_suspected_members and viewq_group_ready == 1) / 2
+              / max by (job, group) (viewq_group_suspected_members > 0 and viewq_group_ready == 1)
+            )
+            <= floor(max by (job, group) (viewq_group_replicas) / 2) + 1
           )
         for: 2m
         labels: { severity: critical }

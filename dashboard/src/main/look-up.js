@@ -12,8 +12,9 @@ const MAX_CONTENTS = 10;
 /**
  * @typedef {object} Findings
  * @property {Task[]} tasks
- * @property {string} gap why tasks may be missing; empty only if none can be
+ * @property {string} gap what failed, so that tasks may be missing; empty if nothing did
  * @property {string} none what it means if there are no tasks and no gap
+ * @property {string} [limit] what the token may not look up
  */
 
 /**
@@ -55,21 +56,41 @@ async function inOneZone(name, zone) {
   if (!zone) {
     return { tasks: [], gap: "This token must name the zone to look in.", none: "" };
   }
-  const answers = await Promise.allSettled(
-    spellingsOf(zone).flatMap((where) =>
-      spellingsOf(name).flatMap((what) => exactLookUps(where, what)),
-    ),
+  const places = spellingsOf(zone).flatMap((where) =>
+    spellingsOf(name).map((what) => ({ where, what })),
   );
-  const failure = answers
-    .flatMap((answer) => (answer.status === "rejected" ? [answer.reason] : []))
-    .find((error) => !(error instanceof ApiError && error.code === "task_not_found"));
+  const [ofWorkers, ofOthers] = await Promise.all([
+    settled(places.map(({ where, what }) => heldBy(where, what))),
+    settled(places.flatMap(({ where, what }) => tasksAndLocks(where, what))),
+  ]);
+  const isLimited = ofWorkers.errors.some((error) => hasCode(error, "forbidden"));
+  const [failure] = [
+    ...ofOthers.errors.filter((error) => !hasCode(error, "task_not_found")),
+    ...ofWorkers.errors.filter((error) => !hasCode(error, "forbidden")),
+  ];
+  const absence = isLimited ? "No task or held lock has" : "Found nothing by";
   return {
-    tasks: distinct(
-      answers.flatMap((answer) => (answer.status === "fulfilled" ? answer.value : [])),
-    ),
+    tasks: distinct([...ofWorkers.tasks, ...ofOthers.tasks]),
     gap: failure ? messageOf(failure) : "",
-    none: "Found nothing by exactly this name in exactly this zone. This token cannot try other spellings.",
+    none: `${absence} exactly this name in exactly this zone. This token cannot try other spellings.`,
+    limit: isLimited
+      ? "This token may not look up other workers, so it does not show what one of this name holds."
+      : "",
   };
+}
+
+/** @param {Promise<Task[]>[]} lookUps */
+async function settled(lookUps) {
+  const answers = await Promise.allSettled(lookUps);
+  return {
+    tasks: answers.flatMap((answer) => (answer.status === "fulfilled" ? answer.value : [])),
+    errors: answers.flatMap((answer) => (answer.status === "rejected" ? [answer.reason] : [])),
+  };
+}
+
+/** @param {unknown} error @param {string} code */
+function hasCode(error, code) {
+  return error instanceof ApiError && error.code === code;
 }
 
 /** @param {string} typed */
@@ -77,14 +98,18 @@ function spellingsOf(typed) {
   return [...new Set([typed, ...readingsOf(typed.trim() || typed)])];
 }
 
+/** @param {string} zone @param {string} worker @returns {Promise<Task[]>} */
+async function heldBy(zone, worker) {
+  /** @type {{held: Task[]}} */
+  const { held } = await getExactly(zonePath(zone, "workers", worker));
+  return held.map((task) => ({ ...task, zone, holder: worker }));
+}
+
 /** @param {string} zone @param {string} name @returns {Promise<Task[]>[]} */
-function exactLookUps(zone, name) {
+function tasksAndLocks(zone, name) {
   /** @template T @param {string} kind @returns {Promise<T>} */
   const read = async (kind) => getExactly(zonePath(zone, kind, name));
   return [
-    read("workers").then((/** @type {{held: Task[]}} */ { held }) =>
-      held.map((task) => ({ ...task, zone, holder: name })),
-    ),
     read("tasks").then((/** @type {Task} */ task) => [{ ...task, zone }]),
     read("locks").then((/** @type {{task?: Task}} */ { task }) =>
       task ? [{ ...task, zone }] : [],

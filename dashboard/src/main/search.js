@@ -86,7 +86,7 @@ function restAfter({ tasks, gap }, tookMs) {
  * A mistyped zone must hide nothing, so what other zones have is listed after what this one has.
  * @param {import("./look-up.js").Findings} findings @param {string} zone @param {string} prefix
  */
-async function contentOf({ tasks, gap, none }, zone, prefix) {
+async function contentOf({ tasks, gap, none, limit }, zone, prefix) {
   const wanted = folded(zone);
   const isHere = (/** @type {Task} */ task) => !wanted || folded(task.zone) === wanted;
   const elsewhere = tasks.filter((task) => !isHere(task));
@@ -97,19 +97,23 @@ async function contentOf({ tasks, gap, none }, zone, prefix) {
     elsewhere: elsewhere.length,
     gap: isForbidden ? `This token is only for zones whose names begin with '${prefix}'.` : gap,
     none,
+    limit,
   };
 }
 
 /** @param {Awaited<ReturnType<typeof contentOf>>} content
  * @param {ReturnType<typeof arrange>} rows */
-function render({ unlisted, elsewhere, gap, none }, rows) {
+function render({ unlisted, elsewhere, gap, none, limit }, rows) {
   if (rows.length === 0) {
-    return [gap ? note("problem", `Not known. ${printable(gap)}`) : note("empty", none)];
+    return gap
+      ? [note("problem", `Not known. ${printable(gap)}`)]
+      : [note("empty", none), limit && note("problem", limit)];
   }
   return [
     gap && note("problem", `Incomplete. ${printable(gap)}`),
     elsewhere > 0 && note("problem", `Found ${number(elsewhere)} outside the zone that you named.`),
-    taskTable(rows, COLUMNS),
+    taskTable(rows, gap !== "", COLUMNS),
+    limit && note("quiet", limit),
     unlisted > 0 && note("quiet", `And ${number(unlisted)} more.`),
   ];
 }

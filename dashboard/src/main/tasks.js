@@ -7,9 +7,10 @@ const TONES = { overdue: "poor", dead: "bad", completed: "good" };
 
 /**
  * @param {(Task | import("./steady-rows.js").Gap)[]} rows
+ * @param {boolean} isPartial whether a task that is missing may still belong here
  * @param {import("./dom.js").Column<Task>[]} extraColumns
  */
-export function taskTable(rows, extraColumns = []) {
+export function taskTable(rows, isPartial, extraColumns = []) {
   /** @type {import("./dom.js").Column<Task>[]} */
   const columns = [
     { title: "State", cell: badges },
@@ -21,15 +22,16 @@ export function taskTable(rows, extraColumns = []) {
     ...extraColumns,
     { title: "", isNumber: true, cell: releaseButton },
   ];
+  const absence = isPartial ? "Not known: this list is incomplete." : "A task has left this list.";
   return table(
     columns,
-    rows.map((row) => (isGap(row) ? gapRow(row.gapPx, columns.length) : row)),
+    rows.map((row) => (isGap(row) ? gapRow(row.gapPx, columns.length, absence) : row)),
   );
 }
 
-/** @param {number} heightPx @param {number} colSpan */
-function gapRow(heightPx, colSpan) {
-  const row = el("tr", { className: "gap" }, el("td", { colSpan }, "A task has left this list."));
+/** @param {number} heightPx @param {number} colSpan @param {string} text */
+function gapRow(heightPx, colSpan, text) {
+  const row = el("tr", { className: "gap" }, el("td", { colSpan }, text));
   row.style.height = `${heightPx}px`;
   return row;
 }

@@ -10,7 +10,11 @@ const MAX_NODES_NAMED = 5;
 
 /** @param {Overview} overview @returns {Verdict} */
 export function verdictOn({ groups, directory, nodes }) {
-  const troubles = [...troublesOf(nodes), ...troubleOfDirectory(directory)];
+  const ofNodes = troublesOf(nodes);
+  const troubles = [
+    ...(ofNodes.length > 0 ? ofNodes : troubleOfLinks(groups)),
+    ...troubleOfDirectory(directory),
+  ];
   const { tone, headline } = verdictOnGroups(groups);
   const ready = nodes.filter((node) => node.vitals?.ready).length;
   const isAlone =
@@ -27,6 +31,14 @@ export function verdictOn({ groups, directory, nodes }) {
       ...doubt,
     ].join(" "),
   };
+}
+
+/** Says why a group is weak though every node is well. @param {GroupHealth[]} groups */
+function troubleOfLinks(groups) {
+  const cutOff = groups
+    .flatMap((group) => group.not_ready)
+    .find(({ reason }) => reason.startsWith("cut off"));
+  return cutOff ? [`${cutOff.node}: ${cutOff.reason}.`] : [];
 }
 
 /** @param {GroupHealth} directory */

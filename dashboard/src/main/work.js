@@ -84,6 +84,8 @@ function showStranded(sweeps, gaps = gapsIn(sweeps, "tasks")) {
   );
   show("stranded", [tasks, gaps], () => [
     gaps && note("problem", gaps),
-    tasks.length > 0 ? taskTable(tasks) : !gaps && note("empty", "No task is overdue or dead."),
+    tasks.length > 0
+      ? taskTable(tasks, gaps !== "")
+      : !gaps && note("empty", "No task is overdue or dead."),
   ]);
 }

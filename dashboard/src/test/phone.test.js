@@ -138,3 +138,19 @@ test("a row that is pushed along cannot be pressed at once", async (t) => {
 
   assert.equal(await releaseButton(page, "pushed-1").isEnabled(), false);
 });
+
+test("a task whose group does not answer is not said to have left the list", async (t) => {
+  const page = await openWithStranded(t, "silent", [1, 2]);
+  await sees(page, "#stranded tr", "silent-2");
+
+  await page.route("**/v1/tasks?*", async (route) => {
+    /** @type {{tasks: Task[]}} */
+    const { tasks } = await (await route.fetch()).json();
+    const rest = tasks.filter(({ id }) => id !== "silent-2");
+    await route.fulfill({ json: { tasks: rest, unavailable_groups: [1] } });
+  });
+
+  await releaseButton(page, "silent-2").waitFor({ state: "detached" });
+  assert.match(await page.locator("#stranded .gap").innerText(), /Not known/);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+});

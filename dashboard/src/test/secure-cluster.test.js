@@ -59,8 +59,16 @@ test("a device's token can only look tasks up", async (t) => {
   await sees(page, "#found tr", "order-1");
   await find(page, " order-1 ", "wh07-dock ");
   await sees(page, "#found tr", "wh07-dock");
+  assert.doesNotMatch(await page.locator("#found").innerText(), /Incomplete/);
+  await sees(page, "#found", "may not look up other workers");
   await find(page, "robot-12", "wh08-dock");
-  await sees(page, "#found", "Not known.");
+  await sees(
+    page,
+    "#found",
+    /No task or held lock has exactly this name.*may not look up other workers/,
+  );
+  await find(page, "dana", "wh08-dock");
+  await sees(page, "#found", "Found nothing by exactly this name");
   await find(page, "..", "wh08-dock");
   await sees(page, "#found", "Use the command line");
   const headers = { Authorization: `Bearer ${token.trim()}` };
@@ -96,4 +104,14 @@ test("a token that expires leads back to the sign-in", async (t) => {
   const page = await signIn(t, cluster.token("read-only", "--expires", "8s"));
 
   await sees(page, "#sign-in-problem", "The token expired");
+});
+
+test("what a device's token may not look up hides no outage", async (t) => {
+  const page = await signIn(t, cluster.token("device"));
+  await sees(page, "#verdict", "does not show the nodes and groups");
+  await page.route("**/locks/*", (route) => route.abort());
+
+  await find(page, "pallet-7", "wh08-dock");
+
+  await sees(page, "#found", "Not known. The node does not answer.");
 });

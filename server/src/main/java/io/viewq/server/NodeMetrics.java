@@ -120,10 +120,19 @@ final class NodeMetrics {
         "Members of the last view delivered.",
         group -> group.delivered().view().map(view -> view.members().size()).orElse(0));
     perGroup(
+        "viewq_group_suspected_members",
+        "Members of the last view delivered that this node suspects, as across a broken link.",
+        group -> group.delivered().view().map(this::suspectedMembersOf).orElse(0L));
+    perGroup(
         "viewq_group_replicas",
         "Replicas in the roster of the last view delivered.",
         group ->
             group.delivered().view().map(v -> v.roster().lineup().replicas().size()).orElse(0));
+  }
+
+  private long suspectedMembersOf(View view) {
+    Suspicions suspicions = host.suspicions();
+    return view.members().stream().filter(suspicions::isSuspected).count();
   }
 
   private void addPeers(Suspicions suspicions) {

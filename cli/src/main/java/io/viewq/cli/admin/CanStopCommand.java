@@ -6,6 +6,7 @@ import io.viewq.cli.ClusterOptions;
 import io.viewq.cli.ExitCode;
 import io.viewq.cli.text.Output;
 import io.viewq.server.config.Address;
+import io.viewq.server.topology.Links;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -52,7 +53,7 @@ public final class CanStopCommand implements Callable<Integer> {
       List<String> stopping =
           names.stream().flatMap(name -> find(health, name).stream()).distinct().toList();
       Checkups checkups = nodes.checkUp(standIns(health, stopping));
-      Links links = Links.among(health.nodes());
+      Links links = health.links();
       List<Health.Group> endangered =
           endangered(health.groups().stream(), stopping, checkups, links).toList();
       Health.Group directory =

@@ -2,6 +2,7 @@ package io.viewq.cli.admin;
 
 import static java.util.Objects.requireNonNull;
 
+import io.viewq.server.topology.Links;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

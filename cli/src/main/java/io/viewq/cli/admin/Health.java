@@ -1,9 +1,12 @@
 package io.viewq.cli.admin;
 
+import static java.util.stream.Collectors.toMap;
+
 import io.viewq.cli.admin.NodeReport.Replica;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.NodeAddress;
 import io.viewq.server.config.Address;
+import io.viewq.server.topology.Links;
 import io.viewq.server.topology.Majority;
 import java.util.ArrayList;
 import java.util.List;
@@ -126,9 +129,13 @@ record Health(String clusterId, List<Node> nodes, List<Group> groups, Group dire
         directory);
   }
 
+  Links links() {
+    return new Links(nodes.stream().collect(toMap(Node::node, Node::suspected)));
+  }
+
   /** Counts only one end of each broken link as ready. */
   Health withoutCutOff() {
-    Links links = Links.among(nodes);
+    Links links = links();
     return new Health(
         clusterId,
         nodes,

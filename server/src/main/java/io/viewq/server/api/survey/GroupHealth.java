@@ -1,5 +1,6 @@
 package io.viewq.server.api.survey;
 
+import io.viewq.server.topology.Links;
 import io.viewq.server.topology.Majority;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * One group, by its replicas' reports.
  *
  * @param sequencer null unless it serves
+ * @param ready with only one end of each broken link
  * @param canLose how many more of its ready replicas may fail with the group still serving
  */
 record GroupHealth(
@@ -30,7 +32,8 @@ record GroupHealth(
 
   record Unready(String node, String reason) {}
 
-  static GroupHealth of(int group, List<String> roster, Function<String, Finding> findings) {
+  static GroupHealth of(
+      int group, List<String> roster, Function<String, Finding> findings, Links links) {
     List<String> ready = new ArrayList<>();
     List<Unready> notReady = new ArrayList<>();
     Report.Replica newest = null;
@@ -44,6 +47,13 @@ record GroupHealth(
         notReady.add(new Unready(node, whyNotReady(finding, replica)));
       }
     }
+    links
+        .cutOffAmong(ready)
+        .forEach(
+            (node, why) -> {
+              ready.remove(node);
+              notReady.add(new Unready(node, why));
+            });
     boolean isKnown = roster.stream().map(findings).noneMatch(Finding.Unasked.class::isInstance);
     State state = newest == null ? State.WAITING : State.SERVING;
     return new GroupHealth(

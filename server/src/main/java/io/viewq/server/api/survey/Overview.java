@@ -1,9 +1,12 @@
 package io.viewq.server.api.survey;
 
+import static java.util.stream.Collectors.toMap;
+
 import io.viewq.group.NodeId;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.NodeAddress;
 import io.viewq.server.config.Address;
+import io.viewq.server.topology.Links;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -51,6 +54,11 @@ record Overview(
             .filter(Finding.Reported.class::isInstance)
             .map(Finding.Reported.class::cast)
             .toList();
+    Links links =
+        new Links(
+            reported.stream()
+                .map(Finding.Reported::report)
+                .collect(toMap(Report::node, Report::suspected)));
     return new Overview(
         map.getClusterId(),
         nameOf(map.getNode()),
@@ -59,12 +67,13 @@ record Overview(
             .map(node -> node(node, roles.stateOf(node.getNumber()), findings))
             .toList(),
         IntStream.range(0, map.getGroupsCount())
-            .mapToObj(group -> GroupHealth.of(group, rosterOf(map, group), findings))
+            .mapToObj(group -> GroupHealth.of(group, rosterOf(map, group), findings, links))
             .toList(),
         GroupHealth.of(
             map.getGroupsCount(),
             roles.directory().stream().sorted().map(NodeId::toString).toList(),
-            findings),
+            findings,
+            links),
         Timeline.of(
             reported.stream().flatMap(found -> found.report().changes().stream()),
             map.getGroupsCount()));

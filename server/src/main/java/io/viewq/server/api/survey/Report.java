@@ -1,5 +1,7 @@
 package io.viewq.server.api.survey;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -7,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * What one node says of itself to a survey.
  *
  * @param clockMs the node's monotonic clock, for turning two reports' totals into rates
+ * @param suspected the neighbours that it does not trust just now
  * @param replicas with the directory's, whose number follows the last group's
  * @param changes the newest view changes that it has seen since it started
  */
@@ -16,8 +19,13 @@ record Report(
     long clockMs,
     Vitals vitals,
     Traffic traffic,
+    List<String> suspected,
     List<Replica> replicas,
     List<Change> changes) {
+
+  Report {
+    suspected = requireNonNullElse(suspected, List.of()); // Earlier releases do not say.
+  }
 
   record Vitals(
       boolean ready, boolean stuck, boolean diskLow, long diskFreeBytes, long connections) {}

@@ -67,6 +67,7 @@ final class Reporter {
             .filter(series -> !IGNORED_VERBS.contains(series.getLabels().get("verb")))
             .map(Reporter::trafficOf)
             .reduce(Traffic.NONE, Traffic::plus),
+        backend.suspected().stream().map(NodeId::toString).toList(),
         replicas.stream().map(Reporter::replicaOf).toList(),
         replicas.stream()
             .flatMap(replica -> replica.recent().stream().map(seen -> changeOf(replica, seen)))

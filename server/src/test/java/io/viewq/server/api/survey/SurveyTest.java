@@ -28,6 +28,7 @@ class SurveyTest {
   private String answeringCluster = "c1";
   private boolean replicasAreReady = true;
   private Roles roles = new Roles(List.of(), Map.of());
+  private Map<Integer, List<String>> suspected = Map.of();
   private long nowMillis;
   private long requests;
 
@@ -46,6 +47,31 @@ class SurveyTest {
     assertThat(group.state()).isEqualTo(State.WAITING);
     assertThat(group.sequencer()).isNull();
     assertThat(group.notReady()).contains(new Unready("n1", "waiting for a majority"));
+  }
+
+  @Test
+  void onlyOneEndOfABrokenLinkCounts() {
+    suspected = Map.of(2, List.of("n5"), 3, List.of("n5"));
+
+    GroupHealth group = nextRound().groups().getFirst();
+
+    assertThat(group.state()).isEqualTo(State.SERVING);
+    assertThat(group.canLose()).isEqualTo(1);
+    assertThat(group.ready()).containsExactly("n1", "n2", "n3", "n4");
+    assertThat(group.notReady()).containsExactly(new Unready("n5", "cut off from n2, n3"));
+  }
+
+  @Test
+  void aSuspectedNodeThatIsDownCountsOnce() {
+    down.add(5);
+    suspected = Map.of(1, List.of("n5"), 2, List.of("n5"));
+
+    assertThat(nextRound().groups().getFirst().canLose()).isEqualTo(1);
+  }
+
+  @Test
+  void anEarlierReleasesReportSuspectsNobody() {
+    assertThat(Json.MAPPER.readValue("{\"clock_ms\":1}", Report.class).suspected()).isEmpty();
   }
 
   @Test
@@ -165,6 +191,7 @@ class SurveyTest {
             new Report.Vitals(replicasAreReady, false, false, 0, 0),
             new Traffic(
                 total, 0, List.of(new Traffic.Bucket(10, 0), new Traffic.Bucket(20, total))),
+            suspected.getOrDefault(number, List.of()),
             IntStream.range(0, map.getGroupsCount())
                 .filter(group -> map.getGroups(group).getReplicasList().contains(number))
                 .mapToObj(

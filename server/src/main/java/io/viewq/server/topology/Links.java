@@ -1,7 +1,6 @@
-package io.viewq.cli.admin;
+package io.viewq.server.topology;
 
 import static java.util.Comparator.comparingInt;
-import static java.util.stream.Collectors.toMap;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -9,16 +8,12 @@ import java.util.List;
 import java.util.Map;
 
 /** Whom each node suspects, by name, and so which replicas could go on together. */
-record Links(Map<String, List<String>> suspected) {
-  static Links among(List<Health.Node> nodes) {
-    return new Links(nodes.stream().collect(toMap(Health.Node::node, Health.Node::suspected)));
-  }
-
+public record Links(Map<String, List<String>> suspected) {
   /**
    * Returns the replicas to leave out, each with its reason, so that all the others reach each
    * other. Two may both be ready only because their present sequencer joins them.
    */
-  Map<String, String> cutOffAmong(List<String> replicas) {
+  public Map<String, String> cutOffAmong(List<String> replicas) {
     Map<String, String> cutOff = new HashMap<>();
     List<String> left = new ArrayList<>(replicas);
     while (left.stream().anyMatch(node -> !cutOffFrom(node, left).isEmpty())) {
