@@ -90,7 +90,17 @@ final class Mover {
         report(host, status.lineup());
       }
     }
+    peers.addAll(neighboursInUnsavedMap());
     link(peers);
+  }
+
+  /**
+   * Others act on a map that this node may be unable to save. Without a link they would suspect it,
+   * and pass it no requests for any of its groups.
+   */
+  private List<NodeId> neighboursInUnsavedMap() {
+    Topology newest = node.directory().map();
+    return newest.version() > map.version() ? newest.neighboursOf(node.self()) : List.of();
   }
 
   private boolean seatsThisNode(int group) {
