@@ -24,8 +24,8 @@ final class Branch implements Link.Listener {
     /** Returns the newest map here. */
     Register.Content newest();
 
-    /** Notes the version that the other end has, which may take long to arrive. */
-    void announced(long version);
+    /** Notes word of a map, which may be no newer than the newest. See {@link AwaitedMap}. */
+    void announced(long version, int rounds);
 
     /** Notes that the other end has no newer map than the newest here. */
     void heard(NodeId peer);
@@ -85,6 +85,20 @@ final class Branch implements Link.Listener {
     }
   }
 
+  /** Renews the word of a map that this link is bringing. */
+  void announceAgain() {
+    if (isBringingMap()) {
+      end.announced(theirVersion, AwaitedMap.ROUNDS);
+    }
+  }
+
+  /** Tells the other end of a map that neither end has yet. */
+  void tell(DirectoryFrame.Awaits word) {
+    if (theirVersion < word.version() && link.hasRoom()) {
+      word.sendOn(link);
+    }
+  }
+
   void ask(Proposal proposal, int hops, CompletableFuture<Verdict> verdict) {
     long id = ++lastId;
     asked.put(id, verdict);
@@ -101,7 +115,7 @@ final class Branch implements Link.Listener {
     switch (DirectoryFrame.decode(frame)) {
       case DirectoryFrame.Has(long version) -> {
         theirVersion = version;
-        end.announced(version);
+        end.announced(version, AwaitedMap.ROUNDS);
         update();
         if (version > 0 && version <= end.newest().version()) {
           compared();
@@ -114,6 +128,7 @@ final class Branch implements Link.Listener {
             end.pass(proposal, hops + 1)
                 .thenAccept(verdict -> new DirectoryFrame.Answers(id, verdict).sendOn(link));
       }
+      case DirectoryFrame.Awaits(long version, int rounds) -> end.announced(version, rounds);
       case DirectoryFrame.Answers(long id, Verdict verdict) ->
           Optional.ofNullable(asked.get(id)).ifPresent(waiting -> waiting.complete(verdict));
     }

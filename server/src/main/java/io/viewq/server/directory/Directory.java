@@ -66,6 +66,7 @@ public final class Directory implements AutoCloseable {
   private final Uplink uplink;
   private final Visitor visitor;
   private final RollCall rollCall;
+  private final AwaitedMap awaited = new AwaitedMap();
   private final Branch.End end = new ThisEnd();
   private final Set<Branch> branches = new LinkedHashSet<>();
   private final Set<Change> reporting = new HashSet<>();
@@ -77,7 +78,6 @@ public final class Directory implements AutoCloseable {
   private volatile int ticksSinceRollCall;
   private volatile boolean wasCalledByAddedNode;
   private volatile boolean leavesFoundingToOthers;
-  private volatile long newestAnnounced;
   private volatile boolean isInTouch;
   private volatile boolean isReady;
 
@@ -126,6 +126,7 @@ public final class Directory implements AutoCloseable {
     loop.every(TICK_MILLIS, () -> tick(saved));
     loop.every(REPORT_MILLIS, this::reportStart);
     loop.every(REPORT_MILLIS, this::revokeAgain);
+    loop.every(AwaitedMap.ROUND_MILLIS, this::tellOfAwaitedMap);
     loop.every(MapCache.RETRY_MILLIS, cache::renewSeed);
     loop.start();
   }
@@ -153,9 +154,9 @@ public final class Directory implements AutoCloseable {
     return isInTouch;
   }
 
-  /** Whether another node has said that it has a newer map than has arrived here. */
+  /** Whether there is word of a newer map than has arrived. Only for the directory's thread. */
   public boolean knowsOfNewerMap() {
-    return newestAnnounced > map().version();
+    return awaited.isNewerThan(map().version());
   }
 
   /** Whether a newer map is on its way here. Only for the directory's thread. */
@@ -305,6 +306,14 @@ public final class Directory implements AutoCloseable {
     }
   }
 
+  private void tellOfAwaitedMap() {
+    branches.forEach(Branch::announceAgain);
+    DirectoryFrame.Awaits word = awaited.endRound();
+    if (knowsOfNewerMap()) {
+      branches.forEach(branch -> branch.tell(word));
+    }
+  }
+
   private void reportStart() {
     if (map().find(self).filter(member -> member.state() == Member.State.JOINING).isPresent()) {
       report(new Change.Started(self));
@@ -342,8 +351,10 @@ public final class Directory implements AutoCloseable {
     }
 
     @Override
-    public void announced(long version) {
-      newestAnnounced = Math.max(newestAnnounced, version);
+    public void announced(long version, int rounds) {
+      if (version > map().version()) {
+        awaited.hear(version, rounds);
+      }
     }
 
     @Override

@@ -23,6 +23,9 @@ sealed interface DirectoryFrame {
 
   record Answers(long id, Verdict verdict) implements DirectoryFrame {}
 
+  /** Passes on word of an {@link AwaitedMap}, which the sender does not have. */
+  record Awaits(long version, int rounds) implements DirectoryFrame {}
+
   default void sendOn(Link link) {
     Encoder out = new Encoder(64);
     ByteBuffer frame =
@@ -33,6 +36,7 @@ sealed interface DirectoryFrame {
                   out.number(3).number(id).number(hops).bytes(TopologyJson.pack(proposal));
               case Answers(long id, Verdict verdict) ->
                   out.number(4).number(id).bytes(TopologyJson.pack(verdict));
+              case Awaits(long version, int rounds) -> out.number(5).number(version).number(rounds);
             })
             .toBuffer();
     link.send(frame.remaining()).writeBytes(frame);
@@ -51,6 +55,7 @@ sealed interface DirectoryFrame {
                     in.upTo(Byte.MAX_VALUE),
                     TopologyJson.unpack(in.bytes(), Proposal.class));
             case 4 -> new Answers(in.natural(), TopologyJson.unpack(in.bytes(), Verdict.class));
+            case 5 -> new Awaits(in.natural(), in.upTo(AwaitedMap.ROUNDS));
             default -> throw new BadFrameException("it sent a frame of an unknown kind");
           });
     } catch (IllegalArgumentException | IOException e) {

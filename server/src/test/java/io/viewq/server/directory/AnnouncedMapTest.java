@@ -62,21 +62,29 @@ class AnnouncedMapTest {
   }
 
   @Test
-  void aNodeTakesNoTokenWhileItKnowsOfANewerMap() throws Exception {
+  void nodesTakeNoTokenWhileANewerMapIsOnItsWayToOneOfThem() throws Exception {
     foundAndStop();
     NodeId late = anyOf(cluster.names(), first.directoryReplicas());
     NodeId partner = anyOf(first.replicasOf(first.groupsOf(late).getFirst()), List.of(late));
     Backend told = start(late);
-    announceANewerMap(anyOf(cluster.names(), List.of(late, partner)), late);
+    Backend untold;
+    try (IoLoop loop = new IoLoop("announcer", failures::add)) {
+      announceANewerMap(loop, anyOf(cluster.names(), List.of(late, partner)), late);
 
-    Backend untold = start(partner);
-    await("the other node to take tokens", untold::isServing);
-    await(
-        "a ready replica",
-        () -> told.replicas().join().stream().anyMatch(replica -> replica.status().ready()));
-    Thread.sleep(4_000); // Twice the patience that it would otherwise have.
+      untold = start(partner);
+      await("ready replicas", () -> hasReadyReplica(told) && hasReadyReplica(untold));
+      // Longer than the word lasts unless it is renewed.
+      Thread.sleep(AwaitedMap.ROUNDS * AwaitedMap.ROUND_MILLIS + 4_000);
 
-    assertThat(told.isServing()).isFalse();
+      assertThat(told.isServing()).isFalse();
+      assertThat(untold.isServing()).isFalse();
+    }
+
+    await("both to do without a map that nobody has", () -> told.isServing() && untold.isServing());
+  }
+
+  private static boolean hasReadyReplica(Backend node) {
+    return node.replicas().join().stream().anyMatch(replica -> replica.status().ready());
   }
 
   private void foundAndStop() throws Exception {
@@ -93,7 +101,7 @@ class AnnouncedMapTest {
   }
 
   /** The answer to a question on the same link shows that the announcement has been read. */
-  private void announceANewerMap(NodeId from, NodeId to) throws Exception {
+  private void announceANewerMap(IoLoop loop, NodeId from, NodeId to) throws Exception {
     NodeConfig config = new NodeConfig(from, cluster);
     NodeSecurity security = requireNonNull(NodeSecurity.read(home(from), config));
     Identity identity = new Identity(config, 1, security.tls(), () -> first);
@@ -110,26 +118,24 @@ class AnnouncedMapTest {
           @Override
           public void closed(Link link) {}
         };
-    try (IoLoop loop = new IoLoop("announcer", failures::add)) {
-      Dialer dialer = new Dialer(identity, Purpose.DIRECTORY, loop);
-      Dialer.Outcome announcing =
-          new Dialer.Outcome() {
-            @Override
-            public void connected(Connection connection) {
-              Link link = connection.open(listener);
-              new DirectoryFrame.Has(1_000_000).sendOn(link);
-              new DirectoryFrame.Asks(1, 0, Proposal.of(new Change.Revoke(List.of()))).sendOn(link);
-            }
+    Dialer dialer = new Dialer(identity, Purpose.DIRECTORY, loop);
+    Dialer.Outcome announcing =
+        new Dialer.Outcome() {
+          @Override
+          public void connected(Connection connection) {
+            Link link = connection.open(listener);
+            new DirectoryFrame.Has(1_000_000).sendOn(link);
+            new DirectoryFrame.Asks(1, 0, Proposal.of(new Change.Revoke(List.of()))).sendOn(link);
+          }
 
-            @Override
-            public void failed(boolean refused) {
-              dialer.dial(to, this);
-            }
-          };
-      loop.execute(() -> dialer.dial(to, announcing));
-      loop.start();
-      answered.get();
-    }
+          @Override
+          public void failed(boolean refused) {
+            dialer.dial(to, this);
+          }
+        };
+    loop.execute(() -> dialer.dial(to, announcing));
+    loop.start();
+    answered.get();
   }
 
   private Backend start(NodeId node) throws IOException {
