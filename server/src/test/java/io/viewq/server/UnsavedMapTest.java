@@ -5,9 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.NodeId;
+import io.viewq.protocol.Replies;
+import io.viewq.protocol.Zones;
+import io.viewq.protocol.wire.GetQueue;
 import io.viewq.protocol.wire.Request;
-import io.viewq.protocol.wire.Search;
-import io.viewq.protocol.wire.Sought;
 import io.viewq.server.api.Backend;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.MemoryPlan;
@@ -27,6 +28,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Timeout;
@@ -87,19 +89,30 @@ class UnsavedMapTest {
     return obstacle;
   }
 
-  private static boolean comesToServe(Backend node, int group) throws Exception {
-    Search read =
-        Search.newBuilder().setSought(Sought.ALL_QUEUES).setLimit(1).setGroup(group).build();
+  private boolean comesToServe(Backend node, int group) throws Exception {
+    Request read =
+        Request.newBuilder()
+            .setZone(zoneIn(group))
+            .setGetQueue(GetQueue.newBuilder().setQueue("pick"))
+            .build();
     long end = System.nanoTime() + TestClusters.LIMIT_SECONDS * 1_000_000_000L;
     while (System.nanoTime() - end < 0) {
       RecordingCaller caller = new RecordingCaller();
-      node.submit(new ValidRequest(Request.newBuilder().setSearch(read).build(), 0), caller);
-      if (!caller.await().hasFailure()) {
+      node.submit(ValidRequest.of(read), caller);
+      if (!Replies.asksForRetry(caller.await().getFailure().getCode())) {
         return true;
       }
       Thread.sleep(20);
     }
     return false;
+  }
+
+  private String zoneIn(int group) {
+    return IntStream.iterate(0, number -> number + 1)
+        .mapToObj(number -> "zone" + number)
+        .filter(zone -> Zones.groupOf(zone, cluster.groups()) == group)
+        .findFirst()
+        .orElseThrow();
   }
 
   private Backend start(int number) throws IOException {
