@@ -11,6 +11,6 @@ And no transfer of the map could last: a visit ended after 2 s, and the link tow
 **Fix.** A node that has heard of a newer map takes no token until it has that, or one as new as the directory's. A link on which a newer map is on its way
 stays open, unless it falls silent, and the node asks for no further copies meanwhile. In the same run no revoked request was served, and the map arrived after about 33 s.
 
-**Cost.** If the directory is down, and the only node with a newer map dies between announcing and sending it, the starting node waits for either, or for its own restart.
+**Cost.** If the directory is down, and the only node with a newer map dies between announcing and sending it, the starting node waited for either, until [that wait got an end](wait-for-a-map-that-nobody-has.md).
 
 **Test.** `AnnouncedMapTest` shows the waiting. That a long transfer now ends was checked only on real nodes, behind a shaped link.
