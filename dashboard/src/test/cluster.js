@@ -12,12 +12,17 @@ export const PATIENCE_MS = 120_000;
 
 const VIEWQ = join(import.meta.dirname, "../../../viewq");
 
+/** Clusters of one test file may run together, so each takes the next hundred ports. */
+let clustersMade = 0;
+
+// Below the range that outgoing connections take their ports from.
+const FIRST_PORT = Number(process.env.FIRST_PORT ?? randomInt(10_000, 30_000));
+
 export class Cluster {
   #scratch = mkdtempSync(join(tmpdir(), "viewq-"));
   /** @type {Map<number, import("node:child_process").ChildProcess>} */
   #processes = new Map();
-  // Below the range that outgoing connections take their ports from.
-  #firstPort = Number(process.env.FIRST_PORT ?? randomInt(10_000, 30_000));
+  #firstPort = FIRST_PORT + 100 * clustersMade++;
   directory = join(this.#scratch, "site");
 
   /** Nodes are known by their numbers, from 1. @param {number} size @param {string[]} options */
