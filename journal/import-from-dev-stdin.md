@@ -5,3 +5,5 @@ the first while that ran, and `FILE` under its own name was not known.
 
 The identity is now the real path, with links followed. A pipe or a deleted file has none. The cost: a link that is pointed at another file is another path, and is known only by
 its rows and their number. `InterruptedImportTest.twoFilesOnDevStdinAreImportedSideBySide` shows it.
+
+A model testing the fix found that an edit through a symbolic link was then added twice, since `sed -i` puts a file in the link's place. So only paths under `/dev` and `/proc` are followed. `soIsOneThatAnEditorHasPutInThePlaceOfALink` shows it.

@@ -525,6 +525,13 @@ class ImportReadingTest extends CommandTest {
   }
 
   @Test
+  void aRowThatQuotesEveryCellMayHaveOneOfManyLines() {
+    String table = "\"id\",\"address\"\n\"o1\",\"Acme\nUnit 4,Park Road\nLeeds,UK\"\n";
+
+    assertThat(check(table).exitCode()).isZero();
+  }
+
+  @Test
   void aSecondLineOfADrawnCellIsNoTask() {
     String drawn = " sku | note\n-----+------\n S-1 | cold+\n     | wet\n S-2 | dry\n";
 

@@ -62,6 +62,16 @@ class InterruptedImportTest extends CommandTest {
   }
 
   @Test
+  void soIsOneThatAnEditorHasPutInThePlaceOfALink() throws IOException {
+    Path link = Files.createSymbolicLink(files.resolve("today.csv"), files.resolve("monday.csv"));
+    load("today.csv", ROWS, FAILS);
+
+    Files.delete(link);
+
+    assertRefused(load("today.csv", "article\na\n", SUCCEEDS), "did not finish");
+  }
+
+  @Test
   void aFileThatIsGivenIdsIsRefusedToo() throws IOException {
     load("orders.csv", ROWS, FAILS);
 

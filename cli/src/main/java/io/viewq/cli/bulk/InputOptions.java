@@ -80,10 +80,13 @@ final class InputOptions {
       return Optional.empty();
     }
     try {
-      // Each process has another file behind a link such as /dev/stdin.
-      return Optional.of(Path.of(file).toRealPath())
+      // Each process has another file behind /dev/stdin. Any other link is known by its own name,
+      // since an editor may put a file in its place.
+      Path given = Path.of(file).toAbsolutePath().normalize();
+      boolean isPerProcess = given.startsWith("/dev") || given.startsWith("/proc");
+      return Optional.of(isPerProcess ? given.toRealPath() : given)
           .filter(Files::isRegularFile)
-          .map(real -> String.join("\n", real.toString(), zone, queue));
+          .map(path -> String.join("\n", path.toString(), zone, queue));
     } catch (IOException pipeOrDeleted) {
       return Optional.empty();
     }

@@ -143,8 +143,12 @@ final class Records {
       return false;
     }
     long rows = lines.stream().skip(1).filter(each -> width(each) >= width).count();
-    boolean hasEndsOfRows = width(lines.getFirst()) >= width || !ENDS_IN_WORD.matcher(cell).find();
-    return rows > 1 || (!isByQuoter && (delimiter == '\t' || (rows == 1 && hasEndsOfRows)));
+    boolean endsInWord = ENDS_IN_WORD.matcher(cell).find();
+    if (isByQuoter) {
+      return rows > 1 && !endsInWord;
+    }
+    boolean hasEndsOfRows = width(lines.getFirst()) >= width || !endsInWord;
+    return rows > 1 || delimiter == '\t' || (rows == 1 && hasEndsOfRows);
   }
 
   private long width(String line) {
