@@ -302,10 +302,7 @@ class ChangingClusterTest {
     found(1, "--groups=1");
     await(() -> mapAt(1).groups().stream().allMatch(Placement::founded));
     // No node runs in this one, so only commands write it.
-    Path spare = Files.createDirectory(scratch.resolve("spare"));
-    for (String file : List.of("client.toml", "ca.pem", "admin.token")) {
-      Files.copy(site().resolve(file), spare.resolve(file));
-    }
+    Path spare = copyOfClientFiles();
     Path home = Files.createDirectory(spare.resolve("n1"));
     MapSeed seed = new MapSeed(home, NodeFile.read(home(1)).cluster().name());
     String first = "e".repeat(16);
@@ -561,7 +558,7 @@ class ChangingClusterTest {
     found(3, "--groups=1");
     Credentials robot = device();
     nodes.remove(3).close();
-    succeed(run("revoke", "--name=w", "--cluster=" + site()));
+    revokeFromAnotherHost("w");
     nodes.remove(1).stop();
     nodes.remove(2).stop();
     if (losesItsDisk) {
@@ -586,7 +583,7 @@ class ChangingClusterTest {
     await(() -> Files.exists(home(4).resolve("data/map")));
     nodes.remove(4).close();
     nodes.remove(5).close();
-    succeed(run("revoke", "--name=w", "--cluster=" + site()));
+    revokeFromAnotherHost("w");
     IntStream.rangeClosed(1, 3).forEach(number -> nodes.remove(number).stop());
 
     start(4, 5);
@@ -652,7 +649,7 @@ class ChangingClusterTest {
     int other = 3 - keeper;
     await(() -> Files.exists(home(other).resolve("data/map")));
     nodes.remove(other).stop();
-    succeed(run("revoke", "--name=w", "--cluster=" + site()));
+    revokeFromAnotherHost("w");
     nodes.remove(keeper).stop();
 
     start(other);
@@ -718,6 +715,21 @@ class ChangingClusterTest {
           .as(line)
           .doesNotContain(token.substring(token.lastIndexOf('.')));
     }
+  }
+
+  /** Run on the site itself, it would write the revocation into stopped nodes' directories. */
+  private void revokeFromAnotherHost(String name) throws IOException {
+    Path spare = copyOfClientFiles();
+    Files.copy(site().resolve(IssuedTokens.FILE), spare.resolve(IssuedTokens.FILE));
+    succeed(run("revoke", "--name=" + name, "--cluster=" + spare));
+  }
+
+  private Path copyOfClientFiles() throws IOException {
+    Path spare = Files.createDirectory(scratch.resolve("spare"));
+    for (String file : List.of("client.toml", "ca.pem", "admin.token")) {
+      Files.copy(site().resolve(file), spare.resolve(file));
+    }
+    return spare;
   }
 
   private Credentials device() throws IOException {
