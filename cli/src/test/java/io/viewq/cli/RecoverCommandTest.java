@@ -3,15 +3,19 @@ package io.viewq.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.group.Epoch;
+import io.viewq.group.NodeId;
 import io.viewq.group.Status;
 import io.viewq.group.Status.Role;
 import io.viewq.group.flush.Consent;
 import io.viewq.group.log.Mark;
 import io.viewq.server.api.RecoveryOrder;
+import io.viewq.server.config.Address;
+import io.viewq.server.topology.Change;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -92,6 +96,37 @@ class RecoverCommandTest extends CommandTest {
 
     assertThat(viewq("recover --yes --start-empty").exitCode()).isZero();
     assertThat(words.getFirst().order().consentFor(0)).contains(Consent.TO_ANY_LOG);
+  }
+
+  @Test
+  void startsNoGroupEmptyThatMayHaveMovedToSilentNodes() {
+    nodes.forEach(node -> node.logEnd = Optional.empty());
+    beginToReplace(2, 3);
+
+    Outcome refused = viewq("recover --yes --start-empty");
+    assertThat(refused.exitCode()).isEqualTo(4);
+    assertThat(refused.err()).contains("group 0 may have moved to", "n4", "n5");
+    assertThat(words).isEmpty();
+
+    beginToReplace(3);
+    assertThat(viewq("recover --yes --start-empty").exitCode()).isZero();
+  }
+
+  @Test
+  void aGroupThatHasItsDataWaitsForNoNodeThatItWasMovingTo() {
+    beginToReplace(2, 3);
+
+    assertThat(viewq("recover --yes").exitCode()).isZero();
+  }
+
+  private void beginToReplace(int... numbers) {
+    List<Change> changes =
+        IntStream.of(numbers)
+            .<Change>mapToObj(
+                number ->
+                    new Change.Replace(new NodeId(number), new Address("127.0.1." + number, 7400)))
+            .toList();
+    nodes.forEach(node -> node.changesUnderWay = changes);
   }
 
   @Test

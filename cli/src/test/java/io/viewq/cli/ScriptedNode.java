@@ -26,6 +26,8 @@ import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.Origin;
 import io.viewq.server.config.Protection;
+import io.viewq.server.topology.Change;
+import io.viewq.server.topology.Editor;
 import io.viewq.server.topology.MapPage;
 import io.viewq.server.topology.Proposal;
 import io.viewq.server.topology.Topology;
@@ -62,6 +64,7 @@ final class ScriptedNode implements Backend, AutoCloseable {
   volatile Optional<Mark> logEnd = Optional.empty();
   volatile Function<RecoveryOrder, List<Integer>> onRecover = _ -> List.of();
   volatile Runnable onReadingMap = () -> {};
+  volatile List<Change> changesUnderWay = List.of();
   volatile List<SeenView> recentViews = List.of();
   volatile Request lastRequest;
 
@@ -176,7 +179,11 @@ final class ScriptedNode implements Backend, AutoCloseable {
       Duration any = Duration.ofMinutes(10);
       ClusterConfig cluster =
           new ClusterConfig(1, addresses, 1, addresses.size(), any, any, Protection.LOOPBACK);
-      return MapPage.of(cluster, Topology.of(cluster));
+      Topology whole = Topology.of(cluster);
+      for (Change change : changesUnderWay) {
+        whole = new Editor(cluster).apply(whole, Proposal.of(change));
+      }
+      return MapPage.of(cluster, whole);
     }
 
     @Override

@@ -80,6 +80,7 @@ public final class RecoverCommand implements Callable<Integer> {
       out.println();
       plan.print(out);
       requireHistoryKept(plan);
+      requireHeirsHeard(plan);
       out.println(RISK);
       requireConsentToStartEmpty(plan, out);
       confirm(out);
@@ -111,6 +112,29 @@ public final class RecoverCommand implements Callable<Integer> {
                   plan.describe(steps.stream().map(RecoveryPlan.Step::group).toList()),
                   steps.stream()
                       .map(step -> step.newest().node().name())
+                      .distinct()
+                      .collect(joining(", "))));
+    }
+  }
+
+  /**
+   * A map that came back with an empty disk may show a move as it began, long after its end. The
+   * group's old nodes would then start it empty, and outrank the intact copies on its new ones.
+   */
+  private static void requireHeirsHeard(RecoveryPlan plan) {
+    List<RecoveryPlan.Step> steps =
+        plan.steps().stream()
+            .filter(step -> step.group() != plan.directory())
+            .filter(step -> !step.newest().hasData() && !step.silentHeirs().isEmpty())
+            .toList();
+    if (!steps.isEmpty()) {
+      throw new CommandException(
+          ExitCode.UNAVAILABLE,
+          "%s may have moved to %s and be whole there, so nothing was changed. Start those nodes, on empty disks only if theirs are lost, and run this again."
+              .formatted(
+                  plan.describe(steps.stream().map(RecoveryPlan.Step::group).toList()),
+                  steps.stream()
+                      .flatMap(step -> step.silentHeirs().stream())
                       .distinct()
                       .collect(joining(", "))));
     }

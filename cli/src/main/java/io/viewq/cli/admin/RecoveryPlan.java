@@ -12,6 +12,8 @@ import io.viewq.group.NodeId;
 import io.viewq.group.log.Mark;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.server.api.LogEnds;
+import io.viewq.server.topology.Majority;
+import io.viewq.server.topology.Placement;
 import io.viewq.server.topology.Topology;
 import java.io.PrintWriter;
 import java.util.ArrayList;
@@ -38,8 +40,10 @@ record RecoveryPlan(Health health, List<Step> steps) {
    *
    * @param sources the newest log first
    * @param absent its other replicas, and the nodes that it was moving to
+   * @param silentHeirs the nodes that it was moving to and that have not answered, if those that
+   *     have are no majority there
    */
-  record Step(int group, List<Source> sources, List<String> absent) {
+  record Step(int group, List<Source> sources, List<String> absent, List<String> silentHeirs) {
     Source newest() {
       return sources.getFirst();
     }
@@ -105,13 +109,26 @@ record RecoveryPlan(Health health, List<Step> steps) {
             .filter(name -> sources.stream().noneMatch(it -> it.node().name().equals(name)))
             .toList();
     return 2 * sources.size() > group.ready().size() + group.notReady().size()
-        ? Optional.of(new Step(group.group(), sources, absent))
+        ? Optional.of(
+            new Step(
+                group.group(), sources, absent, silentHeirs(whole.group(group.group()), reports)))
         : Optional.empty();
   }
 
   private static Source source(NodeReport node, NodeReport.Replica replica) {
     String end = replica.logEnd();
     return new Source(node, end == null ? Mark.ORIGIN : LogEnds.parse(end));
+  }
+
+  private static List<String> silentHeirs(Placement group, List<NodeReport> reports) {
+    List<String> silent =
+        group.target().stream()
+            .map(NodeId::toString)
+            .filter(
+                name -> reports.stream().noneMatch(it -> it.answered() && it.name().equals(name)))
+            .toList();
+    int size = group.target().size();
+    return Majority.spare(size - silent.size(), size) < 0 ? silent : List.of();
   }
 
   /** Returns the number of the directory group. */
