@@ -190,6 +190,17 @@ class ChangingClusterTest {
   }
 
   @Test
+  void aLocalClusterStartsWithoutANodeWhoseSuccessorHasItsAddress() throws Exception {
+    found(3, "--groups=1");
+    await(() -> mapAt(1).groups().stream().allMatch(Placement::founded));
+    succeed(cluster("replace", "n3", address(3)));
+
+    try (LocalCluster local = LocalCluster.lasting(site(), LocalCluster.Shape.DEFAULT, 0)) {
+      assertThat(local.nodes()).extracting(LocalNode::name).containsExactly("n1", "n2", "n4");
+    }
+  }
+
+  @Test
   void aDrainedFirstNodeThatWasInstalledAnewTakesNoOnlyCopyOnAWrongPath() throws Exception {
     found(2, "--groups=4", "--replicas=1");
 
@@ -398,6 +409,22 @@ class ChangingClusterTest {
 
     assertThat(removal.get().exitCode()).isEqualTo(ExitCode.REFUSED.number());
     assertThat(removal.get().out()).doesNotContain("delete");
+  }
+
+  @Test
+  void aTokenThatEndsAfterTheChangeIsNotReportedAsChangingNothing() throws Exception {
+    found(1, "--groups=1");
+    succeed(cluster("add", address(2)));
+    Path token = scratch.resolve("ops.token");
+    succeed(run("token", site().toString(), "--role=admin", "--name=ops", "--out=" + token));
+    var drain =
+        CompletableFuture.supplyAsync(() -> cluster("drain", "n1", "--token-file=" + token));
+    await(() -> !mapAt(1).ring().contains(new NodeId(1)));
+
+    succeed(run("revoke", "--name=ops", "--cluster=" + site()));
+
+    assertThat(drain.get().exitCode())
+        .isIn(ExitCode.FAILED.number(), ExitCode.OUTCOME_UNKNOWN.number());
   }
 
   @Test

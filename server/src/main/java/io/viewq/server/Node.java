@@ -151,7 +151,10 @@ public final class Node implements AutoCloseable {
     closers.push(router::close);
     host.passWaitsTo(router::submit);
     BooleanSupplier takesTokens = security == null ? () -> true : security.tokens()::isCurrent;
-    backend = new NodeBackend(host, router, surroundings, sizing.memory(), takesTokens);
+    RelayCheck relaying =
+        new RelayCheck(() -> !cache.get().dataGroupsSeating(config.self()).isEmpty(), newScout());
+    directory.every(RelayCheck.PERIOD_MILLIS, relaying::check);
+    backend = new NodeBackend(host, router, surroundings, sizing.memory(), takesTokens, relaying);
 
     closers.push(PeerPort.open(identity, this::acceptorFor, failed)::close);
     EventLoopGroup loops = Threads.startLoops("client", sizing.clientThreads());
@@ -261,12 +264,14 @@ public final class Node implements AutoCloseable {
   /** Revocations and renewed certificates take effect without a restart. */
   private void keepCurrent(NodeSecurity security, PrometheusRegistry metrics) {
     directory.watch(map -> security.tokens().revoke(map.revoked()));
-    Scout scout =
-        new Scout(config.cluster().groups(), new HostedReplicas(host)::serves, router::submit);
-    RevocationCheck revocations = new RevocationCheck(directory, security.tokens(), scout);
+    RevocationCheck revocations = new RevocationCheck(directory, security.tokens(), newScout());
     directory.every(RevocationCheck.PERIOD_MILLIS, revocations::check);
     directory.every(Renewal.PERIOD_MILLIS, security.renewal()::check);
     NodeMetrics.addCertificate(metrics, security.renewal());
+  }
+
+  private Scout newScout() {
+    return new Scout(config.cluster().groups(), new HostedReplicas(host)::serves, router::submit);
   }
 
   private void closeParts() {

@@ -32,17 +32,24 @@ final class NodeBackend implements Backend {
   private final Budget searches;
   private final BooleanSupplier takesTokens;
 
+  private final RelayCheck relaying;
   private final int groups;
   private final ClientMap map;
   private final Administration administration;
 
   NodeBackend(
-      Host host, Router router, Surroundings node, MemoryPlan memory, BooleanSupplier takesTokens) {
+      Host host,
+      Router router,
+      Surroundings node,
+      MemoryPlan memory,
+      BooleanSupplier takesTokens,
+      RelayCheck relaying) {
     NodeConfig config = node.identity().config();
     Directory directory = node.directory();
     this.node = node;
     this.searches = new Budget(memory.searchBytes());
     this.takesTokens = takesTokens;
+    this.relaying = relaying;
     this.host = host;
     this.router = router;
     this.groups = config.cluster().groups();
@@ -109,7 +116,7 @@ final class NodeBackend implements Backend {
 
   @Override
   public boolean isServing() {
-    return host.isServing() && takesTokens.getAsBoolean();
+    return host.isServing() && takesTokens.getAsBoolean() && !relaying.isCutOff();
   }
 
   @Override

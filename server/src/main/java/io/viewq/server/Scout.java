@@ -7,6 +7,7 @@ import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Search;
 import io.viewq.protocol.wire.Sought;
 import java.util.OptionalInt;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -17,6 +18,7 @@ final class Scout {
   private final IntPredicate servesHere;
   private final BiConsumer<ValidRequest, Caller> router;
   private volatile OptionalInt found = OptionalInt.empty();
+  private final AtomicBoolean hasAnswer = new AtomicBoolean();
   private int next;
 
   Scout(int groups, IntPredicate servesHere, BiConsumer<ValidRequest, Caller> router) {
@@ -34,6 +36,15 @@ final class Scout {
   void lookFurther() {
     int group = IntStream.range(0, groups).filter(servesHere).findFirst().orElse(next);
     next = (next + 1) % groups;
+    read(group);
+  }
+
+  /** Whether any read has been answered since the last call. */
+  boolean takeAnswer() {
+    return hasAnswer.getAndSet(false);
+  }
+
+  void read(int group) {
     Search read =
         Search.newBuilder().setSought(Sought.ALL_QUEUES).setLimit(1).setGroup(group).build();
     router.accept(
@@ -51,6 +62,7 @@ final class Scout {
     public void reply(Reply reply) {
       if (!reply.hasFailure()) {
         found = OptionalInt.of(group);
+        hasAnswer.set(true);
       }
     }
 

@@ -38,6 +38,7 @@ import io.viewq.server.directory.Founders;
 import io.viewq.server.directory.FoundingRecord;
 import io.viewq.server.directory.MapSeed;
 import io.viewq.server.topology.Change;
+import io.viewq.server.topology.MapPage;
 import io.viewq.server.topology.Placement;
 import io.viewq.server.topology.Proposal;
 import io.viewq.server.topology.Topology;
@@ -777,6 +778,56 @@ class NodeTest {
 
     nodes.remove(2).close();
     await("all to stop", () -> statusOf("/serving") == 503);
+  }
+
+  @Test
+  @Tag("slow")
+  void aNodeWithoutASeatServesOnlyWhileItReachesAGroup() throws Exception {
+    cluster = TestClusters.cluster(4, 1, 3);
+    for (int number = 1; number <= 4; number++) {
+      start(number, "first");
+    }
+    awaitReady();
+    change(new Change.Drain(List.of(new NodeId(1))));
+    await("the moves", () -> map(1).groupsOf(new NodeId(1)).isEmpty());
+
+    nodes.remove(2).close();
+    nodes.remove(3).close();
+    await("it to leave the balancer", () -> statusOf("/serving") == 503);
+
+    start(2, "first");
+    start(3, "first");
+    await("it to return", () -> statusOf("/serving") == 200);
+  }
+
+  @Test
+  @Tag("slow")
+  void groupsWithoutAMajorityKeepNoOthersFromANewNode() throws Exception {
+    cluster = TestClusters.cluster(5, 15, 3);
+    for (int number = 1; number <= 5; number++) {
+      start(number, "first");
+    }
+    awaitReady();
+    await("all foundings", () -> map(1).groups().stream().allMatch(Placement::founded));
+    Topology before = map(1);
+    List<Integer> serving =
+        before.groupsOf(new NodeId(5)).stream()
+            .filter(group -> !before.replicasOf(group).contains(new NodeId(4)))
+            .toList();
+    assertThat(serving).isNotEmpty();
+    nodes.remove(4).close();
+    nodes.remove(5).close();
+
+    Address address = new Address(cluster.nodes().getLast().host(), 18_400);
+    change(new Change.Replace(new NodeId(5), address));
+    NodeConfig heir = MapPage.of(cluster, map(3)).configAt(address, Optional.empty());
+    start(heir, "first", "first");
+
+    await(
+        "the groups that serve to be rebuilt",
+        () -> serving.stream().allMatch(group -> map(1).group(group).hasArrived()));
+    start(4, "first");
+    await("the others to follow", () -> map(1).isSettled());
   }
 
   private static String contentOf(Path file) {

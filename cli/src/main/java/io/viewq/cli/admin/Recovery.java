@@ -4,6 +4,8 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toMap;
 
+import io.viewq.cli.CommandException;
+import io.viewq.cli.ExitCode;
 import io.viewq.cli.admin.RecoveryPlan.Step;
 import io.viewq.group.NodeId;
 import io.viewq.group.log.Mark;
@@ -45,6 +47,19 @@ final class Recovery {
 
   /** Returns the cluster's condition once all that was planned serves, or can get no further. */
   Health run() throws InterruptedException {
+    try {
+      return vouchUntilOver();
+    } catch (CommandException e) {
+      if (e.exitCode() != ExitCode.DENIED || announced.isEmpty()) {
+        throw e;
+      }
+      throw new CommandException(
+          ExitCode.FAILED,
+          "the recovery has begun, but must be run again with another token: " + e.getMessage());
+    }
+  }
+
+  private Health vouchUntilOver() throws InterruptedException {
     long underWayAt = System.nanoTime();
     long reportedAt = underWayAt;
     while (true) {

@@ -44,6 +44,8 @@ abstract class DirectoryCommand implements Callable<Integer> {
   /** The cluster as it was when the command began. */
   ClusterOptions.Reached reached;
 
+  private boolean hasChanged;
+
   abstract void run(DirectoryClient directory) throws IOException, InterruptedException;
 
   @Override
@@ -54,6 +56,12 @@ abstract class DirectoryCommand implements Callable<Integer> {
       run(directory);
       return ExitCode.OK.number();
     } catch (DirectoryClient.Refusal e) {
+      if (hasChanged) {
+        throw new CommandException(
+            ExitCode.FAILED,
+            "the change has been made and goes on, but 'viewq cluster wait' must show the rest: "
+                + e.getMessage());
+      }
       throw new CommandException(
           e.isDenial() ? ExitCode.DENIED : ExitCode.REFUSED, String.valueOf(e.getMessage()));
     } catch (FleetException e) {
@@ -67,10 +75,17 @@ abstract class DirectoryCommand implements Callable<Integer> {
     output.print(Layout.of(map), out -> out.println(words));
   }
 
-  static MapPage commit(DirectoryClient directory, Proposal proposal)
+  /** From now on, no failure may say that nothing changed. */
+  void noteChange() {
+    hasChanged = true;
+  }
+
+  MapPage commit(DirectoryClient directory, Proposal proposal)
       throws IOException, InterruptedException {
     try {
-      return directory.propose(proposal);
+      MapPage made = directory.propose(proposal);
+      noteChange();
+      return made;
     } catch (FleetException e) {
       throw new CommandException(
           ExitCode.OUTCOME_UNKNOWN,

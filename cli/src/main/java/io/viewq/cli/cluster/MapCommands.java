@@ -62,6 +62,7 @@ final class MapCommands {
       List<String> refusals = new ArrayList<>();
       for (Member member : keepers(directory.map(0).map())) {
         if (directory.recoverAt(member.address())) {
+          noteChange();
           output.progress().println(member.node() + " is recovering the directory.");
           Topology map = newest(directory);
           conclude(

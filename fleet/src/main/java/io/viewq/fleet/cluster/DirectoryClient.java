@@ -18,6 +18,7 @@ import java.time.Instant;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import tools.jackson.databind.JsonNode;
 
@@ -81,7 +82,23 @@ public final class DirectoryClient implements AutoCloseable {
   /** Returns the map with the change in it. */
   public MapPage propose(Proposal proposal) throws IOException, InterruptedException {
     byte[] body = TopologyJson.MAPPER.writeValueAsBytes(proposal);
-    return persist(node -> post(node, "/v1/cluster/changes", body), json -> mapIn(json, 0));
+    AtomicInteger tries = new AtomicInteger();
+    try {
+      return persist(
+          node -> {
+            tries.incrementAndGet();
+            return post(node, "/v1/cluster/changes", body);
+          },
+          json -> mapIn(json, 0));
+    } catch (Refusal e) {
+      // The token may have been good for an earlier try, whose answer was lost.
+      if (e.status == 401 && tries.get() > 1 && !proposal.dryRun()) {
+        throw new FleetException(
+            "the directory gave no answer before the token was refused (%s)"
+                .formatted(e.getMessage()));
+      }
+      throw e;
+    }
   }
 
   /** Returns the first node that added nodes must keep calling. Every node's settings give it. */

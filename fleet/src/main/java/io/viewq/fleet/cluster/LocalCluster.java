@@ -140,11 +140,16 @@ public final class LocalCluster implements AutoCloseable {
         .max(comparingLong(Topology::version));
   }
 
-  /** A node with a number that the map has yet to give out was added later. */
+  /**
+   * A node with a number that the map has yet to give out was added later. One whose address has
+   * gone to its successor cannot run beside that.
+   */
   private void disownRemoved(Topology map) {
+    List<NodeId> displaced = map.displaced();
     for (LocalNode node : nodes) {
       NodeId self = node.config().self();
-      if (self.number() <= map.lastNumber() && map.find(self).isEmpty()) {
+      if (displaced.contains(self)
+          || (self.number() <= map.lastNumber() && map.find(self).isEmpty())) {
         disown(node);
       }
     }

@@ -1,13 +1,18 @@
 package io.viewq.fleet.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
+import io.viewq.fleet.FleetException;
 import io.viewq.fleet.link.Credentials;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.Protection;
+import io.viewq.server.topology.Change;
 import io.viewq.server.topology.MapPage;
+import io.viewq.server.topology.Proposal;
 import io.viewq.server.topology.Topology;
 import io.viewq.server.topology.TopologyJson;
 import java.net.InetAddress;
@@ -15,11 +20,38 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 class DirectoryClientTest {
+  @Test
+  void aTokenThatIsRefusedAfterAnUnansweredTryLeavesTheChangeInDoubt() throws Exception {
+    HttpServer node =
+        HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+    AtomicInteger status = new AtomicInteger(504);
+    node.createContext(
+        "/",
+        call -> {
+          try (call) {
+            call.sendResponseHeaders(status.getAndSet(401), 0);
+            call.getResponseBody().write("{\"error\":{\"message\":\"no\"}}".getBytes(UTF_8));
+          }
+        });
+    node.start();
+    Address at = new Address("127.0.0.1", node.getAddress().getPort());
+    Proposal change = Proposal.of(new Change.Rebalance());
+
+    try (DirectoryClient client =
+        new DirectoryClient(List.of(at), Credentials.NONE, Duration.ofMinutes(1))) {
+      assertThatThrownBy(() -> client.propose(change)).isInstanceOf(FleetException.class);
+      assertThatThrownBy(() -> client.propose(change)).isInstanceOf(DirectoryClient.Refusal.class);
+    } finally {
+      node.stop(0);
+    }
+  }
+
   @Test
   @Tag("slow")
   @Timeout(60)

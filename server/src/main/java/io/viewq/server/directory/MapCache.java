@@ -4,6 +4,7 @@ import io.viewq.group.NodeId;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.ConfigException;
 import io.viewq.server.config.NodeConfig;
+import io.viewq.server.topology.Member;
 import io.viewq.server.topology.Topology;
 import io.viewq.server.topology.TopologyJson;
 import io.viewq.storage.WholeFile;
@@ -184,7 +185,30 @@ public final class MapCache implements Supplier<Topology> {
     if (map.isPublished()) {
       requireUnchanged("groups", cluster.groups(), map.groups().size() - 1);
       requireUnchanged("replicas", cluster.replicas(), map.groups().getFirst().target().size());
+      checkAddressesOf(cluster);
     }
+  }
+
+  /**
+   * A node's address never changes in the map. One that differs may be forwarded to, but if all do,
+   * the cluster has been renumbered and its nodes would never meet.
+   */
+  private void checkAddressesOf(ClusterConfig cluster) {
+    List<Member> listed =
+        cluster.names().stream().flatMap(node -> map.find(node).stream()).toList();
+    List<Member> edited =
+        listed.stream().filter(it -> !it.address().equals(cluster.addressOf(it.node()))).toList();
+    if (edited.isEmpty()) {
+      return;
+    }
+    Member first = edited.getFirst();
+    String problem =
+        "node.toml has %s at %s, but nodes and clients go by the cluster's map, which has it at %s; set 'nodes' back, and change an address with 'viewq cluster replace'"
+            .formatted(first.node(), cluster.addressOf(first.node()), first.address());
+    if (edited.size() == listed.size() && listed.size() > 1) {
+      throw new ConfigException(problem);
+    }
+    LOG.warn(problem);
   }
 
   private static void requireUnchanged(String setting, int given, int created) {

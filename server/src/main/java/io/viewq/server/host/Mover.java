@@ -38,6 +38,7 @@ final class Mover {
   // What the disk held at start-up. Each runs, named by the map or not, until it has departed.
   private final Set<Integer> recovered;
   private final Map<NodeId, Long> lastNeededMillis = new TreeMap<>();
+  private final ArrivalWatch arrivals;
   private Topology map;
   private boolean wasHoldingArrivals;
   private List<Integer> assigned = List.of();
@@ -50,6 +51,7 @@ final class Mover {
     this.detector = detector;
     this.tenants = tenants;
     this.recovered = node.storage().recoveredGroups();
+    this.arrivals = new ArrivalWatch(node.self());
     this.map = node.directory().map();
     follow(map);
   }
@@ -88,6 +90,7 @@ final class Mover {
         guardFounding(host);
         peers.addAll(status.peers());
         report(host, status.lineup());
+        reportStall(host);
       }
     }
     peers.addAll(neighboursInUnsavedMap());
@@ -171,5 +174,16 @@ final class Mover {
     if (isNews && status.role() == Status.Role.SEQUENCER) {
       node.directory().report(new Change.Moved(host.group(), lineup));
     }
+  }
+
+  private void reportStall(ReplicaHost host) {
+    arrivals
+        .check(
+            node.directory().map(),
+            host.group(),
+            /* hasSequencer= */ host.peek().status().sequencer() != null,
+            /* hasData= */ host.peek().logEnd().isPresent(),
+            node.clock().monotonicMillis())
+        .ifPresent(node.directory()::report);
   }
 }

@@ -29,7 +29,7 @@ public final class Suspicions {
   /** A data link that is replaced within this time is no cause for a view change. */
   private static final int RELINK_MILLIS = 500;
 
-  /** How long a node that has just started gives its neighbours to be heard from. */
+  /** How long a neighbour that is new, or is needed again, has to be heard from. */
   private static final int INTRODUCTION_MILLIS = 3_000;
 
   private static final class Subject {
@@ -40,6 +40,8 @@ public final class Suspicions {
     volatile boolean isParting;
     // Tells a timer whether the link that it waits for has come and gone meanwhile.
     long linkChanges;
+    // Tells a timer whether a later introduction has begun.
+    long introductions;
     volatile boolean isSuspected;
     volatile Health health = Health.GOOD;
     volatile boolean isUnknown;
@@ -97,9 +99,14 @@ public final class Suspicions {
         replicas.accept(replica -> replica.suspect(node, "is no longer watched"));
       }
     }
-    neighbours.forEach(
-        node ->
-            subjects.computeIfAbsent(node, _ -> introduce()).isParting = !needed.contains(node));
+    for (NodeId node : neighbours) {
+      Subject subject = subjects.computeIfAbsent(node, _ -> introduce(stranger()));
+      boolean isNeeded = needed.contains(node);
+      if (isNeeded && subject.isParting) {
+        introduce(subject); // It may have hung up, or do so before it gets the same map.
+      }
+      subject.isParting = !isNeeded;
+    }
   }
 
   /** Tells a new replica what the others have been told. */
@@ -213,9 +220,16 @@ public final class Suspicions {
     return Objects.requireNonNullElseGet(subjects.get(node), Suspicions::stranger);
   }
 
-  private Subject introduce() {
-    Subject subject = stranger();
-    loop.execute(() -> loop.after(INTRODUCTION_MILLIS, () -> subject.isUnknown = false));
+  private Subject introduce(Subject subject) {
+    subject.isUnknown = true;
+    long introduction = ++subject.introductions;
+    Runnable end =
+        () -> {
+          if (subject.introductions == introduction) {
+            subject.isUnknown = false;
+          }
+        };
+    loop.execute(() -> loop.after(INTRODUCTION_MILLIS, end));
     return subject;
   }
 

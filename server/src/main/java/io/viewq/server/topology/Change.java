@@ -53,4 +53,8 @@ public sealed interface Change {
   /** A group has been founded, or its roster has changed. */
   @JsonTypeName("moved")
   record Moved(int group, Lineup lineup) implements Report {}
+
+  /** The newcomer of the wish with that version has long heard from no sequencer of the group. */
+  @JsonTypeName("stalled")
+  record Stalled(int group, long wish) implements Report {}
 }

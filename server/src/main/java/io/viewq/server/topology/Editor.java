@@ -50,7 +50,11 @@ public final class Editor {
           case Change.Revoke(var tokens) -> revoke(map, tokens);
           case Change.Started(var node) -> start(map, node);
           case Change.Moved(int group, Lineup lineup) -> record(map, group, lineup);
+          case Change.Stalled(int group, long wish) -> callOff(map, group, wish);
         };
+    if (!next.nodes().equals(map.nodes())) {
+      requireMajoritiesCanRun(map, next);
+    }
     if (!proposal.force() && !next.ring().equals(map.ring())) {
       requireRacksAsSafe(map, next);
     }
@@ -82,7 +86,6 @@ public final class Editor {
       return map;
     }
     checkNew(newcomer.address(), map.nodes().stream());
-    requireNoOnlyCopyAt(newcomer.address(), map);
     Member member = admit(map, newcomer.address(), rack);
     return map.with(member).withRing(ringOf(map).with(member).names());
   }
@@ -101,7 +104,6 @@ public final class Editor {
     checkNew(
         address, map.nodes().stream().filter(m -> !m.equals(old) || old.state() != State.JOINING));
     Topology without = map.with(old.in(State.LEAVING));
-    requireNoOnlyCopyAt(address, without);
     Member heir = admit(without, address, old.rack());
     UnaryOperator<List<NodeId>> inherit =
         nodes -> nodes.stream().map(each -> each.equals(node) ? heir.node() : each).toList();
@@ -124,15 +126,23 @@ public final class Editor {
         cluster.protection());
   }
 
-  /** The two nodes could never run at once, so the copy could never move. */
-  private static void requireNoOnlyCopyAt(Address address, Topology map) {
-    for (Member other : map.nodes()) {
-      if (other.state() == State.LEAVING
-          && other.address().overlaps(address)
-          && map.groups().stream().anyMatch(g -> g.replicas().equals(List.of(other.node())))) {
-        throw new ConfigException(
-            "%s has the only copy of its groups, so it must run at %s until they have moved; give the new node another host or port"
-                .formatted(other.node(), other.address()));
+  /**
+   * Two nodes at one address cannot run at once. A group that needs the older for its majority
+   * could then neither move nor be recovered.
+   */
+  private static void requireMajoritiesCanRun(Topology before, Topology after) {
+    List<NodeId> displaced = after.displaced();
+    for (NodeId node : Placement.without(displaced, before.displaced())) {
+      for (Placement group : after.groups()) {
+        List<NodeId> seats = group.replicas();
+        int runnable = Placement.without(seats, displaced).size();
+        if (seats.contains(node) && Majority.spare(runnable, seats.size()) < 0) {
+          throw new ConfigException(
+              (group.target().size() == 1
+                      ? "%s has the only copy of its groups, so it must run at %s until they have moved; give the new node another host or port"
+                      : "some groups need %s for a majority, since another of their nodes has given up its address, so it must be able to run at %s until the moves are over. If its disk is lost, start it on an empty one, and run 'viewq recover' and 'viewq cluster wait' first")
+                  .formatted(node, after.member(node).address()));
+        }
       }
     }
   }
@@ -196,11 +206,28 @@ public final class Editor {
   }
 
   private static Topology record(Topology map, int group, Lineup lineup) {
+    return edit(map, group, placement -> placement.recording(lineup));
+  }
+
+  /**
+   * The group gets no further turn until it has taken that up, which shows that it serves again.
+   */
+  private static Topology callOff(Topology map, int group, long wish) {
+    return edit(
+        map,
+        group,
+        placement ->
+            placement.assignment().wish().version() == wish && !placement.arriving().isEmpty()
+                ? placement.calledOff()
+                : placement);
+  }
+
+  private static Topology edit(Topology map, int group, UnaryOperator<Placement> edit) {
     if (group < 0 || group >= map.groups().size()) {
       throw new ConfigException("the cluster has no group " + group);
     }
     List<Placement> groups = new ArrayList<>(map.groups());
-    groups.set(group, map.group(group).recording(lineup));
+    groups.set(group, edit.apply(map.group(group)));
     return map.withGroups(groups);
   }
 

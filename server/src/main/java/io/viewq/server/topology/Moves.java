@@ -81,9 +81,7 @@ final class Moves {
 
   /** A move to a node that has died would never end, so removing that node must end it. */
   private Placement callOffIfFutile(Placement group) {
-    return group.arriving().stream().allMatch(this::stays)
-        ? group
-        : group.wishing(group.replicas().subList(0, group.target().size()));
+    return group.arriving().stream().allMatch(this::stays) ? group : group.calledOff();
   }
 
   private Placement step(Placement group) {

@@ -52,6 +52,11 @@ public record Placement(Assignment assignment, List<NodeId> target, boolean foun
     return assignment.isSettled() && wish().equals(target);
   }
 
+  /** Whether a replica has yet to move, and no step is under way. */
+  public boolean awaitsItsTurn() {
+    return assignment.isSettled() && movesLeft() > 0;
+  }
+
   /** Whether it has ever been asked to take a step. */
   public boolean hasSetOut() {
     return !assignment.equals(Assignment.founding(replicas()));
@@ -63,6 +68,11 @@ public record Placement(Assignment assignment, List<NodeId> target, boolean foun
 
   Placement wishing(List<NodeId> replicas) {
     return new Placement(assignment.wishing(replicas), target, founded);
+  }
+
+  /** Returns it without the step under way, and with the same target. */
+  Placement calledOff() {
+    return wishing(replicas().subList(0, target.size()));
   }
 
   Placement recording(Lineup lineup) {

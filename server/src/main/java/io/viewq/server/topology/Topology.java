@@ -112,6 +112,19 @@ public record Topology(
         .toList();
   }
 
+  /** Returns the leaving nodes that cannot run, since one that stays has their address. */
+  public List<NodeId> displaced() {
+    return nodes.stream()
+        .filter(member -> member.state() == Member.State.LEAVING)
+        .filter(
+            leaver ->
+                nodes.stream()
+                    .filter(other -> other.state() != Member.State.LEAVING)
+                    .anyMatch(other -> other.address().overlaps(leaver.address())))
+        .map(Member::node)
+        .toList();
+  }
+
   public int movesLeft() {
     return groups.stream().mapToInt(Placement::movesLeft).sum();
   }

@@ -1,6 +1,7 @@
 package io.viewq.server.directory;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.viewq.group.Lineup;
 import io.viewq.group.NodeId;
@@ -9,6 +10,7 @@ import io.viewq.server.SystemClock;
 import io.viewq.server.TestClusters;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.config.ConfigException;
 import io.viewq.server.config.NodeConfig;
 import io.viewq.server.topology.Change;
 import io.viewq.server.topology.Editor;
@@ -23,6 +25,7 @@ import io.viewq.storage.identity.Owner;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.assertj.core.api.ThrowingConsumer;
@@ -73,6 +76,41 @@ class MapCacheTest {
           cache.save();
         });
     assertThat(seed.read()).contains(whole);
+  }
+
+  @Test
+  void aClusterThatHasStartedCannotBeRenumberedInItsFiles(@TempDir Path disk, @TempDir Path home)
+      throws IOException {
+    MapSeed seed = new MapSeed(home, cluster.name());
+    Topology published = founding(0, Topology.of(cluster));
+    withCache(
+        new NodeConfig(new NodeId(1), cluster),
+        seed,
+        disk,
+        cache -> {
+          cache.offer(packed(published));
+          cache.save();
+        });
+
+    withCache(withPortsChanged(1), seed, disk, it -> assertThat(it.get()).isEqualTo(published));
+    assertThatThrownBy(() -> withCache(withPortsChanged(3), seed, disk, _ -> {}))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining("has it at " + cluster.nodes().getFirst());
+  }
+
+  private NodeConfig withPortsChanged(int count) {
+    List<Address> nodes = new ArrayList<>(cluster.nodes());
+    nodes.subList(0, count).replaceAll(address -> new Address(address.host(), 18_400));
+    return new NodeConfig(
+        new NodeId(1),
+        new ClusterConfig(
+            cluster.id(),
+            nodes,
+            cluster.groups(),
+            cluster.replicas(),
+            cluster.retryWindow(),
+            cluster.keepFinished(),
+            cluster.protection()));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.viewq.server.host;
 
+import static io.viewq.server.TestClusters.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.group.NodeId;
@@ -11,7 +12,7 @@ class SuspicionsTest {
   private static final NodeId PEER = new NodeId(2);
 
   @Test
-  void aFormerNeighbourThatHangsUpStillGetsRequests() {
+  void aFormerNeighbourThatHangsUpStillGetsRequests() throws InterruptedException {
     try (IoLoop loop = new IoLoop("test", _ -> {})) {
       Suspicions suspicions = new Suspicions(new NodeId(1), loop, _ -> {});
       suspicions.setNeighbours(Set.of(PEER), Set.of(PEER));
@@ -23,7 +24,28 @@ class SuspicionsTest {
       assertThat(suspicions.hasFailed(PEER)).isFalse();
 
       suspicions.setNeighbours(Set.of(PEER), Set.of(PEER));
-      assertThat(suspicions.hasFailed(PEER)).isTrue();
+      assertThat(suspicions.hasFailed(PEER)).as("when it is needed again").isFalse();
+
+      loop.start();
+      await("it to have failed, since it stays silent", () -> suspicions.hasFailed(PEER));
+    }
+  }
+
+  @Test
+  void aNeighbourThatHangsUpJustAfterItIsNeededAgainStillGetsRequests() {
+    try (IoLoop loop = new IoLoop("unstarted", _ -> {})) {
+      Suspicions suspicions = new Suspicions(new NodeId(1), loop, _ -> {});
+      suspicions.setNeighbours(Set.of(PEER), Set.of());
+      suspicions.linkOpened(PEER);
+      suspicions.acquit(PEER);
+
+      suspicions.setNeighbours(Set.of(PEER), Set.of(PEER));
+      suspicions.accuse(PEER, "its lifeline has closed");
+      assertThat(suspicions.hasFailed(PEER)).isFalse();
+
+      suspicions.acquit(PEER);
+      suspicions.accuse(PEER, "its lifeline has closed");
+      assertThat(suspicions.hasFailed(PEER)).as("once they have met again").isTrue();
     }
   }
 }

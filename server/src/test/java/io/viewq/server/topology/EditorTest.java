@@ -89,6 +89,46 @@ class EditorTest {
   }
 
   @Test
+  void noGroupsMajorityGivesUpItsAddressesAtOnce() {
+    Rehearsal cluster = new Rehearsal(".....", 5, 3);
+    Address fourth = cluster.map.member(new NodeId(4)).address();
+    Address fifth = cluster.map.member(new NodeId(5)).address();
+    cluster.make(new Change.Replace(new NodeId(4), fourth));
+
+    assertRefused(cluster, new Change.Replace(new NodeId(5), fifth), "need n5 for a majority");
+    cluster.make(new Change.Remove(nodes(5)));
+    assertRefused(cluster, adding(fifth.toString()), "need n5 for a majority");
+
+    cluster.settle().make(adding(fifth.toString()));
+  }
+
+  @Test
+  void aMinorityMayGiveUpItsAddressesAtOnce() {
+    Rehearsal cluster = new Rehearsal(".....", 5, 5);
+    for (NodeId node : nodes(1, 2)) {
+      cluster.make(new Change.Replace(node, cluster.map.member(node).address()));
+    }
+
+    assertThat(cluster.map.displaced()).isEqualTo(nodes(1, 2));
+  }
+
+  @Test
+  void aStalledMoveGivesItsTurnToAnotherGroupAndEndsLater() {
+    Rehearsal cluster = new Rehearsal("...", 8, 3);
+    cluster.make(new Change.Replace(new NodeId(3), cluster.newAddress())).startNodes();
+    NodeId heir = new NodeId(4);
+    assertThat(cluster.map.groupsOf(heir)).containsExactly(0, 1);
+    long wish = cluster.map.group(0).assignment().wish().version();
+
+    cluster.make(new Change.Stalled(0, wish - 1));
+    assertThat(cluster.map.groupsOf(heir)).as("after an outdated report").containsExactly(0, 1);
+    cluster.make(new Change.Stalled(0, wish));
+    assertThat(cluster.map.groupsOf(heir)).containsExactly(1, 2);
+
+    assertThat(cluster.settle().map.groupsOf(heir)).hasSize(9);
+  }
+
+  @Test
   void aNewNodeNeedsAnAddressThatWorksWithTheOthers() {
     Rehearsal cluster = new Rehearsal("...", 8, 3);
     Address six = Address.parse("[2001:db8::1]:7400");

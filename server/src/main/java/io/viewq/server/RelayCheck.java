@@ -1,0 +1,41 @@
+package io.viewq.server;
+
+import java.util.function.BooleanSupplier;
+
+/**
+ * Finds out whether a node without a seat reaches any group. It has no replica whose readiness
+ * would show that, and a load balancer must stop using it once it is cut off.
+ */
+final class RelayCheck {
+  static final int PERIOD_MILLIS = 1_000;
+
+  /** Enough for a failover, or to get past a few groups that do not serve. */
+  private static final int CHECKS_OF_PATIENCE = 5;
+
+  private final BooleanSupplier hasSeat;
+  private final Scout scout;
+  private volatile int unanswered;
+
+  RelayCheck(BooleanSupplier hasSeat, Scout scout) {
+    this.hasSeat = hasSeat;
+    this.scout = scout;
+  }
+
+  /** For one thread. */
+  void check() {
+    if (hasSeat.getAsBoolean()) {
+      unanswered = 0;
+    } else if (scout.takeAnswer()) {
+      unanswered = 0;
+      scout.found().ifPresent(scout::read);
+    } else {
+      unanswered = Math.min(unanswered + 1, CHECKS_OF_PATIENCE);
+      scout.lookFurther();
+    }
+  }
+
+  /** For any thread. */
+  boolean isCutOff() {
+    return unanswered == CHECKS_OF_PATIENCE;
+  }
+}
