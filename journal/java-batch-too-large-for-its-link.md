@@ -7,6 +7,7 @@ Found by a model testing the clients.
 **Cause.** A node gives a request 60 s to arrive. It then ended the connection with a failure that named no request, so the client sent the batch again, as after any lost connection.
 
 **Fix.** If bytes of the frame came during most of that time, the node first refuses that request as `TOO_LARGE`, and says to send fewer tasks. A frame that stalled is still only dropped, since its link may have been away.
+With TLS, a part of a record counts too. A model testing the fix found that links under 32 kbit/s looked stalled otherwise; only its script shows that.
 
 **Cost.** None. The clients of earlier releases get the refusal too.
 

@@ -181,12 +181,12 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
   public final void channelRead(ChannelHandlerContext context, Object message) {
     input =
         ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(context.alloc(), input, (ByteBuf) message);
-    hasNewInput = true;
     takeRequests();
   }
 
   @Override
   public final void channelReadComplete(ChannelHandlerContext context) {
+    hasNewInput = true; // Also if it was only a part of a TLS record.
     proceed();
   }
 
