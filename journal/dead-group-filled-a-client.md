@@ -6,7 +6,8 @@ Found by a model testing the clients.
 
 **Cause.** Each claim that met its deadline stayed behind as a `resolve`, which kept its room and was sent again each second. That was so even if every copy had been refused with `NO_QUORUM`, and so could never be applied.
 
-**Fix.** The client resolves only while a copy may be applied, and stops when the last is ruled out.
+**Fix.** The client resolves only while a copy may be applied, and stops when the last is ruled out. On a cluster without `after_applied`, the application's own `resolve` of such an operation still waits for its turn:
+a model testing the fix saw it let a successor overtake. `norIsOneThatHasLeftTheLineResolvedEarlyThere` shows that.
 
 **Cost.** None. Operations that really are in doubt still keep their room, which is what bounds them.
 

@@ -9,6 +9,6 @@ Found by a model testing the clients.
 **Fix.** It tries the other replicas first, as after `NO_QUORUM`. A disk that is lower still refuses claims as `OVERLOADED`, so from a call's third refusal on it changes node after that too.
 Python goes round the nodes anyway, but stuck in the same way behind a TCP balancer. It now takes a new connection after the third.
 
-**Cost.** When all disks are low, a producer sends its batch to each replica in every round. An overload of several seconds costs some handshakes.
+**Cost.** When all disks are low, a producer tries three nodes and then pauses for all three. Without that pause, a model testing the fix saw one batch take 84% of its uplink. An overload of several seconds costs some handshakes.
 
 **Tests.** `FailoverTest.soIsOneWhoseDiskIsFull` and `oneThatStaysOverloadedIsLeft`, and `test_so_is_one_to_a_node_whose_disk_is_full` in `python/tests/test_balancers.py`.

@@ -14,5 +14,6 @@ Found by a model testing the clients. It is not fixed.
 | A second pass over shortened leases, as [a search](search-misses-a-held-task.md) makes | It would list each of those twice and out of order, also where nothing changed meanwhile. |
 | List by token | It is stable, but breaks programs that rely on the order, and needs a further index entry for each claim. |
 | Keep a snapshot for each listing | Pages could no longer go to any node, and idle readers would pin storage. |
+| Have Python's `Zone.tasks` skip the ids that it has seen | A model checking this argument found that its reader then ended. That is worth doing in a program, but it mends neither the miss nor the API, and the set has no bound. |
 
 **Test.** Two cases of `MovingLeasesTest` are expected to fail.

@@ -108,6 +108,7 @@ class RetriesTest(ScriptedTest):
                 self.session.cancel("a")
             self.assertIs(type(caught.exception), raised)
             self.assertEqual(len(seen), 2)
+            self.assertNotEqual(seen[0].port, seen[1].port)
 
     def test_a_node_of_another_cluster_is_passed_over_unless_most_are(self) -> None:
         stranger = refusal(421, "wrong_cluster")

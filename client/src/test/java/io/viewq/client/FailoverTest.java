@@ -167,6 +167,19 @@ class FailoverTest extends ScriptedTest {
   }
 
   @Test
+  void theThirdFullDiskCostsThePausesOfAllThree() throws Exception {
+    var _ = open(cluster.client()).cancel("t").start();
+    Reply.Builder full = refusal(ErrorCode.DISK_FULL, Duration.ofMillis(200));
+    cluster.next().answer(full);
+    cluster.next().answer(full);
+    Received third = cluster.next();
+    long refusedAt = System.nanoTime();
+    third.answer(full);
+    cluster.next();
+    assertThat(Duration.ofNanos(System.nanoTime() - refusedAt).toMillis()).isGreaterThan(598);
+  }
+
+  @Test
   void anOverloadedNodeIsGivenItsRetryAfter() throws Exception {
     var _ = open(cluster.client()).cancel("t").start();
     Received first = cluster.next();

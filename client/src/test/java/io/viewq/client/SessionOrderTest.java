@@ -140,6 +140,24 @@ class SessionOrderTest extends ScriptedTest {
   }
 
   @Test
+  void norIsOneThatHasLeftTheLineResolvedEarlyThere() throws Exception {
+    Session session = open(cluster.client());
+    var calls = Stream.of("a", "b", "c").map(task -> session.cancel(task).start()).toList();
+    expect(1, 0);
+    Received second = expect(2, 1);
+    expect(3, 2);
+    calls.get(1).cancel(true);
+    second.refuse(ErrorCode.OUT_OF_ORDER);
+    var read = session.zone().queues().start();
+    cluster.next().answer(Reply.newBuilder());
+    read.get();
+
+    var _ = session.zone().resolve(new OperationId("robot", 2)).start();
+
+    expectNothingElseSent(session);
+  }
+
+  @Test
   void anOperationWhoseOnlyCopyIsRefusedAfterItWasGivenUpKeepsNoRoom() throws Exception {
     Session session = open(cluster.client().maxPending(2));
     var impatient = session.cancel("a").start();

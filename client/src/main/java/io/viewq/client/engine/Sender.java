@@ -23,6 +23,9 @@ final class Sender {
   // An overload is mostly the group's, but one that lasts may be that of one node's memory or disk.
   private static final int REFUSALS_BY_ONE_NODE = 3;
 
+  // More than a minority. Their pauses are then made up for, or large batches would fill the link.
+  private static final int LOW_DISKS_PER_ROUND = 3;
+
   private static final int MAX_DOUBLINGS = 4;
   private static final long BLOCKED_PAUSE_MILLIS = 25;
   private static final long LONGEST_BLOCKED_PAUSE_MILLIS = 250;
@@ -109,11 +112,14 @@ final class Sender {
     if (othersMayServe) {
       copy.route.turnFrom(copy.link);
     }
-    rest(
-        exchange,
-        othersMayServe && copy.route.hasPromisingNode()
-            ? 0
-            : Backoff.millis(exchange.refusals, Integer.toUnsignedLong(failure.getRetryAfterMs())));
+    long askedMillis = Integer.toUnsignedLong(failure.getRetryAfterMs());
+    if (code == ErrorCode.DISK_FULL && exchange.refusals % LOW_DISKS_PER_ROUND == 0) {
+      rest(exchange, Backoff.millis(exchange.refusals, LOW_DISKS_PER_ROUND * askedMillis));
+    } else if (othersMayServe && copy.route.hasPromisingNode()) {
+      rest(exchange, 0);
+    } else {
+      rest(exchange, Backoff.millis(exchange.refusals, askedMillis));
+    }
   }
 
   private boolean sendOne(Exchange exchange) {

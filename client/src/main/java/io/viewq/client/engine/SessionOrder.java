@@ -115,6 +115,8 @@ final class SessionOrder {
     Line line = lines.get(exchange.request().getResolve().getSession());
     return line != null
         && line.first.seq() != exchange.seq()
-        && line.behindFirst.containsKey(exchange.seq());
+        && (line.behindFirst.containsKey(exchange.seq())
+            // It may have left the line while a copy of its successor still names it.
+            || (!knowsAfterApplied && exchange.seq() > line.first.seq()));
   }
 }
