@@ -8,6 +8,7 @@ import io.viewq.cli.ClusterOptions;
 import io.viewq.cli.CommandException;
 import io.viewq.cli.ExitCode;
 import io.viewq.cli.text.Output;
+import io.viewq.group.NodeId;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -38,7 +39,8 @@ public final class RecoverCommand implements Callable<Integer> {
       """;
   private static final String NO_MAJORITY =
       "recovery needs a majority of each group's nodes to be running, if only with empty disks."
-          + " Start more of them, and run this again.";
+          + " One that is being removed or replaced counts, and its successor does not. Start more"
+          + " of them, and run this again.";
   private static final String STUCK =
       "the recovery has got no further. A group goes on only from the log that was listed or a"
           + " newer one, and only while most of its nodes reach each other. Check those nodes, and"
@@ -75,7 +77,7 @@ public final class RecoverCommand implements Callable<Integer> {
       }
       HealthText.likeGroups(out, health.waiting());
       if (plan.steps().isEmpty()) {
-        throw new CommandException(ExitCode.UNAVAILABLE, NO_MAJORITY);
+        throw new CommandException(ExitCode.UNAVAILABLE, noMajority(plan, health));
       }
       out.println();
       plan.print(out);
@@ -96,10 +98,19 @@ public final class RecoverCommand implements Callable<Integer> {
 
   private static String whyUnfinished(RecoveryPlan plan, Health now) {
     if (plan.isDone(now)) {
-      return NO_MAJORITY;
+      return noMajority(plan, now);
     }
     List<String> refusals = plan.refusalsToStartEmpty(now);
     return refusals.isEmpty() ? STUCK : String.join(". ", refusals) + ". Then run this again.";
+  }
+
+  private static String noMajority(RecoveryPlan plan, Health now) {
+    List<NodeId> displaced = plan.displacedFrom(now);
+    return displaced.isEmpty()
+        ? NO_MAJORITY
+        : NO_MAJORITY
+            + " To start one of %s, first give its successor another port with 'viewq cluster replace'."
+                .formatted(displaced);
   }
 
   private static void requireHistoryKept(RecoveryPlan plan) {

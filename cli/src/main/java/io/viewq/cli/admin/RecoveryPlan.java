@@ -8,6 +8,7 @@ import static java.util.stream.Collectors.toList;
 
 import io.viewq.cli.text.Table;
 import io.viewq.cli.text.Terminal;
+import io.viewq.group.Lineup;
 import io.viewq.group.NodeId;
 import io.viewq.group.log.Mark;
 import io.viewq.protocol.wire.ClusterMap;
@@ -26,8 +27,9 @@ import java.util.stream.Stream;
  * What an operator is shown before a recovery, and all that the nodes may then do.
  *
  * @param steps one for each waiting group of which a majority has answered
+ * @param displaced the leaving nodes whose addresses other nodes have taken
  */
-record RecoveryPlan(Health health, List<Step> steps) {
+record RecoveryPlan(Health health, List<Step> steps, List<NodeId> displaced) {
   /** A replica that has answered, and where its log ends: at the origin, if it has no data. */
   record Source(NodeReport node, Mark end) {
     boolean hasData() {
@@ -91,7 +93,7 @@ record RecoveryPlan(Health health, List<Step> steps) {
     if (!health.directory().serves()) {
       step(health.directory(), whole, directory).ifPresent(steps::add);
     }
-    return new RecoveryPlan(health, steps);
+    return new RecoveryPlan(health, steps, whole.displaced());
   }
 
   private static Optional<Step> step(Health.Group group, Topology whole, List<NodeReport> reports) {
@@ -108,11 +110,25 @@ record RecoveryPlan(Health health, List<Step> steps) {
             .distinct()
             .filter(name -> sources.stream().noneMatch(it -> it.node().name().equals(name)))
             .toList();
-    return 2 * sources.size() > group.ready().size() + group.notReady().size()
+    long seated = sources.stream().filter(it -> maySit(it, group, whole, sources)).count();
+    return 2 * seated > group.ready().size() + group.notReady().size()
         ? Optional.of(
             new Step(
                 group.group(), sources, absent, silentHeirs(whole.group(group.group()), reports)))
         : Optional.empty();
+  }
+
+  /**
+   * A newcomer counts for nothing until it has a seat. The map may be behind a log that gives it
+   * one, but only if it has copied the group.
+   */
+  private static boolean maySit(
+      Source source, Health.Group group, Topology whole, List<Source> sources) {
+    Lineup lineup = whole.group(group.group()).assignment().lineup();
+    return group.isOn(source.node().name())
+        || source.hasData()
+        || (lineup.names(new NodeId(source.node().address().getNumber()))
+            && sources.stream().anyMatch(Source::hasData));
   }
 
   private static Source source(NodeReport node, NodeReport.Replica replica) {
@@ -153,6 +169,13 @@ record RecoveryPlan(Health health, List<Step> steps) {
         .map(source -> source.node().notes().emptyStartObstacle())
         .filter(why -> !why.isEmpty())
         .distinct()
+        .toList();
+  }
+
+  /** Returns the displaced nodes that have a seat in a group that still waits. */
+  List<NodeId> displacedFrom(Health now) {
+    return displaced.stream()
+        .filter(node -> now.waiting().stream().anyMatch(group -> group.isOn(node.toString())))
         .toList();
   }
 
