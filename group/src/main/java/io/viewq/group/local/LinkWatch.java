@@ -88,6 +88,9 @@ public final class LinkWatch {
     if (leader == null || !isTrusted(leader, lineup)) {
       // That is the failure detector's case, and ends when it says so.
       startOver();
+    } else if (suspicions.trustedAmong(lineup.replicas()) <= lineup.majority()) {
+      // Any heir would need this node too, and would send it every entry through the same links.
+      startOver();
     } else {
       clearAt = isClear(leader, lineup) ? awake.now() : clearAt;
       noteWaitSince(clearAt);

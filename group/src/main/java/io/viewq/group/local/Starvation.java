@@ -15,6 +15,11 @@ import java.util.function.Predicate;
 final class Starvation {
   private static final long LATELY_MILLIS = 1_000;
 
+  /**
+   * A node may stand still for this long without being suspected, and its link is then late too.
+   */
+  private static final long HICCUP_MILLIS = 200;
+
   private static final class Link {
     long timelyAt;
     long lateUntil;
@@ -42,10 +47,10 @@ final class Starvation {
     links.keySet().retainAll(lineup.replicas());
     for (NodeId replica : lineup.replicas()) {
       Link link = links.computeIfAbsent(replica, _ -> timelyLink());
-      if (isLate.test(replica)) {
-        link.lateUntil = now + LATELY_MILLIS;
-      } else {
+      if (!isLate.test(replica)) {
         link.timelyAt = now;
+      } else if (now - link.timelyAt >= HICCUP_MILLIS) {
+        link.lateUntil = now + LATELY_MILLIS;
       }
       oldest = Math.min(oldest, link.timelyAt);
       timely += now >= link.lateUntil ? 1 : 0;

@@ -212,14 +212,36 @@ final class SlowLinkScenariosTest extends DeviceStory {
     story.finish();
   }
 
+  @Test
+  void aSlowSequencerStaysIfThereIsNoMajorityWithoutIt() {
+    story.crash(B, D);
+
+    starveWhileOthersAreALittleLate(E, List.of(C));
+
+    assertThat(causes()).doesNotContain(View.Cause.FAILOVER);
+    story.finish();
+  }
+
+  @Test
+  void aSlowFollowerAndHiccupsOfTheOthersChangeNoSequencer() {
+    starve(E, List.of(C, D), 18 * BYTES_PER_SECOND / 100);
+
+    assertThat(causes()).doesNotContain(View.Cause.FAILOVER);
+    story.finish();
+  }
+
   /** For eight seconds, on the way to the sequencer. The others' messages take 0.3 s. */
   private void starveWhileOthersAreALittleLate(NodeId starved, List<NodeId> others) {
+    starve(starved, others, 3 * BYTES_PER_SECOND / 10);
+  }
+
+  private void starve(NodeId starved, List<NodeId> others, int othersBytes) {
     story.limitBandwidth(starved, A, BYTES_PER_SECOND);
     others.forEach(other -> story.limitBandwidth(other, A, BYTES_PER_SECOND));
     story.send(manager.prepare(enqueueOf(12)), starved);
     for (int i = 0; i < 8; i++) {
       for (NodeId other : others) {
-        NewTask.Builder task = taskOf(other + "t" + i, 3 * BYTES_PER_SECOND / 10);
+        NewTask.Builder task = taskOf(other + "t" + i, othersBytes);
         story.send(manager.prepare(Verbs.enqueue(Queues.PICK, task)), other);
       }
       story.runFor(Duration.ofSeconds(1));
