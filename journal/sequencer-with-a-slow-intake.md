@@ -16,8 +16,8 @@ and the group gave a tenth to a third of its answers, with steady 504s. The buil
 2. One slow link counts against the sequencer if every majority needs a link that was late in the last second (`Starvation`). A follower's own bad link makes no other late.
 
 A model testing this found two regressions, both mended. With one slow follower, pauses of 150 ms at the others deposed healthy sequencers; so a link counts as late only after 200 ms.
-And with a bare majority, deposing a slow sequencer stopped the group, since its heir needed it too; so none is replaced unless the others are a majority.
-`aSlowFollowerAndHiccupsOfTheOthersChangeNoSequencer` and `aSlowSequencerStaysIfThereIsNoMajorityWithoutIt` show them.
+And with a bare majority, deposing a slow sequencer stopped the group, since its heir needed it too; so a slow intake counts only if the others are a majority.
+`aSlowFollowerAndHiccupsOfTheOthersChangeNoSequencer` and `aSequencerWithASlowIntakeStaysIfTheMajorityNeedsIt` show them.
 
 The followers may then have seen nothing wrong, so the node itself declines to take the role back for five minutes.
 On real nodes it was replaced within 10 s in 8 runs of 8.

@@ -88,8 +88,8 @@ public final class LinkWatch {
     if (leader == null || !isTrusted(leader, lineup)) {
       // That is the failure detector's case, and ends when it says so.
       startOver();
-    } else if (suspicions.trustedAmong(lineup.replicas()) <= lineup.majority()) {
-      // Any heir would need this node too, and would send it every entry through the same links.
+    } else if (isNeeded(lineup) && isLateTowards(leader, lineup)) {
+      // An heir would need this node too, and would send it every entry the same way.
       startOver();
     } else {
       clearAt = isClear(leader, lineup) ? awake.now() : clearAt;
@@ -126,6 +126,17 @@ public final class LinkWatch {
     return node.equals(self)
         ? suspicions.trustedAmong(lineup.replicas()) >= lineup.majority()
         : suspicions.trusts(node);
+  }
+
+  private boolean isNeeded(Lineup lineup) {
+    return suspicions.trustedAmong(lineup.replicas()) <= lineup.majority();
+  }
+
+  private boolean isLateTowards(NodeId node, Lineup lineup) {
+    return node.equals(self)
+        ? lineup.replicas().stream()
+            .anyMatch(it -> !it.equals(self) && suspicions.trusts(it) && transport.isLateFrom(it))
+        : !transport.isLateFrom(node);
   }
 
   private boolean isClear(NodeId node, Lineup lineup) {

@@ -213,7 +213,7 @@ final class SlowLinkScenariosTest extends DeviceStory {
   }
 
   @Test
-  void aSlowSequencerStaysIfThereIsNoMajorityWithoutIt() {
+  void aSequencerWithASlowIntakeStaysIfTheMajorityNeedsIt() {
     story.crash(B, D);
 
     starveWhileOthersAreALittleLate(E, List.of(C));
