@@ -23,7 +23,8 @@ The followers may then have seen nothing wrong, so the node itself declines to t
 On real nodes it was replaced within 10 s in 8 runs of 8.
 
 **Cost.** Twelve bytes ten times a second on each data link. Each declined hand-back pauses the group for 200 ms, at most once in 10 s.
-Where round trips always take over 100 ms, one follower's bad link can move the sequencer, after waits that grow fourfold.
+With round trips of 350 ms, one follower's bad link still makes the healthy nodes stand back in turn, and the group stops; at 140 ms it does not. That is new with this fix, and open:
+`StarvationTest.norIsItIfTheLinkIsLongerStill` is expected to fail. Judging each link against its own quickest round trip has not been tried.
 
 **Tests.** `SlowLinkScenariosTest.whatASequencerSendsDoesNotExcuseItsSlowIntake` and `aSequencerWhoseSlowIntakeStarvesOneFollowerIsReplacedAndNotPreferredAgain`,
 `TransitTest`, and `MeshTest.aLinkBringsLateIfThePeersStampsFallBehind`.

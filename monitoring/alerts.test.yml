@@ -378,6 +378,21 @@ tests:
             exp_annotations:
               summary: "4 replica(s) have yet to move, and none has in an hour."
 
+  - name: moves are called off and begun again, and none ends
+    interval: 1m
+    input_series:
+      - series: 'viewq_moves_left{job="viewq", instance="n1"}'
+        values: 16x70
+      - series: 'viewq_map_version{job="viewq", instance="n1"}'
+        values: 1+24x70
+    alert_rule_test:
+      - alertname: ViewqMovesStuck
+        eval_time: 65m
+        exp_alerts:
+          - exp_labels: { job: viewq, severity: warning }
+            exp_annotations:
+              summary: "16 replica(s) have yet to move, and none has in an hour."
+
   - name: tasks are stranded, and a replica that is behind has stale counts
     interval: 1m
     input_series:

@@ -146,7 +146,7 @@ groups:
         # A node that is cut off has an old map.
         expr: |
           min by (job) (viewq_moves_left and viewq_map_version == on (job) group_left max by (job) (viewq_map_version)) > 0
-          and max by (job) (changes(viewq_map_version[30m])) == 0
+          and max by (job) (changes(viewq_moves_left[30m])) == 0
         for: 30m
         labels: { severity: warning }
         annotations:

@@ -110,7 +110,7 @@ final class Rehearsal {
     return this;
   }
 
-  private void grantWish(int number) {
+  void grantWish(int number) {
     Assignment assignment = map.group(number).assignment();
     if (!assignment.isSettled()) {
       moved += map.group(number).arriving().size();
