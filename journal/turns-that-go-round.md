@@ -10,4 +10,7 @@ Found by a model testing [the turns at a new node](stopped-groups-blocked-other-
 
 **Open.** A group that was called off should get the last turn. That has not been tried. Doubling the wait for each repeat was weighed, but groups without a majority would then hold the others up for longer and longer.
 
-**Test.** `EditorTest.aMoveThatWasCalledOffGoesAfterThoseThatHaveHadNoTurn` is expected to fail.
+The same tester found that a drain off disks with syncs of 1.5 s moved 2 of 32 replicas in 193 s, where it had moved 14: such a group needs over 5 s to call.
+Doubling the wait only for a group that took the call-off up, and so serves, should mend both. That has not been tried either.
+
+**Tests.** `EditorTest.aMoveThatWasCalledOffGoesAfterThoseThatHaveHadNoTurn` and `ArrivalWatchTest.aGroupThatHasShownItselfToBeOnlySlowGetsLonger` are expected to fail.

@@ -13,7 +13,9 @@ import io.viewq.server.topology.Change;
 import io.viewq.server.topology.Editor;
 import io.viewq.server.topology.Proposal;
 import io.viewq.server.topology.Topology;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ArrivalWatchTest {
   private static final NodeId HEIR = new NodeId(4);
@@ -31,6 +33,21 @@ class ArrivalWatchTest {
     assertThat(isReportedAt(0)).isFalse();
     assertThat(isReportedAt(FIRST_CALL_MILLIS - 1)).isFalse();
     assertThat(isReportedAt(FIRST_CALL_MILLIS)).isTrue();
+  }
+
+  @ExpectedToFail(value = "each turn has the same time", withExceptions = AssertionError.class)
+  @Test
+  void aGroupThatHasShownItselfToBeOnlySlowGetsLonger() {
+    replaceANodeOf(4);
+    assertThat(isReportedAt(0)).isFalse();
+    for (int group : List.of(0, 1)) {
+      make(new Change.Stalled(group, map.group(group).assignment().wish().version()));
+      Assignment calledOff = map.group(group).assignment();
+      make(new Change.Moved(group, calledOff.lineup().heeding(calledOff.wish())));
+    }
+
+    assertThat(isReportedAt(FIRST_CALL_MILLIS)).isFalse();
+    assertThat(isReportedAt(2 * FIRST_CALL_MILLIS)).isFalse();
   }
 
   @Test
