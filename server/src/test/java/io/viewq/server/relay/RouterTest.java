@@ -43,6 +43,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
@@ -53,6 +54,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One group, on n1, n2 and n3, whose replicas the test plays. n4 has none. */
 class RouterTest {
@@ -242,6 +244,25 @@ class RouterTest {
 
     arrivalAt(1).caller.reply(NO_QUORUM);
     arrivalAt(2).caller.reply(RESULT);
+
+    assertThat(caller.await()).isEqualTo(RESULT);
+  }
+
+  @ExpectedToFail(
+      value = "a request follows only a move that was known when it came",
+      withExceptions = AssertionError.class)
+  @Test
+  void aRequestFollowsAGroupOfOneThatMovesWhileItIsOnItsWay() throws Exception {
+    node(4).learn(Assignment.founding(List.of(new NodeId(1))));
+    RecordingCaller caller = node(4).ask(claim(0));
+    Arrival atLeaver = arrivalAt(1);
+
+    node(4).learn(Assignment.founding(List.of(new NodeId(1))).wishing(List.of(new NodeId(2))));
+    atLeaver.caller.reply(NO_QUORUM);
+    Arrival atNewcomer = arrivals.poll(2, TimeUnit.SECONDS);
+    if (atNewcomer != null) {
+      atNewcomer.caller.reply(RESULT);
+    }
 
     assertThat(caller.await()).isEqualTo(RESULT);
   }
