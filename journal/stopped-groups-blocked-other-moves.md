@@ -7,6 +7,7 @@ Found by a model testing the operator's commands.
 **Cause.** A node receives two replicas at once. The directory gave those turns out by group number, knew nothing of who serves, and never took one back.
 
 **Fix.** The newcomer reports a group whose sequencer has not called it in 5 s, or has been silent for a minute since (`ArrivalWatch`), if another group awaits its turn.
+A group that may only be slow or out of reach [gets longer](turns-that-go-round.md).
 The directory calls that move off. The group gets no further turn until it has taken the new wish up, which shows that it serves again.
 A newcomer that has a whole copy, but is not yet the recruit, keeps its turn: that copy would be deleted, and may be the last.
 

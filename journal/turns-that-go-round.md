@@ -1,16 +1,19 @@
-# Moves that cannot reach their new node take turns without end
+# Moves of groups that served were called off again and again
 
-Found by a model testing [the turns at a new node](stopped-groups-blocked-other-moves.md), before any release had them. It is fixed in part.
+Found by a model testing [the turns at a new node](stopped-groups-blocked-other-moves.md), before any release had them.
 
-**How it shows.** A node is added, and its link to one old node is blocked. Every group serves and nothing is lost, but the moves stop, as they did before. Now four groups also swap their two turns, with twelve views a minute each.
+**How it showed.** A node was added, and its link to one old node was blocked. The moves stopped, as they did before, but four groups also swapped their two turns, with twelve views a minute each.
+And in a drain off disks with syncs of 1.5 s, most moves were called off before they had begun. Nothing was lost.
 
-**Cause.** The new node calls off a group that has not called it. A group that serves takes that up at once, and turns go by group number, so it is next again.
+**Cause.** The new node took any group that had not called it in 5 s for one without a majority. A slow node takes longer than that to save the map.
 
-**Fixed.** `ViewqMovesStuck` went by the map's version, which now kept rising. It goes by the number of moves that are left. A case in `monitoring/alerts.test.yml` shows it.
+**Fix.** The 5 s apply only to a group of which the new node has not heard a majority of the nodes in that turn. Any other gets a minute.
+One that has taken its move up according to the map, and has not called, gets five minutes.
+`ViewqMovesStuck` went by the map's version, which kept rising. It goes by the number of moves that are left.
 
-**Open.** A group that was called off should get the last turn. That has not been tried. Doubling the wait for each repeat was weighed, but groups without a majority would then hold the others up for longer and longer.
+**Tried.** Doubling the wait whenever a group took a call-off up. Slow nodes reported that over a minute late, and 20 moves had been called off by then.
 
-The same tester found that a drain off disks with syncs of 1.5 s moved 2 of 32 replicas in 193 s, where it had moved 14: such a group needs over 5 s to call.
-Doubling the wait only for a group that took the call-off up, and so serves, should mend both. That has not been tried either.
+**Cost.** Each two groups whose nodes run without serving, as on empty disks, delay a node's other arrivals by a minute. Two that stop between taking their move up and calling delay them by five.
+While a link is blocked, the moves to that node stop, and two groups still give up their turns every five minutes: the new node cannot tell them from stopped ones.
 
-**Tests.** `EditorTest.aMoveThatWasCalledOffGoesAfterThoseThatHaveHadNoTurn` and `ArrivalWatchTest.aGroupThatHasShownItselfToBeOnlySlowGetsLonger` are expected to fail.
+**Tests.** `ArrivalWatchTest`, and a case in `monitoring/alerts.test.yml`.

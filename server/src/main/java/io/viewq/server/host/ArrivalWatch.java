@@ -1,31 +1,51 @@
 package io.viewq.server.host;
 
+import io.viewq.group.Assignment;
 import io.viewq.group.NodeId;
 import io.viewq.server.topology.Change;
+import io.viewq.server.topology.Majority;
 import io.viewq.server.topology.Placement;
 import io.viewq.server.topology.Topology;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * Notices that a group which is moving here has no sequencer. Few groups may arrive at once, so it
  * would keep the others out for as long as it lacks a majority. It is for the ordering thread.
  */
 final class ArrivalWatch {
-  /** A group that serves calls its newcomer as soon as it has the map. */
+  /**
+   * By then a group that serves has called its newcomer, or most of its nodes have linked to it.
+   */
   static final int FIRST_CALL_MILLIS = 5_000;
 
-  /** Longer than any failover, since what has been copied so far is given up. */
+  /** Longer than any failover, and than a slow disk takes to save the map. */
   static final int SILENCE_MILLIS = 60_000;
 
-  private record Wait(Change.Stalled report, long dueMillis) {}
+  /**
+   * For a group that has taken its move up and does not call. Most likely it serves and cannot
+   * reach this node, so a new turn would only cost it two views. But it may have stopped since.
+   */
+  static final int OUT_OF_REACH_MILLIS = 300_000;
+
+  /** What has been seen of a group in its present turn. */
+  private enum Sign {
+    NONE,
+    MAJORITY_RUNS,
+    CALLED
+  }
+
+  private record Wait(Change.Stalled report, long sinceMillis, Sign sign) {}
 
   private final NodeId self;
+  private final Predicate<NodeId> isTrusted;
   private final Map<Integer, Wait> waits = new HashMap<>();
 
-  ArrivalWatch(NodeId self) {
+  ArrivalWatch(NodeId self, Predicate<NodeId> isTrusted) {
     this.self = self;
+    this.isTrusted = isTrusted;
   }
 
   /** Takes the state of a replica here, and returns a report if its group should lose its turn. */
@@ -39,16 +59,30 @@ final class ArrivalWatch {
     Change.Stalled report = new Change.Stalled(group, placement.assignment().wish().version());
     Wait wait = waits.get(group);
     if (hasSequencer || wait == null || !wait.report().equals(report)) {
-      int patienceMillis = hasSequencer || hasData ? SILENCE_MILLIS : FIRST_CALL_MILLIS;
-      waits.put(group, new Wait(report, nowMillis + patienceMillis));
-      return Optional.empty();
+      wait = new Wait(report, nowMillis, hasSequencer || hasData ? Sign.CALLED : Sign.NONE);
     }
+    if (wait.sign() == Sign.NONE && hasRunningMajority(placement)) {
+      wait = new Wait(report, wait.sinceMillis(), Sign.MAJORITY_RUNS);
+    }
+    waits.put(group, wait);
     // A whole copy may be the last one left. Only a recruit's outlasts the end of its move.
     boolean wouldDropACopy = hasData && !placement.assignment().lineup().names(self);
-    return nowMillis >= wait.dueMillis()
+    return nowMillis - wait.sinceMillis() >= patienceMillis(wait.sign(), placement.assignment())
             && !wouldDropACopy
             && map.groups().stream().anyMatch(Placement::awaitsItsTurn)
         ? Optional.of(report)
         : Optional.empty();
+  }
+
+  private boolean hasRunningMajority(Placement group) {
+    int running = (int) group.replicas().stream().filter(isTrusted).count();
+    return Majority.spare(running, group.replicas().size()) >= 0;
+  }
+
+  private static int patienceMillis(Sign sign, Assignment assignment) {
+    if (sign != Sign.CALLED && assignment.lineup().wish().equals(assignment.wish())) {
+      return OUT_OF_REACH_MILLIS;
+    }
+    return sign == Sign.NONE ? FIRST_CALL_MILLIS : SILENCE_MILLIS;
   }
 }

@@ -51,7 +51,7 @@ final class Mover {
     this.detector = detector;
     this.tenants = tenants;
     this.recovered = node.storage().recoveredGroups();
-    this.arrivals = new ArrivalWatch(node.self());
+    this.arrivals = new ArrivalWatch(node.self(), this::trusts);
     this.map = node.directory().map();
     follow(map);
   }
@@ -174,6 +174,11 @@ final class Mover {
     if (isNews && status.role() == Status.Role.SEQUENCER) {
       node.directory().report(new Change.Moved(host.group(), lineup));
     }
+  }
+
+  private boolean trusts(NodeId peer) {
+    Suspicions suspicions = ordering.suspicions();
+    return suspicions.watched().contains(peer) && !suspicions.isSuspected(peer);
   }
 
   private void reportStall(ReplicaHost host) {

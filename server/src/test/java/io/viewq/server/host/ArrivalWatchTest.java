@@ -1,6 +1,7 @@
 package io.viewq.server.host;
 
 import static io.viewq.server.host.ArrivalWatch.FIRST_CALL_MILLIS;
+import static io.viewq.server.host.ArrivalWatch.OUT_OF_REACH_MILLIS;
 import static io.viewq.server.host.ArrivalWatch.SILENCE_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,14 +14,16 @@ import io.viewq.server.topology.Change;
 import io.viewq.server.topology.Editor;
 import io.viewq.server.topology.Proposal;
 import io.viewq.server.topology.Topology;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ArrivalWatchTest {
   private static final NodeId HEIR = new NodeId(4);
 
-  private final ArrivalWatch watch = new ArrivalWatch(HEIR);
+  private final Set<NodeId> trusted = new HashSet<>();
+  private final ArrivalWatch watch = new ArrivalWatch(HEIR, trusted::contains);
   private Editor editor;
   private Topology map;
   private boolean hasSequencer;
@@ -35,24 +38,41 @@ class ArrivalWatchTest {
     assertThat(isReportedAt(FIRST_CALL_MILLIS)).isTrue();
   }
 
-  @ExpectedToFail(value = "each turn has the same time", withExceptions = AssertionError.class)
   @Test
-  void aGroupThatHasShownItselfToBeOnlySlowGetsLonger() {
+  void aGroupWhoseMajorityRunsMayBeOnlySlowAndGetsLonger() {
     replaceANodeOf(4);
     assertThat(isReportedAt(0)).isFalse();
-    for (int group : List.of(0, 1)) {
-      make(new Change.Stalled(group, map.group(group).assignment().wish().version()));
-      Assignment calledOff = map.group(group).assignment();
-      make(new Change.Moved(group, calledOff.lineup().heeding(calledOff.wish())));
-    }
-
+    trusted.addAll(List.of(new NodeId(1), new NodeId(2)));
     assertThat(isReportedAt(FIRST_CALL_MILLIS)).isFalse();
-    assertThat(isReportedAt(2 * FIRST_CALL_MILLIS)).isFalse();
+
+    trusted.clear();
+    assertThat(isReportedAt(SILENCE_MILLIS - 1)).as("after a stall of their disks").isFalse();
+    assertThat(isReportedAt(SILENCE_MILLIS)).isTrue();
+  }
+
+  @Test
+  void aMinorityThatRunsEarnsNoLongerWait() {
+    replaceANodeOf(4);
+    trusted.addAll(List.of(new NodeId(1), HEIR));
+
+    assertThat(isReportedAt(0)).isFalse();
+    assertThat(isReportedAt(FIRST_CALL_MILLIS)).isTrue();
+  }
+
+  @Test
+  void aGroupThatServesButCannotReachThisNodeKeepsItsTurnForLong() {
+    replaceANodeOf(4);
+    assertThat(isReportedAt(0)).isFalse();
+    takeTheMoveUp();
+
+    assertThat(isReportedAt(OUT_OF_REACH_MILLIS - 1)).isFalse();
+    assertThat(isReportedAt(OUT_OF_REACH_MILLIS)).isTrue();
   }
 
   @Test
   void aCopyUnderWayOutlastsAFailover() {
     replaceANodeOf(4);
+    takeTheMoveUp();
     hasSequencer = true;
     assertThat(isReportedAt(0)).isFalse();
     assertThat(isReportedAt(SILENCE_MILLIS)).isFalse();
@@ -86,6 +106,11 @@ class ArrivalWatchTest {
 
   private boolean isReportedAt(long millis) {
     return watch.check(map, 0, hasSequencer, hasData, millis).isPresent();
+  }
+
+  private void takeTheMoveUp() {
+    Assignment moving = map.group(0).assignment();
+    make(new Change.Moved(0, moving.lineup().heeding(moving.wish())));
   }
 
   private void replaceANodeOf(int groups) {

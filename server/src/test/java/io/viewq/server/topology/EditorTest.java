@@ -14,7 +14,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EditorTest {
   @Test
@@ -111,21 +110,6 @@ class EditorTest {
     }
 
     assertThat(cluster.map.displaced()).isEqualTo(nodes(1, 2));
-  }
-
-  @ExpectedToFail(value = "turns go by the groups' numbers", withExceptions = AssertionError.class)
-  @Test
-  void aMoveThatWasCalledOffGoesAfterThoseThatHaveHadNoTurn() {
-    Rehearsal cluster = new Rehearsal("...", 8, 3);
-    cluster.make(new Change.Replace(new NodeId(3), cluster.newAddress())).startNodes();
-
-    for (int group : List.of(0, 1)) {
-      cluster.make(
-          new Change.Stalled(group, cluster.map.group(group).assignment().wish().version()));
-      cluster.grantWish(group);
-    }
-
-    assertThat(cluster.map.groupsOf(new NodeId(4))).containsExactly(2, 3);
   }
 
   @Test
