@@ -9,7 +9,7 @@ and 6.3 and 6.8 s at a load average of 4 to 21 on 32 cores, against the 5 s in w
 The fair queue comes only after that.
 
 **Fix.** `BulkyRequests`: once a pass has run for half a second and taken 64 requests of over 1 KiB, it refuses further ones undecoded, on both ports.
-Up to 64 zones that have had none in that pass still get one each. Putting the requests off instead would have taken memory for each, and they would have been refused later all the same.
+Up to 64 zones that have had none in that pass still get one each, and [so do sessions and holders](flood-starved-its-own-zone.md). Putting the requests off instead would have taken memory for each, and they would have been refused later all the same.
 
 On an idle machine, with three nodes that each saw three cores, the claim's worst wait fell from 9.1, 5.9 and 4.5 s to 1.7, 1.5 and 1.8 s.
 At a load average of 150 to 180 it was still 5 and 20 s.

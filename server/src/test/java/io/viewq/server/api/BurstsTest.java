@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.viewq.protocol.wire.Complete;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.Enqueued;
 import io.viewq.protocol.wire.ErrorCode;
@@ -35,7 +36,11 @@ class BurstsTest {
       burst.getLast().get("/live");
     }
     HttpSocket small = node.http();
+    HttpSocket holder = node.http();
+    HttpSocket neighbour = node.http();
     HttpSocket elsewhere = node.http();
+    holder.get("/live");
+    neighbour.get("/live");
     small.get("/live");
     elsewhere.get("/live");
     String batch = write("enqueue", "{\"queue\":\"q\",\"tasks\":[{\"payload\":" + PAYLOAD + "}]}");
@@ -45,6 +50,8 @@ class BurstsTest {
       client.send(batch);
     }
     small.send(write("claim", "{\"queues\":[\"q\"]}"));
+    holder.send(write("complete", "{\"task\":\"t\",\"token\":1,\"result\":" + PAYLOAD + "}"));
+    neighbour.send(batch.replace("Idempotency-Key: ", "Idempotency-Key: other"));
     elsewhere.send(batch.replace("/zones/z/", "/zones/y/"));
     sent.complete(null);
 
@@ -61,13 +68,20 @@ class BurstsTest {
       burst.add(node.greeted());
     }
     NativeSocket small = node.greeted();
+    NativeSocket holder = node.greeted();
+    NativeSocket neighbour = node.greeted();
     NativeSocket elsewhere = node.greeted();
+    Complete.Builder complete =
+        Complete.newBuilder().setTask("t").setToken(1).setResult(ByteString.copyFromUtf8(PAYLOAD));
+    Write write = batch("z").getWrite();
 
     CompletableFuture<Void> sent = holdUpTheLoop();
     for (NativeSocket client : burst) {
       client.send(batch("z"));
     }
     small.send(NativeSocket.waitingClaim(1));
+    holder.send(batch("z").setWrite(write.toBuilder().setSeq(2).setAfter(1).setComplete(complete)));
+    neighbour.send(batch("z").setWrite(write.toBuilder().setSession("other")));
     elsewhere.send(batch("y"));
     sent.complete(null);
 
@@ -102,6 +116,8 @@ class BurstsTest {
     node.backend.calls.drainTo(calls);
     calls.forEach(call -> call.reply(Reply.newBuilder().setEnqueued(Enqueued.newBuilder())));
     assertThat(calls).anyMatch(call -> call.request().getWrite().hasClaim());
+    assertThat(calls).anyMatch(call -> call.request().getWrite().hasComplete());
+    assertThat(calls).anyMatch(call -> call.request().getWrite().getSession().startsWith("other"));
     assertThat(calls.size()).isLessThan(BURST);
   }
 

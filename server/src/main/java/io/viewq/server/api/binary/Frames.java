@@ -10,6 +10,7 @@ import io.viewq.protocol.wire.Complete;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
+import io.viewq.server.api.connection.BulkyRequests;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +27,8 @@ final class Frames {
 
   private static final int SMALLEST_FIELD_BYTES = 2;
 
-  private static final int ZONE_TAG =
-      Request.ZONE_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+  /** As many as a write has besides its session and its command. */
+  private static final int NUMBERS_IN_A_ROW = 4;
 
   /** The messages of a request, as far as they contain others. */
   private enum Nesting {
@@ -89,14 +90,45 @@ final class Frames {
     }
   }
 
-  /** Returns the zone of a frame that has not been decoded, if it follows the id; otherwise "". */
-  static String zoneOf(byte[] frame) {
+  /** Reads the start of a frame, whose fields must be in the order of their numbers to be found. */
+  static BulkyRequests.Envelope envelopeOf(byte[] frame) {
     CodedInputStream in = CodedInputStream.newInstance(frame);
+    String zone = "";
+    String session = "";
+    boolean endsClaim = false;
     try {
-      return in.skipField(in.readTag()) && in.readTag() == ZONE_TAG ? in.readString() : "";
-    } catch (IOException e) {
-      return "";
+      if (nextDelimited(in) == Request.ZONE_FIELD_NUMBER) {
+        zone = in.readString();
+        if (nextDelimited(in) == Request.WRITE_FIELD_NUMBER) {
+          var _ = in.pushLimit(in.readRawVarint32());
+          if (nextDelimited(in) == Write.SESSION_FIELD_NUMBER) {
+            session = in.readString();
+            int command = nextDelimited(in);
+            endsClaim =
+                command == Write.COMPLETE_FIELD_NUMBER || command == Write.REQUEUE_FIELD_NUMBER;
+          }
+        }
+      }
+    } catch (IOException _) {
+      // Decoding will say what is wrong with it.
     }
+    return new BulkyRequests.Envelope(zone, session, endsClaim, frame.length);
+  }
+
+  /** Skips a few numbers, and returns the number of the length-delimited field after them, or 0. */
+  private static int nextDelimited(CodedInputStream in) throws IOException {
+    int tag = in.readTag();
+    for (int i = 0; i < NUMBERS_IN_A_ROW && hasType(tag, WireFormat.WIRETYPE_VARINT); i++) {
+      in.skipField(tag);
+      tag = in.readTag();
+    }
+    return hasType(tag, WireFormat.WIRETYPE_LENGTH_DELIMITED)
+        ? WireFormat.getTagFieldNumber(tag)
+        : 0;
+  }
+
+  private static boolean hasType(int tag, int wireType) {
+    return tag != 0 && WireFormat.getTagWireType(tag) == wireType;
   }
 
   private static int countFields(CodedInputStream in, Nesting nesting) throws IOException {

@@ -218,7 +218,7 @@ public final class NativeConnection extends Connection {
   /** A refusal needs the request's id. */
   private boolean mayDecode(byte[] frame) {
     return frame.length <= BulkyRequests.SMALL_BYTES
-        || loop().bulky().admit(Frames.zoneOf(frame))
+        || loop().bulky().admit(Frames.envelopeOf(frame))
         || Frames.idOf(frame) == NO_REQUEST;
   }
 

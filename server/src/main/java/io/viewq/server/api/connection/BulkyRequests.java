@@ -3,6 +3,7 @@ package io.viewq.server.api.connection;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.HashSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
@@ -23,8 +24,25 @@ public final class BulkyRequests {
 
   static final long LONG_PASS_NANOS = MILLISECONDS.toNanos(500);
 
-  /** A loader's window, which passes however slow the node is. As many latecomers do, too. */
+  /** A loader's window, which passes however slow the node is. So do as many zones and sessions. */
   static final int FEW = 64;
+
+  /** What a long pass still takes from holders, whose leases run on while they are refused. */
+  static final int HOLDER_BYTES = 8 << 20;
+
+  /** With this many, the sessions' round begins again. */
+  private static final int MAX_SESSIONS = 16_384;
+
+  /**
+   * What a request shows without being decoded. Its names are unchecked, and empty if not found.
+   *
+   * @param endsClaim whether it is a {@code complete} or a {@code requeue}
+   */
+  public record Envelope(String zone, String session, boolean endsClaim, int bytes) {
+    private int sender() {
+      return Objects.hash(zone, session);
+    }
+  }
 
   private final LongSupplier nanoTime;
   private final Executor afterPass;
@@ -32,35 +50,62 @@ public final class BulkyRequests {
   /** The hashes of the zones that have had a request in this pass, since names are unchecked. */
   private final Set<Integer> zones = new HashSet<>();
 
+  /** Those of the sessions that have had one in this round, which lasts until none is left out. */
+  private final Set<Integer> sessions = new HashSet<>();
+
   private long beganNanos;
   private int taken;
-  private int latecomers;
+  private int lateZones;
+  private int lateSessions;
+  private int lateHolderBytes;
 
   BulkyRequests(LongSupplier nanoTime, Executor afterPass) {
     this.nanoTime = nanoTime;
     this.afterPass = afterPass;
   }
 
-  /** Whether to decode a request that is not small. A busy zone does not use up another's turn. */
-  public boolean admit(String zone) {
+  /**
+   * Whether to decode a request that is not small. A busy sender does not use up another's turn.
+   */
+  public boolean admit(Envelope request) {
     if (taken == 0) {
       beganNanos = nanoTime.getAsLong();
       afterPass.execute(this::reset);
     }
-    if (taken >= FEW && nanoTime.getAsLong() - beganNanos >= LONG_PASS_NANOS) {
-      if (latecomers == FEW || zones.contains(zone.hashCode())) {
-        return false;
-      }
-      latecomers++;
+    boolean isLate = taken >= FEW && nanoTime.getAsLong() - beganNanos >= LONG_PASS_NANOS;
+    if (isLate && !takeLateTurn(request)) {
+      return false;
     }
     taken++;
-    zones.add(zone.hashCode());
+    zones.add(request.zone().hashCode());
+    if (sessions.size() < MAX_SESSIONS) {
+      sessions.add(request.sender());
+    }
+    return true;
+  }
+
+  /** Sockets that are always ready are read first, so in a flood all others are always late. */
+  private boolean takeLateTurn(Envelope request) {
+    if (request.endsClaim() && lateHolderBytes < HOLDER_BYTES) {
+      lateHolderBytes += request.bytes();
+    } else if (lateZones < FEW && !zones.contains(request.zone().hashCode())) {
+      lateZones++;
+    } else if (lateSessions < FEW && !sessions.contains(request.sender())) {
+      lateSessions++;
+    } else {
+      return false;
+    }
     return true;
   }
 
   private void reset() {
+    if (lateSessions < FEW || sessions.size() == MAX_SESSIONS) {
+      sessions.clear();
+    }
     taken = 0;
-    latecomers = 0;
+    lateZones = 0;
+    lateSessions = 0;
+    lateHolderBytes = 0;
     zones.clear();
   }
 }

@@ -85,10 +85,18 @@ public final class HttpApi {
     }
     if (received.body().length > BulkyRequests.SMALL_BYTES
         && isBelow(ZONES, target.path())
-        && !bulky.admit(target.path().get(ZONES.size()))) {
+        && !bulky.admit(envelopeOf(received, target.path()))) {
       throw new InvalidRequestException(ErrorCode.OVERLOADED, BulkyRequests.REFUSAL);
     }
     return endpoint.route(received, target);
+  }
+
+  private static BulkyRequests.Envelope envelopeOf(Received received, List<String> path) {
+    return new BulkyRequests.Envelope(
+        path.get(ZONES.size()),
+        OperationId.sessionOf(received.head()),
+        path.getLast().equals("complete") || path.getLast().equals("requeue"),
+        received.body().length);
   }
 
   /** Adds the header that tells a client whose answer this is, and when to read the map anew. */

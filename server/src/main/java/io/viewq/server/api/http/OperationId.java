@@ -51,6 +51,15 @@ record OperationId(String session, long seq) {
     return quoted ? key.substring(1, key.length() - 1) : key;
   }
 
+  /** Returns the session that the request names, or "" if it has no valid ID. */
+  static String sessionOf(HttpRequest request) {
+    try {
+      return of(request).session();
+    } catch (InvalidRequestException _) {
+      return "";
+    }
+  }
+
   /** Adds the request's key, by which a client can tell that the response is to its own request. */
   static Response echo(HttpRequest request, Response response) {
     String key = request.headers().get(HEADER);

@@ -1,17 +1,23 @@
 package io.viewq.server.api.connection;
 
 import static io.viewq.server.api.connection.BulkyRequests.FEW;
+import static io.viewq.server.api.connection.BulkyRequests.HOLDER_BYTES;
 import static io.viewq.server.api.connection.BulkyRequests.LONG_PASS_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.server.api.connection.BulkyRequests.Envelope;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BulkyRequestsTest {
   private static final int FLOOD = 10_000;
+  private static final int BYTES = 2 << 10;
 
   private final Queue<Runnable> afterPass = new ArrayDeque<>();
   private long nowNanos;
@@ -26,13 +32,13 @@ class BulkyRequestsTest {
   void aPassThatHasRunLongRefusesTheBusyZoneAndNoOther() {
     assertThat(admitted(_ -> "busy", LONG_PASS_NANOS / 500)).isEqualTo(500);
 
-    assertThat(bulky.admit("quiet")).isTrue();
-    assertThat(bulky.admit("busy")).isFalse();
+    assertThat(bulky.admit(batch("quiet", "s"))).isTrue();
+    assertThat(bulky.admit(batch("busy", "s"))).isFalse();
   }
 
   @Test
   void aFloodFromManyZonesIsBoundedToo() {
-    assertThat(admitted(i -> "zone" + i, LONG_PASS_NANOS / 500)).isEqualTo(500 + FEW);
+    assertThat(admitted(i -> "zone" + i, LONG_PASS_NANOS / 500)).isEqualTo(500 + FEW + FEW);
   }
 
   @Test
@@ -44,12 +50,71 @@ class BulkyRequestsTest {
     }
   }
 
-  private int admitted(IntFunction<String> zone, long nanosEach) {
-    return IntStream.range(0, FLOOD).map(i -> take(zone.apply(i), nanosEach) ? 1 : 0).sum();
+  @Test
+  void aBusySessionLeavesAnotherOfItsZoneATurnInEachPass() {
+    for (int pass = 0; pass < 3; pass++) {
+      admitted(_ -> "busy", LONG_PASS_NANOS / 500);
+
+      assertThat(bulky.admit(batch("busy", "other"))).isTrue();
+      assertThat(bulky.admit(batch("busy", "other"))).isFalse();
+      afterPass.remove().run();
+    }
   }
 
-  private boolean take(String zone, long nanos) {
-    boolean isAdmitted = bulky.admit(zone);
+  @Test
+  void sessionsThatAlwaysComeInTheSameOrderAllGetATurn() {
+    Set<Integer> served = new HashSet<>();
+    for (int pass = 0; pass < FLOOD / FEW; pass++) {
+      for (int session = 0; session < FLOOD; session++) {
+        if (take(batch("busy", "s" + session), LONG_PASS_NANOS / 500)) {
+          served.add(session);
+        }
+      }
+      afterPass.remove().run();
+    }
+
+    assertThat(served.size()).isEqualTo(FLOOD);
+  }
+
+  @Test
+  void holdersGetPastAFloodOfManySessionsWithinABound() {
+    flood(session -> batch("busy", "s" + session));
+
+    assertThat(flood(session -> completion("robot" + session))).isEqualTo(HOLDER_BYTES / BYTES);
+  }
+
+  @ExpectedToFail(
+      value = "A refusal for load leaves no trace in the log, so the lease runs on",
+      withExceptions = AssertionError.class)
+  @Test
+  void aHolderGetsPastAFloodOfOtherHolders() {
+    flood(session -> completion("robot" + session));
+
+    assertThat(bulky.admit(completion("last"))).isTrue();
+  }
+
+  private static Envelope batch(String zone, String session) {
+    return new Envelope(zone, session, /* endsClaim= */ false, BYTES);
+  }
+
+  private static Envelope completion(String session) {
+    return new Envelope("busy", session, /* endsClaim= */ true, BYTES);
+  }
+
+  private long flood(IntFunction<Envelope> request) {
+    return IntStream.range(0, FLOOD)
+        .filter(i -> take(request.apply(i), LONG_PASS_NANOS / 500))
+        .count();
+  }
+
+  private int admitted(IntFunction<String> zone, long nanosEach) {
+    return IntStream.range(0, FLOOD)
+        .map(i -> take(batch(zone.apply(i), "s"), nanosEach) ? 1 : 0)
+        .sum();
+  }
+
+  private boolean take(Envelope request, long nanos) {
+    boolean isAdmitted = bulky.admit(request);
     nowNanos += isAdmitted ? nanos : 0;
     return isAdmitted;
   }
