@@ -9,8 +9,14 @@ import java.util.function.BooleanSupplier;
 final class RelayCheck {
   static final int PERIOD_MILLIS = 1_000;
 
-  /** Enough for a failover, or to get past a few groups that do not serve. */
+  /** Enough for a failover, or for the search to widen in full. */
   private static final int CHECKS_OF_PATIENCE = 5;
+
+  /**
+   * Neighbouring groups share nodes, so they die in runs. Each check without an answer reads from
+   * four times as many as the last, up to this.
+   */
+  private static final int WIDEST_SEARCH = 64;
 
   private final BooleanSupplier hasSeat;
   private final Scout scout;
@@ -30,7 +36,7 @@ final class RelayCheck {
       scout.found().ifPresent(scout::read);
     } else {
       unanswered = Math.min(unanswered + 1, CHECKS_OF_PATIENCE);
-      scout.lookFurther();
+      scout.lookFurther(Math.min(Math.powExact(4, unanswered - 1), WIDEST_SEARCH));
     }
   }
 

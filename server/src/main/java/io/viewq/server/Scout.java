@@ -34,9 +34,14 @@ final class Scout {
 
   /** Reads from one more group: one that seems to serve here, or else each in turn. */
   void lookFurther() {
-    int group = IntStream.range(0, groups).filter(servesHere).findFirst().orElse(next);
-    next = (next + 1) % groups;
-    read(group);
+    read(IntStream.range(0, groups).filter(servesHere).findFirst().orElseGet(this::takeNext));
+  }
+
+  /** Reads from that many more groups, each in turn. */
+  void lookFurther(int count) {
+    for (int i = 0; i < Math.min(count, groups); i++) {
+      read(takeNext());
+    }
   }
 
   /** Whether any read has been answered since the last call. */
@@ -49,6 +54,12 @@ final class Scout {
         Search.newBuilder().setSought(Sought.ALL_QUEUES).setLimit(1).setGroup(group).build();
     router.accept(
         new ValidRequest(Request.newBuilder().setSearch(read).build(), 0), new Read(group));
+  }
+
+  private int takeNext() {
+    int group = next;
+    next = (next + 1) % groups;
+    return group;
   }
 
   private final class Read implements Caller {
