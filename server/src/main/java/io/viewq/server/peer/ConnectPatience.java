@@ -1,10 +1,14 @@
 package io.viewq.server.peer;
 
-import io.viewq.group.NodeId;
-import java.util.HashMap;
-import java.util.Map;
+import io.viewq.server.config.ClusterConfig;
+import java.net.InetSocketAddress;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 
-/** How long a dial waits for each peer's host: briefly, unless that has shown itself to be far. */
+/**
+ * How long a dial waits for each address: briefly, unless that has shown itself to be far. A name's
+ * addresses are dialled in turn, so a dead one would use up a patience that they shared.
+ */
 final class ConnectPatience {
   /** A call that has been given up rings on for this long, to learn whether its host is far. */
   static final int LONGEST_MILLIS = 2_000;
@@ -13,19 +17,22 @@ final class ConnectPatience {
   private static final int USUAL_MILLIS = 500;
 
   /** Of the hosts that took over half of the usual patience. */
-  private final Map<NodeId, Long> slowConnectMillis = new HashMap<>();
+  private final SequencedMap<InetSocketAddress, Long> slowConnectMillis = new LinkedHashMap<>();
 
   /** One slow connection vouches for one more dial, so a host that has gone is not waited for. */
-  long takeMillisFor(NodeId peer) {
-    Long tookMillis = slowConnectMillis.remove(peer);
+  long takeMillisFor(InetSocketAddress address) {
+    Long tookMillis = slowConnectMillis.remove(address);
     return tookMillis == null ? USUAL_MILLIS : Math.min(2 * tookMillis, LONGEST_MILLIS);
   }
 
-  void connected(NodeId peer, long tookMillis) {
+  void connected(InetSocketAddress address, long tookMillis) {
     if (2 * tookMillis > USUAL_MILLIS) {
-      slowConnectMillis.put(peer, tookMillis);
+      slowConnectMillis.put(address, tookMillis);
+      if (slowConnectMillis.size() > ClusterConfig.MAX_NODES) {
+        slowConnectMillis.pollFirstEntry();
+      }
     } else {
-      slowConnectMillis.remove(peer);
+      slowConnectMillis.remove(address);
     }
   }
 }

@@ -101,6 +101,7 @@ public final class Dialer {
     private final NodeId peer;
     private final Address address;
     private final InetAddress ip;
+    private final InetSocketAddress remote;
     private final Outcome outcome;
     private final long beganNanos = System.nanoTime();
     private boolean isOver;
@@ -109,6 +110,7 @@ public final class Dialer {
       this.peer = peer;
       this.address = address;
       this.ip = ip;
+      this.remote = new InetSocketAddress(ip, address.peerPort());
       this.outcome = outcome;
     }
 
@@ -126,10 +128,9 @@ public final class Dialer {
                       awaitHello(channel);
                     }
                   });
-      InetSocketAddress remote = new InetSocketAddress(ip, address.peerPort());
       ChannelFuture connecting = bootstrap.connect(remote, identity.config().local(0));
       var _ = connecting.addListener(_ -> loop.execute(() -> sayHello(connecting)));
-      loop.after(patience.takeMillisFor(peer), () -> giveUpUnlessDone(connecting));
+      loop.after(patience.takeMillisFor(remote), () -> giveUpUnlessDone(connecting));
     }
 
     private void giveUpUnlessDone(ChannelFuture connecting) {
@@ -150,7 +151,7 @@ public final class Dialer {
         failed(connecting.cause());
         return;
       }
-      patience.connected(peer, NANOSECONDS.toMillis(System.nanoTime() - beganNanos));
+      patience.connected(remote, NANOSECONDS.toMillis(System.nanoTime() - beganNanos));
       Channel channel = connecting.channel();
       if (isOver) {
         var _ = channel.close();

@@ -2,12 +2,15 @@ package io.viewq.server.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.viewq.group.NodeId;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import org.junit.jupiter.api.Test;
 
 class ConnectPatienceTest {
-  private static final NodeId FAR = new NodeId(1);
-  private static final NodeId NEAR = new NodeId(2);
+  private static final InetSocketAddress FAR =
+      new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 7402);
+  private static final InetSocketAddress NEAR =
+      new InetSocketAddress(InetAddress.ofLiteral("127.0.0.2"), 7412);
 
   private final ConnectPatience patience = new ConnectPatience();
 
@@ -18,6 +21,17 @@ class ConnectPatienceTest {
     assertThat(patience.takeMillisFor(NEAR)).isEqualTo(500);
     assertThat(patience.takeMillisFor(FAR)).isEqualTo(1_120);
     assertThat(patience.takeMillisFor(FAR)).isEqualTo(500);
+  }
+
+  @Test
+  void anotherAddressOfItsNameNeitherUsesThatUpNorReplacesIt() {
+    InetSocketAddress other =
+        new InetSocketAddress(InetAddress.ofLiteral("127.0.0.3"), FAR.getPort());
+    patience.connected(FAR, 560);
+
+    assertThat(patience.takeMillisFor(other)).isEqualTo(500);
+    patience.connected(other, 600);
+    assertThat(patience.takeMillisFor(FAR)).isEqualTo(1_120);
   }
 
   @Test
