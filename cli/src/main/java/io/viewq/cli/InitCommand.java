@@ -30,6 +30,9 @@ import picocli.CommandLine.Spec;
 @Command(name = "init", description = "Writes the configuration of a new cluster.")
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 final class InitCommand implements Runnable {
+  /** One thread ticks all of a node's replicas, and with 4,096 it has no time for requests. */
+  private static final int MAX_REPLICAS_PER_NODE = 1_024;
+
   @Spec private CommandSpec spec;
 
   @Parameters(
@@ -163,7 +166,25 @@ final class InitCommand implements Runnable {
           "two nodes would keep only one copy of each task, since a majority of two copies could"
               + " not outlive either. Give three nodes, or accept one copy with --replicas 1");
     }
+    // A restore has no choice of how many groups there are.
+    if (!forRestore) {
+      requireEnoughNodes(cluster);
+    }
     return cluster;
+  }
+
+  private static void requireEnoughNodes(ClusterConfig cluster) {
+    int replicas = cluster.groups() * cluster.replicas();
+    int nodes = cluster.nodes().size();
+    if (replicas > nodes * MAX_REPLICAS_PER_NODE) {
+      throw new ConfigException(
+          "a node would have %s replicas, and can keep up with %s at most; give at least %s nodes, or at most %s groups"
+              .formatted(
+                  Math.ceilDiv(replicas, nodes),
+                  MAX_REPLICAS_PER_NODE,
+                  Math.ceilDiv(replicas, MAX_REPLICAS_PER_NODE),
+                  nodes * MAX_REPLICAS_PER_NODE / cluster.replicas()));
+    }
   }
 
   private static String copiesOf(ClusterConfig cluster) {
