@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -27,9 +26,6 @@ import org.jspecify.annotations.Nullable;
  * failover. No batch has a deadline of its own, since giving one up would let the next overtake it.
  */
 final class Upload {
-  /** Of the batches that await their answers. More would only make devices wait behind them. */
-  private static final int WINDOW_BYTES = 32 << 20;
-
   // What a batch and a task count for beside their bytes, since small ones are work too.
   private static final int BATCH_WEIGHT_BYTES = 32 << 10;
   private static final int TASK_WEIGHT_BYTES = 256;
@@ -44,7 +40,7 @@ final class Upload {
   private final boolean reopensCancelled;
   private final Duration patience;
   private final LongConsumer onTasks;
-  private final Semaphore window = new Semaphore(WINDOW_BYTES);
+  private final SendWindow window = new SendWindow();
 
   /** Each completes once its zone's batches so far have been started. */
   private final Map<String, CompletableFuture<Session>> turns = new HashMap<>();
@@ -93,7 +89,7 @@ final class Upload {
 
   /** Waits for every answer. */
   void finish() throws InterruptedException {
-    reserve(WINDOW_BYTES);
+    reserve(SendWindow.MOST_BYTES);
   }
 
   /** Starts no more batches, and returns whether those that were started surely added no task. */
@@ -126,12 +122,13 @@ final class Upload {
     if (isStopped) {
       return session;
     }
+    long sentNanos = System.nanoTime();
     CompletableFuture<Boolean> denied =
         session
             .write(batch.enqueue())
             .start()
             .thenAccept(reply -> count(batch, reply.getEnqueued().getTasksList()))
-            .thenRun(() -> window.release(weight))
+            .thenRun(() -> window.answered(weight, Duration.ofNanos(System.nanoTime() - sentNanos)))
             .handle((_, refusal) -> noteFailure(refusal) instanceof AccessException);
     allDenied = allDenied.thenCombine(denied, Boolean::logicalAnd);
     return session;
@@ -154,10 +151,10 @@ final class Upload {
       if (System.nanoTime() - lastAnswerNanos > patience.toNanos()) {
         throw new CommandException(
             ExitCode.OUTCOME_UNKNOWN,
-            "no task was accepted for %s: a group is not serving, is overloaded or has a full disk. See 'viewq status'."
+            "no task was accepted for %s: a group is not serving, is overloaded or has a full disk, or the link is too slow for --timeout. See 'viewq status'."
                 .formatted(Durations.format(patience)));
       }
-    } while (!window.tryAcquire(bytes, POLL_MILLIS, TimeUnit.MILLISECONDS));
+    } while (!window.tryTake(bytes, POLL_MILLIS));
   }
 
   private void count(Prepared batch, List<EnqueuedTask> answers) {
