@@ -540,6 +540,23 @@ class ImportReadingTest extends CommandTest {
   }
 
   @Test
+  void norIsOneInTheFirstColumn() {
+    String drawn =
+        """
+        | address    | sku | qty |
+        |------------|-----|-----|
+        | 12 Main St | S-1 | 4   |
+        | Leeds      |     |     |
+        | 7 High St  | S-2 | 2   |
+        """;
+
+    assertRefused(check(drawn), "line 4", "the rest of a cell");
+    assertThat(check(drawn.replace("|     |     |", "| S-3 |     |")).exitCode()).isZero();
+    assertThat(check(drawn.replace("Leeds      |     |", "           | S-3 | 1")).exitCode())
+        .isZero();
+  }
+
+  @Test
   void badRowsAreListedInTheOrderOfTheirLines() {
     String table = "id,priority\no1,1\no1,2\n" + "o2,high\n".repeat(20);
 

@@ -99,7 +99,8 @@ class OneNodeTest {
         .contains(
             "line 3: The id 'gone' in taken is that of a cancelled task.",
             "line 4: The id 'moved' in taken is that of a ready task with another payload or lock.",
-            "--reopen-cancelled");
+            "--reopen-cancelled",
+            "from a file of their own");
     assertThat(load("taken.csv", table, options).exitCode()).isEqualTo(ExitCode.REFUSED.number());
     assertThat(load("taken.csv", table, options + " --reopen-cancelled").out())
         .contains("1 task was added. 2 tasks were there already");

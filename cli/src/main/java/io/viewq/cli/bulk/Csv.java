@@ -129,7 +129,16 @@ final class Csv implements Source {
 
   /** A database shell draws a cell's further lines as rows whose other cells are empty. */
   private boolean mayContinue(List<String> above, List<String> cells) {
-    return isDrawn && cells.indexOf(label(cells)) > above.indexOf(label(above));
+    if (!isDrawn) {
+      return false;
+    }
+    boolean beginsFurtherRight = cells.indexOf(label(cells)) > above.indexOf(label(above));
+    long twice = 2 * filled(cells);
+    return twice < filled(above) || (twice == filled(above) && beginsFurtherRight);
+  }
+
+  private static long filled(List<String> cells) {
+    return cells.stream().filter(cell -> !cell.isEmpty()).count();
   }
 
   @Override

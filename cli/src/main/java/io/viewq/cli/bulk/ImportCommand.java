@@ -214,7 +214,7 @@ public final class ImportCommand implements Callable<Integer> {
     }
     if (totals.conflicting() > 0) {
       output.warn(
-          "%s not added, because a different, unfinished task has the id. Give such rows other ids, or cancel those tasks and give --reopen-cancelled."
+          "%s not added, because a different, unfinished task has the id. Cancel those tasks and give --reopen-cancelled, or import such rows with other ids from a file of their own. An edit of this file would add any rows without an id again."
               .formatted(tasks(totals.conflicting())));
     }
     return totals.leftOut().isEmpty() ? ExitCode.OK : ExitCode.REFUSED;
