@@ -23,9 +23,8 @@ The followers may then have seen nothing wrong, so the node itself declines to t
 On real nodes it was replaced within 10 s in 8 runs of 8.
 
 **Cost.** Twelve bytes ten times a second on each data link. Each declined hand-back pauses the group for 200 ms, at most once in 10 s.
-With round trips of 350 ms, one follower's bad link still makes the healthy nodes stand back in turn, and the group stops; at 140 ms it does not. That is new with this fix, and open:
-`StarvationTest.norIsItIfTheLinkIsLongerStill` is expected to fail. Judging each link against its own quickest round trip has not been tried.
-On a local network, a follower that gets no large packets and pauses of 150 ms at both others still moved the sequencer once in one run, with no failed request.
+The rule also [deposed healthy sequencers on long links](long-links-taken-for-slow.md).
+On a local network, a follower that gets no large packets and pauses of 150 ms at both others still moved the sequencer once in one run, with no failed request. A later run of 40 s did not repeat that, and nothing was changed for it.
 
 **Tests.** `SlowLinkScenariosTest.whatASequencerSendsDoesNotExcuseItsSlowIntake` and `aSequencerWhoseSlowIntakeStarvesOneFollowerIsReplacedAndNotPreferredAgain`,
 `TransitTest`, and `MeshTest.aLinkBringsLateIfThePeersStampsFallBehind`.

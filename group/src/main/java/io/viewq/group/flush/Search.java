@@ -50,6 +50,12 @@ public final class Search {
   /** One that lost the lead on slow links waits longer: its probes must first reach the others. */
   private static final long SLOW_LINKS_MILLIS = 5_000;
 
+  /**
+   * One that lags behind a majority waits this much more. They may all have lost the lead on slow
+   * links, and would still serve sooner than one that has to fetch their log through a bad link.
+   */
+  private static final long NEEDLESS_LAGGARD_MILLIS = 2 * SLOW_LINKS_MILLIS;
+
   /** With all five disks, a cold start masks two old ones instead of one. */
   private static final long COLD_START_WAIT_MILLIS = 3_000;
 
@@ -73,6 +79,10 @@ public final class Search {
   private long beganAt = NOT_YET;
   private long probeAt;
   private long feasibleSince = NOT_YET;
+
+  /** Unlike {@link #feasibleSince}, this outlasts the flushes that fail. */
+  private long firstFeasibleAt = NOT_YET;
+
   private long backoffMillis;
   private int failures;
   private String waitingFor = "";
@@ -144,6 +154,7 @@ public final class Search {
   public void succeeded() {
     failures = 0;
     backoffMillis = 0;
+    firstFeasibleAt = feasibleSince;
     word.end();
   }
 
@@ -186,6 +197,7 @@ public final class Search {
       case Cut cut -> {
         waitingFor = "a flush";
         feasibleSince = Math.min(feasibleSince, now);
+        firstFeasibleAt = Math.min(firstFeasibleAt, now);
         word.prolong();
         boolean eligible = willing && cut.counted().contains(local.self());
         yield eligible && now - feasibleSince >= delayMillis(cut, reports)
@@ -247,14 +259,23 @@ public final class Search {
             .filter(node -> mightBeCandidate(node, reports.get(node), cut))
             .toList();
     boolean lags = laggards.contains(local.self()) && !laggards.containsAll(ahead);
+    boolean isMajorityAhead =
+        ahead.stream().filter(node -> !laggards.contains(node)).count() >= cut.lineup().majority();
     boolean awaitsMore =
         cut.cause() == Cause.COLD_START && !reports.keySet().containsAll(cut.lineup().replicas());
     long turnMillis = cut.isWide() ? WIDE_TURN_MILLIS : TURN_MILLIS;
     return ahead.size() * turnMillis
         + (lags ? LAG_MILLIS : 0)
-        + (local.links().wasSlow(local.self()) ? SLOW_LINKS_MILLIS : 0)
+        + (lags && isMajorityAhead ? NEEDLESS_LAGGARD_MILLIS : slowLinksMillis())
         + backoffMillis
         + (awaitsMore ? COLD_START_WAIT_MILLIS : 0);
+  }
+
+  /** Waited once in each outage, or a candidate that keeps failing would keep this one out. */
+  private long slowLinksMillis() {
+    return local.links().wasSlow(local.self())
+        ? Math.max(0, SLOW_LINKS_MILLIS - (feasibleSince - firstFeasibleAt))
+        : 0;
   }
 
   private Set<NodeId> laggardsAmong(NavigableMap<NodeId, Report> reports, Cut cut) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * so the changes end on a network that is slow for all.
  */
 public final class LinkWatch {
-  /** A link is slow if one round trip takes this long. */
+  /** A link is slow if one round trip takes this much longer than its quickest. */
   private static final long SLOW_MILLIS = 500;
 
   /** A shorter spell was not why the leader was replaced. */
@@ -150,16 +150,21 @@ public final class LinkWatch {
     return clear >= lineup.majority();
   }
 
+  /** Another leader would make no link shorter. */
+  private boolean isOnTime(NodeId node) {
+    return flowTo(node) == Flow.CLEAR || transport.isOnlyFar(node);
+  }
+
   /** Only the leader's load is an excuse, since that would follow the role. */
   private boolean worksFrom(NodeId node) {
-    return flowTo(node) == Flow.CLEAR
+    return isOnTime(node)
         || transport.getsMuchFrom(node)
         || (transport.isLateFrom(node) ? transport.sendsMuch(node) : transport.receivesMuch(node));
   }
 
   /** This node's load excuses only the direction in which it travels. */
   private boolean worksTo(NodeId follower) {
-    return flowTo(follower) == Flow.CLEAR
+    return isOnTime(follower)
         || (transport.isLateFrom(follower)
             ? transport.getsMuchFrom(follower) || transport.receivesMuch(self)
             : transport.getsMuchTo(follower) || transport.sendsMuch(self));

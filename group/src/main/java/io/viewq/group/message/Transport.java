@@ -20,6 +20,11 @@ public interface Transport {
     return Flow.CLEAR;
   }
 
+  /** Whether the link's length explains why it is not clear: its quickest round trip is as long. */
+  default boolean isOnlyFar(NodeId peer) {
+    return false;
+  }
+
   /** Whether what the peer sends is among what waits in the link, if that is not clear. */
   default boolean isLateFrom(NodeId peer) {
     return false;

@@ -163,6 +163,12 @@ final class OrderingThread {
       }
 
       @Override
+      public boolean isOnlyFar(NodeId peer) {
+        Link link = mesh.linkTo(peer);
+        return link != null && link.isOnlyFar();
+      }
+
+      @Override
       public boolean isLateFrom(NodeId peer) {
         Link link = mesh.linkTo(peer);
         return link != null && link.bringsLate();

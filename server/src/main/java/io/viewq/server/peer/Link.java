@@ -123,6 +123,11 @@ public final class Link {
     return silentMillis > STUCK_MILLIS ? Flow.STUCK : Flow.BEHIND;
   }
 
+  /** Whether the link's length explains why it is not clear. Only a data link knows. */
+  public boolean isOnlyFar() {
+    return echoes.isOnlyFar();
+  }
+
   /** Whether the peer's frames are late, though this end reads them. Only a data link knows. */
   public boolean bringsLate() {
     return channel.config().isAutoRead() && transit.isLate(nowMillis());

@@ -13,6 +13,7 @@ import io.viewq.simulator.observe.Observation.Acknowledged;
 import io.viewq.simulator.observe.Observation.Promised;
 import io.viewq.simulator.observe.ReplicaId;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -71,6 +72,7 @@ public final class Network {
   private final Link[][] links;
   private final List<Interceptor> interceptors = new ArrayList<>();
   private Weather weather = Weather.FAIR;
+  private long distanceMicros;
 
   Network(Cluster cluster) {
     this.cluster = cluster;
@@ -87,6 +89,11 @@ public final class Network {
   public void setWeather(Weather changed) {
     trace.print("net", changed::toString);
     weather = changed;
+  }
+
+  /** Adds this much to every round trip, those of heartbeats included. */
+  public void lengthen(Duration roundTrip) {
+    distanceMicros = roundTrip.toMillis() * Scheduler.MICROS_PER_MILLI / 2;
   }
 
   /** Has messages take time for their size. Heartbeats still pass at once. */
@@ -134,6 +141,7 @@ public final class Network {
   public void heal() {
     setWeather(Weather.FAIR);
     limitBandwidth(0);
+    lengthen(Duration.ZERO);
     cluster.setup().nodes().forEach(node -> limitSize(node, Integer.MAX_VALUE));
     interceptors.clear();
     mendAll();
@@ -183,7 +191,16 @@ public final class Network {
         if (in.isStuck) {
           return Flow.STUCK;
         }
-        return isLate(in) || isLate(link(sender.node(), peer)) ? Flow.BEHIND : Flow.CLEAR;
+        return isLateEitherWay(peer) || awaitsFarEcho() ? Flow.BEHIND : Flow.CLEAR;
+      }
+
+      @Override
+      public boolean isOnlyFar(NodeId peer) {
+        return awaitsFarEcho() && !isLateEitherWay(peer);
+      }
+
+      private boolean isLateEitherWay(NodeId peer) {
+        return isLate(link(peer, sender.node())) || isLate(link(sender.node(), peer));
       }
 
       @Override
@@ -205,6 +222,11 @@ public final class Network {
 
   private boolean isLate(Link link) {
     return link.isStuck || link.idleMicros > scheduler.nowMicros() + BEHIND_MICROS;
+  }
+
+  /** A real link is behind for all but the start of each round trip. */
+  private boolean awaitsFarEcho() {
+    return distanceMicros > 0 && scheduler.nowMicros() % (2 * distanceMicros) > BEHIND_MICROS;
   }
 
   private boolean carriesMuch(Link link) {
@@ -364,7 +386,7 @@ public final class Network {
 
   private long latencyMicros() {
     int usualMicros = cluster.setup().linkMicros();
-    return dice.between(usualMicros / 2, 2 * usualMicros);
+    return distanceMicros + dice.between(usualMicros / 2, 2 * usualMicros);
   }
 
   private long strayMicros() {

@@ -134,6 +134,11 @@ public final class Scenario {
     cluster.network().cut(from, to);
   }
 
+  /** See {@link io.viewq.simulator.cluster.Network#lengthen}. */
+  public void lengthen(Duration roundTrip) {
+    cluster.network().lengthen(roundTrip);
+  }
+
   /** See {@link io.viewq.simulator.cluster.Network#limitBandwidth(int)}. */
   public void limitBandwidth(int bytesPerSecond) {
     cluster.network().limitBandwidth(bytesPerSecond);
