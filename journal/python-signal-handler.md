@@ -6,9 +6,9 @@ Found by a model reading the code.
 
 **Cause.** A handler runs on the thread that it interrupts, which held the session's lock.
 
-**Fix.** The locks are reentrant. An operation counts as undecided while it is under way, so the handler resolves it first and the order
+**Fix.** The session's lock is reentrant, and [the shared state has none](python-handler-and-shared-locks.md). An operation counts as undecided while it is under way, so the handler resolves it first and the order
 holds.
 
 **Cost.** The interrupted operation may fail with `operation_aborted`.
 
-**Test.** `RetriesTest.test_a_signal_handler_may_use_the_session_that_it_interrupts`.
+**Test.** `SignalsTest.test_a_signal_handler_may_use_the_session_that_it_interrupts`.

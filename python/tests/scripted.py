@@ -4,12 +4,14 @@ import contextlib
 import http.server
 import json
 import socket
+import sys
 import threading
 import time
 import unittest
 import unittest.mock
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
+from types import FrameType
 from typing import Any
 
 import viewq
@@ -143,6 +145,26 @@ def eventually(condition: Callable[[], object]) -> None:
     while not condition():
         assert time.monotonic() < deadline, "The condition did not come true."
         time.sleep(0.01)
+
+
+@contextlib.contextmanager
+def at_each_line_of_shared_state(interrupt: Callable[[], object]) -> Iterator[None]:
+    """Stops this thread once at each line that it runs of what all of a client's calls share."""
+    visited = set()
+
+    def trace(frame: FrameType, _event: str, _argument: object) -> Any:
+        line = frame.f_globals.get("__name__"), frame.f_lineno
+        if line[0] in ("viewq.nodes", "viewq.addresses") and line not in visited:
+            visited.add(line)
+            interrupt()
+        return trace
+
+    sys.settrace(trace)
+    try:
+        yield
+    finally:
+        sys.settrace(None)
+    assert visited
 
 
 class ScriptedTest(unittest.TestCase):

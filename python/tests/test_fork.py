@@ -2,9 +2,10 @@
 
 import multiprocessing
 import pickle
+import threading
 from collections.abc import Callable
 
-from scripted import OPENED, ScriptedTest, Step
+from scripted import OPENED, ScriptedTest, Step, at_each_line_of_shared_state
 
 
 class ForkTest(ScriptedTest):
@@ -26,9 +27,19 @@ class ForkTest(ScriptedTest):
         self.assertNotEqual(child, before)
         self.assertEqual(after, before)
 
-    def test_a_child_does_not_wait_for_a_lock_that_its_parent_held(self) -> None:
-        with self.zone._transport._nodes._lock.get():
-            self.in_child(lambda: self.zone.open_session("child"))
+    def test_a_child_does_not_wait_for_a_call_that_its_parent_was_in(self) -> None:
+        def fork() -> None:
+            self.in_child(lambda: zone.open_session("child"))
+            served.set()
+
+        def fork_in_another_thread() -> None:
+            served.clear()
+            threading.Thread(target=fork).start()
+            self.assertTrue(served.wait(40))
+
+        zone, served = self.connect(timeout_s=120), threading.Event()
+        with at_each_line_of_shared_state(fork_in_another_thread):
+            zone.open_session("parent")
 
     def test_an_inherited_session_refuses_to_be_used(self) -> None:
         seen = self.play(Step())

@@ -1,14 +1,11 @@
 """The client's retries, against scripted nodes."""
 
-import dataclasses
-import signal
 import socket
-import threading
 import time
 import unittest.mock
 
 import viewq
-from scripted import CLAIM, LOST, OPENED, SILENT, ScriptedTest, Step, eventually, refusal
+from scripted import CLAIM, LOST, OPENED, SILENT, ScriptedTest, Step, refusal
 
 
 class RetriesTest(ScriptedTest):
@@ -170,23 +167,6 @@ class RetriesTest(ScriptedTest):
         self.assertEqual(self.session.cancel("b").state, "ready")
         self.assertEqual([copy.verb for copy in seen], ["cancel", "resolve", "cancel"])
         self.assertNotIn(seen[0].client_port, [copy.client_port for copy in seen[1:]])
-
-    def test_a_signal_handler_may_use_the_session_that_it_interrupts(self) -> None:
-        def interrupt() -> None:
-            eventually(lambda: seen)
-            signal.pthread_kill(main, signal.SIGUSR1)
-
-        self.enterContext(unittest.mock.patch("viewq.nodes.MIN_HEDGE_S", 2))
-        aborted = dataclasses.replace(refusal(409, "operation_aborted"), until_copies=3)
-        seen, main = self.play(aborted, Step()), threading.get_ident()
-        before = signal.signal(signal.SIGUSR1, lambda *_: self.session.cancel("b"))
-        self.addCleanup(signal.signal, signal.SIGUSR1, before)
-        threading.Thread(target=interrupt).start()
-
-        self.assertRaisesRegex(viewq.ViewqError, "operation_aborted", self.session.cancel, "a")
-
-        sent = [(copy.verb, copy.key) for copy in seen]
-        self.assertEqual(sent, [("cancel", "s:1"), ("resolve", "s:1"), ("cancel", "s:2")])
 
     def test_an_answer_that_is_cut_anywhere_is_asked_for_again(self) -> None:
         for cut_at in range(1, 110):

@@ -10,7 +10,6 @@ import time
 from typing import NamedTuple
 
 from viewq import sockets
-from viewq.process import PerProcess
 
 # A new answer is worth a short wait, since the last address may now be another node's.
 _FRESH_ANSWER_S = 0.1
@@ -28,17 +27,17 @@ class Place(NamedTuple):
 
 
 class Host:
-    """It keeps its addresses until the name server gives others. Any thread may use it."""
+    """It keeps its addresses until the name server gives others. Like `Nodes`, it has no lock."""
 
     def __init__(self, address: str) -> None:
         name, _, port = address.rpartition(":")
         self.address = address
         self.name = name.strip("[]")
         self.port = int(port)
-        # In the order in which to try them. Threads replace the list, and never change it.
+        # Threads replace the list, and never change it.
         self._ips = [self.name] if _is_ip(self.name) else []
         self._needs_look_up = not self._ips
-        self._lock = PerProcess(threading.RLock)
+        self._preferred = ""
         self._look_up: threading.Thread | None = None
         self._look_up_begun = 0.0
 
@@ -49,7 +48,7 @@ class Host:
 
     def places(self) -> list[Place]:
         """Begins with the last that answered."""
-        return [Place(self.address, ip) for ip in self._ips or [""]]
+        return [Place(self.address, ip) for ip in turned_to(self._preferred, self._ips) or [""]]
 
     def confirm(self, ip: str, timeout_s: float) -> str:
         """Returns that IP if the name still leads there, and otherwise one to which it does."""
@@ -59,28 +58,27 @@ class Host:
             look_up.join(max(0, fresh_s) if self._ips else timeout_s)
         if not (ips := self._ips):
             raise OSError(f"{self.name} does not resolve")
-        return ip if ip in ips else ips[0]
+        return ip if ip in ips else turned_to(self._preferred, ips)[0]
 
     def prefer(self, ip: str) -> None:
-        with self._lock.get():
-            self._ips = turned_to(ip, self._ips)
+        self._preferred = ip
 
     def _refresh(self) -> threading.Thread:
-        """A name has one look-up at a time. In a child of `fork`, the parent's counts as ended."""
-        with self._lock.get():
-            if self._look_up is None or not self._look_up.is_alive():
-                self._look_up_begun = time.monotonic()
-                self._look_up = threading.Thread(target=self._resolve, name="viewq", daemon=True)
-                self._look_up.start()
-            return self._look_up
+        """Joins a look-up that is under way. In a child of `fork`, the parent's counts as ended."""
+        look_up = self._look_up
+        if look_up is None or not look_up.is_alive():
+            self._look_up_begun = time.monotonic()
+            look_up = threading.Thread(target=self._resolve, name="viewq", daemon=True)
+            look_up.start()
+            self._look_up = look_up
+        return look_up
 
     def _resolve(self) -> None:
         with contextlib.suppress(OSError, UnicodeError):
             found = socket.getaddrinfo(self.name, self.port, type=socket.SOCK_STREAM)
             answer = [str(place[0]) for *_, place in found]
-            with self._lock.get():
-                kept = [ip for ip in self._ips if ip in answer]
-                self._ips = list(dict.fromkeys(kept + answer))
+            kept = [ip for ip in self._ips if ip in answer]
+            self._ips = list(dict.fromkeys(kept + answer))
 
 
 class Connection(http.client.HTTPConnection):

@@ -5,7 +5,6 @@ import itertools
 import math
 import random
 import ssl
-import threading
 import time
 from collections.abc import Iterable, Sequence
 
@@ -22,7 +21,11 @@ _REDIAL_AFTER_S = 2.0  # A fleet's retries must not become a flood of handshakes
 
 
 class Nodes:
-    """Any thread may use it, and so may a signal handler or a child of `fork`."""
+    """Any thread may use it, and so may a signal handler or a child of `fork`.
+
+    It takes no lock, since a handler waits for other threads while the one that it interrupted
+    cannot let go. Each change is one step, and a race costs at most a preference or a sample.
+    """
 
     def __init__(self, addresses: Sequence[str], tls: ssl.SSLContext | None) -> None:
         for address in addresses:
@@ -33,7 +36,7 @@ class Nodes:
             raise ValueError("Name at least one node, as HOST:PORT.")
         self._given = list(dict.fromkeys(addresses))
         self._tls = tls
-        self._lock = PerProcess(threading.RLock)
+        self._known = self._given
         # Shuffled, so that a fleet with one configuration spreads over the nodes.
         self._order = random.sample(self._given, len(self._given))
         self._hosts: dict[str, Host] = {}
@@ -41,15 +44,14 @@ class Nodes:
         self._cluster_id = ""
         self._favoured: set[str] = set()
         # Two processes on one connection would read each other's answers.
-        self._idle: PerProcess[list[Connection]] = PerProcess(list, _close_all)
+        self._idle: PerProcess[list[Connection]] = PerProcess(list, _close_beyond)
         self._max_idle = _MAX_IDLE_CONNECTIONS
         self._mean_s = 0.0
         self._deviation_s = 0.0
 
     def places(self) -> list[Place]:
         """Returns where a request can go, beginning with the last place that answered."""
-        with self._lock.get():
-            hosts = [self._host(address).places() for address in self._order]
+        hosts = [self._host(address).places() for address in self._in_order()]
         # Every name's first IP comes before any second, which may be the same node's.
         return [place for rank in itertools.zip_longest(*hosts) for place in rank if place]
 
@@ -65,88 +67,82 @@ class Nodes:
         """Keeps a few of the cluster's other nodes, for when the given ones are gone."""
         others = [address for address in members if address not in self._given]
         random.shuffle(others)
-        with self._lock.get():
-            self._members = set(members)
-            self._cluster_id = cluster_id
-            others.sort(key=lambda address: address not in self._order)
-            wanted = self._given + others[:_MAX_LEARNED_NODES]
-            kept = [address for address in self._order if address in wanted]
-            self._order = list(dict.fromkeys(kept + wanted))
-            self._hosts = {known: host for known, host in self._hosts.items() if known in wanted}
-            self._prepare_spares()
+        others.sort(key=lambda address: address not in self._known)
+        self._members = set(members)
+        self._cluster_id = cluster_id
+        self._known = self._given + others[:_MAX_LEARNED_NODES]
+        for address in set(self._hosts).difference(self._known):
+            self._hosts.pop(address, None)
+        self._prepare_spares()
 
     def favour(self, replicas: Iterable[str]) -> None:
         """Puts these first, but only when they change: they may be out of this client's reach."""
         favoured = set(replicas)
-        with self._lock.get():
-            if favoured != self._favoured:
-                self._favoured = favoured
-                # A list looks empty while it is sorted in place, and a fork could keep it so.
-                self._order = sorted(self._order, key=lambda address: address not in favoured)
+        if favoured != self._favoured:
+            self._favoured = favoured
+            self._order = sorted(self._in_order(), key=lambda address: address not in favoured)
 
     def prefer(self, place: Place) -> None:
-        with self._lock.get():
-            if place.address in self._order:
-                self._order = turned_to(place.address, self._order)
-                self._host(place.address).prefer(place.ip)
+        order = self._in_order()
+        if place.address in order:
+            if place.address != order[0]:
+                self._order = turned_to(place.address, order)
+            self._host(place.address).prefer(place.ip)
 
     def observe(self, answer_s: float) -> None:
         """Smooths answer times as TCP does round trips (RFC 6298)."""
-        with self._lock.get():
-            self._deviation_s += (abs(answer_s - self._mean_s) - self._deviation_s) / 4
-            self._mean_s += (answer_s - self._mean_s) / 8
+        self._deviation_s += (abs(answer_s - self._mean_s) - self._deviation_s) / 4
+        self._mean_s += (answer_s - self._mean_s) / 8
 
     def hedge_delay_s(self) -> float:
-        with self._lock.get():
-            return min(max(self._mean_s + 4 * self._deviation_s, MIN_HEDGE_S), MAX_HEDGE_S)
+        return min(max(self._mean_s + 4 * self._deviation_s, MIN_HEDGE_S), MAX_HEDGE_S)
 
     def borrow(self, place: Place) -> Connection:
         """Returns an idle connection, or a new one that has yet to connect."""
-        with self._lock.get():
-            if (connection := self._take_idle(place, math.inf)) is not None:
-                return connection
-            self._prepare_spares()
-            return Connection(self._host(place.address), place.ip, self._tls)
+        if (connection := self._take_idle(place, math.inf)) is not None:
+            return connection
+        self._prepare_spares()
+        return Connection(self._host(place.address), place.ip, self._tls)
 
     def give_back(self, connection: Connection) -> None:
         idle = self._idle.get()
-        with self._lock.get():
-            idle.insert(0, connection)
-            if len(idle) > self._max_idle:
-                idle.pop().close()
+        idle.insert(0, connection)
+        _close_beyond(idle, self._max_idle)
 
     def redial(self, place: Place) -> None:
         """Closes the idle connections to what may be a balancer, so that it chooses a node anew."""
         if not self.is_member(place):
-            with self._lock.get():
-                while connection := self._take_idle(place, time.monotonic() - _REDIAL_AFTER_S):
-                    connection.close()
+            while connection := self._take_idle(place, time.monotonic() - _REDIAL_AFTER_S):
+                connection.close()
 
     def close(self) -> None:
-        with self._lock.get():
-            self._max_idle = 0  # A discovery may still be under way.
-            _close_all(self._idle.get())
+        self._max_idle = 0  # A discovery may still be under way.
+        _close_beyond(self._idle.get())
+
+    def _in_order(self) -> list[str]:
+        """The order is kept apart from the nodes, so that no change of it can undo `learn`."""
+        known = self._known
+        return list(dict.fromkeys([address for address in self._order if address in known] + known))
 
     def _take_idle(self, place: Place, opened_before: float) -> Connection | None:
         idle = self._idle.get()
         for connection in list(idle):
             if connection.place == place and connection.opened < opened_before:
-                with contextlib.suppress(ValueError):  # A signal handler has just taken it.
+                with contextlib.suppress(ValueError):  # Another has just taken it.
                     idle.remove(connection)
                     return connection
         return None
 
     def _host(self, address: str) -> Host:
-        if address not in self._hosts:
-            self._hosts[address] = Host(address)
-        return self._hosts[address]
+        return self._hosts.get(address) or self._hosts.setdefault(address, Host(address))
 
     def _prepare_spares(self) -> None:
-        for address in self._order[:_MAX_PREPARED_NODES]:
+        for address in self._in_order()[:_MAX_PREPARED_NODES]:
             self._host(address).prepare()
 
 
-def _close_all(idle: list[Connection]) -> None:
+def _close_beyond(idle: list[Connection], kept: int = 0) -> None:
     """This sends nothing, so it leaves a connection open for a parent that shares it."""
-    while idle:
-        idle.pop().close()
+    with contextlib.suppress(IndexError):
+        while True:
+            idle.pop(kept).close()

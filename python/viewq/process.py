@@ -1,4 +1,4 @@
-"""Tells a child of `fork` from its parent, whose connections, locks and sessions it inherits."""
+"""Tells a child of `fork` from its parent, whose connections and sessions it inherits."""
 
 import os
 from collections.abc import Callable

@@ -1,11 +1,10 @@
 """Numbers a session's operations, and keeps them in order."""
 
-import contextlib
 import itertools
 import math
 import threading
 import time
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Mapping
 from typing import Any, NoReturn
 
 from viewq import process
@@ -43,10 +42,10 @@ class Writer:
         if process.current() != self._owner:
             raise RuntimeError(f"Session {self._session} was opened before a fork. {_OPEN_ANOTHER}")
         deadline = self._transport.deadline(wait_ms)
-        with self._in_turn(deadline):
+        try:
+            self._take_turn(deadline)  # Inside, since a Ctrl-C may come just as it is taken.
             self._settle(deadline)
-            operation_id = f"{self._session}:{next(self._seqs)}"
-            self._before_send(operation_id)
+            operation_id = self._draw_id()
             path = f"{self._zone_path}/{verb}"
             request = Request(
                 path,
@@ -57,19 +56,29 @@ class Writer:
                 gives_tasks=lambda result: _gives_tasks(verb, result),
             )
             if not wait_ms:
-                self._undecided.add(operation_id)  # So that a signal handler resolves it first.
                 return self._send(operation_id, request, deadline)
+            self._undecided.discard(operation_id)
+        finally:
+            try:  # noqa: SIM105 (A Ctrl-C could come in the calls that `suppress` makes.)
+                self._turn.release()
+            except RuntimeError:
+                pass  # It was never taken.
         return self._send(operation_id, request, deadline)
 
-    @contextlib.contextmanager
-    def _in_turn(self, deadline: float) -> Iterator[None]:
+    def _take_turn(self, deadline: float) -> None:
         left_s = -1 if deadline == math.inf else max(0, deadline - time.monotonic())
         if not self._turn.acquire(timeout=left_s):
             raise NoAnswerError("no_answer", "The timeout passed behind an earlier operation.")
+
+    def _draw_id(self) -> str:
+        operation_id = f"{self._session}:{next(self._seqs)}"
+        self._undecided.add(operation_id)  # So that a signal handler resolves it first.
         try:
-            yield
-        finally:
-            self._turn.release()
+            self._before_send(operation_id)
+        except BaseException:
+            self._undecided.discard(operation_id)
+            raise
+        return operation_id
 
     def _send(self, operation_id: str, request: Request, deadline: float) -> dict[str, Any]:
         try:

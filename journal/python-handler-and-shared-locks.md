@@ -1,0 +1,13 @@
+# A signal handler could still hang the Python client
+
+Found by a model that sent signals to a loop of claims, after [the first fix](python-signal-handler.md).
+
+**How it showed.** About one handler in 300 never returned from its enqueue.
+
+**Cause.** The signal came while the main thread held the lock of `Nodes`. That lock was reentrant, but the handler's request runs on another thread, which needed it too.
+
+**Fix.** `Nodes` and `Host` have no lock. Each change is a single step, and the known nodes are kept apart from their order, so that a race loses only a preference or a sample of the answer time.
+
+**Cost.** Two threads may look one name up at once.
+
+**Test.** `SignalsTest.test_wherever_the_signal_comes` runs a handler at each line. The fork test that held that lock now forks at each line.
