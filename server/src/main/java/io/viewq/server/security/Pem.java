@@ -49,7 +49,8 @@ final class Pem {
 
   static PrivateKey readPrivateKey(Path file, String algorithm) throws IOException {
     try {
-      return KeyFactory.getInstance(algorithm).generatePrivate(new PKCS8EncodedKeySpec(read(file)));
+      return KeyFactory.getInstance(algorithm)
+          .generatePrivate(new PKCS8EncodedKeySpec(readAnyPrivateKey(file).getEncoded()));
     } catch (GeneralSecurityException e) {
       throw new ConfigException("%s holds no %s private key".formatted(file, algorithm), e);
     }
@@ -59,7 +60,10 @@ final class Pem {
     try {
       return KeyFactory.getInstance(algorithm).generatePublic(new X509EncodedKeySpec(read(file)));
     } catch (GeneralSecurityException e) {
-      throw new ConfigException("%s holds no %s public key".formatted(file, algorithm), e);
+      throw new ConfigException(
+          "%s holds no %s public key as 'openssl pkey -pubout' writes it"
+              .formatted(file, algorithm),
+          e);
     }
   }
 

@@ -8,7 +8,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
 import java.security.Signature;
+import java.util.List;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.sec.ECPrivateKey;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
@@ -47,11 +49,18 @@ class PemTest {
         };
 
     Signature signature = Signature.getInstance(signing);
-    signature.initSign(Pem.readAnyPrivateKey(write(type, content)));
-    byte[] signed = signature.sign();
+    Path file = write(type, content);
+    for (PrivateKey key :
+        List.of(Pem.readAnyPrivateKey(file), Pem.readPrivateKey(file, algorithm))) {
+      signature.initSign(key);
+      byte[] signed = signature.sign();
 
-    signature.initVerify(keys.getPublic());
-    assertThat(signature.verify(signed)).isTrue();
+      signature.initVerify(keys.getPublic());
+      assertThat(signature.verify(signed)).isTrue();
+    }
+    String other = algorithm.equals("EC") ? "RSA" : "EC";
+    assertThatThrownBy(() -> Pem.readPrivateKey(file, other))
+        .hasMessageContaining("holds no " + other + " private key");
   }
 
   @ParameterizedTest
