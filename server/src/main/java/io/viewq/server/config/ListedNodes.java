@@ -10,6 +10,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
@@ -43,24 +45,40 @@ final class ListedNodes {
     List<String> listed =
         setting.group("lines").lines().map(line -> line.replaceAll("^  \"|\",$", "")).toList();
     String checksum = setting.group("checksum");
-    // Earlier releases wrote no checksum, so there only a strange address shows an edit.
+    // Earlier releases wrote no checksum, so there only a strange address or order shows an edit.
     boolean isUnedited =
         listed.equals(spell(nodes))
             || (checksum == null
-                ? addressesIn(directory).containsAll(listed)
+                ? followsNodesIn(directory, listed)
                 : checksum.equals(checksumOf(listed)));
     return isUnedited
         ? Optional.of(setting.replaceFirst(Matcher.quoteReplacement(setting(nodes))))
         : Optional.empty();
   }
 
-  /** Returns every address that the nodes' own files name. */
-  private static Set<String> addressesIn(Path directory) throws IOException {
-    Set<String> addresses = new HashSet<>();
+  /** Whether these are addresses of nodes, in ascending order of the nodes' numbers. */
+  private static boolean followsNodesIn(Path directory, List<String> listed) throws IOException {
+    int matched = 0;
+    for (Set<String> addresses : addressesIn(directory).values()) {
+      if (matched < listed.size() && addresses.contains(listed.get(matched))) {
+        matched++;
+      }
+    }
+    return matched == listed.size();
+  }
+
+  /** Returns every address that the nodes' own files give for each node. */
+  private static SortedMap<NodeId, Set<String>> addressesIn(Path directory) throws IOException {
+    SortedMap<NodeId, Set<String>> addresses = new TreeMap<>();
     for (NodeId node : ClusterDirectory.nodesIn(directory)) {
       try {
-        addresses.addAll(
-            spell(NodeFile.read(directory.resolve(node.toString())).cluster().nodes()));
+        ClusterConfig cluster = NodeFile.read(directory.resolve(node.toString())).cluster();
+        List<NodeId> names = cluster.names();
+        for (int i = 0; i < names.size(); i++) {
+          addresses
+              .computeIfAbsent(names.get(i), _ -> new HashSet<>())
+              .add(cluster.nodes().get(i).toString());
+        }
       } catch (ConfigException _) {
         // The other nodes' files name most of the same.
       }

@@ -2,12 +2,14 @@ package io.viewq.server.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.group.NodeId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -15,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How commands keep the nodes in {@code client.toml} current. */
 class ClientFileTest {
@@ -59,6 +62,43 @@ class ClientFileTest {
     edit(text -> text.replace("balancer", "127.0.0.1"));
     assertThat(ClusterDirectory.listNodes(site, LATER)).isTrue();
     assertThat(file).content().contains(ListedNodes.setting(LATER));
+  }
+
+  @Test
+  void anEarlierReleasesListStaysInTheOrderThatItWasGiven() throws IOException {
+    String edited = listAsAnEarlierRelease(FIRST.reversed());
+
+    assertThat(ClusterDirectory.listNodes(site, FIRST)).isFalse();
+    assertThat(file).hasContent(edited);
+  }
+
+  @Test
+  void anEarlierReleasesListMayEndWithASuccessorAtAnOldAddress() throws IOException {
+    Duration hour = Duration.ofHours(1);
+    NodeId successor = new NodeId(3);
+    Origin origin = new Origin.Added(List.of(new NodeId(2), successor), Optional.empty());
+    ClusterDirectory.add(
+        site,
+        new NodeConfig(
+            successor,
+            new ClusterConfig(7, FIRST.reversed(), 1, 1, hour, hour, Protection.LOOPBACK, origin)));
+    listAsAnEarlierRelease(FIRST.reversed());
+
+    assertThat(ClusterDirectory.listNodes(site, LATER)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Without a checksum it looks like a list from which a command has taken a node",
+      withExceptions = AssertionError.class)
+  void anEarlierReleasesListThatWasShortenedStays() throws IOException {
+    listAsAnEarlierRelease(FIRST.subList(0, 1));
+
+    assertThat(ClusterDirectory.listNodes(site, FIRST)).isFalse();
+  }
+
+  private String listAsAnEarlierRelease(List<Address> nodes) throws IOException {
+    return edit(text -> text.replace(ListedNodes.setting(FIRST), NodeFile.nodesSetting(nodes)));
   }
 
   @Test
