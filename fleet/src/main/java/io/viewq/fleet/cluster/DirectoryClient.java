@@ -16,8 +16,10 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import tools.jackson.databind.JsonNode;
@@ -54,6 +56,7 @@ public final class DirectoryClient implements AutoCloseable {
 
   private int current;
   private boolean wasOutOfReach;
+  private int lastStatus;
 
   /**
    * Each call goes on trying for as long as the patience lasts, not counting one wait for each node
@@ -167,11 +170,15 @@ public final class DirectoryClient implements AutoCloseable {
       throws IOException, InterruptedException {
     Instant deadline = Instant.now().plus(patience);
     BitSet excused = new BitSet();
+    Set<Integer> statuses = new HashSet<>();
     while (true) {
       Instant asked = Instant.now();
       Optional<T> page = send(request.apply(nodes.get(current))).flatMap(read);
       if (page.isPresent()) {
         return page.get();
+      }
+      if (!wasOutOfReach) {
+        statuses.add(lastStatus);
       }
       // A machine that is off says nothing of the directory, so its first turn does not count.
       if (wasOutOfReach && !excused.get(current)) {
@@ -180,7 +187,9 @@ public final class DirectoryClient implements AutoCloseable {
       }
       if (Instant.now().isAfter(deadline)) {
         throw new FleetException(
-            "the directory gave no answer in %d s".formatted(patience.toSeconds()));
+            statuses.equals(Set.of(404))
+                ? "no node that answers knows this request, so they seem to run an earlier release. Upgrade them, or use that release's viewq"
+                : "the directory gave no answer in %d s".formatted(patience.toSeconds()));
       }
       failed.set(current);
       moveOn();
@@ -210,6 +219,7 @@ public final class DirectoryClient implements AutoCloseable {
     }
     wasOutOfReach = false;
     int status = response.statusCode();
+    lastStatus = status;
     if (status >= 500 || status == 404 || status == 421) {
       return Optional.empty();
     }

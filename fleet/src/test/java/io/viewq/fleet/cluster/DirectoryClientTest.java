@@ -53,6 +53,31 @@ class DirectoryClientTest {
   }
 
   @Test
+  void aRequestThatNoNodeKnowsIsNotBlamedOnTheDirectory() throws Exception {
+    HttpServer node =
+        HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+    AtomicInteger status = new AtomicInteger(404);
+    node.createContext(
+        "/",
+        call -> {
+          try (call) {
+            call.sendResponseHeaders(status.get(), -1);
+          }
+        });
+    node.start();
+    Address at = new Address("127.0.0.1", node.getAddress().getPort());
+
+    try (DirectoryClient client =
+        new DirectoryClient(List.of(at), Credentials.NONE, Duration.ZERO)) {
+      assertThatThrownBy(client::founder).hasMessageContaining("an earlier release");
+      status.set(503);
+      assertThatThrownBy(client::founder).hasMessageContaining("gave no answer");
+    } finally {
+      node.stop(0);
+    }
+  }
+
+  @Test
   @Tag("slow")
   @Timeout(60)
   void aSilentNodeUsesUpNoPatienceAndIsThenPassedOver() throws Exception {
