@@ -333,6 +333,47 @@ class ChangingClusterTest {
   }
 
   @Test
+  void aRevocationWithoutTheSitesDirectorySaysHowToBringItThere() throws Exception {
+    found(1, "--groups=1");
+
+    Outcome outcome = revokeByAddress("e".repeat(16));
+
+    succeed(outcome);
+    assertThat(outcome.err()).contains("viewq cluster wait --cluster DIR");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the lost disk had the revocation",
+      withExceptions = AssertionError.class)
+  void aHostThatIsInstalledFromFilesThatMissedARevocationRefusesTheToken() throws Exception {
+    found(1, "--groups=1");
+    Credentials robot = device();
+    revokeByAddress(IssuedTokens.in(site()).getLast().id());
+    nodes.remove(1).stop();
+    Directories.delete(home(1).resolve("data"));
+    Files.deleteIfExists(home(1).resolve(MapSeed.NAME));
+
+    start(1);
+
+    int status;
+    do {
+      run("recover", "--yes", "--start-empty", "--cluster=" + site());
+      status = statusOfWhoami(robot, 1);
+    } while (status == 503);
+    assertThat(status).isEqualTo(401);
+  }
+
+  private Outcome revokeByAddress(String id) {
+    return run(
+        "revoke",
+        id,
+        "--nodes=" + address(1),
+        "--ca=" + site().resolve("ca.pem"),
+        "--token-file=" + site().resolve("admin.token"));
+  }
+
+  @Test
   void aNameIsNotRevokedWhileOneOfItsLinesCannotBeRead() throws Exception {
     found(1, "--groups=1");
     succeed(run("token", site().toString(), "--role=device", "--name=robot", "--name=robot"));

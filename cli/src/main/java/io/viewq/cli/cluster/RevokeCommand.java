@@ -91,7 +91,10 @@ public final class RevokeCommand extends DirectoryCommand {
     }
     MapPage made = commit(directory, Proposal.of(new Change.Revoke(all)));
     updateMaps(made);
-    if (files.isPresent() && !made.map().groups().stream().allMatch(Placement::founded)) {
+    if (files.isEmpty()) {
+      output.warn(
+          "the directory from init lacks this revocation. Run 'viewq cluster wait --cluster DIR' before you install a host from it");
+    } else if (!made.map().groups().stream().allMatch(Placement::founded)) {
       output.warn(
           "%s lacks this revocation, since a group has yet to serve. Once all do, run 'viewq cluster wait' before you install a host from it"
               .formatted(files.get()));
