@@ -28,6 +28,9 @@ import io.viewq.server.directory.FoundingRecord;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
@@ -213,7 +216,33 @@ class BackupTest {
       restored.node("n1").start();
 
       assertThat(recoverOnceItCan(site).err()).contains("would go back to a backup", "Start n1 on");
+
+      // The nodes refuse it too, once they have heard each other.
+      while (!ask(restored, "n1", "/v1/node").contains("n1 to start on an empty data directory")) {
+        assertThat(ask(restored, "n1", "/v1/node/recover")).doesNotContainPattern("\\[[01]");
+        Thread.sleep(100);
+      }
+      assertThat(ask(restored, "n1", "/v1/node/recover")).doesNotContainPattern("\\[[01]");
+
+      restored.node("n1").kill();
+      restored.node("n1").wipe();
+      restored.node("n1").start();
+      assertThat(recoverOnceItCan(site).exitCode()).isZero();
+      assertThat(client.zone("yard").task("live").run().getState()).isEqualTo(TaskState.READY);
       forget(restored);
+    }
+  }
+
+  private static String ask(LocalCluster cluster, String node, String path) throws Exception {
+    HttpRequest.Builder request = cluster.credentials().request(cluster.node(node).address(), path);
+    if (path.endsWith("recover")) {
+      request.POST(HttpRequest.BodyPublishers.noBody());
+    }
+    try (HttpClient http = cluster.credentials().httpClient()) {
+      HttpResponse<String> response =
+          http.send(request.build(), HttpResponse.BodyHandlers.ofString());
+      assertThat(response.statusCode()).isEqualTo(200);
+      return response.body();
     }
   }
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +14,7 @@ import io.viewq.dispatch.Caller;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.NodeId;
 import io.viewq.group.detector.Health;
+import io.viewq.group.log.Mark;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.Zones;
 import io.viewq.protocol.wire.Claim;
@@ -57,12 +59,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -409,6 +413,58 @@ class NodeTest {
     await("n1 to wait", () -> waitsFor(1, "viewq recover --start-empty"));
 
     assertThat(recover(1, true)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @Tag("slow")
+  void aSeedFromMidMoveStartsNoGroupEmptyUntilItsHeirAnswers(boolean isHeirLost) throws Exception {
+    cluster = TestClusters.cluster(1, 8, 1);
+    start(1, "first");
+    await("all to be founded", () -> map(1).groups().stream().allMatch(Placement::founded));
+    Address first = cluster.nodes().getFirst();
+    Address address = new Address(first.host(), first.port() + 10);
+    change(new Change.Add(List.of(new Change.Newcomer(address, ""))));
+    NodeConfig heir =
+        nodes.get(1).backend().administration().map().configAt(address, Founders.of(cluster));
+    Topology begun = map(1);
+    List<Integer> moving =
+        IntStream.range(0, 8).filter(it -> begun.group(it).movesLeft() > 0).boxed().toList();
+    assertThat(moving).isNotEmpty();
+    start(heir, "first", "first");
+    await("the moves", () -> map(2).hasMoved() && map(2).isSettled());
+    nodes.remove(1).close();
+    nodes.remove(2).close();
+    Path home = Files.createDirectories(disks.resolve("second-home1"));
+    new MapSeed(home, cluster.name()).writeIfAllFounded(begun);
+
+    start(1, "second");
+    await("n1 to wait", () -> waitsFor(1, "viewq recover --start-empty"));
+    assertThat(recover(1, true)).isEmpty();
+    // From now on this node's map outranks the heir's.
+    await("the directory", () -> nodes.get(1).backend().administration().recover().join());
+    change(new Change.Drain(List.of(new NodeId(1))));
+
+    if (isHeirLost) {
+      start(heir, "second", "second");
+      await("the operator's word", () -> !recoverAmong(moving).isEmpty());
+    } else {
+      start(heir, "first", "first");
+      await(
+          "the heir's reports",
+          () -> {
+            assertThat(recoverAmong(moving)).isEmpty();
+            return moving.stream()
+                .allMatch(it -> map(1).replicasOf(it).equals(List.of(heir.self())));
+          });
+      assertThat(recoverAmong(moving)).isEmpty();
+    }
+  }
+
+  private List<Integer> recoverAmong(List<Integer> groups) {
+    Map<Integer, Mark> ends = groups.stream().collect(toMap(group -> group, _ -> Mark.ORIGIN));
+    RecoveryOrder order = new RecoveryOrder(Optional.of(ends), /* mayStartEmpty= */ true);
+    return nodes.get(1).backend().recover(order).join();
   }
 
   /** Leaves both nodes stopped, and n1 with the seed that it had before its groups moved to n2. */

@@ -128,10 +128,7 @@ public final class RecoverCommand implements Callable<Integer> {
     }
   }
 
-  /**
-   * A map that came back with an empty disk may show a move as it began, long after its end. The
-   * group's old nodes would then start it empty, and outrank the intact copies on its new ones.
-   */
+  /** The nodes would refuse those groups, but only after others had been recovered. */
   private static void requireHeirsHeard(RecoveryPlan plan) {
     List<RecoveryPlan.Step> steps =
         plan.steps().stream()

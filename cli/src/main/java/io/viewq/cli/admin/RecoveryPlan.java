@@ -13,7 +13,6 @@ import io.viewq.group.NodeId;
 import io.viewq.group.log.Mark;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.server.api.LogEnds;
-import io.viewq.server.topology.Majority;
 import io.viewq.server.topology.Placement;
 import io.viewq.server.topology.Topology;
 import java.io.PrintWriter;
@@ -56,8 +55,8 @@ record RecoveryPlan(Health health, List<Step> steps, List<NodeId> displaced) {
     }
 
     /**
-     * Whether the newest log is only a backup, while another has the group's own history. A backup
-     * is dated by when it was taken, which may be after the group began from an earlier one.
+     * Whether the newest log is only a backup, while another has the group's own history. The nodes
+     * would refuse that group, but only after others had been recovered.
      */
     boolean prefersBackupToHistory() {
       return isBackup(newest())
@@ -137,14 +136,11 @@ record RecoveryPlan(Health health, List<Step> steps, List<NodeId> displaced) {
   }
 
   private static List<String> silentHeirs(Placement group, List<NodeReport> reports) {
-    List<String> silent =
-        group.target().stream()
-            .map(NodeId::toString)
-            .filter(
-                name -> reports.stream().noneMatch(it -> it.answered() && it.name().equals(name)))
-            .toList();
-    int size = group.target().size();
-    return Majority.spare(size - silent.size(), size) < 0 ? silent : List.of();
+    List<String> answered =
+        reports.stream().filter(NodeReport::answered).map(NodeReport::name).toList();
+    return group.silentHeirs(node -> answered.contains(node.toString())).stream()
+        .map(NodeId::toString)
+        .toList();
   }
 
   /** Returns the number of the directory group. */

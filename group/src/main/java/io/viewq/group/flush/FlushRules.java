@@ -172,6 +172,13 @@ public final class FlushRules {
           hasServed ? new Seating(disks, lineup.majority()) : new Seating(present, present.size());
       return Optional.of(new Cut(Cause.FULL_ROSTER, holder, log, lineup, present, seating));
     }
+    if (present.size() >= lineup.majority() && isBackupBesideHistory(log)) {
+      return Optional.of(
+          new Wait(
+              lineup,
+              "more replicas that have their data; or, to run 'viewq recover', %s to start on an empty data directory, since its restored backup would replace the group's own history"
+                  .formatted(holder)));
+    }
     if (consent == null || present.size() < lineup.majority()) {
       return Optional.empty();
     }
@@ -182,6 +189,17 @@ public final class FlushRules {
     return log.holdsData() || consent.mayStartEmpty()
         ? Optional.of(new Cut(Cause.RECOVERED, holder, log, lineup, present, seating))
         : Optional.empty();
+  }
+
+  /**
+   * Whether the log is only a backup, while another has the group's own history. A backup is dated
+   * by when it was taken, which may be after the group began from an earlier one.
+   */
+  private boolean isBackupBesideHistory(LogOutline adopted) {
+    return adopted.isAsRestored()
+        && answers.values().stream()
+            .map(Report::log)
+            .anyMatch(log -> log.holdsData() && !log.isAsRestored());
   }
 
   /**

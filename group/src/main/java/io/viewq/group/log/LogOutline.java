@@ -38,6 +38,12 @@ public record LogOutline(long floor, long stable, long last, List<View> views) {
     return view != null && (view.founded() || view.epoch().era() > 0);
   }
 
+  /** Whether it is as a restore wrote it. Any further entry would follow a view of its own. */
+  public boolean isAsRestored() {
+    View view = lastView();
+    return view != null && view.cause() == View.Cause.RESTORED;
+  }
+
   /**
    * Returns the last entry that may have changed the state, or {@link Mark#ORIGIN} if none has. The
    * oldest view at hand stands for all that went before it.

@@ -190,9 +190,10 @@ public final class Host implements AutoCloseable {
   }
 
   /** Does so in the groups that the order is for, and returns those that are recovering. */
-  public CompletableFuture<List<Integer>> recover(RecoveryOrder order) {
+  public CompletableFuture<List<Integer>> recover(RecoveryOrder given) {
     return ask(
         () -> {
+          RecoveryOrder order = sparingMovedGroups(given);
           List<Integer> recovering = new ArrayList<>();
           for (ReplicaHost replica : ordering.replicas()) {
             if (order
@@ -253,6 +254,34 @@ public final class Host implements AutoCloseable {
               "an apply thread", APPLY_STALL_SECONDS, apply::progress, apply::isBusy));
     }
     return watches;
+  }
+
+  /**
+   * Lets nothing start empty while any of the order's groups may be whole elsewhere. A directory
+   * that went on from this node's map would outrank the map that shows where.
+   */
+  private RecoveryOrder sparingMovedGroups(RecoveryOrder order) {
+    if (!order.mayStartEmpty()) {
+      return order;
+    }
+    List<Integer> moved =
+        ordering.replicas().stream()
+            .filter(host -> host.group() != node.cluster().directory())
+            .filter(host -> order.consentFor(host.group()).isPresent())
+            .filter(host -> host.peek().logEnd().isEmpty())
+            .filter(
+                host ->
+                    node.directory()
+                        .mayHaveMovedOn(host.group(), host.peek().rosterStatus().lineup()))
+            .map(ReplicaHost::group)
+            .toList();
+    if (moved.isEmpty()) {
+      return order;
+    }
+    LOG.warn(
+        "nothing is started empty until most of the nodes that the groups {} were moving to have run for a few seconds",
+        moved);
+    return new RecoveryOrder(order.leastEnds(), /* mayStartEmpty= */ false);
   }
 
   private Consent allowed(Consent given) {

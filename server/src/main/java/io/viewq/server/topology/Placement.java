@@ -4,6 +4,7 @@ import io.viewq.group.Assignment;
 import io.viewq.group.Lineup;
 import io.viewq.group.NodeId;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Where one group is, and where it is going.
@@ -55,6 +56,16 @@ public record Placement(Assignment assignment, List<NodeId> target, boolean foun
   /** Whether a replica has yet to move, and no step is under way. */
   public boolean awaitsItsTurn() {
     return assignment.isSettled() && movesLeft() > 0;
+  }
+
+  /**
+   * Returns the nodes of the target that are silent, unless the others are a majority there. A map
+   * that came back with an empty disk may show a move as it began, long after its end. Were the old
+   * nodes to start the group empty, they would outrank the intact copies on these.
+   */
+  public List<NodeId> silentHeirs(Predicate<NodeId> hasAnswered) {
+    List<NodeId> silent = target.stream().filter(hasAnswered.negate()).toList();
+    return Majority.spare(target.size() - silent.size(), target.size()) < 0 ? silent : List.of();
   }
 
   /** Whether it has ever been asked to take a step. */
