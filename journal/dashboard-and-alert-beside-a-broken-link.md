@@ -10,7 +10,7 @@ With five nodes, one paused and a link between two others broken, `ViewqGroupsAt
 **Fix.** A node's report lists whom it suspects, and the overview goes by `Links`, as the commands do. The alert cannot call that class, and no node knows
 the others' links. So each exports `viewq_group_suspected_members`, and the rule subtracts the broken links divided by the most at one replica.
 
-**Cost.** One more series for each replica. The rule agrees with `status` for groups of three and five. In a larger group it may leave out too few replicas, if several links are broken.
+**Cost.** One more series for each replica. The rule agrees with `status` for groups of three and five. It would not in larger ones, but a cluster cannot have those.
 A node of an earlier release reports no links, so only the other end's word counts.
 
 **Tests.** `SurveyTest.onlyOneEndOfABrokenLinkCounts`, the broken link in the dashboard's `cut-off.isolated.js`, and three cases in `monitoring/alerts.test.yml`.

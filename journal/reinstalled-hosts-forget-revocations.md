@@ -9,6 +9,11 @@ Found by a model testing the operator's tools.
 **Fix.** `revoke` writes them too, and `cluster wait` brings in revocations that were made elsewhere. Neither replaces a newer map, which a second command, or a node
 that runs in that directory, may have written.
 
-**Cost.** A synced file for each node at each revocation. A revocation that is made with `--nodes`, or from another copy of `site`, is still missing until the next command.
+**Cost.** A synced file for each node at each revocation.
 
-**Test.** `ChangingClusterTest.aRevocationReachesTheFilesFromWhichHostsAreInstalled`.
+**Still open.** A revocation that is made with `--nodes`, or from another copy of `site`, is missing there until the next command that writes the maps. With `--nodes`, `revoke` warns of that.
+It cannot write a directory that it was not given, and to refuse without one would leave a stolen token working. A host that reaches any node with the revocation learns it,
+so it is lost only with every disk and `cluster.map` that had it.
+
+**Tests.** In `ChangingClusterTest`, `aRevocationReachesTheFilesFromWhichHostsAreInstalled` and `aRevocationWithoutTheSitesDirectorySaysHowToBringItThere`.
+`aHostThatIsInstalledFromFilesThatMissedARevocationRefusesTheToken` is expected to fail.
