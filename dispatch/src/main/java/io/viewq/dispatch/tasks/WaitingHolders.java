@@ -28,10 +28,14 @@ record WaitingHolders(Tables tables, Lifecycle lifecycle) {
 
   private @Nullable Task requeuedWithin(long millis, String zone, Hold hold, long nowMillis) {
     Task task = tables.live().find(Keys.task(zone, hold.task()));
-    return task != null
-            && task.isHeldWith(hold.token())
+    if (task == null || !task.isHeldWith(hold.token())) {
+      return null;
+    }
+    TaskQueue queue = tables.queues().of(task);
+    // One that was overdue before its queue began to requeue stays with its holder anyway.
+    return queue.settings.getOnOverdue() == OnOverdue.REQUEUE
+            && !queue.isOverdue(task)
             && Deadlines.remainingMillis(task.dueMillis, nowMillis) < millis
-            && tables.queues().of(task).settings.getOnOverdue() == OnOverdue.REQUEUE
         ? task
         : null;
   }

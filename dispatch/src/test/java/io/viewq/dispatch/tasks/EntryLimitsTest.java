@@ -171,6 +171,22 @@ class EntryLimitsTest {
   }
 
   @Test
+  void butATaskThatWasOverdueBeforeItsQueueBeganToRequeueGetsNoLeaseThatCouldEnd() {
+    TestBoard board = newBoard();
+    board.enqueue("job", task("job"));
+    board.enqueue("heavy", task().setPayload(jsonOfBytes(64 << 10)));
+    ClaimedTask held = board.take("job");
+    board.pass(2 * TaskQueue.DEFAULT_SETTINGS.getLeaseMs());
+    board.apply(Configure.newBuilder().setQueue("job").setOnOverdue(OnOverdue.REQUEUE));
+    board.take("heavy"); // This uses up the entry.
+
+    assertThat(board.applyInThisEntry(board.send(completion(held)))).isNull();
+    board.pass(2 * WaitingHolders.KEPT_LEASE_MILLIS);
+
+    assertThat(board.state("job")).isEqualTo(TaskState.OVERDUE);
+  }
+
+  @Test
   void tasksWithLongNamesUseUpAnEntrySooner() {
     TestBoard board = newBoard();
     board.zone = "z".repeat(200);

@@ -159,7 +159,7 @@ final class ReferenceZone {
   private void keepLease(String id, long token) {
     Item item = items.get(id);
     if (item != null
-        && item.info.hasHolder()
+        && item.info.getState() == CLAIMED
         && item.ticket == token
         && settings(item).getOnOverdue() == OnOverdue.REQUEUE
         && item.dueMillis <= nowMillis + 10_000) {
