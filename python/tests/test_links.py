@@ -1,7 +1,13 @@
 """Large transfers on slow links, and connections that outlive their use."""
 
+import contextlib
+import shutil
 import socket
+import ssl
 import struct
+import subprocess
+import tempfile
+import threading
 import time
 import unittest.mock
 from collections.abc import Callable
@@ -11,6 +17,13 @@ import viewq
 from scripted import CLAIM, Handler, ScriptedTest, Step, eventually, refusal
 
 MEGABYTE = [viewq.NewTask("x" * 100_000)] * 10
+
+
+def relay_slowly(source: socket.socket, sink: socket.socket) -> None:
+    with contextlib.suppress(OSError), sink:
+        while block := source.recv(1_500):
+            sink.sendall(block)
+            time.sleep(len(block) / 15_000)
 
 
 class LinksTest(ScriptedTest):
@@ -46,6 +59,37 @@ class LinksTest(ScriptedTest):
         seen = self.play(Step(body=claimed, delay_s=1.5, blocks=30))
 
         self.assertEqual(len(self.session.claim("q")), 1)
+        self.assertEqual(len(seen), 1)
+
+    @unittest.skipUnless(shutil.which("openssl"), "It makes the certificate.")
+    @unittest.expectedFailure  # `ssl` shows nothing of a record until it is whole.
+    def test_nor_while_a_tls_record_moves(self) -> None:
+        pem = f"{self.enterContext(tempfile.TemporaryDirectory())}/node.pem"
+        make = "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=node -addext"
+        names = ["subjectAltName=IP:127.0.0.1", "-keyout", pem, "-out", pem]
+        subprocess.run([*make.split(), *names], check=True, capture_output=True)
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        context.load_cert_chain(pem)
+
+        class Secured(Handler):
+            def setup(self) -> None:
+                near, far = socket.socketpair()
+                for ends in ((self.request, far), (far, self.request)):
+                    threading.Thread(target=relay_slowly, args=ends, daemon=True).start()
+                outer, self.request = self.request, context.wrap_socket(near, server_side=True)
+                super().setup()
+                self.connection = outer  # It has the address.
+
+            def finish(self) -> None:
+                super().finish()
+                self.request.close()
+
+        nodes = ",".join(f"127.0.0.1:{self.start(handler=Secured)}" for _ in range(2))
+        client = self.enterContext(viewq.Client(nodes, ca=pem, discover=False, timeout_s=30))
+        session = client.zone("z").open_session("w")
+        seen = self.play(Step(body={"tasks": [CLAIM | {"payload": "x" * 33_000}]}))
+
+        session.claim("q")
         self.assertEqual(len(seen), 1)
 
     def test_an_upload_that_stalls_goes_to_another_node(self) -> None:

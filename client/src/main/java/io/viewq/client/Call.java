@@ -36,7 +36,7 @@ public class Call<T> {
       Function<Reply, T> result) {
     this.engine = engine;
     this.request = request;
-    this.fate = new Fate();
+    this.fate = new Fate(request instanceof NumberedOnce);
     this.check = check;
     this.result = result;
     this.deadline = null;

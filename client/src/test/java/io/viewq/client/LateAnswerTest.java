@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -125,6 +126,32 @@ class LateAnswerTest extends ScriptedTest {
     first.answer(claimed("t")); // As a hedged copy's would come.
 
     assertThat(claim).succeedsWithin(Duration.ofSeconds(30));
+  }
+
+  @Test
+  void aCheckSharesItsLinkWithNoAnswerThatItHasOutdated() throws Exception {
+    Session session = session();
+    setSilent(true);
+    var claim = session.claim("pick").start();
+    List<Received> copies = nextCopies(2);
+    Received spare = copies.getFirst();
+    Thread.startVirtualThread(
+        new FutureTask<>(
+            () -> {
+              spare.trickle(claimed("t".repeat(100_000)), 1_000, Duration.ofMillis(50));
+              return null;
+            }));
+    Thread.sleep(2_500);
+    setSilent(false);
+
+    copies.getLast().answer(claimed("t"));
+
+    // The node finds that out when it next writes.
+    for (int i = 0; i < 500 && !spare.socket().isClosed(); i++) {
+      Thread.sleep(10);
+    }
+    assertThat(spare.socket().isClosed()).isTrue();
+    assertThat(claim).isNotDone();
   }
 
   @Test

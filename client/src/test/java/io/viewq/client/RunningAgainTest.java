@@ -2,12 +2,14 @@ package io.viewq.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.viewq.client.FakeNode.Received;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Resolved;
 import java.time.Duration;
 import java.util.Map;
@@ -138,6 +140,28 @@ class RunningAgainTest extends ScriptedTest {
     assertThat(cluster.next().request().getResolve().getSeq()).isEqualTo(1);
     var _ = session.cancel("u").start();
     assertThat(cluster.next().write().getAfter()).isEqualTo(1);
+  }
+
+  @Test
+  void anOperationThatExpiresWhileItIsTurnedAwayWasNotApplied() throws Exception {
+    Operation<?> enqueue = open(cluster.client()).enqueue("pick", "{}");
+    assertThat(expireOnAFullDisk(enqueue)).isExactlyInstanceOf(ViewqException.class);
+  }
+
+  @Test
+  void butAnIdThatItsCallerChoseMayHaveBeenUsedBefore() throws Exception {
+    Request saved = open(cluster.client()).enqueue("pick", "{}").request();
+    assertThat(expireOnAFullDisk(cluster.client().build().call(saved)))
+        .isInstanceOf(OutcomeUnknownException.class);
+  }
+
+  private ViewqException expireOnAFullDisk(Call<?> call) throws InterruptedException {
+    var result = call.start();
+    cluster.next().refuse(ErrorCode.DISK_FULL);
+    cluster.next().refuse(ErrorCode.OPERATION_EXPIRED);
+    var failure = (ViewqException) catchThrowable(result::get).getCause();
+    assertThat(failure.code()).isEqualTo(ErrorCode.OPERATION_EXPIRED);
+    return failure;
   }
 
   @Test

@@ -15,8 +15,11 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SessionOrderTest extends ScriptedTest {
   @Test
@@ -121,6 +124,36 @@ class SessionOrderTest extends ScriptedTest {
     calls.subList(1, 3).forEach(call -> call.cancel(true));
 
     expectNothingElseSent(session);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A later number that is decided out of turn starts the retry window of all below it",
+      withExceptions = AssertionError.class)
+  void anOperationThatWaitsForSpaceOutlastsTheRetryWindowOfAWaitingClaim() {
+    AtomicBoolean isOvertaken = new AtomicBoolean();
+    AtomicBoolean hasSpace = new AtomicBoolean();
+    cluster.script =
+        copy -> {
+          if (copy.write().hasClaim()) {
+            isOvertaken.set(true);
+            copy.answer(claimed());
+          } else if (!hasSpace.get()) {
+            copy.refuse(ErrorCode.DISK_FULL);
+          } else if (isOvertaken.get()) {
+            copy.refuse(ErrorCode.OPERATION_EXPIRED);
+          } else {
+            copy.answer(Reply.newBuilder());
+          }
+        };
+    Session session = open(cluster.client());
+    var enqueue = session.enqueue("pick", "{}").wholeReply().start();
+    var claim = session.claim(Duration.ofSeconds(1), "other").start();
+
+    claim.copy().completeOnTimeout(List.of(), 2, TimeUnit.SECONDS).join();
+    hasSpace.set(true);
+
+    assertThat(enqueue).succeedsWithin(Duration.ofSeconds(30));
   }
 
   @Test

@@ -198,7 +198,7 @@ final class Courier implements Link.Listener {
     if (!router.lacksMapFor(exchange.request().getZone())) {
       sender.send(exchange);
     } else if (lookUp == null) {
-      Exchange question = new Exchange(router.mapQuestion(), new Fate(), new LookUpEnd());
+      Exchange question = new Exchange(router.mapQuestion(), new Fate(false), new LookUpEnd());
       question.deadline = exchange.deadline;
       lookUp = question;
       begin(question);
@@ -222,8 +222,13 @@ final class Courier implements Link.Listener {
     long ageMillis = EventLoop.now() - askedAt;
     if (!exchange.isReported()
         && exchange.lateGrants.needsCheck(
-            exchange.request(), reply, ageMillis, hedgeDelay.millis())) {
+            exchange.request(),
+            reply,
+            ageMillis,
+            from.transfers().lastArrivalMillis(),
+            hedgeDelay.millis())) {
       exchange.outdateCopies();
+      cutOffSpareTransfers(exchange, from);
       sender.send(exchange);
     } else if (Canvass.isCalledFor(reply)) {
       Canvass canvass = new Canvass(exchange, latest.route, from, reply);
@@ -238,13 +243,17 @@ final class Courier implements Link.Listener {
   }
 
   /** Only hanging up takes a large copy, or its answer, off a link that later calls need. */
-  private void cutOffSpareTransfers(Exchange finished, Link winner) {
-    if (finished.wasHedged()) {
-      finished
+  private void cutOffSpareTransfers(Exchange answered, Link winner) {
+    if (answered.wasHedged()) {
+      answered
           .links()
           .filter(link -> !link.equals(winner) && link.isTransferring())
           .filter(
-              link -> pending.values().stream().flatMap(Exchange::links).noneMatch(link::equals))
+              link ->
+                  pending.values().stream()
+                      .filter(other -> !other.equals(answered))
+                      .flatMap(Exchange::links)
+                      .noneMatch(link::equals))
           .forEach(Link::close);
     }
   }

@@ -17,10 +17,17 @@ public final class Fate {
   private static final int MAX_UNANSWERED = 16;
 
   private final List<Copy> unanswered = new ArrayList<>(1);
+  private final boolean ownsId;
+  private long copiesSent;
   private boolean hasCopyInDoubt;
   private boolean wasInLine;
   private volatile boolean hasStartedChange;
   private volatile boolean isAbandoned;
+
+  /** Takes whether the client drew the call's ID, so that no earlier call can have used it. */
+  public Fate(boolean ownsId) {
+    this.ownsId = ownsId;
+  }
 
   /** Whether the request changes anything. Opening a worker's session supersedes its last. */
   public static boolean isChange(Request request) {
@@ -51,6 +58,7 @@ public final class Fate {
 
   void onSent(Copy copy) {
     if (isChange(copy.request)) {
+      copiesSent++;
       forgetLostCopies();
       hasCopyInDoubt |= unanswered.size() == MAX_UNANSWERED;
       if (!hasCopyInDoubt) {
@@ -96,7 +104,9 @@ public final class Fate {
   boolean isUnknownAfter(Request request, Reply reply) {
     switch (reply.getFailure().getCode()) {
       case OPERATION_EXPIRED:
-        return true;
+        // One that was turned away all along, as by a full disk, can expire behind a later one.
+        boolean wasOnlyTurnedAway = request.hasWrite() && copiesSent > 1 && !mayBeApplied();
+        return !(ownsId && wasOnlyTurnedAway);
       case SESSION_EXPIRED:
         // A request that only asks about an operation knows nothing of that one's copies.
         return request.hasResolve() || request.hasGetOperation() || mayBeApplied();

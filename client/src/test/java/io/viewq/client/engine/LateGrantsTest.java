@@ -30,6 +30,20 @@ class LateGrantsTest {
   }
 
   @Test
+  void anAnswerThatTheLinkCarriesNoFasterIsCheckedOnce() {
+    assertThat(needsCheck(claimOf("t"), 30_500, 30_000)).isTrue();
+    assertThat(needsCheck(claimOf("t"), 31_500, 31_000)).isFalse();
+  }
+
+  @Test
+  void butAgainIfTheCheckWasHeldUpOrOnlyItWasSlow() {
+    assertThat(needsCheck(claimOf("t"), 30_500, 30_000)).isTrue();
+    assertThat(needsCheck(claimOf("t"), 30_500, 100)).isTrue();
+    assertThat(needsCheck(claimOf("t"), 30_500, 30_000)).isTrue();
+    assertThat(needsCheck(claimOf("t"), 60_000, 30_000)).isTrue();
+  }
+
+  @Test
   void theTimeForWhichADeviceWasSuspendedCountsOnce() {
     slept.set(600_000);
     assertThat(needsCheck(claimOf("t"), 5)).isTrue();
@@ -46,7 +60,11 @@ class LateGrantsTest {
   }
 
   private boolean needsCheck(Reply reply, long awakeMillis) {
-    return grants.needsCheck(Request.getDefaultInstance(), reply, awakeMillis, 0);
+    return needsCheck(reply, awakeMillis, 0);
+  }
+
+  private boolean needsCheck(Reply reply, long awakeMillis, long arrivalMillis) {
+    return grants.needsCheck(Request.getDefaultInstance(), reply, awakeMillis, arrivalMillis, 0);
   }
 
   private static Reply claimOf(String task) {
