@@ -34,6 +34,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.HexFormat;
@@ -55,6 +56,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class BackupTest {
   private static final List<String> ZONES = List.of("dock", "freezer", "yard", "mezzanine");
   private static final int TASKS = 1_000;
+  private static final Duration AMPLE_FOR_A_MOVE = Duration.ofSeconds(8);
 
   @TempDir private static Path scratch;
 
@@ -164,6 +166,37 @@ class BackupTest {
       skipped.wipe();
       succeed("restore", backup, site.resolve("n1"));
       restored.start();
+      assertThat(ZONES.stream().map(zone -> client.zone(zone).queue("pick").run().getReady()))
+          .containsExactly(TASKS - 1L, (long) TASKS, (long) TASKS, (long) TASKS);
+      forget(restored);
+    }
+  }
+
+  @Test
+  @Tag("slow")
+  void aHostThatWasSkippedTakesNoGroupsOnlyCopyUntilItIsRestored() throws Exception {
+    Path site = init("drained", 2, "--for-restore --replicas=1 --groups=2");
+    succeed("restore", backup, site.resolve("n1"));
+
+    try (LocalCluster restored = open(site);
+        ViewqClient client = restored.client()) {
+      for (LocalNode node : restored.nodes()) {
+        node.start();
+      }
+      while (viewq("cluster drain n1 --no-wait --cluster", site).exitCode() != 0) {
+        Thread.sleep(100);
+      }
+      Thread.sleep(AMPLE_FOR_A_MOVE);
+      Path home = site.resolve("n2");
+      assertThat(FoundingRecord.groupsIn(home, NodeFile.read(home).cluster().name()))
+          .doesNotContain(0, 1);
+
+      LocalNode skipped = restored.node("n2");
+      skipped.kill();
+      skipped.wipe();
+      succeed("restore", backup, home);
+      restored.start();
+      succeed("cluster wait --cluster", site);
       assertThat(ZONES.stream().map(zone -> client.zone(zone).queue("pick").run().getReady()))
           .containsExactly(TASKS - 1L, (long) TASKS, (long) TASKS, (long) TASKS);
       forget(restored);

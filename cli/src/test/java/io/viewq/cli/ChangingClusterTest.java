@@ -36,6 +36,7 @@ import io.viewq.server.config.Origin;
 import io.viewq.server.config.Sizing;
 import io.viewq.server.directory.Founders;
 import io.viewq.server.directory.MapSeed;
+import io.viewq.server.security.Certificates;
 import io.viewq.server.topology.Change;
 import io.viewq.server.topology.Placement;
 import io.viewq.server.topology.Proposal;
@@ -306,6 +307,31 @@ class ChangingClusterTest {
 
     Outcome outcome = run("revoke", "f".repeat(16), "--cluster=" + site());
     assertThat(outcome.err()).doesNotContain("at most 20000 tokens");
+  }
+
+  @Test
+  void aNodeThatIsAddedWithItsOwnCertificateTrustsWhatTheClusterDoes() throws Exception {
+    found(3, "--groups=2");
+    // Only the command makes the node's settings, and a second run writes a missing directory.
+    succeed(cluster("add", address(4)));
+    NodeConfig added = NodeFile.read(home(4));
+    Directories.delete(home(4));
+    Certificates next = Certificates.generated(added.cluster());
+    Certificates.Issued issued = next.issue(added);
+    Path own = Files.createDirectory(scratch.resolve("own"));
+    Files.writeString(own.resolve("ca.pem"), next.authority());
+    Files.writeString(own.resolve("n4.pem"), issued.chain());
+    Files.writeString(own.resolve("n4.key"), issued.key());
+    Path trusted = site().resolve("ca.pem");
+
+    assertThat(cluster("add", address(4), "--certificates=" + own).err())
+        .contains("n4 cannot use", trusted.toString());
+    assertThat(home(4)).doesNotExist();
+
+    String both = Files.readString(trusted) + next.authority();
+    Files.writeString(trusted, both);
+    succeed(cluster("add", address(4), "--certificates=" + own));
+    assertThat(home(4).resolve("ca.pem")).hasContent(both);
   }
 
   @Test

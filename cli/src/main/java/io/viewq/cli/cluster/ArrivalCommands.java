@@ -46,7 +46,7 @@ final class ArrivalCommands {
       for (NodeConfig node : unwritten(plan)) {
         if (node.cluster().isSecure()) {
           TokenIssuer.of(files);
-          certificates.source(files).issue(node);
+          certificates.sourceForNewNode(files).issue(node);
         }
       }
     }
@@ -55,7 +55,7 @@ final class ArrivalCommands {
     void follow(DirectoryClient directory, MapPage made) throws IOException {
       for (NodeConfig node : unwritten(made)) {
         if (node.cluster().isSecure()) {
-          SecureDirectory.add(files(), node, certificates.source(files()));
+          SecureDirectory.add(files(), node, certificates.sourceForNewNode(files()));
         } else {
           ClusterDirectory.add(files(), node);
         }

@@ -12,8 +12,7 @@ final class CertificateOption {
   @Option(
       names = "--certificates",
       paramLabel = "DIR",
-      description =
-          "Use ca.pem, nK.pem and nK.key from DIR, instead of the cluster's own authority.")
+      description = "Use nK.pem and nK.key from DIR, instead of the cluster's own authority.")
   private Optional<Path> own;
 
   boolean isGiven() {
@@ -22,5 +21,12 @@ final class CertificateOption {
 
   Certificates source(Path clusterDirectory) throws IOException {
     return own.isPresent() ? Certificates.in(own.get()) : Certificates.ofCluster(clusterDirectory);
+  }
+
+  /** A new node and its peers must trust each other, whichever authorities the option names. */
+  Certificates sourceForNewNode(Path clusterDirectory) throws IOException {
+    return own.isPresent()
+        ? Certificates.in(own.get(), clusterDirectory)
+        : source(clusterDirectory);
   }
 }

@@ -131,12 +131,22 @@ final class Mover {
         ordering.replicas().stream()
             .filter(host -> seatsThisNode(host.group()) && host.peek().logEnd().isEmpty())
             .map(ReplicaHost::group)
-            .filter(group -> map.showsFounded(group) || node.founded().forbidsFounding(group))
+            .filter(this::shouldHaveData)
             .toList();
     return lacking.isEmpty()
         ? Optional.empty()
         : Optional.of(
             "no replica moves here until this node has the data of its groups " + lacking);
+  }
+
+  /**
+   * A node that a restore left out is mended in an empty directory, which would part it from any
+   * only copy that had moved here. With more replicas, the others send such a group again.
+   */
+  private boolean shouldHaveData(int group) {
+    return map.showsFounded(group)
+        || node.founded().forbidsFounding(group)
+        || (node.cluster().isRestored() && node.cluster().replicas() == 1);
   }
 
   private void guardFounding(ReplicaHost host) {

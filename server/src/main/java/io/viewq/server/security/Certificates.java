@@ -45,10 +45,16 @@ public interface Certificates {
 
   /** Returns the operator's own: {@code ca.pem}, {@code n1.pem}, {@code n1.key} and so on. */
   static Certificates in(Path directory) {
+    return in(directory, directory);
+  }
+
+  /** Returns the operator's own, under the {@code ca.pem} that is in another directory. */
+  static Certificates in(Path directory, Path authorityHolder) {
+    Path authority = authorityHolder.resolve(ClusterDirectory.AUTHORITY_FILE);
     return new Certificates() {
       @Override
       public String authority() throws IOException {
-        return Pem.certificatesIn(directory.resolve(ClusterDirectory.AUTHORITY_FILE));
+        return Pem.certificatesIn(authority);
       }
 
       @Override
@@ -60,13 +66,7 @@ public interface Certificates {
       public Issued issue(NodeConfig node) throws IOException {
         Path chain = directory.resolve(node.self() + ".pem");
         Path key = directory.resolve(node.self() + ".key");
-        Tls.load(
-                node,
-                directory.resolve(ClusterDirectory.AUTHORITY_FILE),
-                chain,
-                key,
-                InstantSource.system())
-            .close();
+        Tls.load(node, authority, chain, key, InstantSource.system()).close();
         return new Issued(Pem.certificatesIn(chain), Pem.keyIn(key));
       }
     };
