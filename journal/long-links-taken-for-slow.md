@@ -24,3 +24,5 @@ A sequencer whose intake fell to 1 Mbit/s was replaced within about 7 s in 5 run
 A route that becomes longer on an open connection passes for slow for a minute, which can cost failovers. A link that never has a quick round trip passes for long, up to a second.
 
 **Tests.** `LongLinkScenariosTest` has one for each cause. `EchoesTest` covers the measurement.
+The first cost is a known issue, found by a model testing this fix: five nodes that reached only a lagging hub did not answer for 11 s. No fix was tried.
+`PartialLinkScenariosTest.aHubThatLagsBySecondsLeadsSoon` shows it, and is expected to fail.

@@ -16,11 +16,13 @@ import io.viewq.protocol.wire.TaskState;
 import io.viewq.simulator.clients.Call;
 import io.viewq.simulator.cluster.Interception;
 import io.viewq.simulator.observe.Observation.Installed;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Over a network that is only partly broken, the group serves and does not keep flushing. */
 final class PartialLinkScenariosTest {
@@ -93,6 +95,38 @@ final class PartialLinkScenariosTest {
     List<NodeId> spokes = List.of(A, B, C, D);
     spokes.forEach(from -> spokes.forEach(to -> story.cut(from, to)));
     assertServesAfterFlushes(1);
+  }
+
+  @Test
+  void aHubThatWasCutOffNoLongerThanTheRestLeadsSoon() {
+    assertTheHubLeadsSoonAfterMissing(0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "it leaves 10 s to the majority that does not lag, though none of them can lead",
+      withExceptions = AssertionError.class)
+  void aHubThatLagsBySecondsLeadsSoon() {
+    assertTheHubLeadsSoonAfterMissing(3);
+  }
+
+  private void assertTheHubLeadsSoonAfterMissing(int seconds) {
+    story.partition(E);
+    for (int second = 1; second <= seconds; second++) {
+      story.runFor(ofSeconds(1));
+      story.await(device.enqueue(A, "missed" + second));
+    }
+    List<NodeId> spokes = List.of(A, B, C, D);
+    spokes.forEach(story::partition);
+    story.runFor(ofSeconds(3));
+
+    story.mend();
+    spokes.forEach(from -> spokes.forEach(to -> story.cut(from, to)));
+    Duration mendedAt = story.now();
+    story.runUntil("the hub leads", () -> story.sequencer().equals(Optional.of(E)));
+
+    assertThat(story.now().minus(mendedAt)).isLessThan(ofSeconds(5));
+    story.finish();
   }
 
   private void assertServesAfterFlushes(int flushes) {
