@@ -40,6 +40,12 @@ class SignalsTest(ScriptedTest):
 
         self.assertEqual(set(states), {"ready"})
 
+    def test_also_while_a_thread_is_being_started(self) -> None:
+        self.play(Step())
+
+        with vars(threading)["_active_limbo_lock"]:
+            self.assertEqual(self.session.cancel("a").state, "ready")
+
     def test_an_operation_whose_id_is_being_saved_is_not_overtaken(self) -> None:
         def save(operation_id: str) -> None:
             if operation_id == "s:1":

@@ -1,5 +1,6 @@
 """One copy of a request on its way to one node."""
 
+import _thread
 import contextlib
 import http.client
 import socket
@@ -53,7 +54,8 @@ class Attempt:
         self._socket: socket.socket | None = None
 
     def start(self, ended: Callable[["Attempt"], None]) -> None:
-        threading.Thread(target=self._run, args=[ended], name="viewq", daemon=True).start()
+        # A `Thread` needs a lock to begin, which one that a signal handler interrupted may hold.
+        _thread.start_new_thread(self._run, (ended,))
 
     def abandon(self) -> None:
         """Closes the connection, which ends a claim's wait. `is_sent` is final from now on."""
