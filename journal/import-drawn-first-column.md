@@ -2,12 +2,14 @@
 
 Found by a model that imported the output of `sqlite3 -markdown`.
 
-**How it showed.** An address of two lines stood in the first column. Three rows made four tasks, with exit 0. And a row whose first cell was null was refused, though all its others were filled.
+**How it showed.** An address of two lines stood in the first column. Three rows made four tasks, with exit 0.
 
 **Cause.** [A further line](import-two-readings.md) was known only by beginning further right than the row above.
 
-**Fix.** In a drawn table, a row that fills less than half as many cells as the one above is refused, and one that fills half if it also begins further right.
+**Fix.** In a drawn table, a row that fills less than half as many cells as the one above is refused too.
 
-**Cost.** A real row that is so sparse needs `--literal`, or an export as CSV. Further lines that fill more of a row still pass for one, since nothing tells them from a row with nulls.
+**Tried.** Taking a row that begins further right if it is mostly filled, since its first cell may be null. A reviewing model showed that two cells of two lines then made a false task, so that was undone.
+
+**Cost.** A real row that is so sparse needs `--literal`, or an export as CSV. So does one whose first cell is null. Further lines that begin in the first column and fill half of a row still pass for one, since nothing tells them from a row with nulls.
 
 **Test.** `ImportReadingTest.norIsOneInTheFirstColumn`.

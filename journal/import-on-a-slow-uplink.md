@@ -8,6 +8,6 @@ Found by a model testing the clients and `import`.
 
 **Fix.** The window starts at 3 MiB. It grows by each batch that is answered within 5 s, and shrinks by each that is not, down to one batch (`SendWindow`). The message names the link among the causes.
 
-**Cost.** A few round trips before the window is full. A zone that does not answer fills it sooner, so such a run may add less for the other zones before it exits with 5.
+**Cost.** A few round trips before the window is full. A zone that does not answer fills it sooner, so such a run may add nothing for the zones after it before it exits with 5. That took about 90,000 small rows of that zone before, and now takes 9,000.
 
 **Test.** `SendWindowTest`.

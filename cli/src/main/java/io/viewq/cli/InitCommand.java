@@ -178,11 +178,10 @@ final class InitCommand implements Runnable {
     int nodes = cluster.nodes().size();
     if (replicas > nodes * MAX_REPLICAS_PER_NODE) {
       throw new ConfigException(
-          "a node would have %s replicas, and can keep up with %s at most; give at least %s nodes, or at most %s groups"
+          "a node would have %s replicas, and can keep up with %s at most; give at most %s groups, or more nodes"
               .formatted(
                   Math.ceilDiv(replicas, nodes),
                   MAX_REPLICAS_PER_NODE,
-                  Math.ceilDiv(replicas, MAX_REPLICAS_PER_NODE),
                   nodes * MAX_REPLICAS_PER_NODE / cluster.replicas()));
     }
   }

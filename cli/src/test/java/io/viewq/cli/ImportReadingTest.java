@@ -552,8 +552,7 @@ class ImportReadingTest extends CommandTest {
 
     assertRefused(check(drawn), "line 4", "the rest of a cell");
     assertThat(check(drawn.replace("|     |     |", "| S-3 |     |")).exitCode()).isZero();
-    assertThat(check(drawn.replace("Leeds      |     |", "           | S-3 | 1")).exitCode())
-        .isZero();
+    assertRefused(check(drawn.replace("Leeds      |     |", "           | wet | dry")), "line 4");
   }
 
   @Test

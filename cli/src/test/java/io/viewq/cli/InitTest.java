@@ -25,7 +25,7 @@ class InitTest {
           192.0.2.1:7400,192.0.2.2:7400,127.0.0.1:7400 | 127.0.0.1:7400 is a loopback address
           localhost:7400,b:7400,c:7400 | localhost:7400 is a loopback address
           a:7400 --groups=4096 | 4096 replicas
-          a:7400,b:7400,c:7400,d:7400 --groups=1366 | give at least 5 nodes, or at most 1365 groups
+          a:7400,b:7400,c:7400,d:7400 --groups=1366 | give at most 1365 groups
           viewq_1:7400 | underscore
           a.example.:7400 | final dot
           a..example:7400 | not a host's name

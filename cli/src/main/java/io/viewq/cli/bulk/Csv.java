@@ -129,12 +129,9 @@ final class Csv implements Source {
 
   /** A database shell draws a cell's further lines as rows whose other cells are empty. */
   private boolean mayContinue(List<String> above, List<String> cells) {
-    if (!isDrawn) {
-      return false;
-    }
-    boolean beginsFurtherRight = cells.indexOf(label(cells)) > above.indexOf(label(above));
-    long twice = 2 * filled(cells);
-    return twice < filled(above) || (twice == filled(above) && beginsFurtherRight);
+    return isDrawn
+        && (cells.indexOf(label(cells)) > above.indexOf(label(above))
+            || 2 * filled(cells) < filled(above));
   }
 
   private static long filled(List<String> cells) {

@@ -10,7 +10,7 @@ import java.time.Duration;
  * late together. The bound therefore starts small, and grows only while answers are prompt.
  */
 final class SendWindow {
-  /** It takes two full batches, so that one zone that does not answer leaves room for the rest. */
+  /** Two full batches, which even 1 Mbit/s carries within the default timeout. */
   private static final int FIRST_BYTES = 3 << 20;
 
   /** More would only make devices wait behind them. */
