@@ -12,10 +12,10 @@ Its history was set aside, and an acknowledged task was gone. With only one disk
 node that was skipped may have been sent some groups while others still wait for a restore.
 
 A node without that file, such as one that never started or was installed anew, cannot tell. So `FlushRules` allows no recovery whose newest log is
-an untouched restore while another node has the group's own history, and says so in `waiting_for`. That covers `POST /v1/node/recover`. `viewq recover` looks for the same in its plan,
+an untouched restore while another node has the group's own history, and says so in `waiting_for`. A reviewing model got past that with a stall of 1.5 s, so such a history is remembered for 10 s (`OperatorsWord`). That covers `POST /v1/node/recover`. `viewq recover` looks for the same in its plan,
 so that it changes no group unless it can recover all. Dating all backups below the cluster's founding would need no such check, but a
 cluster whose clock is behind the backup would then give tokens out twice after a recovery.
 
 **Cost.** The operator must empty the restored node before the recovery.
 
-**Tests.** In `BackupTest`, `aGroupThatHasServedIsNotRestoredAgain` and `aRecoveryPrefersNoNewerBackupToAGroupsOwnHistory`.
+**Tests.** In `BackupTest`, `aGroupThatHasServedIsNotRestoredAgain` and `aRecoveryPrefersNoNewerBackupToAGroupsOwnHistory`; `OperatorsWordTest`.

@@ -197,9 +197,7 @@ public final class FlushRules {
    */
   private boolean isBackupBesideHistory(LogOutline adopted) {
     return adopted.isAsRestored()
-        && answers.values().stream()
-            .map(Report::log)
-            .anyMatch(log -> log.holdsData() && !log.isAsRestored());
+        && answers.values().stream().map(Report::log).anyMatch(LogOutline::isOwnHistory);
   }
 
   /**

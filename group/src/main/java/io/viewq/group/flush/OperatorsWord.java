@@ -2,7 +2,9 @@ package io.viewq.group.flush;
 
 import io.viewq.group.AwakeClock;
 import io.viewq.group.NodeId;
+import io.viewq.group.log.LogOutline;
 import io.viewq.group.log.Mark;
+import java.util.Collection;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +18,7 @@ final class OperatorsWord {
   /** A log is waited for this long after it was seen, and a recovery that is stuck is given up. */
   private static final long PATIENCE_MILLIS = 10_000;
 
-  private record Sighting(Mark end, long at) {}
+  private record Sighting(Mark end, boolean isOwnHistory, long at) {}
 
   private final AwakeClock awake;
   private final Map<NodeId, Sighting> sightings = new TreeMap<>();
@@ -28,15 +30,24 @@ final class OperatorsWord {
     this.awake = awake;
   }
 
-  void sawLog(NodeId holder, Mark end) {
-    sightings.put(holder, new Sighting(end, awake.now()));
+  void sawLog(NodeId holder, LogOutline log) {
+    sightings.put(holder, new Sighting(log.end(), log.isOwnHistory(), awake.now()));
+  }
+
+  /** Whether a log was seen lately that no backup may replace, however late it ends. */
+  boolean sawOwnHistory() {
+    return recentSightings().stream().anyMatch(Sighting::isOwnHistory);
+  }
+
+  private Collection<Sighting> recentSightings() {
+    sightings.values().removeIf(sighting -> awake.since(sighting.at) > PATIENCE_MILLIS);
+    return sightings.values();
   }
 
   /** Narrows a consent so that it passes over no log that was seen lately. */
   Consent narrowed(Consent given) {
-    sightings.values().removeIf(sighting -> awake.since(sighting.at) > PATIENCE_MILLIS);
     Consent narrowed = given;
-    for (Sighting sighting : sightings.values()) {
+    for (Sighting sighting : recentSightings()) {
       narrowed = narrowed.raisedTo(sighting.end);
     }
     return narrowed;

@@ -98,7 +98,7 @@ public final class Search {
 
   public void onProbe(NodeId from, Probe probe) {
     noteEpoch(probe.report().promised());
-    word.sawLog(from, probe.report().log().end());
+    word.sawLog(from, probe.report().log());
     if (!mayBeOutdated(probe)) {
       heard.put(from, new Heard(probe, local.awake().now()));
     }
@@ -213,6 +213,12 @@ public final class Search {
   private Verdict judge(NavigableMap<NodeId, Report> reports, @Nullable Consent consent) {
     Verdict verdict = FlushRules.judge(local, reports, consent);
     Lineup lineup = verdict.lineup();
+    if (verdict instanceof Cut cut
+        && cut.cause() == Cause.RECOVERED
+        && cut.log().isAsRestored()
+        && word.sawOwnHistory()) {
+      return new Wait(lineup, "the replica that has the group's own history");
+    }
     return seatedAmong(reports, lineup).size() >= lineup.majority() && !mostHaveNoSequencer(lineup)
         ? new Wait(lineup, "contact with the sequencer, which other replicas still follow")
         : verdict;
@@ -251,7 +257,11 @@ public final class Search {
   }
 
   private long delayMillis(Cut cut, NavigableMap<NodeId, Report> reports) {
-    Set<NodeId> laggards = laggardsAmong(reports, cut);
+    Set<NodeId> behind = behindAmong(reports, cut);
+    Set<NodeId> laggards =
+        reports.keySet().stream()
+            .filter(node -> behind.contains(node) || local.suspicions().isSlow(node))
+            .collect(toCollection(TreeSet::new));
     List<NodeId> ahead =
         cut.lineup().replicas().stream()
             .sorted(comparing(laggards::contains))
@@ -259,14 +269,17 @@ public final class Search {
             .filter(node -> mightBeCandidate(node, reports.get(node), cut))
             .toList();
     boolean lags = laggards.contains(local.self()) && !laggards.containsAll(ahead);
-    boolean isMajorityAhead =
-        ahead.stream().filter(node -> !laggards.contains(node)).count() >= cut.lineup().majority();
+    // Not for a slow disk: each node may know only of its own, and all would then wait.
+    boolean isNeedless =
+        behind.contains(local.self())
+            && ahead.stream().filter(node -> !laggards.contains(node)).count()
+                >= cut.lineup().majority();
     boolean awaitsMore =
         cut.cause() == Cause.COLD_START && !reports.keySet().containsAll(cut.lineup().replicas());
     long turnMillis = cut.isWide() ? WIDE_TURN_MILLIS : TURN_MILLIS;
     return ahead.size() * turnMillis
         + (lags ? LAG_MILLIS : 0)
-        + (lags && isMajorityAhead ? NEEDLESS_LAGGARD_MILLIS : slowLinksMillis())
+        + (isNeedless ? NEEDLESS_LAGGARD_MILLIS : slowLinksMillis())
         + backoffMillis
         + (awaitsMore ? COLD_START_WAIT_MILLIS : 0);
   }
@@ -278,7 +291,7 @@ public final class Search {
         : 0;
   }
 
-  private Set<NodeId> laggardsAmong(NavigableMap<NodeId, Report> reports, Cut cut) {
+  private Set<NodeId> behindAmong(NavigableMap<NodeId, Report> reports, Cut cut) {
     long furthestMillis =
         reports.entrySet().stream()
             .filter(report -> mightBeCandidate(report.getKey(), report.getValue(), cut))
@@ -286,10 +299,7 @@ public final class Search {
             .max()
             .orElse(0);
     return reports.entrySet().stream()
-        .filter(
-            report ->
-                furthestMillis - report.getValue().deliveredMillis() > LAG_MILLIS
-                    || local.suspicions().isSlow(report.getKey()))
+        .filter(report -> furthestMillis - report.getValue().deliveredMillis() > LAG_MILLIS)
         .map(Map.Entry::getKey)
         .collect(toCollection(TreeSet::new));
   }

@@ -44,6 +44,11 @@ public record LogOutline(long floor, long stable, long last, List<View> views) {
     return view != null && view.cause() == View.Cause.RESTORED;
   }
 
+  /** Whether the group itself wrote some of it, so that it is more than a backup. */
+  public boolean isOwnHistory() {
+    return holdsData() && !isAsRestored();
+  }
+
   /**
    * Returns the last entry that may have changed the state, or {@link Mark#ORIGIN} if none has. The
    * oldest view at hand stands for all that went before it.

@@ -12,6 +12,7 @@ import io.viewq.group.message.Message;
 import io.viewq.simulator.clients.Queues;
 import io.viewq.simulator.cluster.Setup;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -69,6 +70,24 @@ final class LongLinkScenariosTest extends DeviceStory {
     story.runFor(Duration.ofSeconds(12));
 
     assertThat(story.sequencer()).isPresent().get().isIn(A, B);
+    story.finish();
+  }
+
+  @Test
+  void noneWaitsForTheOthersBecauseEachKnowsOnlyOfItsOwnSlowDisk() {
+    List<NodeId> all = List.of(A, B, C);
+    all.forEach(node -> story.node(node).setDiskStalled(true));
+    load(A, 3);
+    all.forEach(from -> all.forEach(to -> story.cut(from, to)));
+    story.runFor(Duration.ofSeconds(1));
+    all.forEach(node -> story.node(node).setDiskStalled(false));
+    story.runFor(Duration.ofSeconds(2));
+    assertThat(story.sequencer()).isEmpty();
+    story.mend();
+
+    story.runFor(Duration.ofSeconds(3));
+
+    assertThat(story.sequencer()).isPresent();
     story.finish();
   }
 
