@@ -8,12 +8,12 @@ And in a drain off disks with syncs of 1.5 s, most moves were called off before 
 **Cause.** The new node took any group that had not called it in 5 s for one without a majority. A slow node takes longer than that to save the map.
 
 **Fix.** The 5 s apply only to a group of which the new node has not heard a majority of the nodes in that turn. Any other gets a minute.
-One that has taken its move up according to the map, and has not called, gets five minutes.
+One that has taken its move up according to the map, and has not called, gets five minutes if a majority was heard. Without that condition, a restart of the new node held serving groups up for as long, as a reviewing model showed.
 `ViewqMovesStuck` went by the map's version, which kept rising. It goes by the number of moves that are left.
 
 **Tried.** Doubling the wait whenever a group took a call-off up. Slow nodes reported that over a minute late, and 20 moves had been called off by then.
 
-**Cost.** Each two groups whose nodes run without serving, as on empty disks, delay a node's other arrivals by a minute. Two that stop between taking their move up and calling delay them by five.
+**Cost.** Each two groups whose nodes run without serving, as on empty disks, delay a node's other arrivals by a minute: twelve such groups made a replacement take 370 s instead of 36. That is open, since a heartbeat does not say whether a node has its data, and `aGroupWhoseNodesRunWithoutTheirDataLosesItsTurnSoon` is expected to fail. Two that stop between taking their move up and calling delay them by five.
 While a link is blocked, the moves to that node stop, and two groups still give up their turns every five minutes: the new node cannot tell them from stopped ones.
 
 **Tests.** `ArrivalWatchTest`, and a case in `monitoring/alerts.test.yml`.

@@ -25,8 +25,9 @@ final class ArrivalWatch {
   static final int SILENCE_MILLIS = 60_000;
 
   /**
-   * For a group that has taken its move up and does not call. Most likely it serves and cannot
-   * reach this node, so a new turn would only cost it two views. But it may have stopped since.
+   * For a group that runs, has taken its move up and does not call. Most likely it serves and
+   * cannot reach this node, so a new turn would only cost it two views. But it may have stopped
+   * since.
    */
   static final int OUT_OF_REACH_MILLIS = 300_000;
 
@@ -80,7 +81,7 @@ final class ArrivalWatch {
   }
 
   private static int patienceMillis(Sign sign, Assignment assignment) {
-    if (sign != Sign.CALLED && assignment.lineup().wish().equals(assignment.wish())) {
+    if (sign == Sign.MAJORITY_RUNS && assignment.lineup().wish().equals(assignment.wish())) {
       return OUT_OF_REACH_MILLIS;
     }
     return sign == Sign.NONE ? FIRST_CALL_MILLIS : SILENCE_MILLIS;

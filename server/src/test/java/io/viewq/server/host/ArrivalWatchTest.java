@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ArrivalWatchTest {
   private static final NodeId HEIR = new NodeId(4);
@@ -62,11 +63,34 @@ class ArrivalWatchTest {
   @Test
   void aGroupThatServesButCannotReachThisNodeKeepsItsTurnForLong() {
     replaceANodeOf(4);
+    trusted.addAll(List.of(new NodeId(1), new NodeId(2)));
     assertThat(isReportedAt(0)).isFalse();
     takeTheMoveUp();
 
     assertThat(isReportedAt(OUT_OF_REACH_MILLIS - 1)).isFalse();
     assertThat(isReportedAt(OUT_OF_REACH_MILLIS)).isTrue();
+  }
+
+  @Test
+  void oneThatTookItsMoveUpBeforeThisNodeRestartedDoesNotIfItsMajorityIsGone() {
+    replaceANodeOf(4);
+    takeTheMoveUp();
+    trusted.add(new NodeId(1));
+
+    assertThat(isReportedAt(0)).isFalse();
+    assertThat(isReportedAt(FIRST_CALL_MILLIS)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a node that runs on an empty disk counts towards the group's majority",
+      withExceptions = AssertionError.class)
+  void aGroupWhoseNodesRunWithoutTheirDataLosesItsTurnSoon() {
+    replaceANodeOf(4);
+    trusted.addAll(List.of(new NodeId(1), new NodeId(2)));
+
+    assertThat(isReportedAt(0)).isFalse();
+    assertThat(isReportedAt(2 * FIRST_CALL_MILLIS)).isTrue();
   }
 
   @Test
