@@ -459,11 +459,12 @@ class RouterTest {
     List<RecordingCaller> others =
         List.of(node(4).ask(claim(0)), node(4).ask(claim(60_000).setZone("other")));
 
-    Arrival arrival;
+    // An answer names the sequencer, to which any request that is not yet on its way would go.
+    List<Arrival> arrived = new ArrayList<>();
     do {
-      arrival = arrivalAt(1);
-      arrival.caller.reply(RESULT);
-    } while (!arrival.request.request().getZone().equals("other"));
+      arrived.add(arrivalAt(1));
+    } while (!arrived.getLast().request.request().getZone().equals("other"));
+    arrived.forEach(arrival -> arrival.caller.reply(RESULT));
     for (RecordingCaller caller : others) {
       assertThat(caller.await()).isEqualTo(RESULT);
     }
