@@ -9,12 +9,11 @@ Found by a model testing the operator's tools.
 
 **Fix.** Such a map does tell where each group was going. `viewq recover` starts no group empty until a majority of those nodes answers too. If the move is over, they bring the newer map.
 
-The node applies the same rule (`Placement.silentHeirs`), by calling those nodes itself, so the command's check only keeps it from changing some groups and not others. Two things more were needed there:
+`POST /v1/node/recover` starts nothing empty at a node that has such a group, unless the request names its groups, as the command does once it has asked. Otherwise the directory went on from the old map, which then outranked the newer one.
 
-- While one of an order's groups may be whole elsewhere, none starts empty. Otherwise the directory went on from the old map, which then outranked the newer one.
-- `viewq cluster recover` can still do that. So a node counts only 5 s after it first answered, which gives it time to report the groups that it holds.
+**Tried.** Having the node call those nodes itself, and give them 5 s to report their groups. A reviewing model showed that replicas which wait for a majority never report, so no margin would do.
 
-**Cost.** To give up a group in the middle of a move, its new nodes must run as well, if only on empty disks, and the recovery takes 5 s longer. A plain request must then be repeated.
-Those 5 s are a margin and no proof. A map from before the change shows no move, and stays a known issue.
+**Cost.** To give up a group in the middle of a move, its new nodes must run as well, if only on empty disks.
+A plain request that names a moving group and has `start_empty` gives that group up without asking its new nodes. A map from before the change shows no move, and stays a known issue.
 
-**Tests.** `RecoverCommandTest.startsNoGroupEmptyThatMayHaveMovedToSilentNodes` and `NodeTest.aSeedFromMidMoveStartsNoGroupEmptyUntilItsHeirAnswers`.
+**Tests.** `RecoverCommandTest.startsNoGroupEmptyThatMayHaveMovedToSilentNodes` and `NodeTest.aSeedFromMidMoveStartsNoGroupEmptyThatIsNotNamed`.

@@ -415,10 +415,9 @@ class NodeTest {
     assertThat(recover(1, true)).isEmpty();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
+  @Test
   @Tag("slow")
-  void aSeedFromMidMoveStartsNoGroupEmptyUntilItsHeirAnswers(boolean isHeirLost) throws Exception {
+  void aSeedFromMidMoveStartsNoGroupEmptyThatIsNotNamed() throws Exception {
     cluster = TestClusters.cluster(1, 8, 1);
     start(1, "first");
     await("all to be founded", () -> map(1).groups().stream().allMatch(Placement::founded));
@@ -441,24 +440,13 @@ class NodeTest {
     start(1, "second");
     await("n1 to wait", () -> waitsFor(1, "viewq recover --start-empty"));
     assertThat(recover(1, true)).isEmpty();
-    // From now on this node's map outranks the heir's.
     await("the directory", () -> nodes.get(1).backend().administration().recover().join());
-    change(new Change.Drain(List.of(new NodeId(1))));
+    assertThat(recover(1, true)).doesNotContainAnyElementsOf(moving);
+    start(heir, "second", "second");
+    await("the heir to have the map", () -> map(2).version() == map(1).version());
+    assertThat(recover(1, true)).doesNotContainAnyElementsOf(moving);
 
-    if (isHeirLost) {
-      start(heir, "second", "second");
-      await("the operator's word", () -> !recoverAmong(moving).isEmpty());
-    } else {
-      start(heir, "first", "first");
-      await(
-          "the heir's reports",
-          () -> {
-            assertThat(recoverAmong(moving)).isEmpty();
-            return moving.stream()
-                .allMatch(it -> map(1).replicasOf(it).equals(List.of(heir.self())));
-          });
-      assertThat(recoverAmong(moving)).isEmpty();
-    }
+    await("the operator's word", () -> !recoverAmong(moving).isEmpty());
   }
 
   private List<Integer> recoverAmong(List<Integer> groups) {

@@ -128,7 +128,7 @@ public final class RecoverCommand implements Callable<Integer> {
     }
   }
 
-  /** The nodes would refuse those groups, but only after others had been recovered. */
+  /** The nodes leave it to whoever names a group that was moving to ask its new nodes. */
   private static void requireHeirsHeard(RecoveryPlan plan) {
     List<RecoveryPlan.Step> steps =
         plan.steps().stream()

@@ -27,11 +27,8 @@ final class Branch implements Link.Listener {
     /** Notes word of a map, which may be no newer than the newest. See {@link AwaitedMap}. */
     void announced(long version, int rounds);
 
-    /** Notes that the other end has a map, and no newer one than the newest here. */
+    /** Notes that the other end has no newer map than the newest here. */
     void heard(NodeId peer);
-
-    /** Notes that the other end has no map yet. */
-    void heardWithoutMap(NodeId peer);
 
     /** Takes a map, which may be no newer than the newest. */
     void learn(Register.Content map) throws IOException;
@@ -120,9 +117,7 @@ final class Branch implements Link.Listener {
         theirVersion = version;
         end.announced(version, AwaitedMap.ROUNDS);
         update();
-        if (version == 0) {
-          end.heardWithoutMap(peer());
-        } else if (version <= end.newest().version()) {
+        if (version > 0 && version <= end.newest().version()) {
           compared();
         }
       }

@@ -1,7 +1,6 @@
 package io.viewq.server.directory;
 
 import io.viewq.group.Clock;
-import io.viewq.group.Lineup;
 import io.viewq.group.NodeId;
 import io.viewq.group.Status;
 import io.viewq.server.config.ClusterConfig;
@@ -14,7 +13,6 @@ import io.viewq.server.peer.PeerPort;
 import io.viewq.server.topology.Change;
 import io.viewq.server.topology.Editor;
 import io.viewq.server.topology.Member;
-import io.viewq.server.topology.Placement;
 import io.viewq.server.topology.Proposal;
 import io.viewq.server.topology.Topology;
 import io.viewq.server.topology.Verdict;
@@ -25,11 +23,9 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -58,12 +54,6 @@ public final class Directory implements AutoCloseable {
   /** How long after the roll call a {@link Sentry} has to show that the cluster is not new. */
   private static final int TICKS_FOR_SENTRIES = 1_000 / TICK_MILLIS;
 
-  /**
-   * How long a node that has answered has to report the groups that it holds. Its own map may not
-   * show them here, since that of a recovered directory outranks it.
-   */
-  private static final int HEIRS_MILLIS = 5_000;
-
   private static final Logger LOG = LoggerFactory.getLogger(Directory.class);
 
   private final NodeId self;
@@ -80,8 +70,6 @@ public final class Directory implements AutoCloseable {
   private final Branch.End end = new ThisEnd();
   private final Set<Branch> branches = new LinkedHashSet<>();
   private final Set<Change> reporting = new HashSet<>();
-  // When each node first showed that it has no newer map.
-  private final Map<NodeId, Long> answeredMillis = new ConcurrentHashMap<>();
   private final List<Consumer<Topology>> watchers = new ArrayList<>();
   private @Nullable Office office;
   private Tree tree;
@@ -229,28 +217,6 @@ public final class Directory implements AutoCloseable {
                 branches));
   }
 
-  /**
-   * Whether the group may be whole on other nodes than those of a replica's lineup. The nodes that
-   * could tell are called, so that a later question may get another answer.
-   */
-  public boolean mayHaveMovedOn(int group, Lineup lineup) {
-    long nowMillis = clock.monotonicMillis();
-    Placement placement = map().group(group);
-    if (placement.assignment().lineup().generation() > lineup.generation()) {
-      return true;
-    }
-    if (placement.replicas().containsAll(placement.target())) {
-      return false;
-    }
-    List<NodeId> silent =
-        placement.silentHeirs(
-            node ->
-                node.equals(self)
-                    || nowMillis - answeredMillis.getOrDefault(node, nowMillis) >= HEIRS_MILLIS);
-    loop.execute(() -> visitor.visitAbsent(silent, branches));
-    return !silent.isEmpty();
-  }
-
   /** Returns the verdict, within a few seconds. */
   public CompletableFuture<Verdict> propose(Proposal proposal) {
     CompletableFuture<Verdict> verdict = new CompletableFuture<>();
@@ -394,16 +360,10 @@ public final class Directory implements AutoCloseable {
     @Override
     public void heard(NodeId peer) {
       isInTouch = true;
-      answeredMillis.putIfAbsent(peer, clock.monotonicMillis());
       rollCall.heard(peer);
       if (office != null && office.canvass != null) {
         office.canvass.heard(peer);
       }
-    }
-
-    @Override
-    public void heardWithoutMap(NodeId peer) {
-      answeredMillis.putIfAbsent(peer, clock.monotonicMillis());
     }
 
     @Override

@@ -257,29 +257,31 @@ public final class Host implements AutoCloseable {
   }
 
   /**
-   * Lets nothing start empty while any of the order's groups may be whole elsewhere. A directory
-   * that went on from this node's map would outrank the map that shows where.
+   * A map that came back with an empty disk may show a move as it began, long after its end. Only
+   * the group's new nodes know whether they have it, so whoever gives it up must ask them and name
+   * it. Until then nothing starts empty: a directory that did would outrank the map that they have.
    */
   private RecoveryOrder sparingMovedGroups(RecoveryOrder order) {
-    if (!order.mayStartEmpty()) {
+    if (!order.mayStartEmpty() || order.leastEnds().isPresent()) {
       return order;
     }
     List<Integer> moved =
         ordering.replicas().stream()
             .filter(host -> host.group() != node.cluster().directory())
-            .filter(host -> order.consentFor(host.group()).isPresent())
             .filter(host -> host.peek().logEnd().isEmpty())
             .filter(
                 host ->
                     node.directory()
-                        .mayHaveMovedOn(host.group(), host.peek().rosterStatus().lineup()))
+                        .map()
+                        .group(host.group())
+                        .mayBeElsewhereThan(host.peek().rosterStatus().lineup()))
             .map(ReplicaHost::group)
             .toList();
     if (moved.isEmpty()) {
       return order;
     }
     LOG.warn(
-        "nothing is started empty until most of the nodes that the groups {} were moving to have run for a few seconds",
+        "nothing is started empty, since the groups {} were moving and may be whole on their new nodes. Run 'viewq recover --start-empty', which asks those",
         moved);
     return new RecoveryOrder(order.leastEnds(), /* mayStartEmpty= */ false);
   }

@@ -68,6 +68,12 @@ public record Placement(Assignment assignment, List<NodeId> target, boolean foun
     return Majority.spare(target.size() - silent.size(), target.size()) < 0 ? silent : List.of();
   }
 
+  /** Whether it is going, or has gone, to other nodes than a replica's lineup has. */
+  public boolean mayBeElsewhereThan(Lineup lineup) {
+    return assignment.lineup().generation() > lineup.generation()
+        || !replicas().containsAll(target);
+  }
+
   /** Whether it has ever been asked to take a step. */
   public boolean hasSetOut() {
     return !assignment.equals(Assignment.founding(replicas()));
