@@ -33,6 +33,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No state may make one entry dear. The store counts the cost, so the budget cannot hide any. */
 class EntryLimitsTest {
@@ -184,6 +185,25 @@ class EntryLimitsTest {
     board.pass(2 * WaitingHolders.KEPT_LEASE_MILLIS);
 
     assertThat(board.state("job")).isEqualTo(TaskState.OVERDUE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a waiting holder's lease is kept only if its queue requeues at the time of the try",
+      withExceptions = AssertionError.class)
+  void aWaitingHolderKeepsItsTaskIfItsQueueBeginsToRequeueBeforeTheNextTry() {
+    TestBoard board = newBoard();
+    board.apply(Configure.newBuilder().setQueue("job").setLeaseMs(1_000));
+    board.enqueue("job", task("job"));
+    board.enqueue("heavy", task().setPayload(jsonOfBytes(64 << 10)));
+    ClaimedTask held = board.take("job");
+    board.take("heavy"); // This uses up the entry.
+    board.applyInThisEntry(board.send(completion(held)));
+
+    board.apply(Configure.newBuilder().setQueue("job").setOnOverdue(OnOverdue.REQUEUE));
+    board.pass(2_000);
+
+    assertThat(board.state("job")).isEqualTo(TaskState.CLAIMED);
   }
 
   @Test
