@@ -1,6 +1,7 @@
 """How a client learns of nodes, and which of them it believes."""
 
 import dataclasses
+import threading
 import time
 import unittest.mock
 
@@ -89,6 +90,25 @@ class DiscoveryTest(ScriptedTest):
             self.assertEqual(session.cancel("a").state, "ready")
             learned = {copy.cluster for copy in seen if copy.port != self.ports[0]}
             self.assertEqual(learned, {"c"})
+
+    def test_a_call_that_began_before_the_replicas_were_learned_does_not_undo_that(self) -> None:
+        def learn() -> None:
+            eventually(lambda: seen)
+            nodes.learn([self.nodes[1]], "")
+            nodes.favour([self.nodes[1]])
+            self.script.over.set()
+
+        self.enterContext(unittest.mock.patch("viewq.nodes.MIN_HEDGE_S", 2))
+        zone = self.enterContext(viewq.Client(self.nodes[0], discover=False)).zone("z")
+        self.play(OPENED)
+        session, nodes = zone.open_session("w"), zone._transport._nodes
+        seen = self.play(Step(until_copies=2), Step())
+        threading.Thread(target=learn).start()
+
+        session.cancel("a")
+        session.cancel("b")
+
+        self.assertEqual([copy.port for copy in seen], self.ports[:2])
 
     def test_a_cluster_that_is_restored_at_the_given_address_is_taken(self) -> None:
         self.place_zone("c:7", self.ports[1])

@@ -168,7 +168,7 @@ class Exchange:
             self._odd_place, self._has_met_others = attempt.place, False
             self._failed(attempt, answer)
             return None
-        self._nodes.prefer(attempt.place)
+        self._rota.note_answer(attempt.place)
         if not self._request.wait_ms:
             self._nodes.observe(time.monotonic() - attempt.begun)
         is_late = attempt.progress.longest_silence_s() > self._fresh_s

@@ -85,8 +85,7 @@ class Nodes:
     def prefer(self, place: Place) -> None:
         order = self._in_order()
         if place.address in order:
-            if place.address != order[0]:
-                self._order = turned_to(place.address, order)
+            self._order = turned_to(place.address, order)
             self._host(place.address).prefer(place.ip)
 
     def observe(self, answer_s: float) -> None:

@@ -18,6 +18,7 @@ class Rota:
     def __init__(self, nodes: Nodes) -> None:
         self._nodes = nodes
         self._tried: set[Place] = set()
+        self._first: Place | None = None
         self._failures = 0
         self._backoff_s = _FIRST_BACKOFF_S
         self._distrusted: set[Place] = set()
@@ -29,7 +30,13 @@ class Rota:
             self._tried.clear()
         place = next(place for place in places if place not in self._tried)
         self._tried.add(place)
+        self._first = self._first or place
         return place
+
+    def note_answer(self, place: Place) -> None:
+        """The first choice's answer is no news, and must not undo what was learned meanwhile."""
+        if place != self._first:
+            self._nodes.prefer(place)
 
     def note_failure(self, place: Place, *, is_distrusted: bool) -> float:
         """Returns the pause, which comes after as many failures as there are places."""
