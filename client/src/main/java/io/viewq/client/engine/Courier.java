@@ -222,11 +222,7 @@ final class Courier implements Link.Listener {
     long ageMillis = EventLoop.now() - askedAt;
     if (!exchange.isReported()
         && exchange.lateGrants.needsCheck(
-            exchange.request(),
-            reply,
-            ageMillis,
-            from.transfers().lastArrivalMillis(),
-            hedgeDelay.millis())) {
+            exchange.request(), reply, ageMillis, hedgeDelay.millis())) {
       exchange.outdateCopies();
       cutOffSpareTransfers(exchange, from);
       sender.send(exchange);

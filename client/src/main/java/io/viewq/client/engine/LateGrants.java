@@ -20,7 +20,6 @@ final class LateGrants {
   private final LongSupplier sleepClock;
   private long sleptBefore;
   private int checks;
-  private long formerArrivalMillis;
 
   /** For one call, from now on. */
   LateGrants() {
@@ -37,10 +36,8 @@ final class LateGrants {
    * Whether the request must go again, which is then counted.
    *
    * @param awakeMillis the most monotonic time that can have passed since the reply was true
-   * @param arrivalMillis the part of that in which its bytes kept coming
    */
-  boolean needsCheck(
-      Request request, Reply reply, long awakeMillis, long arrivalMillis, long usualMillis) {
+  boolean needsCheck(Request request, Reply reply, long awakeMillis, long usualMillis) {
     if (!isGrant(request, reply)) {
       return false;
     }
@@ -49,15 +46,11 @@ final class LateGrants {
         awakeMillis
             + Math.max(0, slept - sleptBefore)
             - ((FRESH_MILLIS + usualMillis) << Math.min(checks, MAX_DOUBLINGS));
-    // What two answers in a row have needed to cross the link, a third would need too.
-    long unavoidableMillis = Math.min(arrivalMillis, formerArrivalMillis);
     // A reply's size takes work to find, and is seldom needed.
-    if (excessMillis <= unavoidableMillis
-        || excessMillis <= reply.getSerializedSize() / SLOWEST_BYTES_PER_MILLI) {
+    if (excessMillis <= 0 || excessMillis <= reply.getSerializedSize() / SLOWEST_BYTES_PER_MILLI) {
       return false;
     }
     sleptBefore = slept;
-    formerArrivalMillis = arrivalMillis;
     checks++;
     return true;
   }

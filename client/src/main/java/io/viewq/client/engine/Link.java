@@ -417,11 +417,6 @@ final class Link implements Connection.Listener {
   }
 
   @Override
-  public void onPartOfRecord(int recordBytes) {
-    transfers.onPartOfRecord(recordBytes, loop.polledAt());
-  }
-
-  @Override
   public void onFrame(byte[] bytes, int offset, int length) throws IOException {
     Reply reply = Reply.parser().parseFrom(bytes, offset, length);
     if (reply.getFailure().getCode() == ErrorCode.UNAUTHENTICATED) {

@@ -8,8 +8,6 @@ import io.viewq.client.io.Frame;
  */
 final class Transfers {
   private static final int LARGE_BYTES = 32 << 10;
-  // A large frame begins with a full record, which has a little more or less than 16 KiB.
-  private static final int FULL_RECORD_BYTES = 15 << 10;
 
   // TCP repairs a few losses in a row within this.
   private static final long STALL_MILLIS = 1_000;
@@ -20,8 +18,6 @@ final class Transfers {
   private long lastLargeId;
   private long lastLargeNumber;
   private long movedAt = Long.MIN_VALUE;
-  private long arrivingMillis;
-  private long lastArrivalMillis;
 
   /** Takes the frame's number on the connection. */
   void onSent(Frame frame, long number, long now) {
@@ -41,42 +37,22 @@ final class Transfers {
 
   void onPartOfFrame(int frameBytes, long now) {
     if (frameBytes >= LARGE_BYTES) {
-      onDownload(now);
+      movedAt = now;
+      download.movedAt = now;
+      if (!download.isActive) {
+        download.begin(now);
+      }
     }
-  }
-
-  void onPartOfRecord(int recordBytes, long now) {
-    if (recordBytes >= FULL_RECORD_BYTES || download.isActive) {
-      onDownload(now);
-    }
-  }
-
-  private void onDownload(long now) {
-    if (!download.isActive) {
-      download.begin(now);
-    }
-    arrivingMillis += Math.min(now - download.movedAt, STALL_MILLIS);
-    movedAt = now;
-    download.movedAt = now;
   }
 
   /** Takes the number of a message that the reply shows to have arrived, or else 0. */
   void onReply(long id, long arrivedNumber, long now) {
     download.isActive = false;
-    lastArrivalMillis = arrivingMillis;
-    arrivingMillis = 0;
     if (upload.isActive) {
       movedAt = now;
       upload.begin(now);
       upload.isActive = id != lastLargeId && arrivedNumber < lastLargeNumber;
     }
-  }
-
-  /**
-   * Returns for how long the latest reply's bytes kept coming, without stalls; 0 if it is small.
-   */
-  long lastArrivalMillis() {
-    return lastArrivalMillis;
   }
 
   /** Returns when the connection was last seen to be busy with many bytes. */

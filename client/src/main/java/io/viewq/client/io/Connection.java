@@ -32,9 +32,6 @@ public final class Connection {
     /** More has arrived of a frame of that size, but not its end. */
     default void onPartOfFrame(int frameBytes) {}
 
-    /** Likewise of a TLS record, which hides its frames until it is whole. */
-    default void onPartOfRecord(int recordBytes) {}
-
     /** The bytes are valid only during the call. An exception closes the connection. */
     void onFrame(byte[] bytes, int offset, int length) throws IOException;
 
@@ -340,11 +337,7 @@ public final class Connection {
 
   private void read(SocketChannel socket) throws IOException {
     if (tls != null) {
-      int recordBytes = tls.read(this::received);
-      if (recordBytes > 0 && !closed) {
-        listener.onSignOfLife();
-        listener.onPartOfRecord(recordBytes);
-      }
+      tls.read(this::received);
       if (flushDue || tls.isComputing() || tls.hasUnsent()) {
         loop.flushAtEndOfTurn(this);
       }

@@ -21,8 +21,6 @@ import javax.net.ssl.SSLParameters;
 final class TlsChannel implements WritableByteChannel {
   private static final List<String> PROTOCOLS = Arrays.asList("TLSv1.3", "TLSv1.2");
   private static final ByteBuffer NOTHING = ByteBuffer.allocate(0);
-  // It ends with the record's length.
-  private static final int RECORD_HEADER_BYTES = 5;
 
   /** Takes decrypted bytes, which are valid only during the call. */
   interface Sink {
@@ -77,12 +75,8 @@ final class TlsChannel implements WritableByteChannel {
     return unsent.hasRemaining();
   }
 
-  /**
-   * Reads the socket once, and decrypts every record that is whole.
-   *
-   * @return the size of a record after the handshake of which more has come, but not its end; or 0
-   */
-  int read(Sink sink) throws IOException {
+  /** Reads the socket once, and decrypts every record that is whole. */
+  void read(Sink sink) throws IOException {
     ByteBuffer records = ByteBuffer.wrap(loop.cipherInput).put(undecrypted.duplicate());
     int count = socket.read(records);
     records.flip();
@@ -106,9 +100,6 @@ final class TlsChannel implements WritableByteChannel {
     if (count < 0 && !computing) {
       throw new IOException("closed by the other end");
     }
-    return established && count > 0 && undecrypted.remaining() >= RECORD_HEADER_BYTES
-        ? Short.toUnsignedInt(undecrypted.getShort(RECORD_HEADER_BYTES - Short.BYTES))
-        : 0;
   }
 
   /** Sends what is left over and what the handshake has to say. Returns whether data may follow. */

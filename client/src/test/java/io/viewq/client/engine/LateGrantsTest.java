@@ -10,6 +10,7 @@ import io.viewq.protocol.wire.Resolved;
 import io.viewq.protocol.wire.WorkerInfo;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LateGrantsTest {
   private final AtomicLong slept = new AtomicLong();
@@ -30,17 +31,14 @@ class LateGrantsTest {
   }
 
   @Test
-  void anAnswerThatTheLinkCarriesNoFasterIsCheckedOnce() {
-    assertThat(needsCheck(claimOf("t"), 30_500, 30_000)).isTrue();
-    assertThat(needsCheck(claimOf("t"), 31_500, 31_000)).isFalse();
-  }
+  @ExpectedToFail(
+      value = "it is fetched again until the doubled limit covers its transfer",
+      withExceptions = AssertionError.class)
+  void aLargeAnswerThatTheLinkCarriesNoFasterIsCheckedOnlyOnce() {
+    Reply large = claimOf("t".repeat(100_000));
 
-  @Test
-  void butAgainIfTheCheckWasHeldUpOrOnlyItWasSlow() {
-    assertThat(needsCheck(claimOf("t"), 30_500, 30_000)).isTrue();
-    assertThat(needsCheck(claimOf("t"), 30_500, 100)).isTrue();
-    assertThat(needsCheck(claimOf("t"), 30_500, 30_000)).isTrue();
-    assertThat(needsCheck(claimOf("t"), 60_000, 30_000)).isTrue();
+    assertThat(needsCheck(large, 12_500)).isTrue();
+    assertThat(needsCheck(large, 12_500)).isFalse();
   }
 
   @Test
@@ -60,11 +58,7 @@ class LateGrantsTest {
   }
 
   private boolean needsCheck(Reply reply, long awakeMillis) {
-    return needsCheck(reply, awakeMillis, 0);
-  }
-
-  private boolean needsCheck(Reply reply, long awakeMillis, long arrivalMillis) {
-    return grants.needsCheck(Request.getDefaultInstance(), reply, awakeMillis, arrivalMillis, 0);
+    return grants.needsCheck(Request.getDefaultInstance(), reply, awakeMillis, 0);
   }
 
   private static Reply claimOf(String task) {

@@ -34,28 +34,7 @@ class TransfersTest {
     transfers.onSent(frame(7, 1_000), 3, 0);
     transfers.onRoom(10);
     transfers.onPartOfFrame(1_000, 20);
-    transfers.onPartOfRecord(1_000, 30);
     assertThat(transfers.underWayUntil()).isNegative();
-  }
-
-  @Test
-  void aFullRecordBeginsADownloadAndAnyRecordContinuesIt() {
-    transfers.onPartOfRecord(16_384, 0);
-    assertThat(transfers.underWayUntil()).isEqualTo(1_000);
-    transfers.onPartOfRecord(3_000, 500);
-    assertThat(transfers.underWayUntil()).isEqualTo(2_000);
-  }
-
-  @Test
-  void aStallIsNoPartOfTheTimeThatAReplyNeeded() {
-    for (long now : new long[] {0, 500, 60_500, 61_000}) {
-      transfers.onPartOfFrame(100_000, now);
-    }
-    transfers.onReply(7, 0, 61_100);
-    assertThat(transfers.lastArrivalMillis()).isEqualTo(2_000);
-
-    transfers.onReply(8, 0, 61_200);
-    assertThat(transfers.lastArrivalMillis()).isZero();
   }
 
   private static Frame frame(long id, int bytes) {
