@@ -315,6 +315,42 @@ class FullDiskTest {
     }
   }
 
+  /**
+   * Writes what a replay would, after release 0.1.0 had kept more in memory than its disk had room
+   * for. The ballast stands for that release's store and log. Fails by throwing.
+   */
+  static final class Upgraded {
+    private static final int FREE_BYTES = DISK_BYTES / 10;
+    private static final int REPLAYED_BYTES = 44 << 20;
+
+    private Upgraded() {}
+
+    public static void main(String[] args) throws Exception {
+      Path ballast = Path.of(args[0], "ballast");
+      try (RealNode node =
+          new RealNode(Path.of(args[0], "data"), new Owner(args[1], new NodeId(1)))) {
+        long usableBytes = Files.getFileStore(ballast.getParent()).getUsableSpace();
+        Files.write(ballast, new byte[(int) usableBytes - FREE_BYTES]);
+
+        Thread replaying = Thread.ofPlatform().start(() -> replay(node));
+        boolean hasReplayed = replaying.join(Duration.ofSeconds(3));
+        Files.delete(ballast);
+        replaying.join();
+
+        assertThat(hasReplayed).as("it has replayed before there was space").isTrue();
+      }
+    }
+
+    private static void replay(RealNode node) {
+      for (int row = 0; row < REPLAYED_BYTES / Outgrown.ROW_BYTES; row++) {
+        byte[] key = Outgrown.key(row);
+        byte[] payload = new byte[Outgrown.ROW_BYTES];
+        Outgrown.RANDOM.nextBytes(payload);
+        Outgrown.write(node, changes -> changes.put(Table.PAYLOADS, key, payload));
+      }
+    }
+  }
+
   private static final int INODES = 1_000;
   private static final int DISK_BYTES = 64 << 20;
 
@@ -375,6 +411,15 @@ class FullDiskTest {
       withExceptions = AssertionError.class)
   void aGroupThatWasKilledInALargeEntryResumesOnAFullDisk() throws Exception {
     runOnSmallDisk(Spilled.class);
+  }
+
+  @Test
+  @Tag("slow")
+  @ExpectedToFail(
+      value = "a small disk has small memtables, and writes stop once those cannot be flushed",
+      withExceptions = AssertionError.class)
+  void anUpgradedNodeReplaysMoreThanItsDiskHasRoomFor() throws Exception {
+    runOnSmallDisk(Upgraded.class);
   }
 
   private void runOnSmallDisk(Class<?> main) throws Exception {
