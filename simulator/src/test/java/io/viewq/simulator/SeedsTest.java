@@ -42,6 +42,7 @@ final class SeedsTest {
           1311523, a late request made a donor mix two snapshots in one transfer
           3081520, retries kept a slow group's queue longer than their timeout for ever
           3690538, a late request made a donor mix two snapshots in one transfer
+          5068301, a late copy of the first entry broke an invariant
           """)
   void aSeedThatOnceFailedPasses(long seed) {
     everyPromiseHolds(seed);

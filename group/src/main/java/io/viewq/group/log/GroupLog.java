@@ -246,8 +246,10 @@ public final class GroupLog {
     if (conflict <= stable) {
       // Only an operator's recovery can have dropped a stable entry. A snapshot repairs that.
       Epoch epoch = entries.get((int) (conflict - previous.index() - 1)).stamp().epoch();
+      // A late message may begin at the origin, before the oldest view that is still known here.
+      boolean isForgotten = before.markAt(conflict).equals(Mark.ORIGIN);
       Invariant.check(
-          epoch.era() != before.markAt(stable).epoch().era(),
+          isForgotten || epoch.era() != before.markAt(stable).epoch().era(),
           "epoch %s contradicts entry %s, but the log is stable up to %s",
           epoch,
           conflict,

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.group.Epoch;
 import io.viewq.group.NodeId;
+import io.viewq.group.message.Message.Append;
 import io.viewq.group.message.Message.Chunk;
 import io.viewq.group.message.Message.ChunkRequest;
 import io.viewq.group.message.Message.Probe;
@@ -58,6 +59,31 @@ final class LateMessageScenariosTest extends DeviceStory {
     story.runUntil("C takes B to have resigned", () -> !story.isReady(C));
     story.runFor(ofMillis(500));
     assertThat(story.isReady(C)).isTrue();
+    story.finish();
+  }
+
+  @Test
+  void aLateCopyOfTheLogsBeginningStopsNoFollowerThatHasForgottenIt() {
+    story.crash(C);
+    story.wipe(C);
+    story.start(C);
+    Packet beginning =
+        story.awaitSent(
+            "C is sent the first entry",
+            packets()
+                .to(C)
+                .of(Append.class, it -> it.previous().index() == 0 && !it.entries().isEmpty()));
+    story.awaitView(ALL);
+    story.crash(C);
+    story.wipe(C);
+    outgrowTheLog();
+    story.start(C);
+    story.runUntil("C is ready", () -> story.isReady(C));
+    assertThat(snapshotsInstalledOn(C)).hasSize(1);
+
+    story.inject(beginning);
+
+    enqueue(C, "x");
     story.finish();
   }
 
