@@ -8,6 +8,7 @@ import static java.time.Duration.ofMillis;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.group.Checkpoint;
 import io.viewq.group.Epoch;
 import io.viewq.group.NodeId;
 import io.viewq.group.message.Message.Append;
@@ -74,12 +75,18 @@ final class LateMessageScenariosTest extends DeviceStory {
                 .to(C)
                 .of(Append.class, it -> it.previous().index() == 0 && !it.entries().isEmpty()));
     story.awaitView(ALL);
+    for (int i = 0; i < Checkpoint.VIEWS_KEPT; i++) {
+      story.crash(C);
+      story.wipe(C);
+      story.start(C);
+      story.runUntil("C is admitted in a further view", () -> story.isReady(C));
+    }
     story.crash(C);
     story.wipe(C);
     outgrowTheLog();
     story.start(C);
     story.runUntil("C is ready", () -> story.isReady(C));
-    assertThat(snapshotsInstalledOn(C)).hasSize(1);
+    assertThat(snapshotsInstalledOn(C)).isNotEmpty();
 
     story.inject(beginning);
 
