@@ -12,6 +12,6 @@ is sent the moved groups again, and a group that waits should not stop the repai
 
 `restore` still accepts a node whose `founded.toml` lists some groups. That file keeps a group that has moved away again, so a refusal would be for good.
 
-**Cost.** Such a move waits until the node is restored, or its groups are started empty. The node's log says why.
+**Cost.** Such a move waits until the node is restored, or its groups are started empty. `viewq status`, the waiting command and the node's log say why.
 
 **Test.** `BackupTest.aHostThatWasSkippedTakesNoGroupsOnlyCopyUntilItIsRestored`.

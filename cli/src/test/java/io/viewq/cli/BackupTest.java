@@ -190,6 +190,8 @@ class BackupTest {
       Path home = site.resolve("n2");
       assertThat(FoundingRecord.groupsIn(home, NodeFile.read(home).cluster().name()))
           .doesNotContain(0, 1);
+      assertThat(viewq("status --cluster", site).out())
+          .contains("n2 takes no further replica until it has the data of its groups");
 
       LocalNode skipped = restored.node("n2");
       skipped.kill();

@@ -75,7 +75,7 @@ final class NodeBackend implements Backend {
 
   @Override
   public Optional<String> arrivalObstacle() {
-    return node.arrivalObstacle();
+    return node.arrivalObstacle().or(host::arrivalObstacle);
   }
 
   @Override

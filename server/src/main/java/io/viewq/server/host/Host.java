@@ -108,6 +108,11 @@ public final class Host implements AutoCloseable {
     return applying.admitted().mayAdmit(requestBytes);
   }
 
+  /** See {@link Mover#arrivalObstacle}. */
+  public Optional<String> arrivalObstacle() {
+    return mover.arrivalObstacle();
+  }
+
   /** Starts, steers and drops replicas as a map says, which must be on this node's disk. */
   public void follow(Topology map) {
     ordering.loop().execute(() -> mover.follow(map));

@@ -19,8 +19,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * This node's part in moving groups. It tells the replicas what the map says, tells the directory
- * what they have done, and keeps the node linked to just those with whom they need to talk. All
- * methods are for the ordering thread.
+ * what they have done, and keeps the node linked to just those with whom they need to talk. Its
+ * methods are for the ordering thread, unless they say otherwise.
  */
 final class Mover {
   private static final Logger LOG = LoggerFactory.getLogger(Mover.class);
@@ -40,7 +40,7 @@ final class Mover {
   private final Map<NodeId, Long> lastNeededMillis = new TreeMap<>();
   private final ArrivalWatch arrivals;
   private Topology map;
-  private boolean wasHoldingArrivals;
+  private volatile Optional<String> arrivalObstacle = Optional.empty();
   private List<Integer> assigned = List.of();
   private Set<NodeId> needed = Set.of();
 
@@ -110,15 +110,20 @@ final class Mover {
     return map.replicasOf(group).contains(node.self());
   }
 
+  /** Says why groups that should move here are waiting, if they are. For any thread. */
+  Optional<String> arrivalObstacle() {
+    return arrivalObstacle;
+  }
+
   private boolean mayTakeArrivals() {
     Optional<String> obstacle =
         assigned.stream().allMatch(this::seatsThisNode)
             ? Optional.empty()
             : node.arrivalObstacle().or(this::lackOfData);
-    if (!wasHoldingArrivals) {
+    if (arrivalObstacle.isEmpty()) {
       obstacle.ifPresent(LOG::warn);
     }
-    wasHoldingArrivals = obstacle.isPresent();
+    arrivalObstacle = obstacle;
     return obstacle.isEmpty();
   }
 
@@ -136,7 +141,8 @@ final class Mover {
     return lacking.isEmpty()
         ? Optional.empty()
         : Optional.of(
-            "no replica moves here until this node has the data of its groups " + lacking);
+            "%s takes no further replica until it has the data of its groups %s"
+                .formatted(node.self(), lacking));
   }
 
   /**
