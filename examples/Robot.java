@@ -68,8 +68,7 @@ public final class Robot {
     while (true) {
       ClaimedTask task = tasks.poll();
       try {
-        tasks.addAll(
-            task == null ? session.claim(Duration.ofSeconds(30), QUEUE).run() : carryOut(task));
+        tasks.addAll(task == null ? claim() : carryOut(task));
       } catch (TaskException e) { // A supervisor has released it.
         picked = "";
         System.out.printf("lost '%s': %s%n", task.getId(), e.getMessage());
@@ -77,6 +76,11 @@ public final class Robot {
         tasks = new ArrayDeque<>(recover(e));
       }
     }
+  }
+
+  private List<ClaimedTask> claim() {
+    picked = ""; // It holds nothing, and a later task may have the same id.
+    return session.claim(Duration.ofSeconds(30), QUEUE).run();
   }
 
   /** After a long time without Wi-Fi an answer is gone for good, but what it holds is known. */

@@ -9,7 +9,9 @@ import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.SessionOpened;
 import io.viewq.protocol.wire.WorkerInfo;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -19,6 +21,7 @@ class RobotTest extends ScriptedTest {
   @TempDir private Path directory;
   private boolean isCompleted;
   private int restores;
+  private final Set<Long> claimSeqs = new HashSet<>();
 
   @Test
   void goesOnFromWhatItHoldsUntilAnotherTakesItsName() throws Exception {
@@ -37,6 +40,12 @@ class RobotTest extends ScriptedTest {
           }
         };
     assertThat(run()).containsExactly("picking 't': ", "completed 't'", "SESSION_SUPERSEDED");
+  }
+
+  @Test
+  void picksALaterTaskWithTheIdOfOneWhoseCompletionGotNoAnswer() throws Exception {
+    cluster.script = this::receiveWithRecurringId;
+    assertThat(run()).containsExactly("picking 't': ", "picking 't': ", "SESSION_SUPERSEDED");
   }
 
   @Test
@@ -80,6 +89,24 @@ class RobotTest extends ScriptedTest {
 
   private synchronized ClaimedTask nextToken() {
     return ClaimedTask.newBuilder().setId("t").setAttempt(1).setToken(++restores).build();
+  }
+
+  /** Each completion is applied, and its answer lost for good. */
+  private synchronized void receiveWithRecurringId(Received copy) {
+    if (copy.request().hasGetWorker()) {
+      copy.answer(Reply.newBuilder().setWorker(WorkerInfo.getDefaultInstance()));
+    } else if (copy.write().hasClaim()) {
+      claimSeqs.add(copy.write().getSeq());
+      if (claimSeqs.size() <= 2) {
+        copy.answer(claimed("t"));
+      } else {
+        copy.refuse(ErrorCode.SESSION_SUPERSEDED);
+      }
+    } else if (copy.write().hasComplete()) {
+      copy.refuse(ErrorCode.OPERATION_EXPIRED);
+    } else {
+      copy.answer(Reply.newBuilder());
+    }
   }
 
   /** The claim was applied long ago. The first completion never was, and the session expires. */
