@@ -1138,7 +1138,7 @@ components:
     Revoked:
       description: >-
         In a replayed or resolved claim, or a replayed extension, the tasks that the worker no
-        longer holds. Skip them.
+        longer holds. An extension also names its task if its session has been superseded. Skip them.
       type: array
       items: { type: string }
     Claim:

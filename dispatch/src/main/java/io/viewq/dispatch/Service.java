@@ -10,6 +10,7 @@ import io.viewq.group.Group;
 import io.viewq.group.View;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Write;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -511,10 +512,11 @@ final class Service {
    */
   private void answerDuplicate(Call call, Reply reply) {
     boolean isResult = reply.getPosition() != 0;
-    if (StateMachine.holdsShownBy(call.write(), reply).isEmpty()) {
-      call.finish(isResult ? state.replay(call.zone(), call.write(), reply) : reply);
+    Write write = call.write();
+    if (StateMachine.holdsShownBy(write, reply).isEmpty()) {
+      call.finish(isResult ? state.replay(call.zone(), write.getSession(), write, reply) : reply);
     } else {
-      reads.add(call, () -> state.replay(call.zone(), call.write(), reply));
+      reads.add(call, () -> state.replay(call.zone(), write.getSession(), write, reply));
     }
   }
 

@@ -152,12 +152,18 @@ final class StateMachine {
   }
 
   /**
-   * Returns a result as a retry gets it, with the tasks that it no longer holds by now.
+   * Returns a result as a retry gets it, with the tasks that it no longer holds by now. An
+   * extension tells a device that it may move, so it also loses its task to the worker's next
+   * session, which may be a spare's.
    *
    * @param write needs only its command
    */
-  Reply replay(String zone, Write write, Reply result) {
-    List<String> revoked = revokedOf(zone, holdsShownBy(write, result));
+  Reply replay(String zone, String session, Write write, Reply result) {
+    List<Hold> holds = holdsShownBy(write, result);
+    List<String> revoked =
+        write.hasExtend() && sessions.isSuperseded(zone, session, checkpoint.elapsedMillis())
+            ? holds.stream().map(Hold::task).toList()
+            : revokedOf(zone, holds);
     return result.toBuilder().setReplayed(true).clearRevoked().addAllRevoked(revoked).build();
   }
 
@@ -229,7 +235,11 @@ final class StateMachine {
     return switch (verdictOn(request, nowMillis)) {
       case Verdict.Done done when done.fingerprint() != fingerprintOf(valid) -> Refusals.MISMATCH;
       case Verdict.Done done ->
-          replay(request.getZone(), request.getWrite(), StoredResult.decode(done.result().get()));
+          replay(
+              request.getZone(),
+              request.getWrite().getSession(),
+              request.getWrite(),
+              StoredResult.decode(done.result().get()));
       case Verdict.Barred barred -> Refusals.of(barred);
       case Verdict.Undecided _ -> Refusals.OUTCOME_UNKNOWN;
     };
@@ -359,7 +369,10 @@ final class StateMachine {
                 ? other
                 : Write.getDefaultInstance();
         yield withResultOf(
-            zone, operation.session(), operation.seq(), it -> replay(zone, write, it));
+            zone,
+            operation.session(),
+            operation.seq(),
+            it -> replay(zone, operation.session(), write, it));
       }
       case Verdict.Barred barred -> () -> Refusals.of(barred);
     };

@@ -345,6 +345,21 @@ class RetriesTest extends GroupScenario {
   }
 
   @Test
+  void andThatAnotherDeviceHasTakenItsWorkersName() {
+    Device replaced = group.open("replaced");
+    a.send(manager.enqueue("x"));
+    Request claim = replaced.claim();
+    Request extend = replaced.extend(a.send(claim).tasks().getFirst());
+    Reply first = a.send(extend).result();
+
+    var _ = group.open("replaced");
+
+    assertThat(b.send(extend).result())
+        .isEqualTo(first.toBuilder().setReplayed(true).addRevoked("x").build());
+    assertThat(b.send(claim).result().getRevokedList()).isEmpty();
+  }
+
+  @Test
   void anExtensionThatSharesAFlightHearsOfAReleaseBeforeIt() {
     a.send(manager.enqueue("x"));
     Request extend = robot.extend(a.send(robot.claim()).tasks().getFirst());

@@ -85,6 +85,13 @@ public final class SessionTable {
     return session == null ? null : session.worker();
   }
 
+  /** Whether the session's worker has opened a newer one. */
+  public boolean isSuperseded(String zone, String sessionName, long nowMillis) {
+    cache.trim();
+    Session session = sessions.find(zone, sessionName, nowMillis);
+    return session != null && session.superseded;
+  }
+
   /** Whether the SEQ is remembered as aborted. 0 never is. */
   public boolean isAborted(Session session, long seq, long nowMillis) {
     return seq != 0 && results.find(session, seq, nowMillis) == Verdict.Barred.ABORTED;

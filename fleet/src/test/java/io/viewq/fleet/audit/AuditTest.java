@@ -22,18 +22,14 @@ import io.viewq.fleet.history.Entry.Settled;
 import io.viewq.fleet.history.Entry.View;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.wire.Cancel;
-import io.viewq.protocol.wire.Changed;
 import io.viewq.protocol.wire.Claims;
 import io.viewq.protocol.wire.ErrorCode;
-import io.viewq.protocol.wire.Extend;
 import io.viewq.protocol.wire.ListTasks;
 import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Resolved;
 import io.viewq.protocol.wire.TaskPage;
-import io.viewq.protocol.wire.TaskState;
-import io.viewq.protocol.wire.Write;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -340,16 +336,21 @@ class AuditTest {
         (s, lie) -> {
           s.enqueue(task("t"));
           s.claim("a", grant("t", 1));
-          Exchange extension =
-              s.write(
-                  "a",
-                  Write.newBuilder().setExtend(Extend.newBuilder().setTask("t").setToken(1)),
-                  Reply.newBuilder()
-                      .setChanged(
-                          Changed.newBuilder()
-                              .setState(TaskState.CLAIMED)
-                              .setCancelRequested(false)));
+          Exchange extension = s.extend("a", "t", 1);
           s.complete("a", "t", 1);
+          s.replay(extension, lie ? new String[0] : new String[] {"t"});
+        });
+  }
+
+  @Test
+  void catchesAReplayedExtensionThatHidesItsSuccessor() throws IOException {
+    assertCaught(
+        Rule.REVOKED,
+        (s, lie) -> {
+          s.enqueue(task("t"));
+          s.claim("a", grant("t", 1));
+          Exchange extension = s.extend("a", "t", 1);
+          s.open("a", "spare's key", "spare", grant("t", 1));
           s.replay(extension, lie ? new String[0] : new String[] {"t"});
         });
   }

@@ -10,6 +10,7 @@ import io.viewq.fleet.history.Entry.Setup;
 import io.viewq.fleet.history.Entry.View;
 import io.viewq.fleet.history.Recorder;
 import io.viewq.protocol.Replies;
+import io.viewq.protocol.wire.Changed;
 import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Claims;
@@ -21,6 +22,7 @@ import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.Enqueued;
 import io.viewq.protocol.wire.EnqueuedTask;
 import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Extend;
 import io.viewq.protocol.wire.ListQueues;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.OnOverdue;
@@ -33,6 +35,7 @@ import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Resolve;
 import io.viewq.protocol.wire.Resolved;
 import io.viewq.protocol.wire.SessionOpened;
+import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Write;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -64,12 +67,12 @@ final class Story {
     nowNanos += MILLISECONDS.toNanos(millis);
   }
 
-  void open(String worker, String key, String session) {
+  void open(String worker, String key, String session, ClaimedTask.Builder... held) {
+    SessionOpened.Builder opened = SessionOpened.newBuilder().setSession(session).setWorker(worker);
+    Stream.of(held).forEach(opened::addHeld);
     exchange(
         request().setOpenSession(OpenSession.newBuilder().setWorker(worker).setKey(key)).build(),
-        Reply.newBuilder()
-            .setPosition(++position)
-            .setSessionOpened(SessionOpened.newBuilder().setSession(session).setWorker(worker)));
+        Reply.newBuilder().setPosition(++position).setSessionOpened(opened));
   }
 
   Exchange enqueue(NewTask.Builder task) {
@@ -84,6 +87,15 @@ final class Story {
     Claims.Builder claims = Claims.newBuilder();
     Stream.of(given).forEach(claims::addTasks);
     return write(session, claiming(), Reply.newBuilder().setClaims(claims));
+  }
+
+  Exchange extend(String session, String task, long token) {
+    return write(
+        session,
+        Write.newBuilder().setExtend(Extend.newBuilder().setTask(task).setToken(token)),
+        Reply.newBuilder()
+            .setChanged(
+                Changed.newBuilder().setState(TaskState.CLAIMED).setCancelRequested(false)));
   }
 
   void complete(String session, String task, long token) {

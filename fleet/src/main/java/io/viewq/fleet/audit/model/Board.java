@@ -33,6 +33,11 @@ final class Board {
   /** A time within which something happened. */
   record Span(long fromNanos, long toNanos) {
     static final Span NEVER = new Span(Long.MAX_VALUE, Long.MAX_VALUE);
+
+    /** Returns when the first of the two events happened. */
+    Span orEarlier(Span other) {
+      return new Span(Math.min(fromNanos, other.fromNanos), Math.min(toNanos, other.toNanos));
+    }
   }
 
   private final Map<String, Task> tasks = new HashMap<>();

@@ -22,6 +22,7 @@ public final class ZoneModel {
   private final Reads reads = new Reads(board);
   private final Map<String, String> workerBySession = new HashMap<>();
   private final Map<String, String> sessionByWorker = new HashMap<>();
+  private final Map<String, Span> endsBySession = new HashMap<>();
 
   /**
    * Takes the next step.
@@ -30,7 +31,8 @@ public final class ZoneModel {
    * @throws Objection if the step's answer is wrong
    */
   public void take(Step step, long byNanos) {
-    board.advance(new Span(step.sentNanos(), byNanos));
+    Span span = new Span(step.sentNanos(), byNanos);
+    board.advance(span);
     Request request = step.request();
     if (request.hasWrite()) {
       writes.apply(request.getWrite(), workerOf(request.getWrite().getSession()), step.reply());
@@ -41,7 +43,10 @@ public final class ZoneModel {
       String session = step.reply().getSessionOpened().getSession();
       String worker = request.getOpenSession().getWorker();
       if (workerBySession.putIfAbsent(session, worker) == null) {
-        sessionByWorker.put(worker, session);
+        String superseded = sessionByWorker.put(worker, session);
+        if (superseded != null) {
+          endsBySession.put(superseded, span);
+        }
       } else if (step.isWrite()) {
         throw new Objection(Rule.SESSION, "the session has been issued before");
       }
@@ -53,15 +58,18 @@ public final class ZoneModel {
     Reply reply = replay.reply();
     Reply result = reply.hasResolved() ? reply.getResolved().getOriginal() : reply;
     Claims claims = result.hasCompleted() ? result.getCompleted().getNext() : result.getClaims();
-    claims.getTasksList().forEach(task -> checkRevoked(replay, task.getId(), task.getToken()));
+    claims
+        .getTasksList()
+        .forEach(task -> checkRevoked(replay, task.getId(), board.endOfHold(task.getToken())));
     Write write = replay.request().getWrite();
     if (write.hasExtend() && result.hasChanged()) {
-      checkRevoked(replay, write.getExtend().getTask(), write.getExtend().getToken());
+      Span sessionEnd = endsBySession.getOrDefault(write.getSession(), Span.NEVER);
+      Span holdEnd = board.endOfHold(write.getExtend().getToken());
+      checkRevoked(replay, write.getExtend().getTask(), holdEnd.orEarlier(sessionEnd));
     }
   }
 
-  private void checkRevoked(Exchange replay, String task, long token) {
-    Span end = board.endOfHold(token);
+  private static void checkRevoked(Exchange replay, String task, Span end) {
     boolean revoked = replay.reply().getRevokedList().contains(task);
     if (revoked ? end.fromNanos() > replay.receivedNanos() : end.toNanos() < replay.sentNanos()) {
       throw new Objection(
