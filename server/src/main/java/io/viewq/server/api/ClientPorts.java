@@ -13,7 +13,9 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.viewq.group.Clock;
 import io.viewq.protocol.Framing;
+import io.viewq.server.SystemClock;
 import io.viewq.server.api.binary.NativeConnection;
 import io.viewq.server.api.binary.Throttles;
 import io.viewq.server.api.connection.Connections;
@@ -43,9 +45,6 @@ public final class ClientPorts implements AutoCloseable {
   /** A starting node accepts nobody while it learns the revocations, unless that takes longer. */
   private static final long REVOCATIONS_MILLIS = 2_000;
 
-  /** Room for a dead node's devices, which all arrive at once. The kernel may allow less. */
-  private static final int ACCEPT_BACKLOG = 65_535;
-
   // Idle connections stay open, so only probes can find a device that vanished without a word.
   private static final int PROBE_AFTER_SECONDS = 60;
   private static final int PROBE_INTERVAL_SECONDS = 10;
@@ -71,10 +70,11 @@ public final class ClientPorts implements AutoCloseable {
       PortLimits limits,
       Backend backend,
       PrometheusRegistry registry,
-      @Nullable Secured secured) {
+      @Nullable Secured secured,
+      Clock clock) {
     this.surveyor =
         new Surveyor(backend, registry, secured == null ? null : secured.security().tls());
-    this.connections = new Connections(loops, limits, registry);
+    this.connections = new Connections(acceptor, loops, limits, registry, clock);
     this.handshakes =
         secured == null
             ? null
@@ -99,7 +99,8 @@ public final class ClientPorts implements AutoCloseable {
       EventLoopGroup loops,
       @Nullable Secured secured)
       throws IOException {
-    return open(host, port, backend, registry, loops, secured, PortLimits.standard());
+    return open(
+        host, port, backend, registry, loops, secured, PortLimits.standard(), new SystemClock());
   }
 
   static ClientPorts open(
@@ -109,11 +110,12 @@ public final class ClientPorts implements AutoCloseable {
       PrometheusRegistry registry,
       EventLoopGroup loops,
       @Nullable Secured secured,
-      PortLimits limits)
+      PortLimits limits,
+      Clock clock)
       throws IOException {
     InetAddress address = InetAddress.getByName(host);
     InetSocketAddress httpAddress = new InetSocketAddress(address, port);
-    ClientPorts ports = new ClientPorts(loops, limits, backend, registry, secured);
+    ClientPorts ports = new ClientPorts(loops, limits, backend, registry, secured, clock);
     HttpApi api =
         new HttpApi(httpAddress, backend, registry, ports.surveyor, limits.backupPatience());
     TokenVerifier tokens = secured == null ? null : secured.security().tokens();
@@ -192,7 +194,7 @@ public final class ClientPorts implements AutoCloseable {
         port.channel(EpollServerSocketChannel.class)
             .option(ChannelOption.AUTO_READ, false)
             .option(ChannelOption.SO_REUSEADDR, true)
-            .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+            .option(ChannelOption.SO_BACKLOG, Connections.ACCEPT_BACKLOG)
             .childOption(ChannelOption.TCP_NODELAY, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childOption(EpollChannelOption.TCP_KEEPIDLE, PROBE_AFTER_SECONDS)

@@ -8,7 +8,7 @@ import io.viewq.group.Clock;
  */
 public final class Pauses {
   /** A longer gap between ticks is a pause. */
-  private static final long LONGEST_STEP_MILLIS = 250;
+  public static final long LONGEST_STEP_MILLIS = 250;
 
   /** What gathered in a pause is read in as long again, and in this time at most. */
   private static final long AFTERMATH_MILLIS = 1_000;

@@ -6,7 +6,7 @@ import io.viewq.protocol.wire.Reply;
 /** A caller whose request may have waited for so long before this node read it. */
 record DelayedCaller(Caller caller, long waitedMillis) implements Caller {
   static Caller of(Caller caller, long waitedMillis) {
-    return waitedMillis > 0 ? new DelayedCaller(caller, waitedMillis) : caller;
+    return waitedMillis > caller.waitedMillis() ? new DelayedCaller(caller, waitedMillis) : caller;
   }
 
   @Override

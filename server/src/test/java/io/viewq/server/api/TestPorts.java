@@ -8,7 +8,9 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.viewq.group.Clock;
 import io.viewq.protocol.Framing;
+import io.viewq.server.SystemClock;
 import io.viewq.server.api.connection.PortLimits;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -40,11 +42,16 @@ final class TestPorts implements AutoCloseable {
   }
 
   TestPorts(PortLimits limits, ClientPorts.Secured secured) {
+    this(limits, secured, new SystemClock());
+  }
+
+  TestPorts(PortLimits limits, ClientPorts.Secured secured, Clock clock) {
     for (int attempt = 1; ports == null; attempt++) {
       try {
         port = belowEphemeralPorts();
         registry = new PrometheusRegistry();
-        ports = ClientPorts.open("127.0.0.1", port, backend, registry, loops, secured, limits);
+        ports =
+            ClientPorts.open("127.0.0.1", port, backend, registry, loops, secured, limits, clock);
       } catch (IOException e) {
         if (attempt == BIND_ATTEMPTS) {
           throw new UncheckedIOException(e);

@@ -77,6 +77,9 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
   /** How many of the {@link #sweepsAwaitingInput} found that more had come. */
   private int sweepsWithInput;
 
+  /** The {@link Unread#pauseCount} when all that had come was last taken. */
+  private long emptiedAtPauseCount;
+
   private boolean hasNewInput;
   private boolean hasNewReplies;
   private boolean isStranger;
@@ -188,6 +191,9 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
   public final void channelReadComplete(ChannelHandlerContext context) {
     hasNewInput = true; // Also if it was only a part of a TLS record.
     proceed();
+    if (!closed && !hasPartialRequest()) {
+      emptiedAtPauseCount = loop.unread().pauseCount();
+    }
   }
 
   @Override
@@ -203,6 +209,11 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
   @Override
   public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     fail(cause);
+  }
+
+  /** Returns for how long a request that is taken now may have waited for the process to run. */
+  final long waitedMillis() {
+    return loop.unread().waitedMillis(emptiedAtPauseCount);
   }
 
   final boolean isUnreachable() {

@@ -10,10 +10,12 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.util.concurrent.EventExecutor;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.viewq.group.Clock;
 import io.viewq.server.loop.Budget;
 import io.viewq.server.loop.ReplyBacklog;
 import java.time.Duration;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -24,13 +26,21 @@ public final class Connections {
     Connection create(SocketChannel channel, Loop loop);
   }
 
+  /** Room for a dead node's devices, which all arrive at once. The kernel may allow less. */
+  public static final int ACCEPT_BACKLOG = 65_535;
+
   final EventLoopGroup threads;
   final PortMetrics metrics;
 
   private final Seats seats;
   private final IdentityHashMap<EventExecutor, Loop> loops = new IdentityHashMap<>();
 
-  public Connections(EventLoopGroup threads, PortLimits limits, PrometheusRegistry registry) {
+  public Connections(
+      EventLoopGroup acceptor,
+      EventLoopGroup threads,
+      PortLimits limits,
+      PrometheusRegistry registry,
+      Clock clock) {
     this.threads = threads;
     Budget open = new Budget(limits.connections());
     Budget buffers = new Budget(limits.bufferedBytes());
@@ -38,8 +48,9 @@ public final class Connections {
     metrics = new PortMetrics(registry, open, buffers);
     seats = new Seats(open, metrics, this::reviewTokens);
     for (EventExecutor thread : threads) {
-      loops.put(thread, new Loop(thread, limits, buffers, backlog, metrics));
+      loops.put(thread, new Loop(thread, limits, buffers, backlog, metrics, clock));
     }
+    new Awakenings(acceptor.next(), seats, List.copyOf(loops.values()), clock).start();
   }
 
   /** Returns a port without TLS. */

@@ -19,6 +19,7 @@ public final class Exchange implements Caller {
   private final Verb verb;
   private final String tokenId;
   private final long startNanos = System.nanoTime();
+  private final long waitedMillis;
   private volatile boolean abandoned;
 
   // Both reach the loop's thread through Loop.post.
@@ -33,6 +34,7 @@ public final class Exchange implements Caller {
     this.request = request;
     this.verb = Verb.of(request);
     this.tokenId = connection.gate().tokenId();
+    this.waitedMillis = connection.waitedMillis();
   }
 
   @Override
@@ -45,6 +47,11 @@ public final class Exchange implements Caller {
   @Override
   public boolean isGone() {
     return abandoned || connection.isUnreachable();
+  }
+
+  @Override
+  public long waitedMillis() {
+    return waitedMillis;
   }
 
   @Override

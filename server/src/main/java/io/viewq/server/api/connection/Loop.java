@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.socket.SocketChannel;
 import io.netty.util.concurrent.EventExecutor;
+import io.viewq.group.Clock;
 import io.viewq.server.loop.Budget;
 import io.viewq.server.loop.ReplyBacklog;
 import java.time.Duration;
@@ -33,6 +34,9 @@ public final class Loop {
   /** With more than this in answered exchanges, their replies are sent before the next request. */
   private static final long MAX_POSTED_BYTES = 1 << 20;
 
+  /** A pass reads at most 4,096 sockets at first, and twice as many after each that was full. */
+  private static final int PASSES_OVER_ALL_SOCKETS = 8;
+
   private final EventExecutor thread;
   private final PortLimits limits;
   private final Budget buffers;
@@ -40,6 +44,7 @@ public final class Loop {
   private final PortMetrics metrics;
   private final Arrivals arrivals;
   private final BulkyRequests bulky;
+  private final Unread unread;
   private final Set<Connection> connections = new HashSet<>();
 
   /** Those that may have a deadline. A sweep of all would hold the loop up for milliseconds. */
@@ -60,7 +65,8 @@ public final class Loop {
       PortLimits limits,
       Budget buffers,
       ReplyBacklog backlog,
-      PortMetrics metrics) {
+      PortMetrics metrics,
+      Clock clock) {
     this.thread = thread;
     this.limits = limits;
     this.buffers = buffers;
@@ -68,6 +74,7 @@ public final class Loop {
     this.metrics = metrics;
     this.arrivals = new Arrivals(thread);
     this.bulky = new BulkyRequests(System::nanoTime, this::afterPass);
+    this.unread = new Unread(clock);
     long periodNanos = limits.patience().toNanos() / SWEEPS_OF_PATIENCE;
     this.sweeps = thread.scheduleWithFixedDelay(this::sweep, periodNanos, periodNanos, NANOSECONDS);
   }
@@ -90,6 +97,18 @@ public final class Loop {
 
   ReplyBacklog backlog() {
     return backlog;
+  }
+
+  Unread unread() {
+    return unread;
+  }
+
+  /**
+   * Ends the oldest pause once the connections that were accepted so far have been read. It takes
+   * their way, first as a task and then in turn, so that it stays behind them. For any thread.
+   */
+  void endPauseOnceRead() {
+    execute(() -> receive(() -> afterPasses(PASSES_OVER_ALL_SOCKETS, unread::removePause)));
   }
 
   /** Runs a new connection's first step on the loop, in its turn. For any thread. */
@@ -194,6 +213,10 @@ public final class Loop {
   /** A timer, unlike a task, also lets the tasks go first that this pass has yet to add. */
   private void afterPass(Runnable step) {
     var _ = thread.schedule(step, 0, NANOSECONDS);
+  }
+
+  private void afterPasses(int count, Runnable step) {
+    afterPass(count == 1 ? step : () -> afterPasses(count - 1, step));
   }
 
   private void deliverReplies() {

@@ -40,6 +40,7 @@ final class Seats extends ChannelInboundHandlerAdapter {
   private final Budget seats;
   private final PortMetrics metrics;
   private final Runnable reviewTokens;
+  private long accepted;
   private long nextWarningNanos = System.nanoTime();
   private long nextReviewNanos = System.nanoTime();
 
@@ -59,9 +60,15 @@ final class Seats extends ChannelInboundHandlerAdapter {
     return requireNonNull(channel.attr(SEAT).get());
   }
 
+  /** Counts the connections so far, with those that were turned away. */
+  long accepted() {
+    return accepted;
+  }
+
   @Override
-  public void channelRead(ChannelHandlerContext context, Object accepted) {
-    Channel channel = (Channel) accepted;
+  public void channelRead(ChannelHandlerContext context, Object connection) {
+    accepted++;
+    Channel channel = (Channel) connection;
     Seat seat = takeSeat(context.executor().ticker().nanoTime());
     if (seat != null) {
       channel.attr(SEAT).set(seat);

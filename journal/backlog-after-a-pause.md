@@ -1,0 +1,15 @@
+# A node that woke to a long backlog applied requests that had been given up
+
+Found by a model checking clients' records.
+
+**How it showed.** A node with one core stood still for 6 s while 4,000 devices sent it an opening. They gave up, and opened sessions elsewhere. When the node woke, over 3,000 of the old openings ended those sessions.
+Enqueues that were over 5 s old were applied too.
+
+**Cause.** [Requests were dated from a pause](late-copies.md) for one second only. Accepting and reading so many connections took longer, and the rest passed for new.
+
+**Fix.** What a loop first reads from a socket after a pause is dated from it, until a marker has followed the last waiting connection through the kernel's backlog, the loop's arrivals and its passes over the sockets.
+In five such rounds no old request was applied. A longer fixed time would have kept every node refusing writes for that long, with or without a backlog.
+
+**Cost.** While a node reads its backlog, the first request on an idle connection passes for old too, and a write can get 503 once.
+
+**Test.** `AwakeningTest`.

@@ -1,0 +1,63 @@
+package io.viewq.server.api.connection;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.util.concurrent.EventExecutor;
+import io.viewq.group.Clock;
+import io.viewq.server.loop.Pauses;
+import java.util.Collection;
+
+/**
+ * Tells the loops of each pause of the process, and when they have been given all the connections
+ * that the kernel took in meanwhile. It runs on the thread that accepts.
+ */
+final class Awakenings {
+  private static final long TICK_MILLIS = 50;
+
+  /**
+   * The ports' backlogs hold no more, so a stream of newer connections delays the end no longer.
+   */
+  private static final long MOST_WAITING = 2L * Connections.ACCEPT_BACKLOG;
+
+  private final EventExecutor thread;
+  private final Seats seats;
+  private final Collection<Loop> loops;
+  private final Clock clock;
+  private long tickMillis;
+
+  Awakenings(EventExecutor thread, Seats seats, Collection<Loop> loops, Clock clock) {
+    this.thread = thread;
+    this.seats = seats;
+    this.loops = loops;
+    this.clock = clock;
+    this.tickMillis = clock.monotonicMillis();
+  }
+
+  void start() {
+    var _ = thread.scheduleWithFixedDelay(this::tick, TICK_MILLIS, TICK_MILLIS, MILLISECONDS);
+  }
+
+  private void tick() {
+    long lastMillis = tickMillis;
+    tickMillis = clock.monotonicMillis();
+    if (tickMillis - lastMillis > Pauses.LONGEST_STEP_MILLIS) {
+      loops.forEach(loop -> loop.unread().addPause(lastMillis));
+      awaitLastAccept(seats.accepted() + MOST_WAITING);
+    }
+  }
+
+  /** A timer runs after the next pass over the ports. One that accepts nobody has emptied them. */
+  private void awaitLastAccept(long limit) {
+    long before = seats.accepted();
+    Runnable check =
+        () -> {
+          if (seats.accepted() == before || seats.accepted() >= limit) {
+            loops.forEach(Loop::endPauseOnceRead);
+          } else {
+            awaitLastAccept(limit);
+          }
+        };
+    var _ = thread.schedule(check, 0, NANOSECONDS);
+  }
+}

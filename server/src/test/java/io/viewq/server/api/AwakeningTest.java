@@ -1,0 +1,100 @@
+package io.viewq.server.api;
+
+import static io.viewq.server.api.HttpSocket.head;
+import static io.viewq.server.api.NativeSocket.read;
+import static io.viewq.server.api.TestPorts.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.group.Clock;
+import io.viewq.server.api.connection.PortLimits;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** What gathered in the sockets of a node that stood still is old, however late it is read. */
+class AwakeningTest {
+  private static final long PAUSE_MILLIS = 60_000;
+  private static final long STEP_MILLIS = 200;
+  private static final int STEPS = 10;
+  private static final int NEWCOMERS = 100;
+
+  private final AtomicLong nowMillis = new AtomicLong();
+  private final AtomicInteger readings = new AtomicInteger();
+
+  @AutoClose
+  private final TestPorts node =
+      new TestPorts(PortLimits.standard(), null, Clock.following(this::readClock));
+
+  @Test
+  void theLastRequestOfABacklogIsAsOldAsThePause() throws Exception {
+    NativeSocket kept = node.greeted();
+    node.settle();
+    CompletableFuture<Void> loopGoesOn = holdLoop();
+    try {
+      kept.send(read(1));
+      for (int i = 0; i < NEWCOMERS; i++) {
+        readOnNewConnection();
+      }
+      pass(PAUSE_MILLIS);
+      for (int i = 0; i < STEPS; i++) {
+        pass(STEP_MILLIS);
+      }
+    } finally {
+      loopGoesOn.complete(null);
+    }
+
+    for (int i = 0; i < 1 + NEWCOMERS; i++) {
+      assertThat(nextWait()).isEqualTo(PAUSE_MILLIS + STEPS * STEP_MILLIS);
+    }
+    kept.send(read(2));
+    assertThat(nextWait()).isZero();
+  }
+
+  @Test
+  void onceTheBacklogIsReadNewConnectionsBringNewRequests() throws Exception {
+    pass(PAUSE_MILLIS);
+
+    long waitMillis = PAUSE_MILLIS;
+    for (int i = 0; i < NEWCOMERS && waitMillis > 0; i++) {
+      readOnNewConnection();
+      waitMillis = nextWait();
+    }
+    assertThat(waitMillis).isZero();
+  }
+
+  private long readClock() {
+    long millis = nowMillis.get();
+    readings.incrementAndGet();
+    return millis;
+  }
+
+  /** Returns once the ports have looked at the new time. The first reading may be of the old. */
+  private void pass(long millis) throws InterruptedException {
+    nowMillis.addAndGet(millis);
+    int before = readings.get();
+    eventually(() -> readings.get() > before + 1);
+  }
+
+  private CompletableFuture<Void> holdLoop() {
+    CompletableFuture<Void> isHeld = new CompletableFuture<>();
+    CompletableFuture<Void> goesOn = new CompletableFuture<>();
+    node.loops.execute(
+        () -> {
+          isHeld.complete(null);
+          goesOn.join();
+        });
+    isHeld.join();
+    return goesOn;
+  }
+
+  private void readOnNewConnection() throws IOException {
+    node.http().send(head("GET /v1/zones/z/tasks/a"));
+  }
+
+  private long nextWait() throws InterruptedException {
+    return node.backend.nextCall().caller().waitedMillis();
+  }
+}
