@@ -8,7 +8,8 @@ And in a drain off disks with syncs of 1.5 s, most moves were called off before 
 **Cause.** The new node took any group that had not called it in 5 s for one without a majority. A slow node takes longer than that to save the map.
 
 **Fix.** The 5 s apply only to a group of which the new node has not heard a majority of the nodes in that turn. Any other gets a minute.
-One that has taken its move up according to the map, and has not called, gets five minutes if a majority was heard. Without that condition, a restart of the new node held serving groups up for as long, as a reviewing model showed.
+One that has taken its move up according to the map, and has not called, gets five minutes if a majority was heard, or if the new node saw it take the move up in this turn.
+With neither condition, a restart of the new node held serving groups up for as long. With only the first, a new node that reached one node of three cost four groups ten views a minute each. Models testing the fix showed both.
 `ViewqMovesStuck` went by the map's version, which kept rising. It goes by the number of moves that are left.
 
 **Tried.** Doubling the wait whenever a group took a call-off up. Slow nodes reported that over a minute late, and 20 moves had been called off by then.

@@ -1,6 +1,5 @@
 package io.viewq.server.host;
 
-import io.viewq.group.Assignment;
 import io.viewq.group.NodeId;
 import io.viewq.server.topology.Change;
 import io.viewq.server.topology.Majority;
@@ -38,7 +37,8 @@ final class ArrivalWatch {
     CALLED
   }
 
-  private record Wait(Change.Stalled report, long sinceMillis, Sign sign) {}
+  /** A move that was already taken up when the wait began, as at a restart, shows nothing new. */
+  private record Wait(Change.Stalled report, long sinceMillis, boolean wasTakenUp, Sign sign) {}
 
   private final NodeId self;
   private final Predicate<NodeId> isTrusted;
@@ -58,17 +58,21 @@ final class ArrivalWatch {
       return Optional.empty();
     }
     Change.Stalled report = new Change.Stalled(group, placement.assignment().wish().version());
+    boolean isTakenUp =
+        placement.assignment().lineup().wish().equals(placement.assignment().wish());
     Wait wait = waits.get(group);
     if (hasSequencer || wait == null || !wait.report().equals(report)) {
-      wait = new Wait(report, nowMillis, hasSequencer || hasData ? Sign.CALLED : Sign.NONE);
+      wait =
+          new Wait(report, nowMillis, isTakenUp, hasSequencer || hasData ? Sign.CALLED : Sign.NONE);
     }
-    if (wait.sign() == Sign.NONE && hasRunningMajority(placement)) {
-      wait = new Wait(report, wait.sinceMillis(), Sign.MAJORITY_RUNS);
+    if (wait.sign() == Sign.NONE
+        && (hasRunningMajority(placement) || (isTakenUp && !wait.wasTakenUp()))) {
+      wait = new Wait(report, wait.sinceMillis(), wait.wasTakenUp(), Sign.MAJORITY_RUNS);
     }
     waits.put(group, wait);
     // A whole copy may be the last one left. Only a recruit's outlasts the end of its move.
     boolean wouldDropACopy = hasData && !placement.assignment().lineup().names(self);
-    return nowMillis - wait.sinceMillis() >= patienceMillis(wait.sign(), placement.assignment())
+    return nowMillis - wait.sinceMillis() >= patienceMillis(wait.sign(), isTakenUp)
             && !wouldDropACopy
             && map.groups().stream().anyMatch(Placement::awaitsItsTurn)
         ? Optional.of(report)
@@ -80,8 +84,8 @@ final class ArrivalWatch {
     return Majority.spare(running, group.replicas().size()) >= 0;
   }
 
-  private static int patienceMillis(Sign sign, Assignment assignment) {
-    if (sign == Sign.MAJORITY_RUNS && assignment.lineup().wish().equals(assignment.wish())) {
+  private static int patienceMillis(Sign sign, boolean isTakenUp) {
+    if (sign == Sign.MAJORITY_RUNS && isTakenUp) {
       return OUT_OF_REACH_MILLIS;
     }
     return sign == Sign.NONE ? FIRST_CALL_MILLIS : SILENCE_MILLIS;

@@ -72,6 +72,17 @@ class ArrivalWatchTest {
   }
 
   @Test
+  void alsoIfThisNodeHearsFewOfItsNodes() {
+    replaceANodeOf(4);
+    trusted.add(new NodeId(1));
+    assertThat(isReportedAt(0)).isFalse();
+    takeTheMoveUp();
+
+    assertThat(isReportedAt(OUT_OF_REACH_MILLIS - 1)).isFalse();
+    assertThat(isReportedAt(OUT_OF_REACH_MILLIS)).isTrue();
+  }
+
+  @Test
   void oneThatTookItsMoveUpBeforeThisNodeRestartedDoesNotIfItsMajorityIsGone() {
     replaceANodeOf(4);
     takeTheMoveUp();
