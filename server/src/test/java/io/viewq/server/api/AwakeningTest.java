@@ -5,12 +5,18 @@ import static io.viewq.server.api.NativeSocket.read;
 import static io.viewq.server.api.TestPorts.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.channel.DefaultChannelPipeline;
 import io.viewq.group.Clock;
 import io.viewq.server.api.connection.PortLimits;
 import java.io.IOException;
+import java.net.Socket;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.logging.LogRecord;
+import java.util.logging.Logger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -63,6 +69,28 @@ class AwakeningTest {
       waitMillis = nextWait();
     }
     assertThat(waitMillis).isZero();
+  }
+
+  @Test
+  void connectionsThatWereResetMeanwhileAreNotWorthAWarning() throws Exception {
+    List<LogRecord> warnings = new CopyOnWriteArrayList<>();
+    Logger log = Logger.getLogger(DefaultChannelPipeline.class.getName());
+    log.setFilter(record -> !warnings.add(record));
+    CompletableFuture<Void> loopGoesOn = holdLoop();
+    try {
+      for (int i = 0; i < NEWCOMERS; i++) {
+        try (Socket socket = node.connect(node.port)) {
+          socket.setSoLinger(true, 0);
+        }
+      }
+      loopGoesOn.complete(null);
+      node.settle();
+    } finally {
+      loopGoesOn.complete(null);
+      log.setFilter(null);
+    }
+
+    assertThat(warnings).isEmpty();
   }
 
   private long readClock() {

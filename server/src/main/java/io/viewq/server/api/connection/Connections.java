@@ -4,6 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
@@ -55,9 +58,8 @@ public final class Connections {
 
   /** Returns a port without TLS. */
   public ServerBootstrap plain(EventLoopGroup acceptor, Factory protocol) {
-    Consumer<SocketChannel> inTurn =
-        channel -> loopOn(channel.eventLoop()).receive(() -> admit(channel, protocol));
-    return port(acceptor, threads, inTurn).childOption(ChannelOption.AUTO_READ, false);
+    return port(acceptor, threads, channel -> admitInTurn(channel, protocol))
+        .childOption(ChannelOption.AUTO_READ, false);
   }
 
   /** Returns a port whose connections are each given to the taker, on one of its threads. */
@@ -78,6 +80,19 @@ public final class Connections {
   /** Serves a new channel. Call it on the channel's loop. */
   void admit(SocketChannel channel, Factory protocol) {
     loopOn(channel.eventLoop()).admit(channel, protocol);
+  }
+
+  private void admitInTurn(SocketChannel channel, Factory protocol) {
+    ChannelHandler standIn = new CloseOnError();
+    channel.pipeline().addLast(standIn);
+    loopOn(channel.eventLoop())
+        .receive(
+            () -> {
+              if (channel.isActive()) {
+                channel.pipeline().remove(standIn);
+              }
+              admit(channel, protocol);
+            });
   }
 
   Loop loopOn(EventExecutor thread) {
@@ -102,5 +117,13 @@ public final class Connections {
     CompletableFuture.allOf(emptied)
         .completeOnTimeout(null, 2 * grace.toMillis(), MILLISECONDS)
         .join();
+  }
+
+  /** Clients reset what they give up, and Netty would log a stack trace for each. */
+  private static final class CloseOnError extends ChannelInboundHandlerAdapter {
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      var _ = context.close();
+    }
   }
 }
