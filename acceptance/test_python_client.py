@@ -88,6 +88,12 @@ class PythonClientTest(unittest.TestCase):
             self.office.release(seen)
         self.assertEqual(caught.exception.holder, "next")
 
+    def test_a_task_that_was_read_as_ready_is_unavailable_for_a_release(self) -> None:
+        self.office.enqueue("q", NewTask(0, id="t"))
+        with self.assertRaisesRegex(viewq.TaskError, "task_unavailable") as caught:
+            self.office.release(self.zone.task("t"))
+        self.assertEqual(caught.exception.state, "ready")
+
     def test_a_release_spares_a_task_that_only_looks_as_it_did(self) -> None:
         robot = self.zone.open_session("robot")
         self.office.configure("q", max_attempts=1)

@@ -84,6 +84,10 @@ class Session:
         """
         if isinstance(task, str):
             return self._change("release", task=task, reason=reason)
+        if task.state not in {"claimed", "overdue", "dead"}:
+            error = TaskError("task_unavailable", f"The task was {task.state} when it was read.")
+            error.state = task.state
+            raise error
         seen = _given(state=task.state, holder=task.holder, attempt=task.attempt)
         if task.episode is not None:  # A cluster of an earlier release knows neither field.
             seen |= {"episode": task.episode, "cancel_requested": task.cancel_requested}
