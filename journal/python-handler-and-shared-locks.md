@@ -8,8 +8,8 @@ Found by a model that sent signals to a loop of claims, after [the first fix](py
 
 **Fix.** `Nodes` and `Host` have no lock. Each change is a single step, and the known nodes are kept apart from their order, so that a race loses only a preference or a sample of the answer time.
 
-A second model met the same on free-threaded 3.14, in the lock that every `threading.Thread` takes as it begins. Requests now start their threads through `_thread`.
+A second model met the same on free-threaded 3.14, in the lock that every `threading.Thread` takes as it begins. A third met it in the look-up of a host name. All of the client's threads now start through `_thread`.
 
 **Cost.** Two threads may look one name up at once.
 
-**Test.** `SignalsTest.test_wherever_the_signal_comes` runs a handler at each line, and the test after it under that lock. The fork test that held that lock now forks at each line.
+**Test.** `SignalsTest.test_wherever_the_signal_comes` runs a handler at each line, and the test after it under that lock. `NamesTest` has the look-up. The fork test that held that lock now forks at each line.

@@ -9,6 +9,7 @@ from typing import Any
 
 import viewq
 from scripted import SILENT, ScriptedTest, refusal
+from viewq.addresses import Host
 
 _REAL_LOOK_UP = socket.getaddrinfo
 
@@ -47,6 +48,10 @@ class NamesTest(ScriptedTest):
         zone.open_session("w")
         self.records.clear()
         self.assertEqual(zone.open_session("w").id, "s")
+
+    def test_a_name_is_looked_up_while_a_signal_holds_up_the_start_of_a_thread(self) -> None:
+        with vars(threading)["_active_limbo_lock"]:
+            self.assertEqual(Host("a.test:7400").confirm("", timeout_s=10), "127.0.0.1")
 
     def test_a_server_that_hangs_is_asked_once_and_not_waited_for(self) -> None:
         zone = self.zone_at("a.test")

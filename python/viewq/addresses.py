@@ -3,13 +3,14 @@
 import contextlib
 import http.client
 import ipaddress
+import os
 import socket
 import ssl
 import threading
 import time
 from typing import NamedTuple
 
-from viewq import sockets
+from viewq import background, sockets
 
 # A new answer is worth a short wait, since the last address may now be another node's.
 _FRESH_ANSWER_S = 0.1
@@ -26,6 +27,12 @@ class Place(NamedTuple):
         return self.address if is_plain else f"{self.address} at {self.ip}"
 
 
+class _LookUp(NamedTuple):
+    process: int
+    begun: float
+    ended: threading.Event
+
+
 class Host:
     """It keeps its addresses until the name server gives others. Like `Nodes`, it has no lock."""
 
@@ -38,8 +45,7 @@ class Host:
         self._ips = [self.name] if _is_ip(self.name) else []
         self._needs_look_up = not self._ips
         self._preferred = ""
-        self._look_up: threading.Thread | None = None
-        self._look_up_begun = 0.0
+        self._look_up: _LookUp | None = None
 
     def prepare(self) -> None:
         """Looks a new name up before it is needed, since the name server may be down by then."""
@@ -54,8 +60,8 @@ class Host:
         """Returns that IP if the name still leads there, and otherwise one to which it does."""
         if self._needs_look_up:
             look_up = self._refresh()
-            fresh_s = self._look_up_begun + _FRESH_ANSWER_S - time.monotonic()
-            look_up.join(max(0, fresh_s) if self._ips else timeout_s)
+            fresh_s = look_up.begun + _FRESH_ANSWER_S - time.monotonic()
+            look_up.ended.wait(max(0, fresh_s) if self._ips else timeout_s)
         if not (ips := self._ips):
             raise OSError(f"{self.name} does not resolve")
         return ip if ip in ips else turned_to(self._preferred, ips)[0]
@@ -63,18 +69,19 @@ class Host:
     def prefer(self, ip: str) -> None:
         self._preferred = ip
 
-    def _refresh(self) -> threading.Thread:
+    def _refresh(self) -> _LookUp:
         """Joins a look-up that is under way. In a child of `fork`, the parent's counts as ended."""
         look_up = self._look_up
-        if look_up is None or not look_up.is_alive():
-            self._look_up_begun = time.monotonic()
-            look_up = threading.Thread(target=self._resolve, name="viewq", daemon=True)
-            look_up.start()
+        if look_up is None or look_up.ended.is_set() or look_up.process != os.getpid():
+            ended = threading.Event()
+            look_up = _LookUp(os.getpid(), time.monotonic(), ended)
+            background.start(lambda: self._resolve(ended))
             self._look_up = look_up
         return look_up
 
-    def _resolve(self) -> None:
-        with contextlib.suppress(OSError, UnicodeError):
+    def _resolve(self, ended: threading.Event) -> None:
+        with contextlib.ExitStack() as finish, contextlib.suppress(OSError, UnicodeError):
+            finish.callback(ended.set)
             found = socket.getaddrinfo(self.name, self.port, type=socket.SOCK_STREAM)
             answer = [str(place[0]) for *_, place in found]
             kept = [ip for ip in self._ips if ip in answer]

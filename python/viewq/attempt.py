@@ -1,6 +1,5 @@
 """One copy of a request on its way to one node."""
 
-import _thread
 import contextlib
 import http.client
 import socket
@@ -10,7 +9,7 @@ import time
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
 
-from viewq import sockets
+from viewq import background, sockets
 from viewq.addresses import Place
 from viewq.answer import Answer, read_answer
 from viewq.nodes import Nodes
@@ -54,8 +53,7 @@ class Attempt:
         self._socket: socket.socket | None = None
 
     def start(self, ended: Callable[["Attempt"], None]) -> None:
-        # A `Thread` needs a lock to begin, which one that a signal handler interrupted may hold.
-        _thread.start_new_thread(self._run, (ended,))
+        background.start(lambda: self._run(ended))
 
     def abandon(self) -> None:
         """Closes the connection, which ends a claim's wait. `is_sent` is final from now on."""

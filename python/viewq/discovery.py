@@ -2,10 +2,10 @@
 
 import contextlib
 import math
-import threading
 import time
 from collections.abc import Callable
 
+from viewq import background
 from viewq.answer import NO_MAP, Answer, MapVersion
 from viewq.errors import ViewqError
 from viewq.nodes import Nodes
@@ -40,7 +40,7 @@ class Discovery:
         is_news = seen != NO_MAP and (seen.cluster_id != known.cluster_id or seen > known)
         if now >= self._not_before and (is_news or now >= self._due):
             self._not_before = now + PATIENCE_S
-            threading.Thread(target=self._ask, args=[seen], name="viewq", daemon=True).start()
+            background.start(lambda: self._ask(seen))
 
     def _ask(self, seen: MapVersion) -> None:
         """With one zone, asks only for its replicas, which then need no node to pass work on."""
