@@ -24,3 +24,11 @@ A third index entry for each shortened lease, and a bit in the task's row. Such 
 ## Tests
 
 `NameSearchTest`.
+
+## Still open: a lock that passes to another task
+
+Found by a model testing the clients. Between two pages, a robot completes with `next`, and so takes the same lock in a queue that the search has passed. A search by an inexact name then finds neither task.
+With 3,000 held tasks and 30 such steps a second, 70 of 747 searches missed. The exact lock or worker was never missed.
+
+Only the index of all held tasks by token would close it, since a new claim would then always be ahead of the cursor. That needs a migration, and was not built.
+`NameSearchTest.aLockIsFoundThoughItsHolderGoesOnInAnotherQueue` is expected to fail.

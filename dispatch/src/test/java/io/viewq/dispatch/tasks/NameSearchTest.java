@@ -5,6 +5,7 @@ import static io.viewq.dispatch.tasks.TestBoard.task;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.Complete;
 import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.Extend;
 import io.viewq.protocol.wire.Found;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NameSearchTest {
   private final TestBoard board = new TestBoard(60_000, 256 << 20);
@@ -140,6 +142,27 @@ class NameSearchTest {
     hold("other", "robot", "A-11-2");
 
     assertThat(find(typed, 100)).containsExactly("wanted");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the search has passed the queue in which the lock is held next",
+      withExceptions = AssertionError.class)
+  void aLockIsFoundThoughItsHolderGoesOnInAnotherQueue() {
+    board.enqueue("early", task("second").setLock("PALLET-7"));
+    for (int i = 0; i < NameSearch.STEPS_PER_PAGE; i++) {
+      hold("other-" + i, "robot", "bin-" + i);
+    }
+    ClaimedTask first = hold("first", "robot", "PALLET-7");
+    Search.Builder search = search("pallet-7").setLimit(100);
+    Found page = board.read(search).getFound();
+    List<TaskInfo> found = new ArrayList<>(page.getTasksList());
+
+    board.apply(Complete.newBuilder().setTask(first.getId()).setToken(first.getToken()));
+    var _ = board.take("early");
+    found.addAll(board.read(search.setAfter(page.getNext())).getFound().getTasksList());
+
+    assertThat(found).isNotEmpty();
   }
 
   private static Extend.Builder extension(ClaimedTask claim) {
