@@ -18,4 +18,4 @@ cluster whose clock is behind the backup would then give tokens out twice after 
 
 **Cost.** The operator must empty the restored node before the recovery.
 
-**Tests.** In `BackupTest`, `aGroupThatHasServedIsNotRestoredAgain` and `aRecoveryPrefersNoNewerBackupToAGroupsOwnHistory`; `OperatorsWordTest`.
+**Tests.** In `BackupTest`, `aGroupThatHasServedIsNotRestoredAgain` and `aRecoveryPrefersNoNewerBackupToAGroupsOwnHistory`; `OperatorsWordTest` and `BackupBesideHistoryTest`.

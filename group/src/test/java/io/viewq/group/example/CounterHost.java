@@ -7,6 +7,7 @@ import io.viewq.group.EntryMemory;
 import io.viewq.group.GroupConfig;
 import io.viewq.group.Incarnation;
 import io.viewq.group.NodeId;
+import io.viewq.group.Seed;
 import io.viewq.group.TransferSlots;
 import io.viewq.group.Tuning;
 import io.viewq.group.local.Environment;
@@ -56,7 +57,17 @@ final class CounterHost {
     return counter;
   }
 
+  /** Starts a node whose disk holds only a restored backup. */
+  void restore(int number, Seed backup) {
+    ReplicatedCounter counter = new ReplicatedCounter(() -> replica(number));
+    start(number, counter, emptyJournal(), backup.checkpointFor(NODES));
+  }
+
   void start(int number, Application application, MemoryJournal journal) {
+    start(number, application, journal, Checkpoint.ORIGIN);
+  }
+
+  private void start(int number, Application application, MemoryJournal journal, Checkpoint saved) {
     NodeId self = new NodeId(number);
     Environment environment =
         new Environment(
@@ -70,7 +81,7 @@ final class CounterHost {
             new TransferSlots(1),
             memoryOf.apply(number));
     GroupConfig config = new GroupConfig(self, NODES, Tuning.DEFAULT);
-    replicas.put(self, new Replica(config, environment, application, Checkpoint.ORIGIN));
+    replicas.put(self, new Replica(config, environment, application, saved));
     replicas.values().forEach(replica -> replicas.keySet().forEach(replica::trust));
   }
 
