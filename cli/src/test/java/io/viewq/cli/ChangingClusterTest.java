@@ -35,6 +35,7 @@ import io.viewq.server.config.NodeFile;
 import io.viewq.server.config.Origin;
 import io.viewq.server.config.Sizing;
 import io.viewq.server.directory.Founders;
+import io.viewq.server.directory.FoundingRecord;
 import io.viewq.server.directory.MapSeed;
 import io.viewq.server.security.Certificates;
 import io.viewq.server.topology.Change;
@@ -770,6 +771,74 @@ class ChangingClusterTest {
         Thread.sleep(50);
       }
     }
+  }
+
+  @Test
+  void aNodeThatHasLostEveryMapTakesNoTokenThoughItsGroupServes() throws Exception {
+    found(2, "--groups=2", "--replicas=1");
+    Credentials robot = device();
+    int other = 3 - mapAt(1).directoryReplicas().getFirst().number();
+    revokeFromAnotherHost("w");
+    nodes.values().forEach(Node::close);
+    nodes.clear();
+    Files.deleteIfExists(home(other).resolve("data/map"));
+    Files.deleteIfExists(home(other).resolve(MapSeed.NAME));
+
+    start(other);
+    await(() -> hasReadyReplica(other));
+    Thread.sleep(4_000); // Twice what a node with a map gives the directory.
+
+    assertThat(statusOfWhoami(robot, other)).isEqualTo(503);
+    start(3 - other);
+    await(() -> nodes.get(other).backend().isServing());
+    assertThat(statusOfWhoami(robot, other)).isEqualTo(401);
+  }
+
+  @Test
+  void commandsSayThatNodesWithoutAMapRefuseRequestsAndWhatEndsThat() throws Exception {
+    String backup = scratch.resolve("backup").toString();
+    String atSite = "--cluster=" + site();
+    found(1, "--groups=1");
+    succeed(run("backup", backup, atSite));
+    nodes.remove(1).stop();
+    MappedWitness.delete(new Owner(NodeFile.read(home(1)).cluster().name(), new NodeId(1)));
+    Directories.delete(site());
+    succeed(
+        run(
+            "init",
+            site().toString(),
+            "--secure",
+            "--for-restore",
+            "--groups=1",
+            "--nodes=" + address(1)));
+    start(1);
+    String name = NodeFile.read(home(1)).cluster().name();
+    await(() -> !FoundingRecord.groupsIn(home(1), name).isEmpty());
+    nodes.remove(1).stop();
+    Directories.delete(home(1).resolve("data"));
+    succeed(run("restore", backup, site().toString()));
+    start(1);
+    await(() -> hasReadyReplica(1));
+    Credentials robot = device();
+
+    Outcome status = run("status", atSite);
+    Outcome recovery = run("recover", "--yes", atSite);
+
+    assertThat(statusOfWhoami(robot, 1)).isEqualTo(503);
+    assertThat(List.of(status.exitCode(), recovery.exitCode()))
+        .containsOnly(ExitCode.UNAVAILABLE.number());
+    assertThat(status.out()).contains("1 of 1 groups are not serving", "not ready");
+    assertThat(List.of(status.out(), recovery.err()))
+        .allSatisfy(it -> assertThat(it).contains("every request", "'viewq cluster recover'"));
+
+    succeed(cluster("recover"));
+    await(() -> nodes.get(1).backend().isServing());
+    succeed(run("status", atSite));
+    assertThat(statusOfWhoami(robot, 1)).isEqualTo(200);
+  }
+
+  private boolean hasReadyReplica(int node) {
+    return nodes.get(node).backend().replicas().join().stream().anyMatch(it -> it.status().ready());
   }
 
   @Test

@@ -14,7 +14,9 @@ import java.util.OptionalInt;
  *
  * <p>Nothing is revoked while the directory is down, and the node must serve even so. But it has
  * nothing to serve until it reaches a group that does. From then on it gives the directory a little
- * longer, and goes by the newest map of that group's nodes. It runs on the directory's thread.
+ * longer, and goes by the newest map of that group's nodes. It never goes by one that its settings
+ * imply: a group may serve on nodes that have lost their maps, and every token ever revoked would
+ * work there. It runs on the directory's thread.
  */
 final class RevocationCheck {
   static final int PERIOD_MILLIS = 25;

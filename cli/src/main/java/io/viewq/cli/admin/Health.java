@@ -38,6 +38,12 @@ record Health(String clusterId, List<Node> nodes, List<Group> groups, Group dire
     boolean answered() {
       return state.equals("ready") || state.equals("not ready");
     }
+
+    private Node asNotReady() {
+      String now = answered() ? "not ready" : state;
+      return new Node(
+          node, address, now, replicas, ready, sequences, diskLow, suspected, arrivalObstacle);
+    }
   }
 
   /**
@@ -141,6 +147,21 @@ record Health(String clusterId, List<Node> nodes, List<Group> groups, Group dire
         nodes,
         groups.stream().map(group -> group.withoutCutOff(links)).toList(),
         directory.withoutCutOff(links));
+  }
+
+  /** Counts no node as ready, and so no zone's group as serving, for that reason. */
+  Health withAllRefusing(String reason) {
+    Map<String, String> reasons = nodes.stream().collect(toMap(Node::node, _ -> reason));
+    return new Health(
+        clusterId,
+        nodes.stream().map(Node::asNotReady).toList(),
+        groups.stream().map(group -> group.without(reasons)).toList(),
+        directory);
+  }
+
+  /** Returns the names of the nodes that answered. */
+  List<String> running() {
+    return nodes.stream().filter(Node::answered).map(Node::node).toList();
   }
 
   List<Group> waiting() {

@@ -17,6 +17,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Prints a cluster's condition for people. */
 final class HealthText {
+  /** See {@link Nodes#refuseForLackOfAMap}. */
+  static final String NO_MAP =
+      "every request is refused until the directory says which tokens are revoked: start its nodes"
+          + " with their data; or, if that is lost, run 'viewq cluster recover'";
+
   private static final String DIRECTORY = "directory";
 
   private record Condition(boolean serves, int canLose, String reasons) {

@@ -185,6 +185,29 @@ final class Nodes implements AutoCloseable {
     return versions;
   }
 
+  /**
+   * Whether the nodes refuse every request, though groups serve. Secure ones do so while the
+   * directory waits, if none has a map that it made: only such a map lists the revoked tokens.
+   */
+  boolean refuseForLackOfAMap(Health health) {
+    if (health.directory().serves() || health.groups().stream().noneMatch(Health.Group::serves)) {
+      return false;
+    }
+    List<String> running = health.running();
+    List<CompletableFuture<Boolean>> asked =
+        map.getNodesList().stream()
+            .filter(node -> running.contains("n" + node.getNumber()))
+            .map(node -> sendInTurn(request(node, "/serving").build()))
+            .map(answer -> answer.thenApply(this::refusesWithoutMap).exceptionally(_ -> false))
+            .toList();
+    return asked.stream().allMatch(CompletableFuture::join);
+  }
+
+  private boolean refusesWithoutMap(HttpResponse<?> response) {
+    return response.statusCode() == 503
+        && mapVersionIn(response).filter(version -> !Topology.isPublished(version)).isPresent();
+  }
+
   private Optional<Long> mapVersionIn(HttpResponse<?> response) {
     String prefix = map.getClusterId() + ":";
     return response

@@ -65,6 +65,11 @@ public final class RecoverCommand implements Callable<Integer> {
       RecoveryPlan plan = nodes.planRecovery();
       Health health = plan.health();
       if (health.waiting().isEmpty()) {
+        if (nodes.refuseForLackOfAMap(health)) {
+          throw new CommandException(
+              ExitCode.UNAVAILABLE,
+              "no zone's group needs a recovery, but " + HealthText.NO_MAP + ".");
+        }
         String hint =
             health.directory().serves()
                 ? ""

@@ -4,7 +4,6 @@ import io.viewq.cli.ClusterOptions;
 import io.viewq.cli.ExitCode;
 import io.viewq.cli.text.Output;
 import java.io.PrintWriter;
-import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -28,9 +27,11 @@ public final class StatusCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     try (Nodes nodes = Nodes.of(cluster.reach(output))) {
       Health surveyed = nodes.survey();
-      List<String> running =
-          surveyed.nodes().stream().filter(Health.Node::answered).map(Health.Node::node).toList();
-      Health health = surveyed.withLowDisks(nodes.withLowDisks(running)).withoutCutOff();
+      Health usable =
+          nodes.refuseForLackOfAMap(surveyed)
+              ? surveyed.withAllRefusing(HealthText.NO_MAP)
+              : surveyed;
+      Health health = usable.withLowDisks(nodes.withLowDisks(usable.running())).withoutCutOff();
       output.print(health, out -> print(out, health));
       return (health.waiting().isEmpty() ? ExitCode.OK : ExitCode.UNAVAILABLE).number();
     }

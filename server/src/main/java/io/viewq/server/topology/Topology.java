@@ -59,6 +59,11 @@ public record Topology(
 
   /** Whether the directory made this version, as against a node's configuration implying it. */
   public boolean isPublished() {
+    return isPublished(version);
+  }
+
+  /** The same, for a map of which only the version is known. */
+  public static boolean isPublished(long version) {
     return version > 1;
   }
 
