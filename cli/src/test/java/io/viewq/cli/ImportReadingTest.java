@@ -555,6 +555,52 @@ class ImportReadingTest extends CommandTest {
     assertRefused(check(drawn.replace("Leeds      |     |", "           | wet | dry")), "line 4");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"id", "lock", "reply_to"})
+  void aDittoMarkIsNoName(String field) {
+    String table = field + ",note\nsame,\"\"\"\"\n%s,same\n";
+
+    assertRefused(check(table.formatted("\"\"\"\"")), "line 3", "ditto mark");
+    assertRefused(check(table.formatted("〃")), "line 3", "ditto mark");
+    assertThat(check(table.formatted("p2")).exitCode()).isZero();
+  }
+
+  @Test
+  void aShortMarkdownRuleIsNoTask() {
+    assertThat(check("| sku | qty |\n|:-:|-:|\n| S-1 | 4 |\n").out()).contains("Rows: 1.");
+  }
+
+  @Test
+  void columnsThatOnlySpacesPartAreRefused() {
+    String table = "sku  qty\n---  ---\nS-1  4\n";
+
+    assertRefused(check(table, "--header-line=1"), "line 2", "lined up with spaces");
+  }
+
+  @Test
+  void aShellsFooterAmongRowsOfOneColumnIsNoTask() {
+    assertRefused(check("sku\nS-1\n(1 row)\nsku\nS-2\n"), "line 3", "a total");
+    assertThat(check("sku\nS-1\nsum\nS-2\n").exitCode()).isZero();
+  }
+
+  @Test
+  void aLoneFirstCellIsRefusedUnlessItsNeighboursAreSurelyNull() {
+    String psql = " address | qty\n---------+-----\n Main St | 4\n Leeds   |\n High St | 2\n";
+
+    assertRefused(check("|address|qty|\n|--|--|\n|Main St|4|\n|Leeds||\n"), "line 4", "the rest");
+    assertRefused(check(psql.replace("Main St ", "Main St+")), "line 4", "the rest");
+    assertThat(check(psql).out()).contains("Rows: 3.");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the same text is a task with an empty cell",
+      withExceptions = AssertionError.class)
+  void secondLinesOfTwoDrawnCellsAreRefused() {
+    assertRefused(
+        check("|address|note|qty|\n|--|--|--|\n|Main St|cold|4|\n|Leeds|wet||\n"), "line 4");
+  }
+
   @Test
   void badRowsAreListedInTheOrderOfTheirLines() {
     String table = "id,priority\no1,1\no1,2\n" + "o2,high\n".repeat(20);

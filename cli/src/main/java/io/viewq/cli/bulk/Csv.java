@@ -25,6 +25,11 @@ final class Csv implements Source {
   /** Database shells and Markdown draw such a line under the header. */
   private static final Pattern RULE = Pattern.compile("[-:+=]*");
 
+  /** In Markdown, one dash is enough beside a colon that aligns the column. */
+  private static final Pattern ALIGNED_RULE = Pattern.compile(":-+:?|-+:");
+
+  private static final Pattern SPACED_RULE = Pattern.compile("-+( +-+)+");
+
   private final PassedOver passedOver = new PassedOver();
   private final Records records;
   private final Values values;
@@ -36,6 +41,7 @@ final class Csv implements Source {
   private final Widths widths;
   private @Nullable Unparsed last;
   private boolean isDrawn;
+  private boolean isMarkdown;
 
   Csv(BufferedReader text, TableOptions options, Values values, Destination defaults)
       throws IOException {
@@ -83,7 +89,10 @@ final class Csv implements Source {
     while (row != null && passesOver(row)) {
       row = records.next();
     }
-    if (row == null && last != null && last.problem() == null && isClosingTotal(last.cells())) {
+    if (last != null
+        && last.problem() == null
+        && (row == null || Totals.isFooter(last.cells()))
+        && isClosingTotal(last.cells())) {
       throw usage(
           "line %d looks like a total, not a task. %s"
               .formatted(last.line(), removeOrKeep(last.cells())));
@@ -92,6 +101,11 @@ final class Csv implements Source {
       throw usage(
           "line %d looks like units, not a task. %s"
               .formatted(row.line(), removeOrKeep(row.cells())));
+    }
+    if (row != null && last == null && isSpacedRule(row.cells())) {
+      throw usage(
+          "line %d looks like the rule over columns that are lined up with spaces. Export the table as CSV, or give --literal '%s' if it is a task."
+              .formatted(row.line(), label(row.cells())));
     }
     last = row == null ? null : new Unparsed(row.line(), row.cells(), problemOf(row));
     return last;
@@ -104,6 +118,8 @@ final class Csv implements Source {
       return false;
     }
     isDrawn |= !isHeader && delimiter == '|';
+    // The rules of psql and mysql have + between the columns, and so are one cell.
+    isMarkdown |= !isHeader && filled(row.cells()) > 1;
     passedOver.add(isHeader ? Kind.REPEATED_HEADER : Kind.RULE, row.line(), 1);
     return true;
   }
@@ -131,7 +147,13 @@ final class Csv implements Source {
   private boolean mayContinue(List<String> above, List<String> cells) {
     return isDrawn
         && (cells.indexOf(label(cells)) > above.indexOf(label(above))
-            || 2 * filled(cells) < filled(above));
+            || 2 * filled(cells) < filled(above)
+            || (filled(cells) == 1 && filled(above) > 1 && mayHaveMoreLines(label(above))));
+  }
+
+  /** Markdown gives no sign that a cell goes on, whereas psql ends the line with a plus. */
+  private boolean mayHaveMoreLines(String cell) {
+    return isMarkdown || cell.endsWith("+");
   }
 
   private static long filled(List<String> cells) {
@@ -182,8 +204,16 @@ final class Csv implements Source {
     return repeated > 1 && 2 * repeated > cells.size() && !values.isLiteral(label(cells));
   }
 
-  private static boolean isRule(List<String> cells) {
-    return label(cells).contains("--") && cells.stream().allMatch(RULE.asMatchPredicate());
+  private boolean isRule(List<String> cells) {
+    return (label(cells).contains("--")
+            || (delimiter == '|' && cells.stream().anyMatch(ALIGNED_RULE.asMatchPredicate())))
+        && cells.stream().allMatch(RULE.asMatchPredicate());
+  }
+
+  private boolean isSpacedRule(List<String> cells) {
+    return cells.size() == 1
+        && SPACED_RULE.matcher(label(cells)).matches()
+        && !values.isLiteral(label(cells));
   }
 
   private boolean isClosingTotal(List<String> cells) {

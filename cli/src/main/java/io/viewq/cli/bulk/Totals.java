@@ -23,10 +23,14 @@ final class Totals {
   private static final String SUM = TOTAL + "|somme|result|résultat|resultado|risultato|ergebnis";
   private static final String FUNCTION = SUM + "|count|average";
 
+  /** A database shell ends its output with such a line. */
+  private static final Pattern FOOTER =
+      Pattern.compile("(?i)\\(\\d+ rows?( affected)?\\)|\\d+ rows? selected\\.");
+
   private static final Pattern BARE =
       Pattern.compile(
-          "(?iu)(%s|(grand|total) (%s))( général| general)?( ?:.*)?|\\(\\d+ rows?( affected)?\\)|\\d+ rows? selected\\."
-              .formatted(TOTAL, FUNCTION));
+          "(?iu)(%s|(grand|total) (%s))( général| general)?( ?:.*)?|%s"
+              .formatted(TOTAL, FUNCTION, FOOTER.pattern()));
 
   /** Subtotals and pivot tables put such a word beside the value that they sum up. */
   private static final Pattern OF_A_VALUE =
@@ -64,6 +68,11 @@ final class Totals {
 
   Totals(Columns columns) {
     this.columns = columns;
+  }
+
+  /** Returns whether the row is only a database shell's count of rows. */
+  static boolean isFooter(List<String> cells) {
+    return cells.size() == 1 && FOOTER.matcher(cells.getFirst()).matches();
   }
 
   /** Returns whether the label is only a word such as Total. */

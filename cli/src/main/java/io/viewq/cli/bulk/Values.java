@@ -33,6 +33,10 @@ final class Values {
           "(?iu)\\?+|tb[acd]|unknown|missing|empty|blank|(un)?locked|true|false|yes|no|-1"
               + "|wahr|falsch|ja|nein|leer|keine?|ohne|oui|non|aucun|néant|geen|ninguno|nessuno");
 
+  /** People write these for "as above". */
+  private static final Pattern DITTO_MARK =
+      Pattern.compile("[\\p{Pd} ]*([\"“”„″〃＂]|''|’’|,,)[\\p{Pd} ]*");
+
   /** A spreadsheet shows this formula as the text between its quotes. */
   private static final Pattern TEXT_FORMULA = Pattern.compile("=\"([^\"]*)\"");
 
@@ -135,6 +139,11 @@ final class Values {
     String name = filled(field, written);
     if (name != null && !trustsNames && !Spelling.isDigits(name)) {
       checkUndamaged(field, name);
+    }
+    if (name != null && isWord(DITTO_MARK, name)) {
+      throw invalid(
+          "`%s` is %s, which may be a ditto mark. Write the name out, or give the mark to --literal if it is the name."
+              .formatted(field, name));
     }
     if (field == Field.LOCK && name != null && isWord(VAGUE_LOCK, name)) {
       throw invalid(vagueLock(name));
