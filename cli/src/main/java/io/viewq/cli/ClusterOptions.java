@@ -155,7 +155,15 @@ public final class ClusterOptions {
 
   /** Finds the cluster for a command that goes on to ask its nodes over HTTP. */
   public Reached reach(Output output) throws InterruptedException {
-    Contact contact = contact();
+    return reach(contact(), output);
+  }
+
+  /** Like {@link #reach(Output)}, for commands that show which nodes refuse the token. */
+  public Reached reachPastRefusals(Output output) throws InterruptedException {
+    return reach(contact(() -> Contact.pastRefusals(nodes(), credentials(), FIRST_ANSWER)), output);
+  }
+
+  private Reached reach(Contact contact, Output output) throws InterruptedException {
     contact.client().close();
     Credentials credentials = credentials().forCluster(contact.map().getClusterId());
     return new Reached(NewestMap.from(contact.map(), credentials, output::warn), credentials);
@@ -174,8 +182,12 @@ public final class ClusterOptions {
   }
 
   private Contact contact() {
+    return contact(() -> Contact.with(nodes(), credentials(), FIRST_ANSWER));
+  }
+
+  private static Contact contact(Supplier<Contact> attempt) {
     try {
-      return explaining(() -> Contact.with(nodes(), credentials(), FIRST_ANSWER));
+      return explaining(attempt);
     } catch (IllegalArgumentException e) {
       throw usage(String.valueOf(e.getMessage()));
     }

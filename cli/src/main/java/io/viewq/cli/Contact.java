@@ -2,6 +2,7 @@ package io.viewq.cli;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.viewq.client.AccessException;
 import io.viewq.client.ViewqClient;
 import io.viewq.fleet.link.Credentials;
 import io.viewq.protocol.wire.ClusterMap;
@@ -45,6 +46,32 @@ record Contact(ViewqClient client, ClusterMap map) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     } finally {
       clients.forEach(ViewqClient::close);
+    }
+  }
+
+  /** Like {@link #with}, but throws one node's refusal only if no other takes the credentials. */
+  static Contact pastRefusals(List<String> nodes, Credentials credentials, Duration patience) {
+    try {
+      return with(nodes, credentials, patience);
+    } catch (AccessException refusal) {
+      List<ViewqClient> clients = new ArrayList<>();
+      try {
+        sharesOf(nodes).forEach(share -> clients.add(credentials.javaClient(share).build()));
+        CompletableFuture<Contact> first = new CompletableFuture<>();
+        var _ =
+            CompletableFuture.allOf(
+                    clients.stream()
+                        .map(client -> ask(client, patience, first))
+                        .toArray(CompletableFuture<?>[]::new))
+                .whenComplete((_, _) -> first.completeExceptionally(refusal));
+        Contact contact = first.join();
+        clients.remove(contact.client());
+        return contact;
+      } catch (CompletionException _) {
+        throw refusal;
+      } finally {
+        clients.forEach(ViewqClient::close);
+      }
     }
   }
 

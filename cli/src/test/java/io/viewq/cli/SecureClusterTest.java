@@ -317,6 +317,42 @@ class SecureClusterTest {
     }
   }
 
+  /** A command may ask any of them first. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aNodeWithAnotherSigningKeyIsShownAsRefusingAndNeverReliedOn(int number) throws Exception {
+    String node = "n" + number;
+    String site = "--cluster=" + directory;
+    Path other = scratch.resolve("other-" + node);
+    run("init", other.toString(), "--secure", "--groups=1", "--nodes=127.0.0.1:17400");
+    Path key = directory.resolve(node).resolve("token.pub");
+    String good = Files.readString(key);
+    try {
+      Files.writeString(key, Files.readString(other.resolve("n1/token.pub")));
+      restart(number);
+
+      Outcome status = run("status", site);
+      assertThat(status.exitCode()).as("%s", status).isZero();
+      assertThat(status.out()).contains(node + ": refuses the token", "0 more failures");
+      assertThat(run("can-stop", node, site).exitCode()).isZero();
+      assertThat(run("can-stop", "n" + (number % 3 + 1), site).exitCode())
+          .isEqualTo(ExitCode.REFUSED.number());
+      assertThat(run("recover", site).exitCode()).isEqualTo(ExitCode.DENIED.number());
+    } finally {
+      Files.writeString(key, good);
+      restart(number);
+    }
+    String foreign = "--token-file=" + other.resolve("admin.token");
+    assertThat(run("status", site, foreign).exitCode()).isEqualTo(ExitCode.DENIED.number());
+    assertThat(run("can-stop", node, site, foreign).exitCode()).isEqualTo(ExitCode.DENIED.number());
+  }
+
+  private static void restart(int number) throws Exception {
+    NODES.remove(number).close();
+    startNode(number);
+    awaitReady();
+  }
+
   private interface Poster {
     int status(String verb, String key, String body) throws Exception;
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewq.cli.CommandTest.Outcome;
 import io.viewq.server.config.NodeFile;
 import io.viewq.server.config.Protection;
+import io.viewq.server.security.Certificates;
 import io.viewq.server.security.SecureDirectory;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -124,6 +125,34 @@ class SecureInitTest {
     assertThat(init("d", "db.example:7400", flag).err()).contains("n1.pem is damaged or cut short");
     Files.write(own.resolve("ca.pem"), new byte[] {0x30, (byte) 0x82});
     assertThat(init("d", "db.example:7400", flag).err()).contains("ca.pem holds no certificate");
+  }
+
+  @Test
+  void renewWritesNothingUnlessEveryNodeTrustsItsNewCertificate() throws IOException {
+    init("c", NODES, "--groups=1");
+    Path site = scratch.resolve("c");
+    Path own = Files.createDirectory(scratch.resolve("own"));
+    Certificates next = Certificates.generated(NodeFile.read(site.resolve("n1")).cluster());
+    Files.writeString(own.resolve("ca.pem"), next.authority());
+    for (String node : List.of("n1", "n2")) {
+      Certificates.Issued issued = next.issue(NodeFile.read(site.resolve(node)));
+      Files.writeString(own.resolve(node + ".pem"), issued.chain());
+      Files.writeString(own.resolve(node + ".key"), issued.key());
+    }
+    String both = Files.readString(site.resolve("ca.pem")) + next.authority();
+    Files.writeString(site.resolve("n1/ca.pem"), both);
+    String key = Files.readString(site.resolve("n1/node.key"));
+    String[] renew = {"renew", site.toString(), "n1", "n2", "--certificates=" + own};
+
+    Outcome refused = run(renew);
+    assertThat(refused.exitCode()).isEqualTo(ExitCode.USAGE.number());
+    assertThat(refused.err()).contains(site.resolve("n2/ca.pem").toString(), "every ca.pem");
+    assertThat(site.resolve("n1/node.key")).hasContent(key);
+
+    Files.writeString(site.resolve("n2/ca.pem"), both);
+    Files.delete(own.resolve("ca.pem"));
+    assertThat(run(renew).exitCode()).isZero();
+    assertThat(site.resolve("n2/node.key")).hasSameTextualContentAs(own.resolve("n2.key"));
   }
 
   @Test

@@ -48,8 +48,8 @@ public final class CanStopCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
-    try (Nodes nodes = Nodes.of(cluster.reach(output))) {
-      Health health = nodes.survey();
+    try (Nodes nodes = Nodes.of(cluster.reachPastRefusals(output))) {
+      Health health = nodes.surveyPastRefusals();
       List<String> stopping =
           names.stream().flatMap(name -> find(health, name).stream()).distinct().toList();
       Checkups checkups = nodes.checkUp(standIns(health, stopping));

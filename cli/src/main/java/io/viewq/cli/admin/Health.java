@@ -203,7 +203,20 @@ record Health(String clusterId, List<Node> nodes, List<Group> groups, Group dire
         sequencer = replica.sequences() ? node.name() : sequencer;
       }
     }
+    sequencer = sequencer == null ? refusingSequencer(group, roster) : sequencer;
     int spare = Majority.spare(ready.size(), roster.size());
     return new Group(group, sequencer, ready, notReady, sequencer == null ? 0 : Math.max(0, spare));
+  }
+
+  /** A node that refuses the token runs, but only its followers can say that it sequences. */
+  private static @Nullable String refusingSequencer(int group, List<NodeReport> roster) {
+    List<Replica> replicas =
+        roster.stream().flatMap(node -> node.replicaOf(group).stream()).toList();
+    return roster.stream()
+        .filter(node -> node.problem().equals(NodeReport.REFUSES))
+        .map(NodeReport::name)
+        .filter(name -> replicas.stream().anyMatch(replica -> replica.follows(name)))
+        .findAny()
+        .orElse(null);
   }
 }

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param problem why it said nothing; empty if it answered
  */
 record NodeReport(NodeAddress address, String problem, List<Replica> replicas, Notes notes) {
+  static final String REFUSES = "refuses the token";
+
   NodeReport(NodeAddress address, String problem, List<Replica> replicas) {
     this(address, problem, replicas, Notes.NONE);
   }
@@ -35,11 +37,15 @@ record NodeReport(NodeAddress address, String problem, List<Replica> replicas, N
       @Nullable String waitingFor,
       @Nullable String logEnd) {
     /** The last that it has delivered. */
-    record View(String cause) {}
+    record View(String cause, @Nullable String sequencer) {}
 
     /** Whether it has delivered nothing since a restore wrote it. */
     boolean isAsRestored() {
       return view != null && view.cause().equals("restored");
+    }
+
+    boolean follows(String node) {
+      return ready && view != null && node.equals(view.sequencer());
     }
 
     boolean sequences() {

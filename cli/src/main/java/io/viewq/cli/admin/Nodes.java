@@ -100,6 +100,24 @@ final class Nodes implements AutoCloseable {
     return Health.of(map, reports, await(askDirectory(wholeMap(), reports)));
   }
 
+  /**
+   * Like {@link #survey}, but a node that refuses the token is reported so, unless no node takes
+   * it. This is not for a recovery, which would go on without the logs of a node that runs.
+   */
+  Health surveyPastRefusals() {
+    List<CompletableFuture<NodeReport>> asked = askAll();
+    List<NodeReport> reports = new ArrayList<>();
+    for (NodeAddress node : map.getNodesList()) {
+      // Only a refusal makes a report fail.
+      NodeReport refusing = new NodeReport(node, NodeReport.REFUSES, List.of());
+      reports.add(asked.get(reports.size()).exceptionally(_ -> refusing).join());
+    }
+    if (reports.stream().noneMatch(NodeReport::answered)) {
+      reports = await(asked);
+    }
+    return Health.of(map, reports, await(askDirectory(wholeMap(), reports)));
+  }
+
   /** Like {@link #survey}, with what a recovery would go on from. */
   RecoveryPlan planRecovery() {
     List<NodeReport> reports = await(askAll());

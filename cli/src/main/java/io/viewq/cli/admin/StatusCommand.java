@@ -25,8 +25,8 @@ public final class StatusCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
-    try (Nodes nodes = Nodes.of(cluster.reach(output))) {
-      Health surveyed = nodes.survey();
+    try (Nodes nodes = Nodes.of(cluster.reachPastRefusals(output))) {
+      Health surveyed = nodes.surveyPastRefusals();
       Health usable =
           nodes.refuseForLackOfAMap(surveyed)
               ? surveyed.withAllRefusing(HealthText.NO_MAP)

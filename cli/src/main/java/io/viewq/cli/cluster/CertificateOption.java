@@ -19,14 +19,19 @@ final class CertificateOption {
     return own.isPresent();
   }
 
-  Certificates source(Path clusterDirectory) throws IOException {
-    return own.isPresent() ? Certificates.in(own.get()) : Certificates.ofCluster(clusterDirectory);
+  /**
+   * A node does not start with a certificate that the {@code ca.pem} in its home does not cover.
+   */
+  Certificates sourceForRenewal(Path clusterDirectory, Path home) throws IOException {
+    return own.isPresent()
+        ? Certificates.in(own.get(), home)
+        : Certificates.ofCluster(clusterDirectory);
   }
 
   /** A new node and its peers must trust each other, whichever authorities the option names. */
   Certificates sourceForNewNode(Path clusterDirectory) throws IOException {
     return own.isPresent()
         ? Certificates.in(own.get(), clusterDirectory)
-        : source(clusterDirectory);
+        : Certificates.ofCluster(clusterDirectory);
   }
 }

@@ -4,6 +4,7 @@ import static io.viewq.cli.CommandException.usage;
 
 import io.viewq.cli.ExitCode;
 import io.viewq.server.config.ClusterDirectory;
+import io.viewq.server.config.ConfigException;
 import io.viewq.server.config.NodeConfig;
 import io.viewq.server.config.NodeFile;
 import io.viewq.server.security.Certificates;
@@ -53,7 +54,7 @@ public final class RenewCommand implements Callable<Integer> {
       if (!node.cluster().isSecure()) {
         throw usage("this cluster has no certificates");
       }
-      issued.put(home, certificates.source(directory).issue(node));
+      issued.put(home, issue(node, home));
     }
     PrintWriter out = spec.commandLine().getOut();
     if (prolongsAuthorityIn(directory)) {
@@ -74,6 +75,21 @@ public final class RenewCommand implements Callable<Integer> {
           "None outlasts the cluster's authority. This command prolongs that only in its last year; see \"Renewing\" in docs/security.md.");
     }
     return ExitCode.OK.number();
+  }
+
+  private Certificates.Issued issue(NodeConfig node, Path home) throws IOException {
+    try {
+      return certificates.sourceForRenewal(directory, home).issue(node);
+    } catch (ConfigException e) {
+      if (!certificates.isGiven()) {
+        throw e;
+      }
+      throw usage(
+          e.getMessage()
+              + ". Nothing was written. If the authority is new, first add it to every ca.pem: in "
+              + directory
+              + " and its nodes' directories, on the hosts, and at the clients.");
+    }
   }
 
   private boolean prolongsAuthorityIn(Path holder) throws IOException {

@@ -1,0 +1,13 @@
+# `renew` wrote a certificate that the node did not trust
+
+**Found by** a model testing the operator's tools.
+
+**How it showed.** `viewq renew --certificates DIR`, with a certificate of a new authority, exited with 0 and overwrote the node's good key. The node's next start ended with status 2.
+
+**Cause.** The certificate was checked against `DIR/ca.pem`, which the node never gets.
+
+**Fix.** It is checked against the node's own `ca.pem`, for every node before anything is written. The refusal says where to add the authority.
+
+**Cost.** The authority must be in `site/nK/ca.pem`, not only on the host. The hosts' and the peers' copies are not checked.
+
+**Test.** `SecureInitTest.renewWritesNothingUnlessEveryNodeTrustsItsNewCertificate`.
