@@ -18,4 +18,4 @@ To hear first from every node that it has no map either would be safe against th
 **Cost.** The outage lasts until the operator runs that command. With the directory down, the commands make one more request to each node.
 
 **Tests.** In `ChangingClusterTest`, `commandsSayThatNodesWithoutAMapRefuseRequestsAndWhatEndsThat`. `aNodeThatHasLostEveryMapTakesNoTokenThoughItsGroupServes`
-fails without the condition.
+fails without the condition. `aRestoredClusterWhoseFirstDirectoryIsLostTakesTokens` is expected to fail.

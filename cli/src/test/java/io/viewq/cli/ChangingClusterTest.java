@@ -796,10 +796,42 @@ class ChangingClusterTest {
 
   @Test
   void commandsSayThatNodesWithoutAMapRefuseRequestsAndWhatEndsThat() throws Exception {
-    String backup = scratch.resolve("backup").toString();
+    restoreOverAStartedNode();
     String atSite = "--cluster=" + site();
+    Credentials robot = device();
+
+    Outcome status = run("status", atSite);
+    Outcome recovery = run("recover", "--yes", atSite);
+
+    assertThat(statusOfWhoami(robot, 1)).isEqualTo(503);
+    assertThat(List.of(status.exitCode(), recovery.exitCode()))
+        .containsOnly(ExitCode.UNAVAILABLE.number());
+    assertThat(status.out()).contains("1 of 1 groups are not serving", "not ready");
+    assertThat(List.of(status.out(), recovery.err()))
+        .allSatisfy(it -> assertThat(it).contains("every request", "'viewq cluster recover'"));
+
+    succeed(cluster("recover"));
+    await(() -> nodes.get(1).backend().isServing());
+    succeed(run("status", atSite));
+    assertThat(statusOfWhoami(robot, 1)).isEqualTo(200);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the node cannot tell that no other has a map with revocations",
+      withExceptions = AssertionError.class)
+  void aRestoredClusterWhoseFirstDirectoryIsLostTakesTokens() throws Exception {
+    restoreOverAStartedNode();
+    Thread.sleep(4_000); // Twice what a node with a map gives the directory.
+
+    assertThat(statusOfWhoami(device(), 1)).isEqualTo(200);
+  }
+
+  /** Starts a new cluster's only node, and then empties and restores it. */
+  private void restoreOverAStartedNode() throws Exception {
+    String backup = scratch.resolve("backup").toString();
     found(1, "--groups=1");
-    succeed(run("backup", backup, atSite));
+    succeed(run("backup", backup, "--cluster=" + site()));
     nodes.remove(1).stop();
     MappedWitness.delete(new Owner(NodeFile.read(home(1)).cluster().name(), new NodeId(1)));
     Directories.delete(site());
@@ -819,22 +851,6 @@ class ChangingClusterTest {
     succeed(run("restore", backup, site().toString()));
     start(1);
     await(() -> hasReadyReplica(1));
-    Credentials robot = device();
-
-    Outcome status = run("status", atSite);
-    Outcome recovery = run("recover", "--yes", atSite);
-
-    assertThat(statusOfWhoami(robot, 1)).isEqualTo(503);
-    assertThat(List.of(status.exitCode(), recovery.exitCode()))
-        .containsOnly(ExitCode.UNAVAILABLE.number());
-    assertThat(status.out()).contains("1 of 1 groups are not serving", "not ready");
-    assertThat(List.of(status.out(), recovery.err()))
-        .allSatisfy(it -> assertThat(it).contains("every request", "'viewq cluster recover'"));
-
-    succeed(cluster("recover"));
-    await(() -> nodes.get(1).backend().isServing());
-    succeed(run("status", atSite));
-    assertThat(statusOfWhoami(robot, 1)).isEqualTo(200);
   }
 
   private boolean hasReadyReplica(int node) {
