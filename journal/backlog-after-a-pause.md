@@ -10,6 +10,10 @@ Enqueues that were over 5 s old were applied too.
 **Fix.** What a loop first reads from a socket after a pause is dated from it, until a marker has followed the last waiting connection through the kernel's backlog, the loop's arrivals and its passes over the sockets.
 In five such rounds no old request was applied. A longer fixed time would have kept every node refusing writes for that long, with or without a backlog.
 
+A model testing the fix found that a kept HTTP connection was refused for as long as any backlog lasted, since a request that awaited its answer counted as unread. That is mended.
+
 **Cost.** While a node reads its backlog, the first request on an idle connection passes for old too, and a write can get 503 once.
+New connections that wait 3 s for their turn are refused, where they used to be served late. One core that stood still for 350 ms of every 600, with 8,000 clients that
+opened a connection for each request, served a quarter as many as before. Kept connections went on being served.
 
 **Test.** `AwakeningTest`.

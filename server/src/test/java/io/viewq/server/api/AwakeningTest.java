@@ -3,10 +3,14 @@ package io.viewq.server.api;
 import static io.viewq.server.api.HttpSocket.head;
 import static io.viewq.server.api.NativeSocket.read;
 import static io.viewq.server.api.TestPorts.eventually;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.DefaultChannelPipeline;
 import io.viewq.group.Clock;
+import io.viewq.protocol.Replies;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.server.api.FakeBackend.Call;
 import io.viewq.server.api.connection.PortLimits;
 import java.io.IOException;
 import java.net.Socket;
@@ -26,6 +30,7 @@ class AwakeningTest {
   private static final long STEP_MILLIS = 200;
   private static final int STEPS = 10;
   private static final int NEWCOMERS = 100;
+  private static final String READ = head("GET /v1/zones/z/tasks/a");
 
   private final AtomicLong nowMillis = new AtomicLong();
   private final AtomicInteger readings = new AtomicInteger();
@@ -57,6 +62,33 @@ class AwakeningTest {
     }
     kept.send(read(2));
     assertThat(nextWait()).isZero();
+  }
+
+  @Test
+  void anHttpConnectionThatHasBeenAnsweredBringsNewRequestsWhileTheBacklogLasts() throws Exception {
+    HttpSocket kept = node.http();
+    HttpSocket idle = node.http();
+    node.settle();
+    CompletableFuture<Void> loopGoesOn = holdLoop();
+    try {
+      kept.send(READ);
+      pass(PAUSE_MILLIS);
+      loopGoesOn = runOnePass(loopGoesOn);
+      Call first = node.backend.nextCall();
+      assertThat(first.caller().waitedMillis()).isEqualTo(PAUSE_MILLIS);
+      first.reply(Replies.failure(ErrorCode.NO_QUORUM, "").toBuilder());
+      loopGoesOn = runOnePass(loopGoesOn);
+      assertThat(kept.receive().status()).isEqualTo(503);
+
+      kept.send(READ);
+      loopGoesOn = runOnePass(loopGoesOn);
+      assertThat(nextWait()).isZero();
+      idle.send(READ);
+      loopGoesOn = runOnePass(loopGoesOn);
+      assertThat(nextWait()).as("the backlog lasts").isEqualTo(PAUSE_MILLIS);
+    } finally {
+      loopGoesOn.complete(null);
+    }
   }
 
   @Test
@@ -99,27 +131,38 @@ class AwakeningTest {
     return millis;
   }
 
-  /** Returns once the ports have looked at the new time. The first reading may be of the old. */
+  /** Returns once the ports have acted on the new time. The first reading may be of the old. */
   private void pass(long millis) throws InterruptedException {
     nowMillis.addAndGet(millis);
     int before = readings.get();
-    eventually(() -> readings.get() > before + 1);
+    eventually(() -> readings.get() > before + 2);
   }
 
   private CompletableFuture<Void> holdLoop() {
+    return runOnePass(new CompletableFuture<>());
+  }
+
+  /** Lets a loop that is held go over its sockets, and returns what lets it go on after that. */
+  private CompletableFuture<Void> runOnePass(CompletableFuture<Void> held) {
     CompletableFuture<Void> isHeld = new CompletableFuture<>();
     CompletableFuture<Void> goesOn = new CompletableFuture<>();
-    node.loops.execute(
+    Runnable hold =
         () -> {
           isHeld.complete(null);
           goesOn.join();
+        };
+    // A timer that the loop sets for itself runs only after its next pass.
+    node.loops.execute(
+        () -> {
+          var _ = node.loops.schedule(hold, 0, NANOSECONDS);
         });
+    held.complete(null);
     isHeld.join();
     return goesOn;
   }
 
   private void readOnNewConnection() throws IOException {
-    node.http().send(head("GET /v1/zones/z/tasks/a"));
+    node.http().send(READ);
   }
 
   private long nextWait() throws InterruptedException {

@@ -77,7 +77,10 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
   /** How many of the {@link #sweepsAwaitingInput} found that more had come. */
   private int sweepsWithInput;
 
-  /** The {@link Unread#pauseCount} when all that had come was last taken. */
+  /** The {@link Unread#pauseCount} when the socket was last read. */
+  private long readAtPauseCount;
+
+  /** The same, once nothing of that is left. An HTTP request is left until it is answered. */
   private long emptiedAtPauseCount;
 
   private boolean hasNewInput;
@@ -190,10 +193,8 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
   @Override
   public final void channelReadComplete(ChannelHandlerContext context) {
     hasNewInput = true; // Also if it was only a part of a TLS record.
+    readAtPauseCount = loop.unread().pauseCount();
     proceed();
-    if (!closed && !hasPartialRequest()) {
-      emptiedAtPauseCount = loop.unread().pauseCount();
-    }
   }
 
   @Override
@@ -262,6 +263,9 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     guarded(
         () -> {
           takeRequests();
+          if (!hasPartialRequest()) {
+            emptiedAtPauseCount = readAtPauseCount;
+          }
           noteStranger();
           outbox.send();
           countMemory();
