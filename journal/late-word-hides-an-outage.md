@@ -19,7 +19,7 @@ Ignoring such words was the other way. But a replica whose clock had drifted or 
 ## Still open in the simulator
 
 Seed 5026558 has two power cuts in a row, and the old sequencer's messages arrive after each, up to 9 s late. Most likely the first such word also moves a replica's anchor, so that it cannot tell
-how late the second is. The outage of 9 s is then recorded as 3.5 s, and a lease gets no grace. Seed 6025630 is alike.
+how late the second is. The outage of 9 s is then recorded as 3.5 s, and a lease gets no grace. In seeds 6025630, 6053984 and 6086549 too, a dead sequencer's messages reach nodes that started after its death, and a lease gets no grace.
 
-It needs messages that outlive reboots of both their sender and their receiver, which TCP does not allow, so nothing was changed. Refusing to move an anchor back would also keep a wall clock's jump from being mended.
+It needs messages that outlive both their sender and their receiver, which TCP does not allow, so nothing was changed. Refusing to move an anchor back would also keep a wall clock's jump from being mended.
 `SeedsTest.messagesThatOutliveTwoRebootsHideNoOutage` is expected to fail.

@@ -795,6 +795,20 @@ class ChangingClusterTest {
   }
 
   @Test
+  void statusCallsNoGroupStoppedWhoseNodesOnlyRefuseTheToken() throws Exception {
+    found(2, "--groups=2", "--replicas=1");
+    Path other = scratch.resolve("other");
+    succeed(run("init", other.toString(), "--secure", "--groups=1", "--nodes=" + address(1)));
+    nodes.remove(2).stop();
+    Files.writeString(
+        home(2).resolve("token.pub"), Files.readString(other.resolve("n1/token.pub")));
+    start(2);
+    await(() -> nodes.get(2).backend().isServing());
+
+    assertThat(run("status", "--cluster=" + site()).exitCode()).isEqualTo(ExitCode.DENIED.number());
+  }
+
+  @Test
   void commandsSayThatNodesWithoutAMapRefuseRequestsAndWhatEndsThat() throws Exception {
     restoreOverAStartedNode();
     String atSite = "--cluster=" + site();

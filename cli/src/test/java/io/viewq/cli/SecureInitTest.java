@@ -128,6 +128,21 @@ class SecureInitTest {
   }
 
   @Test
+  void renewSignsNothingForANodeThatNoLongerTrustsTheClustersOwnAuthority() throws IOException {
+    init("c", NODES, "--groups=1");
+    Path home = scratch.resolve("c/n1");
+    Path trusted = home.resolve("ca.pem");
+    Files.writeString(trusted, Certificates.generated(NodeFile.read(home).cluster()).authority());
+    String key = Files.readString(home.resolve("node.key"));
+
+    Outcome refused = run("renew", scratch.resolve("c").toString(), "n1");
+
+    assertThat(refused.exitCode()).isEqualTo(ExitCode.USAGE.number());
+    assertThat(refused.err()).contains(trusted.toString(), "--certificates");
+    assertThat(home.resolve("node.key")).hasContent(key);
+  }
+
+  @Test
   void renewWritesNothingUnlessEveryNodeTrustsItsNewCertificate() throws IOException {
     init("c", NODES, "--groups=1");
     Path site = scratch.resolve("c");

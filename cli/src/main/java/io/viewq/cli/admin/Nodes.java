@@ -101,8 +101,9 @@ final class Nodes implements AutoCloseable {
   }
 
   /**
-   * Like {@link #survey}, but a node that refuses the token is reported so, unless no node takes
-   * it. This is not for a recovery, which would go on without the logs of a node that runs.
+   * Like {@link #survey}, but a node that refuses the token is reported so, if the others show that
+   * every group serves. Otherwise nothing can be said, and its refusal is thrown. This is not for a
+   * recovery, which would go on without the logs of a node that runs.
    */
   Health surveyPastRefusals() {
     List<CompletableFuture<NodeReport>> asked = askAll();
@@ -112,10 +113,11 @@ final class Nodes implements AutoCloseable {
       NodeReport refusing = new NodeReport(node, NodeReport.REFUSES, List.of());
       reports.add(asked.get(reports.size()).exceptionally(_ -> refusing).join());
     }
-    if (reports.stream().noneMatch(NodeReport::answered)) {
-      reports = await(asked);
+    Health health = Health.of(map, reports, await(askDirectory(wholeMap(), reports)));
+    if (!health.waiting().isEmpty() || !health.directory().serves()) {
+      var _ = await(asked);
     }
-    return Health.of(map, reports, await(askDirectory(wholeMap(), reports)));
+    return health;
   }
 
   /** Like {@link #survey}, with what a recovery would go on from. */

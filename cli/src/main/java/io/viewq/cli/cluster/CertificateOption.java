@@ -25,7 +25,7 @@ final class CertificateOption {
   Certificates sourceForRenewal(Path clusterDirectory, Path home) throws IOException {
     return own.isPresent()
         ? Certificates.in(own.get(), home)
-        : Certificates.ofCluster(clusterDirectory);
+        : Certificates.ofClusterTrustedIn(clusterDirectory, home);
   }
 
   /** A new node and its peers must trust each other, whichever authorities the option names. */

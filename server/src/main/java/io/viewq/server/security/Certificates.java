@@ -43,6 +43,16 @@ public interface Certificates {
     return new OwnAuthority(directory.resolve(ClusterDirectory.AUTHORITY_FILE), key);
   }
 
+  /** The same, if the {@code ca.pem} in a node's directory has it too. */
+  static Certificates ofClusterTrustedIn(Path directory, Path home) throws IOException {
+    Certificates authority = ofCluster(directory);
+    var _ =
+        new OwnAuthority(
+            home.resolve(ClusterDirectory.AUTHORITY_FILE),
+            directory.resolve(SecureDirectory.AUTHORITY_KEY_FILE));
+    return authority;
+  }
+
   /** Returns the operator's own: {@code ca.pem}, {@code n1.pem}, {@code n1.key} and so on. */
   static Certificates in(Path directory) {
     return in(directory, directory);
