@@ -16,4 +16,7 @@ A model testing the fix found that a kept HTTP connection was refused for as lon
 New connections that wait 3 s for their turn are refused, where they used to be served late. One core that stood still for 350 ms of every 600, with 8,000 clients that
 opened a connection for each request, served a quarter as many as before. Kept connections went on being served.
 
-**Test.** `AwakeningTest`.
+**Still open.** A request is dated when it is taken, not when its bytes are read. So one that is pipelined behind a waiting claim, or behind many reads, outlasts the marker and passes for new, as a further model showed.
+In one run of five, on a saturated machine, so did first HTTPS requests, most likely while their tokens were checked. The date could stay with the bytes that were read, but must not stay with a connection that never empties. That has not been tried.
+
+**Test.** `AwakeningTest`. `aRequestThatIsPipelinedBehindASlowOneIsAsOldAsThePause` is expected to fail.

@@ -23,6 +23,7 @@ import java.util.logging.LogRecord;
 import java.util.logging.Logger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What gathered in the sockets of a node that stood still is old, however late it is read. */
 class AwakeningTest {
@@ -95,12 +96,29 @@ class AwakeningTest {
   void onceTheBacklogIsReadNewConnectionsBringNewRequests() throws Exception {
     pass(PAUSE_MILLIS);
 
-    long waitMillis = PAUSE_MILLIS;
-    for (int i = 0; i < NEWCOMERS && waitMillis > 0; i++) {
-      readOnNewConnection();
-      waitMillis = nextWait();
+    assertThat(waitOfFirstNewRequest()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the pause is forgotten while the request waits for its turn",
+      withExceptions = AssertionError.class)
+  void aRequestThatIsPipelinedBehindASlowOneIsAsOldAsThePause() throws Exception {
+    HttpSocket kept = node.http();
+    node.settle();
+    CompletableFuture<Void> loopGoesOn = holdLoop();
+    try {
+      kept.send(READ + READ);
+      pass(PAUSE_MILLIS);
+    } finally {
+      loopGoesOn.complete(null);
     }
-    assertThat(waitMillis).isZero();
+    Call first = node.backend.nextCall();
+    var _ = waitOfFirstNewRequest();
+
+    first.reply(Replies.failure(ErrorCode.NO_QUORUM, "").toBuilder());
+
+    assertThat(nextWait()).isEqualTo(PAUSE_MILLIS);
   }
 
   @Test
@@ -123,6 +141,16 @@ class AwakeningTest {
     }
 
     assertThat(warnings).isEmpty();
+  }
+
+  /** Tries new connections until the backlog has ended, or gives the last one's wait. */
+  private long waitOfFirstNewRequest() throws IOException, InterruptedException {
+    long waitMillis = PAUSE_MILLIS;
+    for (int i = 0; i < NEWCOMERS && waitMillis > 0; i++) {
+      readOnNewConnection();
+      waitMillis = nextWait();
+    }
+    return waitMillis;
   }
 
   private long readClock() {
