@@ -22,4 +22,4 @@ Seed 5026558 has two power cuts in a row, and the old sequencer's messages arriv
 how late the second is. The outage of 9 s is then recorded as 3.5 s, and a lease gets no grace. In seeds 6025630, 6053984 and 6086549 too, a dead sequencer's messages reach nodes that started after its death, and a lease gets no grace.
 
 It needs messages that outlive both their sender and their receiver, which TCP does not allow, so nothing was changed. Refusing to move an anchor back would also keep a wall clock's jump from being mended.
-`SeedsTest.messagesThatOutliveTwoRebootsHideNoOutage` is expected to fail.
+`LeaseGraceScenariosTest.afterAnOutageThatLateMessagesHideAcrossTwoReboots` is expected to fail. It was the seed at first, but that passed as soon as one simulated delay went from 40 to 41 µs.

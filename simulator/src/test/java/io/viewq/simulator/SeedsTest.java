@@ -11,7 +11,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class SeedsTest {
   static LongStream seeds() {
@@ -47,14 +46,6 @@ final class SeedsTest {
           """)
   void aSeedThatOnceFailedPasses(long seed) {
     everyPromiseHolds(seed);
-  }
-
-  @ExpectedToFail(
-      value = "the simulator's messages, unlike TCP's, outlive the reboots of both ends",
-      withExceptions = AssertionError.class)
-  @Test
-  void messagesThatOutliveTwoRebootsHideNoOutage() {
-    everyPromiseHolds(5026558);
   }
 
   @ParameterizedTest

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A lease would run out during an outage, or soon after it. */
 final class LeaseGraceScenariosTest extends DeviceStory {
@@ -107,6 +108,37 @@ final class LeaseGraceScenariosTest extends DeviceStory {
     story.awaitView(ALL);
     story.runFor(Duration.ofSeconds(5));
     assertThat(causes()).contains(View.Cause.RESUMED);
+    assertThat(story.stateOf("x", D)).isEqualTo(TaskState.CLAIMED);
+    story.finish();
+  }
+
+  /** The first late word moves each replica's anchor, so the second does not look late. */
+  @ExpectedToFail(
+      value = "the simulator's messages, unlike TCP's, outlive the reboots of both ends",
+      withExceptions = AssertionError.class)
+  @Test
+  void afterAnOutageThatLateMessagesHideAcrossTwoReboots() {
+    Interception first = story.intercept(packets().from(A).of(Message.Append.class));
+    story.runFor(Duration.ofMillis(100));
+    first.lift();
+    Interception second = story.intercept(packets().from(A).of(Message.Append.class));
+    story.runUntil("A sends more", second::hasCaught);
+    story.runFor(Duration.ofMillis(100));
+    story.reboot(ALL);
+    story.runFor(Duration.ofSeconds(9));
+    Interception apart = story.intercept(packets().of(Message.Probe.class));
+    story.start(B, C, D, E);
+    first.release();
+    story.runFor(Duration.ofMillis(100));
+    story.reboot(B, C, D, E);
+    story.start(B, C, D, E);
+    second.release();
+    story.runFor(Duration.ofMillis(100));
+    apart.lift();
+    story.start(A);
+
+    story.awaitView(ALL);
+    story.runFor(Duration.ofSeconds(5));
     assertThat(story.stateOf("x", D)).isEqualTo(TaskState.CLAIMED);
     story.finish();
   }
