@@ -21,7 +21,7 @@ class LogMessageTest {
     Request claim = new Device("s").claim();
     Terms terms = new Terms(4, 5, 6);
     String hex =
-        "050203"
+        "060203"
             + "040506"
             + "feffffffffffffff"
             + "08667265657a6572"
@@ -38,7 +38,7 @@ class LogMessageTest {
     assertThat(LogMessage.decode(ByteBuffer.wrap(HexFormat.of().parseHex("ff" + hex)).position(1)))
         .isEqualTo(
             new Ordered.Operation(
-                LogVersion.V5, 3, terms, true, -2, "freezer", "", "s", 1, 0, false, take));
+                LogVersion.CURRENT, 3, terms, true, -2, "freezer", "", "s", 1, 0, false, take));
   }
 
   static List<Request> requests() {
@@ -64,10 +64,10 @@ class LogMessageTest {
   @Test
   void refusesAnotherVersion() {
     byte[] bytes = LogMessage.timer(1, 0, 0, 1);
-    bytes[0] = 6;
+    bytes[0] = 7;
 
     assertThatIllegalArgumentException()
         .isThrownBy(() -> LogMessage.decode(ByteBuffer.wrap(bytes)))
-        .withMessageContaining("version 6");
+        .withMessageContaining("version 7");
   }
 }

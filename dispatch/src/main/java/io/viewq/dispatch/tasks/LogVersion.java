@@ -24,10 +24,13 @@ public enum LogVersion {
    * named worker's key outlasts the retry window. A timer says which leases may end. A write can
    * ask that an aborted operation does not satisfy its {@code after}.
    */
-  V5(5);
+  V5(5),
+
+  /** That of release 0.3.0. Each place that asks for it says what it changes. */
+  V6(6);
 
   /** The one that this program writes. */
-  public static final LogVersion CURRENT = V5;
+  public static final LogVersion CURRENT = V6;
 
   /** A message's first byte. */
   public final int number;
