@@ -3,9 +3,11 @@ package io.viewq.cli;
 import static io.viewq.cli.Sample.viewq;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.function.UnaryOperator.identity;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.cli.Sample.Exchange;
+import io.viewq.cli.SampleClient.Answer;
 import io.viewq.cli.SampleClient.Question;
 import io.viewq.fleet.cluster.Launcher;
 import io.viewq.fleet.cluster.LocalCluster;
@@ -18,6 +20,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -52,8 +55,8 @@ class CompatibilityTest {
       node.forgetWitness();
       cluster.start();
       try (SampleClient client = new SampleClient(site, node.address())) {
-        replay(release, sample.transcript().tasks(), client);
-        replay(release, sample.transcript().rest(), client);
+        replay(release, sample.transcript().tasks(), client, identity());
+        replay(release, sample.transcript().rest(), client, identity());
         // The directory would mend an unreadable map, so only the log shows one.
         assertThat(Files.readString(node.log())).contains("(UNPROVEN").doesNotContain("unreadable");
 
@@ -84,7 +87,7 @@ class CompatibilityTest {
       cluster.start();
       try (SampleClient client = new SampleClient(site, node.address())) {
         viewq("resume --cluster", site);
-        replay(release, sample.transcript().tasks(), client);
+        replay(release, sample.transcript().tasks(), client, Answer::withoutEpisodes);
       } finally {
         discard(node);
       }
@@ -104,14 +107,15 @@ class CompatibilityTest {
     assertThat(Path.of("pom.xml")).content().contains("<version>" + versions.getFirst() + "<");
   }
 
-  private static void replay(Path release, List<Exchange> exchanges, SampleClient client)
+  private static void replay(
+      Path release, List<Exchange> exchanges, SampleClient client, UnaryOperator<Answer> kept)
       throws Exception {
     String name = release.getFileName().toString().replace(".zip", "");
     assertThat(exchanges).isNotEmpty();
     for (Exchange exchange : exchanges) {
-      assertThat(client.ask(exchange.question()).essence(name))
+      assertThat(kept.apply(client.ask(exchange.question()).essence(name)))
           .as("%s", exchange.question())
-          .isEqualTo(exchange.answer().essence(name));
+          .isEqualTo(kept.apply(exchange.answer().essence(name)));
     }
   }
 

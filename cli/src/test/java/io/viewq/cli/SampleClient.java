@@ -41,7 +41,7 @@ final class SampleClient implements AutoCloseable {
     Answer essence(String release) {
       ObjectNode rest = (ObjectNode) body.deepCopy();
       if (release.equals("0.1.0") || release.equals("6ff92d9")) {
-        rest.findParents("episode").forEach(task -> ((ObjectNode) task).remove("episode"));
+        removeEpisodes(rest);
         if (rest.has("outcome")) {
           rest.remove("revoked"); // They did not list these when an operation was looked up.
         }
@@ -59,6 +59,17 @@ final class SampleClient implements AutoCloseable {
       }
       rest.path("held").forEach(claim -> ((ObjectNode) claim).remove("lease_ms"));
       return new Answer(status, rest);
+    }
+
+    /** A restore gives held tasks new tokens, and so new episodes. */
+    Answer withoutEpisodes() {
+      JsonNode rest = body.deepCopy();
+      removeEpisodes(rest);
+      return new Answer(status, rest);
+    }
+
+    private static void removeEpisodes(JsonNode body) {
+      body.findParents("episode").forEach(task -> ((ObjectNode) task).remove("episode"));
     }
   }
 

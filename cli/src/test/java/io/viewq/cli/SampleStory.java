@@ -44,6 +44,7 @@ final class SampleStory {
       filled.fill();
       filled.addBacklog();
       filled.addRuns("stored");
+      filled.letTasksDie("stored-lapses");
     }
   }
 
@@ -68,6 +69,7 @@ final class SampleStory {
       filled.office.write("update", "{'task': 'plain', 'priority': 3}");
       filled.workOnRuns("stored", 200);
       filled.addRuns("logged");
+      filled.letTasksDie("logged-lapses");
       new Zone(zoneIn(Zones.groupOf(filled.zone, GROUPS), "logged")).fill();
     }
   }
@@ -206,6 +208,31 @@ final class SampleStory {
       finish(first);
       for (int i : List.of(0, middle, middle + 99, middle + 100)) {
         read("tasks/" + queue + "-" + i);
+      }
+    }
+
+    /** One task dies by its lease and one by a requeue without a reason, after earlier reasons. */
+    void letTasksDie(String queue) throws Exception {
+      office.write(
+          "configure", "{'queue': '%s', 'max_attempts': 2, 'on_overdue': 'requeue'}", queue);
+      String lapsed = queue + "-lapsed";
+      String returned = queue + "-returned";
+      for (String task : List.of(lapsed, returned)) {
+        office.write(
+            "enqueue",
+            "{'queue': '%s', 'tasks': [{'id': '%s', 'payload': 0, 'reply_to': 'outcomes'}]}",
+            queue,
+            task);
+        claim(task, 86_400_000);
+        asHolder("requeue", task, "'reason': 'jammed'");
+        read("tasks/" + task);
+      }
+      claim(returned, 86_400_000);
+      asHolder("requeue", returned, "'priority': 1");
+      claim(lapsed, 1);
+      Question listing = read("queues/" + queue + "/tasks?state=dead");
+      while (succeed(listing).path("tasks").size() < 2) {
+        Thread.sleep(10); // Until the lease has run out.
       }
     }
 
