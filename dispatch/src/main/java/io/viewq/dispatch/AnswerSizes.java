@@ -54,6 +54,9 @@ final class AnswerSizes {
 
   /** Learns from an answer. Small tasks lower a guess only by degrees. */
   void answered(Request request, Reply reply) {
+    if (reply.getFailure().hasGeneration()) {
+      return; // The opening comes again, and its answer is as large as ever.
+    }
     if (!request.hasWrite()) {
       lastAnswerBytes[cellOf(request)] = reply.getSerializedSize();
       return;

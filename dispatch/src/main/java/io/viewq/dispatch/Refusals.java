@@ -3,9 +3,10 @@ package io.viewq.dispatch;
 import io.viewq.dispatch.sessions.Verdict;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Failure;
 import io.viewq.protocol.wire.Reply;
 
-/** The errors that are not an operation's result. They are constants, so refusing is cheap. */
+/** The errors that are not an operation's result. Most are constants, so refusing is cheap. */
 final class Refusals {
   static final Reply MISMATCH =
       Replies.failure(
@@ -86,6 +87,18 @@ final class Refusals {
               + " newer session, and give each device a worker name of its own.");
 
   private Refusals() {}
+
+  static Reply generationMismatch(long generation) {
+    return Reply.newBuilder()
+        .setFailure(
+            Failure.newBuilder()
+                .setCode(ErrorCode.GENERATION_MISMATCH)
+                .setMessage(
+                    "The worker's newest session is not the one that this opening replaces. Send"
+                        + " the opening again under the same key, and replace this generation.")
+                .setGeneration(generation))
+        .build();
+  }
 
   static Reply of(Verdict.Barred barred) {
     return switch (barred) {

@@ -146,6 +146,11 @@ final class StateMachine {
     }
     Reply.Builder reply =
         board.read(request, request.hasGetWorker() ? leaseClockAt(nowMillis) : nowMillis);
+    if (reply.hasWorker()) {
+      String worker = request.getGetWorker().getWorker();
+      long generation = sessions.generationOf(request.getZone(), worker, elapsedAt(nowMillis));
+      reply.setWorker(reply.getWorker().toBuilder().setGeneration(generation));
+    }
     ErrorCode code = reply.getFailure().getCode();
     boolean isResult = code != ErrorCode.INVALID_REQUEST && code != ErrorCode.TOO_LARGE;
     return Wording.explained(reply.setPosition(isResult ? checkpoint.position() : 0).build());
@@ -481,10 +486,9 @@ final class StateMachine {
   private Outcome open(Ordered.AboutSession opening, long position) {
     String zone = opening.request().getZone();
     OpenSession request = opening.request().getOpenSession();
-    if (opening.version().isAtLeast(LogVersion.V5)
-        && sessions.isOvertaken(
-            zone, request, rivalsFromMillis(opening.terms()), checkpoint.elapsedMillis())) {
-      return () -> Refusals.OVERTAKEN;
+    Reply refusal = refusalOf(opening);
+    if (refusal != null) {
+      return () -> refusal;
     }
     Opened opened =
         sessions.open(
@@ -497,6 +501,22 @@ final class StateMachine {
       listener.superseded(opened.superseded());
     }
     return new Outcome.Lookup(() -> describe(zone, opened, position));
+  }
+
+  /** Refuses an opening that its client may have given up before it opened the newest session. */
+  private @Nullable Reply refusalOf(Ordered.AboutSession opening) {
+    String zone = opening.request().getZone();
+    OpenSession request = opening.request().getOpenSession();
+    long nowMillis = checkpoint.elapsedMillis();
+    if (request.hasReplaces()) {
+      return sessions.replacesAnother(zone, request, nowMillis)
+          ? Refusals.generationMismatch(sessions.generationOf(zone, request.getWorker(), nowMillis))
+          : null;
+    }
+    return opening.version().isAtLeast(LogVersion.V5)
+            && sessions.isOvertaken(zone, request, rivalsFromMillis(opening.terms()), nowMillis)
+        ? Refusals.OVERTAKEN
+        : null;
   }
 
   /**

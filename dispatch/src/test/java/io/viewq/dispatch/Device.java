@@ -39,6 +39,11 @@ final class Device {
     return inZone().setOpenSession(OpenSession.newBuilder().setWorker(worker).setKey(key)).build();
   }
 
+  static Request open(String worker, String key, long replaces) {
+    OpenSession.Builder open = OpenSession.newBuilder().setWorker(worker).setKey(key);
+    return inZone().setOpenSession(open.setReplaces(replaces)).build();
+  }
+
   static Request getTask(String id) {
     return inZone().setGetTask(GetTask.newBuilder().setTask(id)).build();
   }

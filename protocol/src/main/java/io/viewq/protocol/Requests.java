@@ -1,5 +1,6 @@
 package io.viewq.protocol;
 
+import io.viewq.protocol.wire.OpenSession;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
 
@@ -21,6 +22,15 @@ public final class Requests {
             + write.getClaim().getQueuesCount()
             + write.getComplete().getNext().getQueuesCount();
     return request.getSerializedSize() + PART_BYTES * parts;
+  }
+
+  /**
+   * Whether it opens a named worker's session without saying which one that replaces. Only its age
+   * can then tell the cluster that a newer opening has overtaken it.
+   */
+  public static boolean isBareOpening(Request request) {
+    OpenSession opening = request.getOpenSession();
+    return !opening.getWorker().isEmpty() && !opening.hasReplaces();
   }
 
   /** Whether the request gets a place in its group's order. All others are reads. */

@@ -55,6 +55,7 @@ final class ClientMap {
             .setClusterId(cluster.name())
             .setNode(config.self().number())
             .setKnowsAfterApplied(true)
+            .setKnowsGenerations(true)
             .setRetryWindowMs(cluster.retryWindow().toMillis())
             .setKeepFinishedMs(cluster.keepFinished().toMillis())
             .setVersion(source.version());

@@ -60,6 +60,18 @@ public final class SessionTable {
     return sessions.isOvertaken(zone, request, sinceMillis, nowMillis);
   }
 
+  /** Returns the number in the name of the worker's newest session, or 0 if none is alive. */
+  public long generationOf(String zone, String worker, long nowMillis) {
+    cache.trim();
+    return sessions.generationOf(zone, worker, nowMillis);
+  }
+
+  /** Whether {@link #open} would replace another generation than the request names. */
+  public boolean replacesAnother(String zone, OpenSession request, long nowMillis) {
+    cache.trim();
+    return sessions.replacesAnother(zone, request, nowMillis);
+  }
+
   /**
    * Judges an operation ID, and changes nothing. The order matters: a result is replayed even from
    * below the floor or in a superseded session, and {@code SUPERSEDED} promises that the operation

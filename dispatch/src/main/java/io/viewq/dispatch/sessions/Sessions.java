@@ -62,6 +62,21 @@ final class Sessions {
         && earlierCopyOf(zone, request, nowMillis) == null;
   }
 
+  /** See {@link SessionTable#generationOf}. */
+  long generationOf(String zone, String worker, long nowMillis) {
+    String newest = newestOfWorker.peek(Key.of(Tags.WORKER, zone, worker));
+    // Replicas sweep an expired session's rows at different times, so their presence says nothing.
+    return newest == null || find(zone, newest, nowMillis) == null
+        ? 0
+        : Long.parseLong(newest, namePrefix.length(), newest.length(), 10);
+  }
+
+  /** See {@link SessionTable#replacesAnother}. */
+  boolean replacesAnother(String zone, OpenSession request, long nowMillis) {
+    return request.getReplaces() != generationOf(zone, request.getWorker(), nowMillis)
+        && earlierCopyOf(zone, request, nowMillis) == null;
+  }
+
   /** A new session is named after the number, which no other opening may ever have. */
   Opened open(String zone, OpenSession request, LogVersion version, long number, long nowMillis) {
     RecentIndex.Entry earlier = earlierCopyOf(zone, request, nowMillis);

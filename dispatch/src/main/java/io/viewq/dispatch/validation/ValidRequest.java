@@ -120,6 +120,7 @@ public record ValidRequest(Request request, long fingerprint) {
       Fields.name("worker", opening.getWorker());
     }
     Fields.text("key", opening.getKey());
+    Fields.range("replaces", opening.getReplaces(), 0, Long.MAX_VALUE);
   }
 
   private static void checkSearch(Search search) throws InvalidRequestException {

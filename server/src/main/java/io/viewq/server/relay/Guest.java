@@ -2,6 +2,7 @@ package io.viewq.server.relay;
 
 import io.viewq.dispatch.Caller;
 import io.viewq.group.Clock;
+import io.viewq.protocol.Requests;
 import io.viewq.protocol.Zones;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
@@ -99,7 +100,7 @@ final class Guest implements Link.Listener {
     int group = Zones.groupOf(request, groups);
     if (!(ask.insists() ? replicas.holds(group) : replicas.serves(group))) {
       new RelayFrame.Decline(ask.id()).sendOn(link);
-    } else if (ask.stampMillis() == RelayFrame.UNSTAMPED && opensNamedSession(request)) {
+    } else if (ask.stampMillis() == RelayFrame.UNSTAMPED && Requests.isBareOpening(request)) {
       // Held up on the link for a mere moment, it could end a session that was opened after it.
       new RelayFrame.Stamp(ask.id(), clock.monotonicMillis()).sendOn(link);
     } else {
@@ -113,10 +114,6 @@ final class Guest implements Link.Listener {
       long waitedMillis = ask.waitedMillis() + millisOnTheWay(ask);
       replicas.submit(group, ask.request(), DelayedCaller.of(caller, waitedMillis));
     }
-  }
-
-  private static boolean opensNamedSession(Request request) {
-    return !request.getOpenSession().getWorker().isEmpty();
   }
 
   private long millisOnTheWay(RelayFrame.Ask ask) {

@@ -50,7 +50,8 @@ public final class ReplyJson {
       case UNAUTHENTICATED -> HttpResponseStatus.UNAUTHORIZED;
       case FORBIDDEN -> HttpResponseStatus.FORBIDDEN;
       case TASK_NOT_FOUND -> HttpResponseStatus.NOT_FOUND;
-      case STALE_TOKEN, TASK_UNAVAILABLE, OPERATION_ABORTED -> HttpResponseStatus.CONFLICT;
+      case STALE_TOKEN, TASK_UNAVAILABLE, OPERATION_ABORTED, GENERATION_MISMATCH ->
+          HttpResponseStatus.CONFLICT;
       case SESSION_SUPERSEDED, OPERATION_EXPIRED, SESSION_EXPIRED -> HttpResponseStatus.GONE;
       case TOO_LARGE -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
       case OPERATION_MISMATCH -> HttpResponseStatus.UNPROCESSABLE_ENTITY;
@@ -104,6 +105,7 @@ public final class ReplyJson {
               .putIf(reply.getTasks().hasNext(), "next", reply.getTasks().getNext());
       case WORKER ->
           json.put("worker", reply.getWorker().getWorker())
+              .put("generation", reply.getWorker().getGeneration())
               .objects("held", reply.getWorker().getHeldList(), ReplyJson::claim)
               .putIfSet("held_truncated", reply.getWorker().getHeldTruncated());
       case LOCK -> lock(json, reply.getLock());
@@ -119,6 +121,9 @@ public final class ReplyJson {
       json.put("state", failure.getState());
     }
     json.putIf(failure.hasHolder(), "holder", failure.getHolder());
+    if (failure.hasGeneration()) {
+      json.put("generation", failure.getGeneration());
+    }
   }
 
   private static void claim(JsonWriter json, ClaimedTask task) {

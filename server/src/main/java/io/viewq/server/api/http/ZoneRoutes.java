@@ -30,6 +30,8 @@ final class ZoneRoutes {
   /** A header and not a parameter, since an earlier release would refuse that. */
   private static final String EPISODES_HEADER = "Viewq-Episodes";
 
+  private static final String REPLACES_HEADER = "Viewq-Replaces";
+
   /** Fills in a request's kind. */
   private interface Kind {
     Request.Builder addTo(Request.Builder request, Received received, Target target)
@@ -108,7 +110,20 @@ final class ZoneRoutes {
     if (key != null) {
       opening.setKey(key);
     }
+    List<String> replaced = received.head().headers().getAll(REPLACES_HEADER);
+    if (!replaced.isEmpty()) {
+      opening.setReplaces(generation(String.join(",", replaced)));
+    }
     return JsonBody.read(received.body(), Commands.OPEN_SESSION, opening);
+  }
+
+  private static long generation(String header) throws InvalidRequestException {
+    if (!header.matches("[0-9]{1,18}")) {
+      throw invalid(
+          "The %s header must be given once, as the worker's `generation`, or as 0 for none."
+              .formatted(REPLACES_HEADER));
+    }
+    return Long.parseLong(header);
   }
 
   private static Resolve.Builder resolve(Received received) throws InvalidRequestException {

@@ -112,6 +112,20 @@ class RequestMappingTest {
   }
 
   @Test
+  void anOpeningNamesTheGenerationThatItReplacesInAHeader() throws Exception {
+    assertThat(opening("0")).isEqualTo(OpenSession.newBuilder().setReplaces(0).build());
+    assertThat(opening("9007199254740991").getReplaces()).isEqualTo(9_007_199_254_740_991L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "-1", "+1", "1.0", "abc-0-17", "1|1", "99999999999999999999"})
+  void anythingButOneGenerationIsRefused(String headers) {
+    assertThatThrownBy(() -> opening(headers.split("\\|", -1)))
+        .isInstanceOf(InvalidRequestException.class)
+        .hasMessageContaining("Viewq-Replaces");
+  }
+
+  @Test
   void sessionsAndResolveTakeTheKeyAndNeedNoBody() throws Exception {
     assertThat(request("/sessions", "boot 1", "{'worker':'w'}").getOpenSession())
         .isEqualTo(OpenSession.newBuilder().setWorker("w").setKey("boot 1").build());
@@ -220,6 +234,12 @@ class RequestMappingTest {
   }
 
   /** Maps a request below a zone's path: a POST if it has a body, whose quotes are written '. */
+  private static OpenSession opening(String... replaces) throws InvalidRequestException {
+    HttpRequest head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, "/sessions");
+    head.headers().add("Viewq-Replaces", List.of(replaces));
+    return mapped(head, new byte[0]).getOpenSession();
+  }
+
   private static Request request(String path, String key, String body)
       throws InvalidRequestException {
     HttpMethod method = body == null ? HttpMethod.GET : HttpMethod.POST;
@@ -228,8 +248,12 @@ class RequestMappingTest {
       head.headers().add("Idempotency-Key", key);
     }
     byte[] bytes = body == null ? new byte[0] : body.replace('\'', '"').getBytes(UTF_8);
-    Target target = Target.parse(path);
-    Route route = ZoneRoutes.find("z", target.path()).route(new Received(head, bytes), target);
+    return mapped(head, bytes);
+  }
+
+  private static Request mapped(HttpRequest head, byte[] body) throws InvalidRequestException {
+    Target target = Target.parse(head.uri());
+    Route route = ZoneRoutes.find("z", target.path()).route(new Received(head, body), target);
     return ValidRequest.of(((Route.Call) route).request()).request();
   }
 }
