@@ -5,7 +5,6 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -27,7 +26,6 @@ public final class RealDisk implements Disk, Closeable {
   private static final int LEAST_FREE_INODES = 16;
 
   private final Path root;
-  private final FileStore fileSystem;
   private final Set<FileChannel> openFiles = ConcurrentHashMap.newKeySet();
 
   /** Creates the directory if it is missing, for its owner alone: it will hold users' payloads. */
@@ -35,7 +33,6 @@ public final class RealDisk implements Disk, Closeable {
     root = directory.toAbsolutePath();
     createDurably(
         root, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-    fileSystem = Files.getFileStore(root);
   }
 
   private static void createDurably(Path directory, FileAttribute<?>... attributes)
@@ -120,12 +117,13 @@ public final class RealDisk implements Disk, Closeable {
   /** Without inodes the store can use none of it, since all that it writes goes into new files. */
   @Override
   public long freeBytes() throws IOException {
-    return Libc.freeInodes(root) < LEAST_FREE_INODES ? 0 : fileSystem.getUsableSpace();
+    Space space = Space.of(root);
+    return space.freeInodes() < LEAST_FREE_INODES ? 0 : space.freeBytes();
   }
 
   @Override
   public long totalBytes() throws IOException {
-    return fileSystem.getTotalSpace();
+    return Space.of(root).totalBytes();
   }
 
   /** Closes the files that are still open. */

@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.viewq.dispatch.store.Table;
+import io.viewq.storage.disk.Space;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.DirectoryStream;
-import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -77,11 +77,10 @@ final class Database implements AutoCloseable {
     NativeLibrary.load();
     this.failed = failed;
     incoming = directory.resolve("incoming");
-    FileStore fileSystem = Files.getFileStore(directory);
-    tuning = new RocksTuning(memoryBytes, fileSystem.getTotalSpace());
+    tuning = new RocksTuning(memoryBytes, Space.of(directory).totalBytes());
     writeOptions = tuning.writes();
     flushOptions = tuning.own(new FlushOptions()).setWaitForFlush(true);
-    files = new TableFiles(this, tuning, fileSystem);
+    files = new TableFiles(this, tuning, directory);
     long smallBytes = tuning.smallBlobFileBytes();
     blobStarts =
         List.of(

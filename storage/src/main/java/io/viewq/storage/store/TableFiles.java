@@ -1,9 +1,10 @@
 package io.viewq.storage.store;
 
 import io.viewq.dispatch.store.Table;
+import io.viewq.storage.disk.Space;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.FileStore;
+import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -34,14 +35,14 @@ final class TableFiles {
 
   private final Database database;
   private final RocksTuning tuning;
-  private final FileStore fileSystem;
+  private final Path directory;
   private final CompactRangeOptions compactOptions;
   private final CompactRangeOptions rewriteOptions;
 
-  TableFiles(Database database, RocksTuning tuning, FileStore fileSystem) {
+  TableFiles(Database database, RocksTuning tuning, Path directory) {
     this.database = database;
     this.tuning = tuning;
-    this.fileSystem = fileSystem;
+    this.directory = directory;
     this.compactOptions = tuning.compactions();
     this.rewriteOptions =
         tuning
@@ -212,7 +213,7 @@ final class TableFiles {
   /** Returns how much one compaction may write. */
   long compactionRoomBytes() {
     try {
-      return fileSystem.getUsableSpace() / COMPACTION_SHARE;
+      return Space.of(directory).freeBytes() / COMPACTION_SHARE;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
