@@ -1,14 +1,29 @@
 package io.viewq.cli;
 
+import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.implement;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.library.Architectures.LayeredArchitecture;
 import io.netty.bootstrap.Bootstrap;
+import io.viewq.server.directory.FoundedGroups;
+import io.viewq.server.directory.MapSource;
+import io.viewq.server.loop.Alarms;
+import io.viewq.server.loop.Scheduler;
+import io.viewq.server.loop.Workers;
+import io.viewq.server.peer.Peers;
+import io.viewq.storage.DiskSpace;
+import io.viewq.storage.NodeDisk;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -16,6 +31,8 @@ import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 final class ArchitectureTest {
+  private static final String HOST = "io.viewq.server.host..";
+
   private static final JavaClasses CLASSES =
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
@@ -84,7 +101,8 @@ final class ArchitectureTest {
   void replicatedCodeOwnsNoThreadSocketFileClockOrRandomSource() {
     noClasses()
         .that()
-        .resideInAnyPackage("io.viewq.group..", "io.viewq.dispatch..", "io.viewq.server.topology..")
+        .resideInAnyPackage(
+            "io.viewq.group..", "io.viewq.dispatch..", "io.viewq.server.topology..", HOST)
         .should()
         .dependOnClassesThat()
         .haveNameMatching(
@@ -101,5 +119,25 @@ final class ArchitectureTest {
         .orShould()
         .callMethod(Math.class, "random")
         .check(CLASSES);
+  }
+
+  /** The simulator has its own threads, links, disk and map, so the host must not name a node's. */
+  @Test
+  void theHostReachesTheWorldOnlyThroughItsInterfaces() {
+    DescribedPredicate<JavaClass> real =
+        resideInAnyPackage("io.netty..", "org.rocksdb..")
+            .or(resideInAPackage("io.viewq.server.peer..").and(not(belongToAnyOf(Peers.class))));
+    for (Class<?> seam :
+        List.of(
+            Scheduler.class,
+            Workers.class,
+            Alarms.class,
+            NodeDisk.class,
+            DiskSpace.class,
+            MapSource.class,
+            FoundedGroups.class)) {
+      real = real.or(implement(seam));
+    }
+    noClasses().that().resideInAPackage(HOST).should().dependOnClassesThat(real).check(CLASSES);
   }
 }

@@ -19,6 +19,8 @@ import io.viewq.server.directory.FoundingRecord;
 import io.viewq.server.directory.MapCache;
 import io.viewq.server.directory.MapSeed;
 import io.viewq.server.host.Host;
+import io.viewq.server.host.HostTuning;
+import io.viewq.server.host.ReplicaTap;
 import io.viewq.server.host.Surroundings;
 import io.viewq.server.loop.IoLoop;
 import io.viewq.server.loop.Threads;
@@ -41,6 +43,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -60,6 +63,7 @@ public final class Node implements AutoCloseable {
   private final Deque<Runnable> closers;
   private final Consumer<Throwable> failed;
   private final Directory directory;
+  private final HostRuntime runtime;
   private final Host host;
   private final Router router;
   private final Backend backend;
@@ -143,10 +147,23 @@ public final class Node implements AutoCloseable {
     SavedAddresses addresses = new SavedAddresses(AddressBook.SHARED, storage.addressFile(), cache);
     directory.every(SavedAddresses.PERIOD_MILLIS, addresses::update);
     FoundingRecord founded = readFounded(seed.home(), storage, data);
+    runtime = new HostRuntime(identity, ordering, sizing, failed);
+    closers.push(runtime::close);
     Surroundings surroundings =
-        new Surroundings(identity, clock, storage, directory, founded, failed);
-    host = new Host(surroundings, sizing, ordering);
-    closers.push(host::close);
+        new Surroundings(
+            config,
+            HostTuning.of(config.cluster(), sizing.memory()),
+            runtime.threads(),
+            runtime.peers(),
+            storage,
+            directory,
+            founded,
+            clock,
+            () -> new SplittableRandom(new SecureRandom().nextLong()),
+            identity.process(),
+            ReplicaTap.NONE,
+            failed);
+    host = new Host(surroundings);
     router = new Router(identity, new HostedReplicas(host), sizing.memory(), clock, failed);
     closers.push(router::close);
     host.passWaitsTo(router::submit);
@@ -154,7 +171,7 @@ public final class Node implements AutoCloseable {
     RelayCheck relaying =
         new RelayCheck(() -> !cache.get().dataGroupsSeating(config.self()).isEmpty(), newScout());
     directory.every(RelayCheck.PERIOD_MILLIS, relaying::check);
-    backend = new NodeBackend(host, router, surroundings, sizing.memory(), takesTokens, relaying);
+    backend = new NodeBackend(host, router, surroundings, directory, takesTokens, relaying);
 
     closers.push(PeerPort.open(identity, this::acceptorFor, failed)::close);
     EventLoopGroup loops = Threads.startLoops("client", sizing.clientThreads());
@@ -171,7 +188,7 @@ public final class Node implements AutoCloseable {
         security == null ? null : new ClientPorts.Secured(security, sizing.handshakeThreads());
     clientPorts = ClientPorts.open(listenHost, address.port(), backend, metrics, loops, secured);
 
-    host.start();
+    runtime.start();
     router.start();
     directory.start(host::follow);
     LOG.info(
@@ -282,9 +299,9 @@ public final class Node implements AutoCloseable {
 
   private PeerPort.Acceptor acceptorFor(Purpose purpose) {
     return switch (purpose) {
-      case DATA -> host.dataAcceptor();
-      case HEARTBEAT -> host.heartbeatAcceptor();
-      case LIFELINE -> host.lifelineAcceptor();
+      case DATA -> runtime.peers().dataAcceptor();
+      case HEARTBEAT -> runtime.peers().heartbeatAcceptor();
+      case LIFELINE -> runtime.peers().lifelineAcceptor();
       case RELAY -> router.acceptor();
       case DIRECTORY -> directory.acceptor();
     };

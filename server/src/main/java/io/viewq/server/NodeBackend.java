@@ -9,7 +9,6 @@ import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.server.api.Administration;
 import io.viewq.server.api.Backend;
 import io.viewq.server.api.RecoveryOrder;
-import io.viewq.server.config.MemoryPlan;
 import io.viewq.server.config.NodeConfig;
 import io.viewq.server.directory.Directory;
 import io.viewq.server.host.CurrentSnapshot;
@@ -41,13 +40,13 @@ final class NodeBackend implements Backend {
       Host host,
       Router router,
       Surroundings node,
-      MemoryPlan memory,
+      Directory directory,
       BooleanSupplier takesTokens,
       RelayCheck relaying) {
-    NodeConfig config = node.identity().config();
-    Directory directory = node.directory();
+    NodeConfig config = node.config();
+
     this.node = node;
-    this.searches = new Budget(memory.searchBytes());
+    this.searches = new Budget(node.tuning().memory().searchBytes());
     this.takesTokens = takesTokens;
     this.relaying = relaying;
     this.host = host;

@@ -15,16 +15,18 @@ import io.viewq.storage.store.RocksStores;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.SortedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /** A real node's log, store and witness, with the threads that do their I/O. */
-public final class NodeStorage implements AutoCloseable {
+public final class NodeStorage implements NodeDisk, AutoCloseable {
   private static final int LOG_READERS = 2;
 
   /** This many read a full log in the time that the node needs to load its libraries anyway. */
@@ -142,7 +144,7 @@ public final class NodeStorage implements AutoCloseable {
     return resource;
   }
 
-  /** Returns the node's incarnation, standing and log. */
+  @Override
   public DataDirectory directory() {
     return directory;
   }
@@ -152,8 +154,10 @@ public final class NodeStorage implements AutoCloseable {
     return SetAside.holdsAnything(disk);
   }
 
-  public OutrankedCopies outranked() {
-    return outranked;
+  @Override
+  public CompletableFuture<String> setAside(
+      int group, OutrankedCopies.Filler state, List<byte[]> undelivered) {
+    return outranked.add(group, state, undelivered).thenApply(Path::toString);
   }
 
   public WholeFile mapFile() {
@@ -164,54 +168,46 @@ public final class NodeStorage implements AutoCloseable {
     return addressFile;
   }
 
-  /** Returns a group's store, the same one each time. For any thread. */
+  @Override
   public Store store(int group) {
     return state.stores().store(group);
   }
 
-  /** Returns the groups of which the log or the store holds anything. Call it at start-up. */
+  @Override
   public SortedSet<Integer> recoveredGroups() {
     SortedSet<Integer> groups = directory.log().groups();
     groups.addAll(state.stores().recoveredGroups());
     return groups;
   }
 
-  /**
-   * Deletes a group's journal and state, after which a new replica of it may be started. Call it on
-   * the ordering thread, once the replica has departed and its application has stopped.
-   *
-   * <p>The journal goes first. A crash in between leaves a state without a journal, which is a
-   * blank replica; the reverse would look like a damaged disk.
-   */
+  @Override
   public CompletableFuture<Void> drop(int group) {
     CompletableFuture<Void> journalDropped = new CompletableFuture<>();
     directory.log().drop(group, () -> journalDropped.complete(null));
     return journalDropped.thenCompose(_ -> state.stores().erase(group));
   }
 
-  /** Makes all writes so far to every store durable. It waits out a full disk. For any thread. */
+  @Override
   public CompletableFuture<Void> flushStores() {
     return state.stores().flush();
   }
 
-  /**
-   * Rises while the disk completes writes, the log's or the store's. A sync that waits behind the
-   * store's is on a busy disk, not a stuck one.
-   */
+  @Override
   public long diskProgress() {
     return directory.log().syncs() + state.stores().bytesWritten();
   }
 
-  /** Returns whether space is so short that enqueues should be refused. Cheap, for any thread. */
+  @Override
   public boolean isDiskLow() {
     return space.isLow() || directory.log().isOutOfSpace();
   }
 
+  @Override
   public SpaceWatch space() {
     return space;
   }
 
-  /** See {@link RocksStores#storedBytes}. */
+  @Override
   public long storedBytes(int group) {
     return state.stores().storedBytes(group);
   }
@@ -221,7 +217,7 @@ public final class NodeStorage implements AutoCloseable {
     state.stores().compactRows();
   }
 
-  /** See {@link RocksStores#isStateInTheWay}. */
+  @Override
   public boolean isStateInTheWay(int group) {
     return state.stores().isStateInTheWay(group);
   }

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * written. It measures on a thread of its own, since asking can block, and counts what is written
  * in between. Its public methods are cheap, and for any thread.
  */
-public final class SpaceWatch implements Closeable {
+public final class SpaceWatch implements DiskSpace, Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(SpaceWatch.class);
 
   private static final Duration INTERVAL = Duration.ofMillis(100);
@@ -132,6 +132,7 @@ public final class SpaceWatch implements Closeable {
         last.roomBytes() - lowBytes);
   }
 
+  @Override
   public long roomBytes() {
     Measurement measured = last;
     return measured.roomBytes() - (writtenBytes() - measured.writtenBytes());
@@ -154,17 +155,17 @@ public final class SpaceWatch implements Closeable {
     return low;
   }
 
-  /** See {@link Reserve#shortageAt}. */
+  @Override
   public int shortage() {
     return reserve.shortageAt(roomBytes());
   }
 
-  /** Whether the node's own store takes much of the disk, rather than other programs' files. */
+  @Override
   public boolean isStoreLarge() {
     return last.isStoreLarge();
   }
 
-  /** Returns the room of a group that needs this disk, and another that has that shortage. */
+  @Override
   public DiskRoom roomOf(int group, int otherShortage) {
     LongSupplier groupResultBytes = stores.resultBytesOf(group);
     long otherRoomBytes = reserve.roomAt(otherShortage);

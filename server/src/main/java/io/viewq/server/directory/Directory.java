@@ -37,7 +37,7 @@ import org.slf4j.LoggerFactory;
  * current, passes it on, and gets proposals to a replica. No request for a zone waits for any of
  * that. Any thread may use the public methods.
  */
-public final class Directory implements AutoCloseable {
+public final class Directory implements MapSource, AutoCloseable {
   private static final int TICK_MILLIS = 50;
   private static final int REPORT_MILLIS = 500;
   private static final int PATIENCE_MILLIS = Steward.PATIENCE_MILLIS;
@@ -135,21 +135,27 @@ public final class Directory implements AutoCloseable {
     return new PeerPort.Acceptor(loop, this::open);
   }
 
+  @Override
   public Topology map() {
     return cache.get();
   }
 
-  /** See {@link MapCache#mayHaveSeenMoves}. */
+  @Override
+  public Topology firstMap() {
+    return Topology.of(cluster);
+  }
+
+  @Override
   public boolean mayHaveSeenMoves() {
     return cache.mayHaveSeenMoves();
   }
 
-  /** See {@link MapCache#keepsSeedCurrent}. */
+  @Override
   public boolean keepsSeedCurrent() {
     return cache.keepsSeedCurrent();
   }
 
-  /** Whether the map has been compared with another node's since this one started. */
+  @Override
   public boolean isInTouch() {
     return isInTouch;
   }
@@ -169,7 +175,7 @@ public final class Directory implements AutoCloseable {
     return isReady;
   }
 
-  /** Whether a call has shown that the group was founded, though no map here does. */
+  @Override
   public boolean forbidsFounding(int group) {
     return wasCalledByAddedNode && group == cluster.directory();
   }
@@ -179,12 +185,7 @@ public final class Directory implements AutoCloseable {
     leavesFoundingToOthers = true;
   }
 
-  /**
-   * Says what the group must wait for if all its replicas are empty, or nothing if it may then be
-   * founded. Only a published map can show whether it has been.
-   *
-   * @param followed the map that this node's replicas have been told
-   */
+  @Override
   public Optional<String> foundingAwaits(int group, Topology followed) {
     if (leavesFoundingToOthers) {
       return Optional.of(
@@ -227,7 +228,7 @@ public final class Directory implements AutoCloseable {
     return verdict;
   }
 
-  /** Tries once to get a report into the map, unless that is under way. */
+  @Override
   public void report(Change.Report report) {
     loop.execute(
         () -> {
@@ -237,7 +238,7 @@ public final class Directory implements AutoCloseable {
         });
   }
 
-  /** Returns the application for a replica of the directory group that starts on this node. */
+  @Override
   public Register seat(Register.Seat seat) {
     StoredRegister stored = new StoredRegister(storage, cluster.directory(), loop);
     Register.Content content = stored.content();
@@ -247,7 +248,7 @@ public final class Directory implements AutoCloseable {
     return new Register(seat, stored, opened, stored.checkpoint(), content);
   }
 
-  /** Says that that replica has left, and runs the task once its store is no longer in use. */
+  @Override
   public void unseat(Runnable then) {
     loop.execute(
         () -> {

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * The groups that this node has seen founded. It is kept beside {@code node.toml}, because an empty
  * data directory looks the same in a new cluster as on a wrong path. Any thread may call it.
  */
-public final class FoundingRecord {
+public final class FoundingRecord implements FoundedGroups {
   public static final String NAME = "founded.toml";
 
   /** How often to call {@link #save}, which tries a write that has failed again. */
@@ -66,7 +66,7 @@ public final class FoundingRecord {
     write(written);
   }
 
-  /** Whether this node knows, or must assume, that the group has been founded. */
+  @Override
   public boolean forbidsFounding(int group) {
     return isIncomplete || groups.containsKey(group);
   }
@@ -76,15 +76,12 @@ public final class FoundingRecord {
     return !groups.isEmpty();
   }
 
-  /**
-   * Says what a founding must wait for, if the file cannot be written. Such a node would be no
-   * wiser after a founding than before, so it never begins one.
-   */
+  @Override
   public Optional<String> obstacle() {
     return obstacle;
   }
 
-  /** Adds a group. The future is complete once that is durable, or there is an obstacle. */
+  @Override
   public CompletableFuture<Void> add(int group) {
     CompletableFuture<Void> tried = new CompletableFuture<>();
     CompletableFuture<Void> earlier = groups.putIfAbsent(group, tried);

@@ -1,7 +1,7 @@
 package io.viewq.server.host;
 
 import io.viewq.group.Checkpoint;
-import io.viewq.server.loop.IoLoop;
+import io.viewq.server.loop.Scheduler;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -22,17 +22,15 @@ final class Checkpointer {
   /** How often the host calls {@link #tick}; also the rest between two groups' turns. */
   static final int TICK_MILLIS = 10;
 
-  private static final int INTERVAL_MILLIS = 5_000;
-
   private final Surroundings node;
-  private final IoLoop loop;
+  private final Scheduler loop;
   private final List<HostedGroup> groups;
   private final Map<HostedGroup, Long> savedIndexes = new HashMap<>();
   private long lastRoundMillis;
   private @Nullable Round round;
   private @Nullable CompletableFuture<Void> demanded;
 
-  Checkpointer(Surroundings node, IoLoop loop, List<HostedGroup> groups) {
+  Checkpointer(Surroundings node, Scheduler loop, List<HostedGroup> groups) {
     this.node = node;
     this.loop = loop;
     this.groups = groups;
@@ -40,7 +38,8 @@ final class Checkpointer {
   }
 
   void tick() {
-    boolean isDue = node.clock().monotonicMillis() - lastRoundMillis >= INTERVAL_MILLIS;
+    boolean isDue =
+        node.clock().monotonicMillis() - lastRoundMillis >= node.tuning().checkpointMillis();
     if (round == null && (isDue || isUrgent())) {
       node.log().checkpointBegun();
       round = new Round(demanded);

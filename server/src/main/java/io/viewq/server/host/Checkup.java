@@ -1,8 +1,8 @@
 package io.viewq.server.host;
 
 import io.viewq.group.Clock;
-import io.viewq.server.loop.IoLoop;
-import io.viewq.storage.NodeStorage;
+import io.viewq.server.loop.Scheduler;
+import io.viewq.storage.NodeDisk;
 import io.viewq.storage.log.SharedLog;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -18,13 +18,13 @@ final class Checkup {
   private static final int STALL_MEMORY_MILLIS = 15_000;
   private static final int POLL_MILLIS = 5;
 
-  private final IoLoop ordering;
-  private final NodeStorage storage;
+  private final Scheduler ordering;
+  private final NodeDisk storage;
   private final SharedLog log;
   private final Clock clock;
   private final LongSupplier lastStuckMillis;
 
-  Checkup(IoLoop ordering, NodeStorage storage, Clock clock, LongSupplier lastStuckMillis) {
+  Checkup(Scheduler ordering, NodeDisk storage, Clock clock, LongSupplier lastStuckMillis) {
     this.ordering = ordering;
     this.storage = storage;
     this.log = storage.directory().log();

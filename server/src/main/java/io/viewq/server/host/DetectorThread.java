@@ -7,15 +7,8 @@ import io.viewq.group.detector.Health;
 import io.viewq.group.detector.Heartbeat;
 import io.viewq.group.detector.Milestone;
 import io.viewq.group.detector.StallWatch;
-import io.viewq.server.loop.IoLoop;
-import io.viewq.server.peer.BadFrameException;
-import io.viewq.server.peer.Lifelines;
-import io.viewq.server.peer.Link;
-import io.viewq.server.peer.Mesh;
-import io.viewq.server.peer.PeerPort;
-import io.viewq.server.peer.Purpose;
-import io.viewq.server.peer.Traffic;
-import java.nio.ByteBuffer;
+import io.viewq.server.loop.Scheduler;
+import io.viewq.server.peer.Peers;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -24,16 +17,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs the failure detector on a thread and links of its own, which no load can hold up. */
-final class DetectorThread implements AutoCloseable {
+final class DetectorThread {
   private static final Logger LOG = LoggerFactory.getLogger(DetectorThread.class);
 
   private final Surroundings node;
   private final OrderingThread ordering;
   private final List<StallWatch> watches;
   private final BulkPace bulkPace;
-  private final IoLoop loop;
-  private final Mesh mesh;
-  private final Lifelines lifelines;
+  private final Scheduler loop;
+  private final Peers.Heartbeats links;
   private final FailureDetector detector;
   private volatile boolean isStuck;
   private volatile long lastStuckMillis = Long.MIN_VALUE;
@@ -41,26 +33,17 @@ final class DetectorThread implements AutoCloseable {
   DetectorThread(
       Surroundings node, OrderingThread ordering, List<StallWatch> watches, BulkPace bulkPace) {
     this.bulkPace = bulkPace;
-
     this.node = node;
     this.ordering = ordering;
     this.watches = watches;
-    this.loop = new IoLoop("detector", node.failed());
-    this.mesh = new Mesh(node.identity(), Purpose.HEARTBEAT, loop, new Input());
+    this.loop = node.threads().detector();
+    this.links = node.peers().openHeartbeats(new Input());
     long start = node.storage().directory().incarnation().start();
-    Milestone atStart = new Milestone(node.identity().process(), start, node.log().syncsFound());
+    Milestone atStart = new Milestone(node.process(), start, node.log().syncsFound());
     this.detector =
         new FailureDetector(
             node.self(), atStart, node.log()::syncs, List.of(), node.clock(), new Output());
-    this.lifelines = new Lifelines(node.identity(), loop, detector::refused);
     loop.every(FailureDetector.TICK_MILLIS, this::tick);
-    ordering.watchTraffic(
-        node.identity().arrivals(),
-        (peer, note) -> loop.execute(() -> sendFrame(peer, note.encode())));
-  }
-
-  void start() {
-    loop.start();
   }
 
   /** For any thread. */
@@ -68,17 +51,8 @@ final class DetectorThread implements AutoCloseable {
     loop.execute(
         () -> {
           detector.setPeers(neighbours);
-          mesh.setPeers(neighbours);
-          lifelines.retain(neighbours);
+          links.setPeers(neighbours);
         });
-  }
-
-  PeerPort.Acceptor acceptor() {
-    return mesh.acceptor();
-  }
-
-  PeerPort.Acceptor lifelineAcceptor() {
-    return lifelines.acceptor();
   }
 
   static StallWatch watch(
@@ -96,12 +70,6 @@ final class DetectorThread implements AutoCloseable {
 
   long lastStuckMillis() {
     return lastStuckMillis;
-  }
-
-  @Override
-  public void close() {
-    loop.close();
-    lifelines.close();
   }
 
   private void tick() {
@@ -123,33 +91,10 @@ final class DetectorThread implements AutoCloseable {
     bulkPace.setNeighbourBehind(ordering.suspicions().isAnyBehind());
   }
 
-  private void sendFrame(NodeId to, byte[] frame) {
-    Link link = mesh.linkTo(to);
-    if (link != null) {
-      link.send(frame.length).writeBytes(frame);
-    }
-  }
-
-  private final class Input implements Mesh.Listener {
+  private final class Input implements Peers.HeartbeatListener {
     @Override
-    public void received(NodeId from, ByteBuffer frame) {
-      switch (frame.remaining()) {
-        case Heartbeat.BYTES -> detector.receive(from, Heartbeat.decode(frame));
-        case Traffic.Note.BYTES -> {
-          Traffic.Note note = Traffic.Note.decode(frame);
-          // They would pile up without bound before an ordering thread that is stuck.
-          if (!isStuck) {
-            ordering.loop().execute(() -> ordering.traffic().heard(from, note));
-          }
-        }
-        default ->
-            throw new BadFrameException("it sent a heartbeat of " + frame.remaining() + " bytes");
-      }
-    }
-
-    @Override
-    public void connected(NodeId peer) {
-      lifelines.offerTo(peer);
+    public void received(NodeId from, Heartbeat heartbeat) {
+      detector.receive(from, heartbeat);
     }
 
     @Override
@@ -161,7 +106,7 @@ final class DetectorThread implements AutoCloseable {
   private final class Output implements FailureDetector.Output {
     @Override
     public void send(NodeId to, Heartbeat heartbeat) {
-      sendFrame(to, heartbeat.encode());
+      links.send(to, heartbeat);
     }
 
     @Override

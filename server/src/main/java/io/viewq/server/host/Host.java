@@ -9,12 +9,10 @@ import io.viewq.group.flush.Consent;
 import io.viewq.group.replica.Replica;
 import io.viewq.server.api.Backend.ReplicaState;
 import io.viewq.server.api.RecoveryOrder;
-import io.viewq.server.config.Sizing;
-import io.viewq.server.loop.IoLoop;
+import io.viewq.server.loop.Scheduler;
 import io.viewq.server.loop.Workers;
-import io.viewq.server.peer.PeerPort;
 import io.viewq.server.topology.Topology;
-import io.viewq.storage.NodeStorage;
+import io.viewq.storage.NodeDisk;
 import io.viewq.storage.log.SharedLog;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,8 +25,11 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** All of a node's groups, and the threads that run them. Any thread may call it. */
-public final class Host implements AutoCloseable {
+/**
+ * All of a node's groups. It owns no thread, socket, file, clock or random source: its {@link
+ * Surroundings} have them. Any thread may call it.
+ */
+public final class Host {
   private static final Logger LOG = LoggerFactory.getLogger(Host.class);
 
   private static final int SAMPLE_MILLIS = 100;
@@ -52,16 +53,13 @@ public final class Host implements AutoCloseable {
   private final Checkup checkup;
   private volatile boolean isRetiring;
 
-  /**
-   * Recovers every group from storage, blocking. Nothing runs before {@link #start}.
-   *
-   * @param loop becomes the ordering thread; the log must have been given the same one
-   */
-  public Host(Surroundings node, Sizing sizing, IoLoop loop) {
+  /** Recovers every group from storage, blocking. The threads must not have started. */
+  public Host(Surroundings node) {
     this.node = node;
-    ordering = new OrderingThread(loop, node, sizing.memory());
-    applying = new Applying(sizing, node.cluster().groups(), node.failed());
-    tenants = new Tenants(node, ordering, applying, sizing.memory().rowBytes());
+    Scheduler loop = node.threads().ordering();
+    ordering = new OrderingThread(node);
+    applying = new Applying(node.threads(), node.tuning().memory(), node.cluster().groups());
+    tenants = new Tenants(node, ordering, applying);
     groups = tenants.groups();
     detector =
         new DetectorThread(
@@ -84,14 +82,6 @@ public final class Host implements AutoCloseable {
     loop.every(Dispatcher.TICK_MILLIS, tenants::tickDispatchers);
     loop.every(SAMPLE_MILLIS, () -> groups.forEach(HostedGroup::sample));
     loop.every(COUNT_STRANDED_MILLIS, () -> groups.forEach(HostedGroup::countStranded));
-  }
-
-  public void start() {
-    applying.workers().start();
-    // It would start at the first request, and never work again if it then got no thread.
-    applying.deadlines().start();
-    ordering.loop().start();
-    detector.start();
   }
 
   /** Returns the groups of which this node has a replica, in ascending order. */
@@ -126,18 +116,6 @@ public final class Host implements AutoCloseable {
 
   public Suspicions suspicions() {
     return ordering.suspicions();
-  }
-
-  public PeerPort.Acceptor dataAcceptor() {
-    return ordering.acceptor();
-  }
-
-  public PeerPort.Acceptor heartbeatAcceptor() {
-    return detector.acceptor();
-  }
-
-  public PeerPort.Acceptor lifelineAcceptor() {
-    return detector.lifelineAcceptor();
   }
 
   /** Whether the disk, or a thread that orders or applies, has stopped making progress. */
@@ -236,16 +214,7 @@ public final class Host implements AutoCloseable {
     return done;
   }
 
-  /** Ends the threads. Peers see what they would see after a crash. */
-  @Override
-  public void close() {
-    detector.close();
-    ordering.loop().close();
-    applying.workers().close();
-    var _ = applying.deadlines().stop();
-  }
-
-  private List<StallWatch> stallWatches(NodeStorage storage, SharedLog log) {
+  private List<StallWatch> stallWatches(NodeDisk storage, SharedLog log) {
     List<StallWatch> watches = new ArrayList<>();
     watches.add(
         DetectorThread.watch(

@@ -1,6 +1,5 @@
 package io.viewq.server.host;
 
-import io.netty.util.Timer;
 import io.viewq.dispatch.Caller;
 import io.viewq.dispatch.DispatchConfig;
 import io.viewq.dispatch.Dispatcher;
@@ -11,6 +10,7 @@ import io.viewq.group.Checkpoint;
 import io.viewq.group.Clock;
 import io.viewq.group.Status;
 import io.viewq.protocol.Requests;
+import io.viewq.server.loop.Alarms;
 import io.viewq.server.loop.Budget;
 import io.viewq.server.loop.Strand;
 import io.viewq.server.loop.Workers.Haste;
@@ -26,7 +26,7 @@ public final class HostedGroup {
   private static final int REQUEST_OVERHEAD_BYTES = 1 << 10;
 
   private final Budget waiting;
-  private final Timer deadlines;
+  private final Alarms deadlines;
   private final Clock clock;
   private final Strand strand;
   private final ToReplica toReplica;

@@ -5,7 +5,6 @@ import io.viewq.group.Restore;
 import io.viewq.group.Snapshot;
 import io.viewq.group.local.HostRecords;
 import io.viewq.server.directory.Register;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -31,8 +30,7 @@ record NodeRecords(Surroundings node, int group) implements HostRecords {
   @Override
   public CompletableFuture<Void> setAside(Snapshot state, List<byte[]> undelivered) {
     return node.storage()
-        .outranked()
-        .add(group, store -> copy(state, store), undelivered)
+        .setAside(group, store -> copy(state, store), undelivered)
         .whenComplete(this::report)
         .thenAccept(_ -> {});
   }
@@ -56,7 +54,7 @@ record NodeRecords(Surroundings node, int group) implements HostRecords {
     copy.commit().join();
   }
 
-  private void report(@Nullable Path place, @Nullable Throwable failure) {
+  private void report(@Nullable String place, @Nullable Throwable failure) {
     if (failure == null) {
       LOG.error(
           "group {} was recovered without operations that this node holds. They may have been"

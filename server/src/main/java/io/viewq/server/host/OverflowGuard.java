@@ -3,8 +3,8 @@ package io.viewq.server.host;
 import static java.util.Comparator.reverseOrder;
 
 import io.viewq.group.NodeId;
-import io.viewq.storage.NodeStorage;
-import java.util.HashMap;
+import io.viewq.storage.NodeDisk;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.slf4j.Logger;
@@ -40,7 +40,7 @@ final class OverflowGuard {
   private static final int WORTHWHILE_SHARE = 8;
 
   private final Surroundings node;
-  private final NodeStorage storage;
+  private final NodeDisk storage;
   private final Suspicions suspicions;
   private final List<HostedGroup> groups;
   private boolean paused;
@@ -79,7 +79,7 @@ final class OverflowGuard {
 
   /** The largest may be one that its group cannot spare just now. */
   private void giveUpALargeReplica() {
-    Map<HostedGroup, Long> sizes = new HashMap<>();
+    Map<HostedGroup, Long> sizes = new LinkedHashMap<>();
     groups.forEach(group -> sizes.put(group, storage.storedBytes(group.number())));
     long leastBytes = sizes.values().stream().reduce(0L, Math::max) / WORTHWHILE_SHARE;
     for (Map.Entry<HostedGroup, Long> size :

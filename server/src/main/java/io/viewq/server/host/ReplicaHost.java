@@ -3,27 +3,26 @@ package io.viewq.server.host;
 import io.viewq.group.Application;
 import io.viewq.group.Assignment;
 import io.viewq.group.Checkpoint;
+import io.viewq.group.Group;
 import io.viewq.group.GroupConfig;
 import io.viewq.group.NodeId;
-import io.viewq.group.Tuning;
 import io.viewq.group.local.Environment;
 import io.viewq.group.replica.Replica;
 import io.viewq.server.api.Backend.ReplicaState;
 import io.viewq.server.api.Backend.SeenView;
 import io.viewq.server.loop.Agenda;
-import io.viewq.server.loop.IoLoop;
-import java.security.SecureRandom;
+import io.viewq.server.loop.Scheduler;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.function.Consumer;
 
 /** One group's replica, on the ordering thread. */
 final class ReplicaHost {
   private final int group;
   private final NodeId self;
-  private final IoLoop loop;
+  private final Scheduler loop;
   private final Agenda.Item drain;
   private final Replica replica;
+  private final Group input;
   private volatile Assignment assignment;
 
   ReplicaHost(
@@ -41,16 +40,17 @@ final class ReplicaHost {
         new Environment(
             node.storage().directory().incarnation(),
             node.clock(),
-            new SplittableRandom(new SecureRandom().nextLong()),
+            node.random().get(),
             new WatchedJournal(node.log().journal(group), drain),
             new NodeRecords(node, group),
             thread.transport(group),
             task -> execute(_ -> task.run()),
             thread.transferSlots(group),
-            thread.memory());
+            node.tuning().entries());
     Checkpoint saved = node.storage().store(group).checkpoint();
-    GroupConfig config = new GroupConfig(node.self(), assignment, Tuning.DEFAULT);
-    this.replica = new Replica(config, environment, application, saved);
+    GroupConfig config = new GroupConfig(node.self(), assignment, node.tuning().replicas());
+    this.replica = node.tap().start(group, config, environment, application, saved);
+    this.input = node.tap().inputOf(group, replica);
   }
 
   int group() {
@@ -85,6 +85,12 @@ final class ReplicaHost {
   Replica touch() {
     drain.markDue();
     return replica;
+  }
+
+  /** Like {@link #touch}, for the calls of the replica's dispatcher. */
+  Group input() {
+    drain.markDue();
+    return input;
   }
 
   /** Returns the replica, only to be looked at. */

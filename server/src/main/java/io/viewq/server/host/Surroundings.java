@@ -3,35 +3,46 @@ package io.viewq.server.host;
 import io.viewq.group.Clock;
 import io.viewq.group.NodeId;
 import io.viewq.server.config.ClusterConfig;
-import io.viewq.server.directory.Directory;
-import io.viewq.server.directory.FoundingRecord;
+import io.viewq.server.config.NodeConfig;
+import io.viewq.server.directory.FoundedGroups;
 import io.viewq.server.directory.MapSeed;
-import io.viewq.server.peer.Identity;
-import io.viewq.server.topology.Topology;
+import io.viewq.server.directory.MapSource;
+import io.viewq.server.peer.Peers;
 import io.viewq.storage.Admissions;
-import io.viewq.storage.NodeStorage;
+import io.viewq.storage.NodeDisk;
 import io.viewq.storage.log.SharedLog;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 
 /**
- * What all of a node's groups share.
+ * What all of a node's groups share, and all that they use of the world outside. A real node and
+ * the simulator differ only in what they put here.
  *
+ * @param random makes a new generator at each call
+ * @param process drawn at random at each start
  * @param failed stops the node
  */
 public record Surroundings(
-    Identity identity,
+    NodeConfig config,
+    HostTuning tuning,
+    HostThreads threads,
+    Peers peers,
+    NodeDisk storage,
+    MapSource directory,
+    FoundedGroups founded,
     Clock clock,
-    NodeStorage storage,
-    Directory directory,
-    FoundingRecord founded,
+    Supplier<RandomGenerator> random,
+    long process,
+    ReplicaTap tap,
     Consumer<Throwable> failed) {
   NodeId self() {
-    return identity.self();
+    return config.self();
   }
 
   ClusterConfig cluster() {
-    return identity.config().cluster();
+    return config.cluster();
   }
 
   /**
@@ -45,7 +56,7 @@ public record Surroundings(
             && isOnAnotherDisk()
         ? Optional.of(
             "%1$s takes no group's only copy, since it has served from another data directory. If its path is wrong or its disk is not mounted, restart it on the right one. If the disk is new, give its place to a new node: 'viewq cluster undrain %1$s --no-wait', and 'viewq cluster replace %1$s %2$s'"
-                .formatted(self(), identity.config().address()))
+                .formatted(self(), config.address()))
         : Optional.empty();
   }
 
@@ -56,7 +67,7 @@ public record Surroundings(
   private boolean isOnAnotherDisk() {
     Admissions admissions = storage.directory().admissions();
     return admissions.isSubstitute()
-        || (!admissions.hasAny() && !Topology.of(cluster()).groupsOf(self()).isEmpty());
+        || (!admissions.hasAny() && !directory.firstMap().groupsOf(self()).isEmpty());
   }
 
   /**

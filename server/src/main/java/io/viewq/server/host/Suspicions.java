@@ -4,7 +4,7 @@ import io.viewq.group.NodeId;
 import io.viewq.group.detector.FailureDetector;
 import io.viewq.group.detector.Health;
 import io.viewq.group.replica.Replica;
-import io.viewq.server.loop.IoLoop;
+import io.viewq.server.loop.Scheduler;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -48,12 +48,12 @@ public final class Suspicions {
   }
 
   private final NodeId self;
-  private final IoLoop loop;
+  private final Scheduler loop;
   private final Consumer<Consumer<Replica>> replicas;
   private final Map<NodeId, Subject> subjects = new ConcurrentSkipListMap<>();
   private final AtomicLong count = new AtomicLong();
 
-  Suspicions(NodeId self, IoLoop loop, Consumer<Consumer<Replica>> replicas) {
+  Suspicions(NodeId self, Scheduler loop, Consumer<Consumer<Replica>> replicas) {
     this.self = self;
     this.loop = loop;
     this.replicas = replicas;

@@ -6,14 +6,12 @@ import io.viewq.dispatch.Caller;
 import io.viewq.dispatch.DispatchConfig;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Assignment;
-import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.topology.Topology;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,19 +29,19 @@ final class Tenants {
   private final Applying applying;
   private final long cacheBytes;
   private final List<HostedGroup> groups = new CopyOnWriteArrayList<>();
-  private final AtomicReferenceArray<@Nullable HostedGroup> byNumber;
+  private final GroupTable<HostedGroup> byNumber = new GroupTable<>();
   // The groups that run here, and those whose data is still being deleted.
   private final BitSet occupied = new BitSet();
   private @Nullable HostedDirectory directory;
   private @Nullable BiConsumer<ValidRequest, Caller> router;
   private CacheShares shares;
 
-  Tenants(Surroundings node, OrderingThread ordering, Applying applying, long cacheBytes) {
+  Tenants(Surroundings node, OrderingThread ordering, Applying applying) {
     this.node = node;
     this.ordering = ordering;
     this.applying = applying;
-    this.cacheBytes = cacheBytes;
-    this.byNumber = new AtomicReferenceArray<>(node.cluster().groups());
+    this.cacheBytes = node.tuning().rowBytes();
+
     this.shares = new CacheShares(cacheBytes, new long[0]);
   }
 
@@ -75,12 +73,13 @@ final class Tenants {
   void evict(ReplicaHost replica) {
     int number = replica.group();
     ordering.remove(replica);
+    node.tap().evicted(number);
     if (number == node.cluster().directory()) {
       directory = null;
       node.directory().unseat(() -> ordering.loop().execute(() -> delete(number)));
       return;
     }
-    HostedGroup group = requireNonNull(byNumber.getAndSet(number, null));
+    HostedGroup group = requireNonNull(byNumber.remove(number));
     groups.remove(group);
     reshare();
     passWaitsOn(group);
@@ -117,15 +116,14 @@ final class Tenants {
   }
 
   private ReplicaHost open(int number, Assignment assignment, long firstCacheBytes) {
-    ClusterConfig cluster = node.cluster();
-    if (number == cluster.directory()) {
+    if (number == node.cluster().directory()) {
       directory = new HostedDirectory(node, ordering, assignment);
       return directory.replica();
     }
-    DispatchConfig config = cluster.dispatchOf(number, firstCacheBytes);
+    DispatchConfig config = node.tuning().dispatchers().configOf(number, firstCacheBytes);
     HostedGroup group = new HostedGroup(config, assignment, node, ordering, applying);
     groups.add((int) groups.stream().filter(other -> other.number() < number).count(), group);
-    byNumber.set(number, group);
+    byNumber.put(number, group);
     reshare();
     return group.replica();
   }

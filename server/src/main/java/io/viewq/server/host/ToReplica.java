@@ -2,8 +2,7 @@ package io.viewq.server.host;
 
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Group;
-import io.viewq.group.replica.Replica;
-import io.viewq.server.loop.IoLoop;
+import io.viewq.server.loop.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -13,11 +12,11 @@ import java.util.function.Consumer;
  * Only what a client waits for wakes that thread. All methods are for the dispatcher's turns.
  */
 final class ToReplica implements Group {
-  private final IoLoop ordering;
-  private List<Consumer<Replica>> calls = new ArrayList<>();
+  private final Scheduler ordering;
+  private List<Consumer<Group>> calls = new ArrayList<>();
   private boolean isAwaited;
 
-  ToReplica(IoLoop ordering) {
+  ToReplica(Scheduler ordering) {
     this.ordering = ordering;
   }
 
@@ -52,9 +51,9 @@ final class ToReplica implements Group {
     if (calls.isEmpty()) {
       return;
     }
-    List<Consumer<Replica>> batch = calls;
+    List<Consumer<Group>> batch = calls;
     calls = new ArrayList<>();
-    ordering.inNextPass(() -> batch.forEach(call -> call.accept(replica.touch())));
+    ordering.inNextPass(() -> batch.forEach(call -> call.accept(replica.input())));
     if (isAwaited) {
       isAwaited = false;
       ordering.wake();

@@ -1,15 +1,13 @@
 package io.viewq.server.host;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
-import io.netty.util.Timeout;
-import io.netty.util.Timer;
 import io.viewq.dispatch.Caller;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import io.viewq.server.loop.Alarms;
+import io.viewq.server.loop.Alarms.Alarm;
 import io.viewq.server.relay.Refusals;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +39,7 @@ final class WatchedRequest implements Caller {
   /** Null once answered, so that the timer's lists keep no request alive. */
   private volatile @Nullable Caller caller;
 
-  private volatile @Nullable Timeout deadline;
+  private volatile @Nullable Alarm deadline;
   private boolean isSubmitted;
   private volatile long waitedMillis;
 
@@ -51,10 +49,10 @@ final class WatchedRequest implements Caller {
     this.ifHeldUp = Requests.mayChangeState(request) ? WRITE_HELD_UP : READ_HELD_UP;
   }
 
-  static WatchedRequest begin(Request request, Caller caller, Timer timer, long nowMillis) {
+  static WatchedRequest begin(Request request, Caller caller, Alarms alarms, long nowMillis) {
     WatchedRequest watched = new WatchedRequest(request, caller, nowMillis);
     long limitMillis = request.getWrite().getWaitMs() + PATIENCE_MILLIS;
-    watched.deadline = timer.newTimeout(_ -> watched.expire(), limitMillis, MILLISECONDS);
+    watched.deadline = alarms.set(limitMillis, watched::expire);
     return watched;
   }
 
@@ -121,9 +119,9 @@ final class WatchedRequest implements Caller {
   }
 
   private void stopTimer() {
-    Timeout timeout = deadline;
-    if (timeout != null) {
-      var _ = timeout.cancel();
+    Alarm alarm = deadline;
+    if (alarm != null) {
+      alarm.cancel();
     }
   }
 }

@@ -8,7 +8,6 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
@@ -20,7 +19,7 @@ import java.util.function.Consumer;
  *
  * <p>Netty logs what a task throws and carries on. This loop reports it as a failure of the node.
  */
-public final class IoLoop implements Executor, AutoCloseable {
+public final class IoLoop implements Scheduler, AutoCloseable {
   /** Tasks get this much of a pass, so that a flood of them cannot keep the sockets unread. */
   private static final long TASK_NANOS = MILLISECONDS.toNanos(2);
 
@@ -49,7 +48,7 @@ public final class IoLoop implements Executor, AutoCloseable {
         };
   }
 
-  /** Sets what each pass does between its work and its output. Call it before {@link #start}. */
+  @Override
   public void afterWork(Runnable step) {
     afterWork = step;
   }
@@ -63,20 +62,21 @@ public final class IoLoop implements Executor, AutoCloseable {
     return netty;
   }
 
+  @Override
   public Agenda work() {
     return work;
   }
 
+  @Override
   public Agenda output() {
     return output;
   }
 
-  /** Counts passes, for any thread that wants to know whether this one is stuck. */
+  @Override
   public long progress() {
     return passes.steps();
   }
 
-  /** Runs a task later, in order, unless the loop is closed first. For any thread. */
   @Override
   public void execute(Runnable task) {
     try {
@@ -86,22 +86,22 @@ public final class IoLoop implements Executor, AutoCloseable {
     }
   }
 
-  /** Runs a task whenever the loop next wakes, which this does not cause. For any thread. */
+  @Override
   public void inNextPass(Runnable task) {
     forNextPass.add(task);
   }
 
-  /** Has a pass begin after this call. For any thread. */
+  @Override
   public void wake() {
     netty.wakeup();
   }
 
-  /** Runs a task once, after a delay. */
+  @Override
   public void after(long delayMillis, Runnable task) {
     var _ = netty.schedule(guarded(task), delayMillis, MILLISECONDS);
   }
 
-  /** Repeats a task for as long as the loop runs. Runs that a pause has cost are not made up. */
+  @Override
   public void every(long periodMillis, Runnable task) {
     var _ = repeat(periodMillis, task);
   }

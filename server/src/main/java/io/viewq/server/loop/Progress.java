@@ -3,14 +3,14 @@ package io.viewq.server.loop;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Counts one thread's steps, for another that wants to know whether it is stuck. */
-final class Progress {
+public final class Progress {
   private final AtomicLong steps = new AtomicLong();
 
-  void step() {
+  public void step() {
     steps.lazySet(steps.getPlain() + 1);
   }
 
-  long steps() {
+  public long steps() {
     return steps.get();
   }
 }

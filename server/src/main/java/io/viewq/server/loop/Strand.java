@@ -19,7 +19,7 @@ public final class Strand {
   private final Queue<Runnable> events = new ConcurrentLinkedQueue<>();
   private final Queue<Runnable> requests = new ConcurrentLinkedQueue<>();
 
-  // Both are changed only under the workers' lock.
+  // Both are changed only under the lock of the WorkerThreads.
   volatile @Nullable Haste wanted;
   boolean isRunning;
 
@@ -51,8 +51,8 @@ public final class Strand {
     }
   }
 
-  /** What a turn leaves over is as urgent as the turn was. */
-  void takeTurn(Haste haste, Progress progress) {
+  /** For the workers. What a turn leaves over is as urgent as the turn was. */
+  public void takeTurn(Haste haste, Progress progress) {
     boolean hasMore = run(events, EVENTS_PER_TURN, progress);
     hasMore |= run(requests, REQUESTS_PER_TURN, progress);
     endOfTurn.run();

@@ -140,7 +140,7 @@ class BadPeerTest {
     assertEachCloses(
         Purpose.DATA,
         new byte[] {0},
-        inGroup(cluster.directory() + 1, harmless),
+        inGroup(ClusterConfig.MAX_GROUPS + 1, harmless),
         inGroup(-1, harmless),
         inGroup(0, newer),
         inGroup(0, new byte[] {1, 99}),
@@ -160,6 +160,7 @@ class BadPeerTest {
       try (Peer peer = new Peer(node, Purpose.DATA)) {
         for (int i = 0; i < 2_000; i++) {
           peer.send(inGroup(0, nonsense().encode()));
+          peer.send(inGroup(ClusterConfig.MAX_GROUPS, nonsense().encode()));
         }
         peer.hangUp();
       }

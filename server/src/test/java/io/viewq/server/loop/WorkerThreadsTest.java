@@ -15,9 +15,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
-final class WorkersTest {
+final class WorkerThreadsTest {
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
-  private final Workers workers = new Workers("test", 3, failures::add);
+  private final WorkerThreads workers = new WorkerThreads("test", 3, failures::add);
 
   @AfterEach
   void close() {

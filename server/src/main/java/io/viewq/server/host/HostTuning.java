@@ -1,0 +1,45 @@
+package io.viewq.server.host;
+
+import io.viewq.dispatch.DispatchConfig;
+import io.viewq.group.EntryMemory;
+import io.viewq.group.Tuning;
+import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.config.MemoryPlan;
+
+/**
+ * A host's sizes and intervals. The simulator draws small ones, so that rare paths are common.
+ *
+ * @param memory has the shares for requests and for unsynced entries
+ * @param entries what the replicas share for their entries
+ * @param rowBytes what the dispatchers share for their caches
+ * @param transferSlots snapshots being received at once; a rebuilt node's other groups wait
+ * @param checkpointMillis the longest time between two checkpoints
+ */
+public record HostTuning(
+    MemoryPlan memory,
+    EntryMemory entries,
+    long rowBytes,
+    Tuning replicas,
+    Dispatchers dispatchers,
+    int transferSlots,
+    int checkpointMillis) {
+  private static final int TRANSFER_SLOTS = 4;
+  private static final int CHECKPOINT_MILLIS = 5_000;
+
+  /** Configures each dispatcher that starts. */
+  public interface Dispatchers {
+    DispatchConfig configOf(int group, long cacheBytes);
+  }
+
+  /** Returns a real node's. */
+  public static HostTuning of(ClusterConfig cluster, MemoryPlan memory) {
+    return new HostTuning(
+        memory,
+        new EntryMemory(memory.tailBytes(), memory.deliveryBytes(), memory.peerReadBytes()),
+        memory.rowBytes(),
+        Tuning.DEFAULT,
+        cluster::dispatchOf,
+        TRANSFER_SLOTS,
+        CHECKPOINT_MILLIS);
+  }
+}

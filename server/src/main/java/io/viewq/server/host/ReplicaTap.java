@@ -1,0 +1,34 @@
+package io.viewq.server.host;
+
+import io.viewq.group.Application;
+import io.viewq.group.Checkpoint;
+import io.viewq.group.Group;
+import io.viewq.group.GroupConfig;
+import io.viewq.group.local.Environment;
+import io.viewq.group.replica.Replica;
+
+/**
+ * Where the simulator's checkers watch the calls to and from each of a host's replicas. Its methods
+ * are called on the ordering thread.
+ */
+public interface ReplicaTap {
+  /** A real node's, which adds nothing between a replica and the rest. */
+  ReplicaTap NONE = new ReplicaTap() {};
+
+  default Replica start(
+      int group,
+      GroupConfig config,
+      Environment environment,
+      Application application,
+      Checkpoint saved) {
+    return new Replica(config, environment, application, saved);
+  }
+
+  /** Returns what takes the dispatcher's calls to a replica that has just started. */
+  default Group inputOf(int group, Replica replica) {
+    return replica;
+  }
+
+  /** Says that the group's replica has departed, and that the host has stopped it. */
+  default void evicted(int group) {}
+}

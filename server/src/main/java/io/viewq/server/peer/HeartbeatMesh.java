@@ -1,0 +1,79 @@
+package io.viewq.server.peer;
+
+import io.viewq.group.NodeId;
+import io.viewq.group.detector.Heartbeat;
+import io.viewq.server.loop.IoLoop;
+import java.nio.ByteBuffer;
+import java.util.Set;
+import java.util.function.BiConsumer;
+
+/** The heartbeat links and the lifelines. A frame's length tells a heartbeat from a note. */
+final class HeartbeatMesh implements Peers.Heartbeats {
+  private final Peers.HeartbeatListener listener;
+  private final BiConsumer<NodeId, Traffic.Note> notes;
+  private final Mesh mesh;
+  private final Lifelines lifelines;
+
+  HeartbeatMesh(
+      Identity identity,
+      IoLoop loop,
+      Peers.HeartbeatListener listener,
+      BiConsumer<NodeId, Traffic.Note> notes) {
+    this.listener = listener;
+    this.notes = notes;
+    this.mesh = new Mesh(identity, Purpose.HEARTBEAT, loop, new Input());
+    this.lifelines = new Lifelines(identity, loop, listener::refused);
+  }
+
+  @Override
+  public void setPeers(Set<NodeId> peers) {
+    mesh.setPeers(peers);
+    lifelines.retain(peers);
+  }
+
+  @Override
+  public void send(NodeId to, Heartbeat heartbeat) {
+    sendFrame(to, heartbeat.encode());
+  }
+
+  void send(NodeId to, Traffic.Note note) {
+    sendFrame(to, note.encode());
+  }
+
+  PeerPort.Acceptor acceptor() {
+    return mesh.acceptor();
+  }
+
+  Lifelines lifelines() {
+    return lifelines;
+  }
+
+  private void sendFrame(NodeId to, byte[] frame) {
+    Link link = mesh.linkTo(to);
+    if (link != null) {
+      link.send(frame.length).writeBytes(frame);
+    }
+  }
+
+  private final class Input implements Mesh.Listener {
+    @Override
+    public void received(NodeId from, ByteBuffer frame) {
+      switch (frame.remaining()) {
+        case Heartbeat.BYTES -> listener.received(from, Heartbeat.decode(frame));
+        case Traffic.Note.BYTES -> notes.accept(from, Traffic.Note.decode(frame));
+        default ->
+            throw new BadFrameException("it sent a heartbeat of " + frame.remaining() + " bytes");
+      }
+    }
+
+    @Override
+    public void connected(NodeId peer) {
+      lifelines.offerTo(peer);
+    }
+
+    @Override
+    public void refused(NodeId peer) {
+      listener.refused(peer);
+    }
+  }
+}

@@ -1,0 +1,18 @@
+package io.viewq.storage;
+
+import io.viewq.dispatch.DiskRoom;
+
+/** How much room a node's disk has. It is cheap to ask, on any thread. */
+public interface DiskSpace {
+  /** Returns the free space, less what has been taken on and is still to be written. */
+  long roomBytes();
+
+  /** See {@link Reserve#shortageAt}. */
+  int shortage();
+
+  /** Whether the node's own store takes much of the disk, rather than other programs' files. */
+  boolean isStoreLarge();
+
+  /** Returns the room of a group that needs this disk, and another that has that shortage. */
+  DiskRoom roomOf(int group, int otherShortage);
+}

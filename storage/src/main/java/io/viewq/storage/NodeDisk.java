@@ -1,0 +1,59 @@
+package io.viewq.storage;
+
+import io.viewq.dispatch.store.Store;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * What a node's groups use of its disk. A node has a {@link NodeStorage}, and the simulator has its
+ * own, around the same {@link DataDirectory}.
+ */
+public interface NodeDisk {
+  /** Returns the node's incarnation, standing and log. */
+  DataDirectory directory();
+
+  /** Returns a group's store, the same one each time. For any thread. */
+  Store store(int group);
+
+  /** Returns the groups of which the log or the store holds anything. Call it at start-up. */
+  SortedSet<Integer> recoveredGroups();
+
+  /**
+   * Deletes a group's journal and state, after which a new replica of it may be started. Call it on
+   * the ordering thread, once the replica has departed and its application has stopped.
+   *
+   * <p>The journal goes first. A crash in between leaves a state without a journal, which is a
+   * blank replica; the reverse would look like a damaged disk.
+   */
+  CompletableFuture<Void> drop(int group);
+
+  /** Makes all writes so far to every store durable. It waits out a full disk. For any thread. */
+  CompletableFuture<Void> flushStores();
+
+  /**
+   * Makes a durable copy of a group, and returns where it is, for people. It fails rather than fill
+   * the disk.
+   *
+   * @param undelivered the log's entries that follow the state
+   */
+  CompletableFuture<String> setAside(
+      int group, OutrankedCopies.Filler state, List<byte[]> undelivered);
+
+  /**
+   * Rises while the disk completes writes, the log's or the store's. A sync that waits behind the
+   * store's is on a busy disk, not a stuck one.
+   */
+  long diskProgress();
+
+  /** Returns whether space is so short that enqueues should be refused. Cheap, for any thread. */
+  boolean isDiskLow();
+
+  DiskSpace space();
+
+  /** See {@link io.viewq.storage.store.RocksStores#storedBytes}. */
+  long storedBytes(int group);
+
+  /** See {@link io.viewq.storage.store.RocksStores#isStateInTheWay}. */
+  boolean isStateInTheWay(int group);
+}
