@@ -39,8 +39,7 @@ launch() {
     drive) tuning=("${lasting[@]}" "${steady[@]}" -XX:+UseZGC -XX:ErgoHeapSizeLimit=3g -XX:+PerfDisableSharedMem) ;;
     backup | restore) tuning=(-XX:+UseParallelGC -XX:-UsePerfData -Xmx384m -Dviewq.log=warn) ;;
     # The young generation fills whatever it is given. As a share, it fits any -Xmx.
-    import) tuning=(-XX:+UseParallelGC -XX:-UsePerfData -XX:ErgoHeapSizeLimit=4g -XX:NewRatio=4
-      -Dviewq.state="${XDG_STATE_HOME:-${HOME:-/dev/null}/.local/state}/viewq") ;;
+    import) tuning=(-XX:+UseParallelGC -XX:-UsePerfData -XX:ErgoHeapSizeLimit=4g -XX:NewRatio=4) ;;
     warm-up) tuning=("${brief[@]}" -XX:AOTCacheOutput="$cache.new") ;;
     *)
       tuning=("${brief[@]}")

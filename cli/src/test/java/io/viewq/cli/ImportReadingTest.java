@@ -21,7 +21,6 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Files as people save them are read as they were meant, or refused with the cause. */
 class ImportReadingTest extends CommandTest {
@@ -36,7 +35,11 @@ class ImportReadingTest extends CommandTest {
         arguments(semicolons, List.of()),
         arguments("sep=;\r\n" + semicolons, List.of()),
         arguments((HEADER + ROWS).replace(',', '\t'), List.of()),
-        arguments("|id|priority|lock|sku|\n|--|--|--|--|\n|o1|1|p1|a|\n|o2|-9||b|", List.of()),
+        arguments("|id|priority|lock|sku|\n|o1|1|p1|a|\n|o2|-9||b|", List.of()),
+        arguments("Orders,,,\nMonday,dock 3,,\n,,,\n" + HEADER + ROWS, List.of()),
+        arguments("\uFEFF\"Orders,\nMonday\";;;\r\n\r\n" + semicolons, List.of()),
+        arguments("Orders\nRef,priority,lock,sku\n" + ROWS, List.of("--map=Ref=id")),
+        arguments(HEADER + "o1,1E+00,p1,a\no2,\"-9,00E+00\",,b", List.of()),
         arguments("ID#,Priority*,l\u043Eck\u00A0,sku\n" + ROWS + "\u00A0\n\u001A", List.of()),
         arguments(HEADER + "=\"o1\", \"1,00\", \"p1\", \"a\"\no2,−9,\u200B,b", List.of()),
         arguments(
@@ -89,7 +92,7 @@ class ImportReadingTest extends CommandTest {
     assertThat(sent("id,priority,lock,reply_to,sku\n" + rows.replace("\n", ",a\n")))
         .hasSize(15)
         .noneMatch(task -> task.hasLock() || task.hasReplyTo() || task.getPriority() != 0)
-        .allMatch(task -> task.getId().matches("[0-9a-f]{20}-[0-9]+"));
+        .allMatch(task -> task.getId().matches("[0-9a-f]{24}-[0-9]+"));
   }
 
   @Test
@@ -100,7 +103,44 @@ class ImportReadingTest extends CommandTest {
 
     assertThat(task.getPriority()).isEqualTo(-2);
     assertThat(task.getDelayMs()).isEqualTo(500);
-    assertRefused(check(line.replace("2.0", "2.5"), "--format=jsonl"), "must be an integer");
+    assertRefused(check(line.replace("2.0", "2.5"), "--format=jsonl"), "Give a whole number");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "\"5\"|5",
+        "\" 5 \"|5",
+        "\"5.0\"|5",
+        "5.000|5",
+        "1e3|1000",
+        "1.5E+03|1500",
+        "\"1E+00\"|1",
+        "\"\"|0",
+        "\"NULL\"|0",
+        "\"+5\"|5",
+        "\"1 500\"|1500",
+        "\"1'500\"|1500",
+        "\"1,500.00\"|1500",
+        "\"1.500,00\"|1500",
+        "\"1,000,000\"|1000000",
+        "\"1.000.000\"|1000000",
+        "\"1500.000\"|1500"
+      })
+  void aWholeNumberIsReadInAnyFormThatHasOneMeaning(String written, long meant) throws IOException {
+    String line = "{\"payload\": 1, \"priority\": %1$s, \"delay_ms\": %1$s}".formatted(written);
+
+    NewTask task = sent(line, "--format=jsonl").getFirst();
+
+    assertThat(List.of(task.getPriority(), task.getDelayMs())).containsOnly(meant);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1.000", "1,500", "1,5", "1E-01", "1e999999999", "1,00,0", "5%", "(5)"})
+  void aNumberThatIsNotSurelyWholeIsRefused(String written) {
+    assertRefused(check("id;priority\no1;" + written), "line 2: `priority` is '" + written + "'");
   }
 
   @Test
@@ -145,27 +185,16 @@ class ImportReadingTest extends CommandTest {
   })
   void aNearMissOfAFieldsNameIsRefused(String heading, String field) {
     assertRefused(
-        check(heading + ",sku\n1,a\n"), "line 1", "--map '%s=%s'".formatted(heading, field));
+        headed(heading + ",sku\n1,a\n"), "line 1", "--map '%s=%s'".formatted(heading, field));
   }
 
   static Stream<Arguments> ambiguousTables() {
     return Stream.of(
         arguments("sku;Weight, kg\na;1,5\n", "line 1 has both", "--delimiter"),
         arguments("\"id,lock\"\n\"o1,p1\"\n", "line 1: The header is one column", "--delimiter"),
-        arguments(ROWS, "line 1 may be a task", "--columns"),
-        arguments("o1,NULL,lock\no2,1,key\n", "line 1 may be a task", "--columns"),
-        arguments("apple,red\npear,green\n", "line 1 may be a task", "--columns"),
-        arguments("Orders\n\n" + HEADER + ROWS, "line 3 looks like the header", "--header-line 3"),
-        arguments("Orders\nsku;qty\na;1\n", "line 2 looks like the header", "--header-line 2"),
-        arguments("Order,Goods\nid,sku\no1,a\n", "line 2 looks like the header", "--header-line 2"),
-        arguments(
-            "Orders,March\nOrder ID,Locks\no1,p1\n",
-            "line 2 looks like the header",
-            "--header-line 2"),
-        arguments("id priority lock\no1 1 p1\n", "line 1: `id priority lock`", "--delimiter"),
-        arguments("id,kg\n,(kg)\no1,2\n", "line 2 looks like units", "--literal"),
+        arguments("id,kg\n,(kg)\no1,2\n", "line 2: It looks like units", "--literal"),
         arguments("qty,sku\n1,a\n,Subtotal\n2,b\n", "line 3: It looks like a total", "--literal"),
-        arguments(HEADER + ROWS + "Summe,3,x,y\n", "line 4 looks like a total", "--literal"),
+        arguments(HEADER + ROWS + "Summe,3,x,y\n", "line 4: It looks like a total", "--literal"),
         arguments("id,lock\no1,p1\nlock,id\np2,o2\n", "line 3: It looks like another header", ""),
         arguments("id,zone\no1,Freezer\n", "never names --zone z", "--keep 'zone'"),
         arguments("id,Queue\no1,pack\n", "never names --queue q", "--map 'Queue="),
@@ -192,28 +221,7 @@ class ImportReadingTest extends CommandTest {
         arguments("id,item,n\no1,\"Shelf\no2,Pipe 3\",3\n", "line 2: A quote", ""),
         arguments("id, item, n\no1, \"Shelf\no2, Pipe 3\", 3\n", "line 2: A quote", ""),
         arguments("item,lock\n\"Shelf,\nPipe 3\",p2\n", "line 2: A quote", ""),
-        arguments("pick,pallet,north\nmove,crate,south\n", "line 1 may be a task", "--columns"),
-        arguments("Title,Picks\nsku,qty\nS-1,4\n", "line 2 looks like the header", ""),
-        arguments("sku\nS-1\nS-2\n\n2 rows selected.\n", "line 5 looks like a total", ""),
-        arguments("move,bin,shelf\nload,box,dock\n", "line 1 may be a task", "--columns"),
-        arguments(
-            "cd613e30-d8f1-4adf,Blue widget\n1e2feb89-414c-443c,Bolt M8\n",
-            "line 1 may be a task",
-            "--columns"),
-        arguments("9f3a7c,order\nb2e411d,Bolt\n77ac,Nut\n", "line 1 may be a task", "--columns"),
-        arguments(
-            "kqzwmt,Washer\na3k9zz,Nut\n7hq2m1,Bolt\nzz8abc,Nut\n",
-            "line 1 may be a task",
-            "--columns"),
-        arguments(
-            "Blue widget,red\nBolt M8,blue\nTape 50mm,green\n",
-            "line 1 may be a task",
-            "--columns"),
-        arguments("apple,pallet\npear,pallet\n", "line 1 may be a task", "--columns"),
-        arguments(
-            "item,colour\nHinge,red\nBolt,blue\nLock,grey\n",
-            "line 4 looks like the header, but may be a task",
-            "Give --header-line 1 "),
+        arguments("sku\nS-1\nS-2\n\n2 rows selected.\n", "line 5: It looks like a total", ""),
         arguments(
             "sku,bin,qty\nS-1,A,4\nS-1,B,5\nS-1 Total,,9\nS-2,A,2\n",
             "line 4: It looks like a total",
@@ -239,9 +247,10 @@ class ImportReadingTest extends CommandTest {
         arguments("sku,bin,qty\nS-1,A,4\nS-1,B,5\nS-1,S-1 Total,9\n", "line 4: It looks like", ""),
         arguments("aisle,sku,qty\n2,S-1,5\n2,S-2,4\n2 Count,,2\n", "line 4: It looks like", ""),
         arguments("bin,group,qty\nA-17,A-17,5\nA-17,A-17 Total,5\n", "line 3: It looks like", ""),
-        arguments("sku,bin,qty\nS-1,A-1,5\n,,5\n", "line 3 looks like a total", "--literal '5'"),
-        arguments("sku,bin,qty\nS-1,A-1,5\nTotal qty,,5\n", "line 3 looks like a total", ""),
-        arguments("id,sku,eur\no1,S-1,2.5\n,,2.50\n", "line 3 looks like a total", ""),
+        arguments(
+            "sku,bin,qty\nS-1,A-1,5\n,,5\n", "line 3: It looks like a total", "--literal '5'"),
+        arguments("sku,bin,qty\nS-1,A-1,5\nTotal qty,,5\n", "line 3: It looks like a total", ""),
+        arguments("id,sku,eur\no1,S-1,2.5\n,,2.50\n", "line 3: It looks like a total", ""),
         arguments("id,Lock?\no1,Y\no2,N\n", "line 3: `lock` is 'N'", "--none 'N'"),
         arguments("id,lock,Lock\no1,a,b\n", "line 1: Columns 2 and 3", "--ignore"),
         arguments("ï»¿id,sku\no1,a\n", "line 1: It is not in the expected encoding", "--encoding"),
@@ -250,9 +259,75 @@ class ImportReadingTest extends CommandTest {
   }
 
   @ParameterizedTest
+  @ValueSource(
+      strings = {
+        ROWS,
+        "o1,NULL,lock\no2,1,key\n",
+        "apple,red\npear,green\n",
+        "Orders\nsku;qty\na;1\n",
+        "Orders,March\nOrder ID,Locks\no1,p1\n",
+        "id priority lock\no1 1 p1\n",
+        "pick,pallet,north\nmove,crate,south\n",
+        "Title,Picks\nsku,qty\nS-1,4\n",
+        "move,bin,shelf\nload,box,dock\n",
+        "cd613e30-d8f1-4adf,Blue widget\n1e2feb89-414c-443c,Bolt M8\n",
+        "9f3a7c,order\nb2e411d,Bolt\n77ac,Nut\n",
+        "kqzwmt,Washer\na3k9zz,Nut\n7hq2m1,Bolt\nzz8abc,Nut\n",
+        "Blue widget,red\nBolt M8,blue\nTape 50mm,green\n",
+        "apple,pallet\npear,pallet\n",
+        "item,colour\nHinge,red\nBolt,blue\nLock,grey\n",
+        "Dock,pick\nD4,pack\n",
+        "move,item,north\nload,crate,south\n",
+        "sku,qty\nS-1,4\n"
+      })
+  void aTableThatNamesNoIdMustBeToldItsHeader(String table) {
+    assertRefused(
+        check(table), "line 1 may be the header", "--map", "--header-line 1", "--columns");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Order,Goods\nid,sku\no1,a\n",
+        "Bob,WA\nAl,ID\nCy,OR\n",
+        "ID:,4711\nid,sku\no1,a\n",
+        "Wave ID,ID\nlock,id,sku\np1,o1,a\n",
+        "sku\nID\nS-1\n"
+      })
+  void aCellNamedIdDropsNoTaskAndMakesNoneOfTheHeader(String table) {
+    assertRefused(check(table), "line 1 and line 2 could each be the header", "--header-line 2");
+  }
+
+  @Test
+  void rowsWithoutAnIdNeedALabel() {
+    String unlabelled = "import - --zone=z --queue=q --dry-run --format=";
+    type("id,sku,qty\no1,S-1,4\n,S-2,12\nNULL,S-3,1\n");
+    assertRefused(
+        run((unlabelled + "csv").split(" ", -1)), "line 3: It has no `id`", "line 4:", "--label");
+    type("sku,qty\nS-1,4\n");
+    assertRefused(
+        run((unlabelled + "csv --header-line=1").split(" ", -1)),
+        "line 1: No column is named `id`",
+        "--label");
+    type("{\"payload\": 1}");
+    assertRefused(run((unlabelled + "jsonl").split(" ", -1)), "line 1: It has no `id`", "--label");
+  }
+
+  /** The values are from sha256sum. An import that is run again after an upgrade relies on them. */
+  @Test
+  void madeUpIdsNeverChange() throws IOException {
+    assertThat(sent("payload\n1\n2\n1\n"))
+        .extracting(NewTask::getId)
+        .containsExactly(
+            "4383895501481ac7698b52f6-1",
+            "bf9b4d9b41185fb866f40719-1",
+            "4383895501481ac7698b52f6-2");
+  }
+
+  @ParameterizedTest
   @MethodSource
   void ambiguousTables(String table, String cause, String option) {
-    assertRefused(check(table), cause, option);
+    assertRefused(headed(table), cause, option);
   }
 
   @ParameterizedTest
@@ -282,8 +357,8 @@ class ImportReadingTest extends CommandTest {
   void aDamagedNameIsRefusedUnlessTrusted(String name) {
     for (String field : List.of("id", "lock")) {
       String table = "%s,sku\n\"%s\",a\n".formatted(field, name);
-      assertRefused(check(table), "line 2: `" + field + "`", "--trust-names");
-      assertThat(check(table, "--trust-names").exitCode()).isZero();
+      assertRefused(headed(table), "line 2: `" + field + "`", "--trust-names");
+      assertThat(headed(table, "--trust-names").exitCode()).isZero();
     }
   }
 
@@ -305,8 +380,8 @@ class ImportReadingTest extends CommandTest {
   void twoSpellingsOfANameAreRefusedUnlessTrusted(String field, String one, String other) {
     String table = "%s,sku\n%s,a\n%s,b\n".formatted(field, one, other);
 
-    assertRefused(check(table), "line 3: Its " + field, "on line 2", "--trust-names");
-    assertThat(check(table, "--trust-names").exitCode()).isZero();
+    assertRefused(headed(table), "line 3: Its " + field, "on line 2", "--trust-names");
+    assertThat(headed(table, "--trust-names").exitCode()).isZero();
   }
 
   @ParameterizedTest
@@ -328,7 +403,6 @@ class ImportReadingTest extends CommandTest {
         "id,priority,lock\no1,1,p1,\no2,2,p2,\n",
         "id,lock,note\no1,p1,\"Two\nlines, here\"\no2,p2,x\n",
         "sku,qty,lock\nColgate Total,4,p1\nNut,5,\n",
-        "sku,qty\nTotal,1\nShell,2\n",
         "sku,qty,lock\nColgate Total,4,\nNut,5,p1\n",
         "sku,qty,lock\nNut,4,p1\nColgate Total,4,\n",
         "type,bin,lock\nPick,12-03,P1\nCycle count,12-04,\n",
@@ -338,7 +412,6 @@ class ImportReadingTest extends CommandTest {
         "id,item\n1,Colgate Total\n2,Colgate\n",
         "lock,qty\nP1,1\n,1\n",
         "sku,qty,note\n100234,1,fragile\n100234,1,\n",
-        "note,qty\nfragile,1\n,2\n",
         "id,item\no1,\"Nut, large\",\no2,\"Bolt, small\",\n",
         "\"id\",\"address\"\n\"1\",\"12 Main St\nLeeds,LS1\"\n\"2\",\"x\"\n",
         "id,address,qty,lock\n1,\"12 Main St,Flat 2\nLeeds,LS1 4AB\",2,P1\n2,x,1,P2\n",
@@ -350,25 +423,9 @@ class ImportReadingTest extends CommandTest {
         "payload\n\"{\"\"id\"\": 1, \"\"lock\"\": 2}\"\n\"[1, 2]\"\n"
       })
   void anOrdinaryTableIsNotRefused(String table) {
-    Outcome outcome = check(table);
+    Outcome outcome = headed(table);
 
     assertThat(outcome.out()).as(outcome.err()).contains("2 tasks were valid");
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "location,sku,qty\nA-01-2-B,S1,1\nRECV-001,S2,2\n12-A-004,S3,3\n",
-        "location\nA-01-2-B\nRECV-001\n12-A-004\n",
-        "serial,dock\nA1B2C3,1\n9XK22Z,2\nQQ7781,3\n",
-        "shipment,carrier\nSH-1001,DHL\n"
-      })
-  void aHeaderAboveCodesIsFound(String table) {
-    Outcome outcome = check(table);
-
-    assertThat(outcome.out())
-        .as(outcome.err())
-        .contains("Rows: %d.".formatted(table.lines().count() - 1));
   }
 
   @Test
@@ -390,17 +447,15 @@ class ImportReadingTest extends CommandTest {
 
   @Test
   void everyLineThatIsNoTaskIsCounted() {
-    String table =
-        "Monday\nDock 3\nid,sku,note\n--,--,--\no1,a,\"x\ny\"\n\n,,\nid,sku,note\no2,b,z\n";
+    String table = "Monday\nDock 3\nid,sku,note\no1,a,\"x\ny\"\n\n,,\nid,sku,note\no2,b,z\n";
 
     assertThat(check(table, "--header-line=3").err())
         .contains(
             "above the header, passed over: 2, the first on line 1",
             "read as the header: 1, the first on line 3",
-            "dashes, passed over: 1, the first on line 4",
-            "quoted cell: 1, the first on line 6",
-            "Blank lines, passed over: 2, the first on line 7",
-            "repeat the header, passed over: 1, the first on line 9");
+            "quoted cell: 1, the first on line 5",
+            "Blank lines, passed over: 2, the first on line 6",
+            "repeat the header, passed over: 1, the first on line 8");
   }
 
   @Test
@@ -415,17 +470,14 @@ class ImportReadingTest extends CommandTest {
 
   @Test
   void numbersThatAddUpByChanceAreNoTotal() {
-    assertThat(check("id,lock\n1,p1\n2,p2\n3,\n").exitCode()).isZero();
-    assertThat(check("sku,qty,lock\n1001,1,p1\n1002,2,p2\n1003,3,\n").exitCode()).isZero();
+    assertThat(headed("id,lock\n1,p1\n2,p2\n3,\n").exitCode()).isZero();
+    assertThat(headed("sku,qty,lock\n1001,1,p1\n1002,2,p2\n1003,3,\n").exitCode()).isZero();
   }
 
   @ParameterizedTest
   @ValueSource(
       strings = {
         "lock,sku,priority\nP-1,100234,0\nP-2,100871,0\n,100555,0\n",
-        "note,qty\nfragile,1\n,1\nheavy,3\n",
-        "note,qty\n,1\nfragile,1\n,7\n",
-        "note,qty\nfragile,4\nheavy,5\n,3\n",
         "lock,qty\nP-1,4\nP-2,5\n,12\n",
         "lock,priority\nP-1,0\nP-2,0\n,0\n",
         "lock,sku,qty\nP-1,100234,1\nP-2,100871,1\n,100555,2\n",
@@ -437,7 +489,7 @@ class ImportReadingTest extends CommandTest {
         "bin,lock\nBIN 1,P1\nBIN 2,P2\nBIN 3,\n"
       })
   void aRowWithoutALockIsNoTotal(String table) {
-    Outcome outcome = check(table);
+    Outcome outcome = headed(table);
 
     assertThat(outcome.out()).as(outcome.err()).contains("3 tasks were valid");
   }
@@ -460,7 +512,7 @@ class ImportReadingTest extends CommandTest {
   void aBareSumIsFoundHoweverItsNumbersAreWritten(String first, String second, String sum) {
     String table = "sku;value\nS-1;%s\nS-2;%s\n;%s\n".formatted(first, second, sum);
 
-    assertRefused(check(table), "line 4: It looks like a total");
+    assertRefused(headed(table), "line 4: It looks like a total");
   }
 
   @ParameterizedTest
@@ -478,50 +530,26 @@ class ImportReadingTest extends CommandTest {
   void aTotalIsFoundAmongTheRows(String total) {
     String table = "sku,bin,qty,price\nS-1,A,2,1.5\nS-1,A,3,2\n%s\nS-2,B,4,1\n".formatted(total);
 
-    assertRefused(check(table), "line 4: It looks like a total", "1 row is bad");
-  }
-
-  @Test
-  void aCellOfSeveralLinesBeginsNoBlockToSumUp() {
-    assertThat(check("note,qty\n\"a\nb\",9\nc,1\nd,1\n,2\n").out()).contains("4 tasks were valid");
+    assertRefused(headed(table), "line 4: It looks like a total", "1 row is bad");
   }
 
   @Test
   void aSubtotalIsFoundAboveItsRows() {
     String table = "sku,bin,qty\nS-1 Total,,5\nS-1,A,2\nS-1,B,3\n";
 
-    assertRefused(check(table), "Line 2 above it looks like a total", "--literal 'S-1 Total'");
-    assertThat(check(table, "--literal=S-1 Total").exitCode()).isZero();
-  }
-
-  @Test
-  void aFirstTaskWithTheWordOfAHeadingIsRefused() {
-    String table = "move,item,north\nload,crate,south\n";
-
-    assertRefused(check(table), "line 1 may be a task");
-    assertThat(check(table, "--header-line=1").out()).contains("1 task was valid");
+    assertRefused(headed(table), "Line 2 above it looks like a total", "--literal 'S-1 Total'");
+    assertThat(headed(table, "--literal=S-1 Total").exitCode()).isZero();
   }
 
   @ParameterizedTest
   @ValueSource(strings = {",12", ",7"})
   void aBareSumThatNoLongerAddsUpIsRefused(String total) {
-    assertRefused(check("sku,qty\nS-1,4\nS-2,5\n%s\n".formatted(total)), "line 4 looks like");
+    assertRefused(headed("sku,qty\nS-1,4\nS-2,5\n%s\n".formatted(total)), "line 4: It looks like");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the same text is a table whose header names its columns",
-      withExceptions = AssertionError.class)
-  void aFirstTaskOfWordsAboveCodesIsRefused() {
-    assertRefused(check("Dock,pick\nD4,pack\n"), "line 1 may be a task");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the same text is a task with an empty cell",
-      withExceptions = AssertionError.class)
   void aSumAmongTheRowsThatNoLongerAddsUpIsRefused() {
-    assertRefused(check("sku,qty\nS-1,4\nS-2,5\n,12\nS-3,1\n"), "line 4");
+    assertRefused(headed("sku,qty\nS-1,4\nS-2,5\n,12\nS-3,1\n"), "line 4");
   }
 
   @Test
@@ -531,74 +559,42 @@ class ImportReadingTest extends CommandTest {
     assertThat(check(table).exitCode()).isZero();
   }
 
-  @Test
-  void aSecondLineOfADrawnCellIsNoTask() {
-    String drawn = " sku | note\n-----+------\n S-1 | cold+\n     | wet\n S-2 | dry\n";
-
-    assertRefused(check(drawn), "line 4", "the rest of a cell");
-    assertThat(check(drawn.replace("     | wet", " S-3 |")).exitCode()).isZero();
-  }
-
-  @Test
-  void norIsOneInTheFirstColumn() {
-    String drawn =
-        """
-        | address    | sku | qty |
-        |------------|-----|-----|
-        | 12 Main St | S-1 | 4   |
-        | Leeds      |     |     |
-        | 7 High St  | S-2 | 2   |
-        """;
-
-    assertRefused(check(drawn), "line 4", "the rest of a cell");
-    assertThat(check(drawn.replace("|     |     |", "| S-3 |     |")).exitCode()).isZero();
-    assertRefused(check(drawn.replace("Leeds      |     |", "           | wet | dry")), "line 4");
-  }
-
   @ParameterizedTest
   @ValueSource(strings = {"id", "lock", "reply_to"})
   void aDittoMarkIsNoName(String field) {
     String table = field + ",note\nsame,\"\"\"\"\n%s,same\n";
 
-    assertRefused(check(table.formatted("\"\"\"\"")), "line 3", "ditto mark");
-    assertRefused(check(table.formatted("〃")), "line 3", "ditto mark");
-    assertThat(check(table.formatted("p2")).exitCode()).isZero();
-  }
-
-  @Test
-  void aShortMarkdownRuleIsNoTask() {
-    assertThat(check("| sku | qty |\n|:-:|-:|\n| S-1 | 4 |\n").out()).contains("Rows: 1.");
-  }
-
-  @Test
-  void columnsThatOnlySpacesPartAreRefused() {
-    String table = "sku  qty\n---  ---\nS-1  4\n";
-
-    assertRefused(check(table, "--header-line=1"), "line 2", "lined up with spaces");
+    assertRefused(headed(table.formatted("\"\"\"\"")), "line 3", "ditto mark");
+    assertRefused(headed(table.formatted("〃")), "line 3", "ditto mark");
+    assertThat(headed(table.formatted("p2")).exitCode()).isZero();
   }
 
   @Test
   void aShellsFooterAmongRowsOfOneColumnIsNoTask() {
-    assertRefused(check("sku\nS-1\n(1 row)\nsku\nS-2\n"), "line 3", "a total");
-    assertThat(check("sku\nS-1\nsum\nS-2\n").exitCode()).isZero();
+    assertRefused(headed("sku\nS-1\n(1 row)\nsku\nS-2\n"), "line 3", "a total");
   }
 
-  @Test
-  void aLoneFirstCellIsRefusedUnlessItsNeighboursAreSurelyNull() {
-    String psql = " address | qty\n---------+-----\n Main St | 4\n Leeds   |\n High St | 2\n";
-
-    assertRefused(check("|address|qty|\n|--|--|\n|Main St|4|\n|Leeds||\n"), "line 4", "the rest");
-    assertRefused(check(psql.replace("Main St ", "Main St+")), "line 4", "the rest");
-    assertThat(check(psql).out()).contains("Rows: 3.");
+  @ParameterizedTest
+  @ValueSource(strings = {"sku,qty\nTotal,1\nShell,2\n", "note,qty\nfragile,1\n,2\n"})
+  void aTaskThatIsWrittenLikeATotalNeedsTheOption(String table) {
+    assertRefused(headed(table), "looks like a total", "--no-totals");
+    assertThat(headed(table, "--no-totals").out()).contains("2 tasks were valid");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "the same text is a task with an empty cell",
-      withExceptions = AssertionError.class)
-  void secondLinesOfTwoDrawnCellsAreRefused() {
-    assertRefused(
-        check("|address|note|qty|\n|--|--|--|\n|Main St|cold|4|\n|Leeds|wet||\n"), "line 4");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "|address|note|qty|\n|--|--|--|\n|Main St|cold|4|\n|Leeds|wet||\n",
+        "| id | qty |\n|:-:|-:|\n| o1 | 4 |\n",
+        " id | note\n-----+------\n o1 | cold+\n     | wet\n",
+        "| id | qty |\n+----+-----+\n| o1 | 4   |\n",
+        "│ id │ qty │\n├────┼─────┤\n│ o1 │ 4   │\n",
+        "id,qty\n--,---\no1,4\n",
+        "sku  qty\n---  ---\nS-1  4\n"
+      })
+  void aDrawnTableIsRefused(String table) {
+    assertRefused(check(table), "line 2 is a drawn rule", "as CSV");
+    assertRefused(headed(table), "line 2 is a drawn rule", "as CSV");
   }
 
   @Test
@@ -612,8 +608,8 @@ class ImportReadingTest extends CommandTest {
   void locksThatCountFromZeroAreAllLocks() {
     String rows = IntStream.range(0, 20_000).mapToObj(i -> i % 9_000 + "\n").collect(joining());
 
-    assertThat(check("lock\n" + rows).out()).contains("With a lock: 20,000");
-    assertRefused(check("lock\n" + rows + "08999\n"), "line 20002", "on line 9001");
+    assertThat(headed("lock\n" + rows).out()).contains("With a lock: 20,000");
+    assertRefused(headed("lock\n" + rows + "08999\n"), "line 20002", "on line 9001");
   }
 
   @Test
@@ -673,8 +669,15 @@ class ImportReadingTest extends CommandTest {
     return load(text, "--dry-run", options);
   }
 
+  private static Outcome headed(String text, String... options) {
+    return check(
+        text,
+        Stream.concat(Stream.of(options), Stream.of("--header-line=1")).toArray(String[]::new));
+  }
+
   private static Outcome load(String text, String target, String... options) {
-    List<String> args = new ArrayList<>(List.of("import", "-", "--zone=z", "--queue=q", target));
+    List<String> args =
+        new ArrayList<>(List.of("import", "-", "--zone=z", "--queue=q", "--label=l", target));
     args.addAll(List.of(options));
     if (!args.contains("--format=jsonl")) {
       args.add("--format=csv");

@@ -55,8 +55,9 @@ class OneNodeTest {
             .mapToObj(i -> "{\"zone\": \"order-%d\", \"payload\": %d}\n".formatted(i % 3, i / 3))
             .collect(joining());
 
-    assertThat(load("a.jsonl", rows, "--queue q").out()).contains("7,500 tasks were added");
-    assertThat(load("b.jsonl", rows.replace("\n", "\r\n\r\n"), "--queue q --json").out())
+    assertThat(load("a.jsonl", rows, "--queue q --label a").out())
+        .contains("7,500 tasks were added");
+    assertThat(load("b.jsonl", rows.replace("\n", "\r\n\r\n"), "--queue q --label a --json").out())
         .contains("\"created\":0,\"existing\":7500");
 
     List<Integer> payloads = new ArrayList<>();
@@ -70,14 +71,14 @@ class OneNodeTest {
   }
 
   @Test
-  void equalRowsAreDifferentTasksInOneFileAndInAnother() throws IOException {
-    String options = "--zone equal --queue q --format payloads";
-    assertThat(load("a", "1\n1\n", options).out()).contains("2 tasks were added");
-    assertThat(load("a", "1\n1\n2\n", options).out()).contains("3 tasks were added");
-    assertThat(load("a", "1\n1\n", options).out())
-        .contains("2 tasks were there already, the first on line 1");
-    assertThat(load("a", "1\n1\n", options + " --label tuesday").out())
-        .contains("2 tasks were added");
+  void aLabelledFileThatIsEditedAddsOnlyItsNewRows() throws IOException {
+    String options = "--zone equal --queue q --format payloads --label ";
+    assertThat(load("a", "1\n1\n", options + "monday").out()).contains("2 tasks were added");
+    assertThat(load("b", "2\n1\n1\n1\n", options + "monday").out())
+        .contains("2 tasks were added. 2 tasks were there already, the first on line 2");
+    assertThat(load("a", "1\n1\n", options + "tuesday").out()).contains("2 tasks were added");
+    assertThat(load("a", "1\n", options.replace(" q ", " r ") + "monday").out())
+        .contains("1 task was added");
   }
 
   @Test
@@ -100,7 +101,7 @@ class OneNodeTest {
             "line 3: The id 'gone' in taken is that of a cancelled task.",
             "line 4: The id 'moved' in taken is that of a ready task with another payload or lock.",
             "--reopen-cancelled",
-            "from a file of their own");
+            "give those rows other ids");
     assertThat(load("taken.csv", table, options).exitCode()).isEqualTo(ExitCode.REFUSED.number());
     assertThat(load("taken.csv", table, options + " --reopen-cancelled").out())
         .contains("1 task was added. 2 tasks were there already");
@@ -137,7 +138,7 @@ class OneNodeTest {
 
   @Test
   void aQuoteThatNeverEndsDoesNotSwallowTheRest() throws IOException {
-    assertThat(load("open.csv", "a\n1\n\"2\n3\n", "--zone open --queue q").err())
+    assertThat(load("open.csv", "id\n1\n\"2\n3\n", "--zone open --queue q").err())
         .contains("line 3: Missing closing quote");
   }
 
@@ -151,8 +152,8 @@ class OneNodeTest {
 
   @Test
   void aTotalIsNotATask() throws IOException {
-    assertThat(load("sum.csv", "bin,kg\nA,1\nTotal,1\n", "--zone sum --queue q").err())
-        .contains("line 3 looks like a total");
+    assertThat(load("sum.csv", "id,kg\nA,1\nTotal,1\n", "--zone sum --queue q").err())
+        .contains("line 3: It looks like a total");
   }
 
   @Test
@@ -182,7 +183,7 @@ class OneNodeTest {
             scratch.resolve("latin"),
             "{\"payload\": 1}\n{\"id\": \"é\", \"payload\": [1.10, 12345678901234567890]}",
             ISO_8859_1);
-    String command = "import " + file + " --zone latin --queue q";
+    String command = "import " + file + " --zone latin --queue q --label a";
 
     assertThat(viewq(command).err()).contains("line 2: ", "--encoding");
     assertThat(viewq(command + " --encoding latin1").exitCode()).isZero();
@@ -258,7 +259,7 @@ class OneNodeTest {
     assertThat(conflict.out()).contains("\"created\":false,\"state\":\"ready\",\"conflict\":true");
     assertThat(conflict.err()).contains("'t'", "another payload or lock");
 
-    viewq("cancel repeats t");
+    assertThat(viewq("cancel repeats t").out()).isEqualTo("cancelled\n");
     Outcome cancelled = viewq(enqueue);
     assertThat(cancelled.exitCode()).isEqualTo(3);
     assertThat(cancelled.err()).contains("cancelled task", "--reopen-cancelled");
@@ -270,7 +271,7 @@ class OneNodeTest {
   void aReleaseSaysWhyItCancelled() {
     viewq("enqueue recalled pick null --id t");
     viewq("claim recalled pick --worker robot");
-    viewq("cancel recalled t");
+    assertThat(viewq("cancel recalled t").out()).isEqualTo("claimed, cancel requested\n");
 
     assertThat(viewq("release recalled t --if-holder robot").err())
         .contains("cancellation had been requested");
@@ -299,7 +300,7 @@ class OneNodeTest {
     Address address = cluster.nodes().getFirst().address();
     String other = scratch.resolve("other").toString();
     CommandTest.run("init", other, "--nodes", address.toString());
-    Path rows = Files.writeString(scratch.resolve("lost.csv"), "zone,queue,bin\nlost,q,A\n");
+    Path rows = Files.writeString(scratch.resolve("lost.csv"), "zone,queue,id\nlost,q,A\n");
 
     for (String line :
         List.of("enqueue lost q 1", "import " + rows, "status", "cluster rebalance")) {

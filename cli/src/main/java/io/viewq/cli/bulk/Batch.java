@@ -12,20 +12,22 @@ record Batch(Destination destination, int count, byte[] encodedRows) {
   /**
    * A valid task.
    *
-   * @param number counts the file's tasks from 1, so blank lines do not change it
+   * @param copy counts equal rows without an id, from 1
    */
-  record Row(long line, long number, NewTask task) {
-    /** What precedes the task. */
-    static final int HEAD_BYTES = 2 * Long.BYTES + Integer.BYTES;
-
-    byte[] encode() {
+  record Row(long line, int copy, NewTask task) {
+    /** The copy is left open, since rows are encoded in parallel but counted in order. */
+    static byte[] encode(long line, NewTask task) {
       byte[] encoded = task.toByteArray();
-      return ByteBuffer.allocate(HEAD_BYTES + encoded.length)
+      return ByteBuffer.allocate(Long.BYTES + 2 * Integer.BYTES + encoded.length)
           .putLong(line)
-          .putLong(number)
+          .putInt(0)
           .putInt(encoded.length)
           .put(encoded)
           .array();
+    }
+
+    static void setCopy(byte[] encoded, int copy) {
+      ByteBuffer.wrap(encoded).putInt(Long.BYTES, copy);
     }
   }
 
@@ -33,9 +35,9 @@ record Batch(Destination destination, int count, byte[] encodedRows) {
     List<Row> rows = new ArrayList<>(count);
     for (ByteBuffer in = ByteBuffer.wrap(encodedRows); in.hasRemaining(); ) {
       long line = in.getLong();
-      long number = in.getLong();
+      int copy = in.getInt();
       int length = in.getInt();
-      rows.add(new Row(line, number, taskAt(in.position(), length)));
+      rows.add(new Row(line, copy, taskAt(in.position(), length)));
       in.position(in.position() + length);
     }
     return rows;

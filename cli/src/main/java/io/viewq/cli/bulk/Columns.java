@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -37,7 +37,7 @@ final class Columns {
   private final List<String> header;
   private final Destination defaults;
   private final Map<Field, Integer> taskFields = new EnumMap<>(Field.class);
-  private final Map<String, Integer> payloadFields = new LinkedHashMap<>();
+  private final SequencedMap<String, Integer> payloadFields = new LinkedHashMap<>();
 
   /** The columns whose use an option has settled. */
   private final Set<Integer> settled = new HashSet<>();
@@ -77,29 +77,40 @@ final class Columns {
     return List.copyOf(payloadFields.keySet());
   }
 
-  /** Returns whether the column is a part of the payload, which rows seldom leave out. */
-  boolean isInPayload(int column) {
-    return payloadFields.containsValue(column);
+  /** Returns whether the row has an id, other than the cell that may label it as a total. */
+  boolean hasIdBeside(String label, List<String> cells) {
+    String id = cell(Field.ID, cells);
+    return id != null && !id.equals(label) && !Values.isPlaceholder(id);
   }
 
-  /** Returns the row's id, or an empty one. */
-  String idOf(List<String> cells) {
-    return Objects.requireNonNullElse(cell(Field.ID, cells), "");
+  /** Returns whether the payload's first column is empty in the row, but not in the one above. */
+  boolean lacksFirstOfPayload(List<String> cells, List<String> above) {
+    int column = payloadFields.isEmpty() ? cells.size() : payloadFields.firstEntry().getValue();
+    return column < Math.min(cells.size(), above.size())
+        && !Spelling.hasLetterOrDigit(cells.get(column))
+        && Spelling.hasLetterOrDigit(above.get(column));
   }
 
-  Source.Parsed parse(List<String> cells, Values values) throws InvalidRequestException {
+  void requireId() {
+    if (!taskFields.containsKey(Field.ID)) {
+      throw refusal(
+          "No column is named `id`. If one tells the tasks apart, give --map 'COLUMN=id'. Otherwise give "
+              + Intake.LABEL_ADVICE);
+    }
+  }
+
+  Source.Parsed parse(List<String> cells) throws InvalidRequestException {
     checkWidth(cells);
-    OptionalLong priority = values.integer(Field.PRIORITY, cell(Field.PRIORITY, cells));
-    NewTask.Builder task =
-        NewTask.newBuilder()
-            .setPayload(ByteString.copyFromUtf8(payload(cells)))
-            .setPriority(priority.orElse(0))
-            .setDelayMs(values.integer(Field.DELAY_MS, cell(Field.DELAY_MS, cells)).orElse(0));
+    NewTask.Builder task = NewTask.newBuilder().setPayload(ByteString.copyFromUtf8(payload(cells)));
     Optional.ofNullable(cell(Field.ID, cells)).ifPresent(task::setId);
     Optional.ofNullable(cell(Field.LOCK, cells)).ifPresent(task::setLock);
     Optional.ofNullable(cell(Field.REPLY_TO, cells)).ifPresent(task::setReplyTo);
     return new Source.Parsed(
-        cell(Field.ZONE, cells), cell(Field.QUEUE, cells), task, priority.isPresent());
+        cell(Field.ZONE, cells),
+        cell(Field.QUEUE, cells),
+        task,
+        cell(Field.PRIORITY, cells),
+        cell(Field.DELAY_MS, cells));
   }
 
   /** A warehouse's own column Zone, of freezers and docks, would override all of --zone. */

@@ -23,12 +23,10 @@ final class Csv implements Source {
       Pattern.compile("(?i)|-|[(\\[][^\\d]+[)\\]]|ms|s|kg|g|lbs?|[cm]?m|pcs|units?|%|[€$]|eur|usd");
 
   /** Database shells and Markdown draw such a line under the header. */
-  private static final Pattern RULE = Pattern.compile("[-:+=]*");
+  private static final Pattern RULE = Pattern.compile("[-:+=| \\p{InBoxDrawing}]*");
 
-  /** In Markdown, one dash is enough beside a colon that aligns the column. */
-  private static final Pattern ALIGNED_RULE = Pattern.compile(":-+:?|-+:");
-
-  private static final Pattern SPACED_RULE = Pattern.compile("-+( +-+)+");
+  /** One dash is only a placeholder, unless a colon beside it aligns a column of Markdown. */
+  private static final Pattern STROKE = Pattern.compile("--|==|:-|-:|[─═]");
 
   private final PassedOver passedOver = new PassedOver();
   private final Records records;
@@ -37,39 +35,30 @@ final class Csv implements Source {
   private final List<String> header;
   private final Set<String> headings = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
   private final Columns columns;
-  private final Totals totals;
   private final Widths widths;
+  private final boolean mayHaveTotals;
   private @Nullable Unparsed last;
-  private boolean isDrawn;
-  private boolean isMarkdown;
 
-  Csv(BufferedReader text, TableOptions options, Values values, Destination defaults)
+  Csv(
+      BufferedReader text,
+      TableOptions options,
+      Values values,
+      Destination defaults,
+      boolean needsIds)
       throws IOException {
-    int skipped = 0;
-    while (skipped + 1 < options.headerLine.orElse(1) && text.readLine() != null) {
-      skipped++;
-    }
-    Header top = new Header(text, skipped, options::isKnown);
-    boolean mustFindHeader = options.headerLine.isEmpty() && options.names.isEmpty();
-    if (mustFindHeader) {
-      top.checkNothingAbove();
-    }
-    if (top.declaresDelimiter() && text.readLine() != null) {
-      skipped++;
-    }
+    Header top = new Header(text, options);
+    long skipped = top.linesAbove();
     passedOver.add(Kind.ABOVE_HEADER, 1, skipped);
     this.values = values;
-    this.delimiter = options.delimiter().orElseGet(top::delimiter);
+    this.delimiter = top.delimiter();
     this.records =
-        new Records(text, delimiter, top.pads(delimiter), options.quotes, skipped, passedOver);
+        new Records(text, delimiter, top.isPadded(), options.quotes, skipped, passedOver);
     boolean hasHeader = options.names.isEmpty() || options.headerLine.isPresent();
     Unparsed first = hasHeader ? records.next() : new Unparsed(skipped + 1, options.names);
     if (first == null) {
       throw usage("the file is empty; its first row must name the columns");
     }
-    if (mustFindHeader) {
-      top.checkIsHeader(first, delimiter);
-    }
+    Header.checkDecoded(first.line(), first.cells());
     if (hasHeader) {
       passedOver.add(Kind.HEADER, first.line(), 1);
     }
@@ -77,7 +66,10 @@ final class Csv implements Source {
     headings.addAll(header);
     List<String> names = options.names.isEmpty() ? header : options.names;
     this.columns = new Columns(first.line(), names, options, defaults);
-    this.totals = new Totals(columns);
+    if (needsIds) {
+      columns.requireId();
+    }
+    this.mayHaveTotals = !options.hasNoTotals;
     boolean mayLeaveCommasBare =
         delimiter == ',' && !options.quotes.equals(Optional.of(Quotes.CSV));
     this.widths = new Widths(names.size(), mayLeaveCommasBare && top.mayAllRowsHaveStrayCommas());
@@ -86,78 +78,47 @@ final class Csv implements Source {
   @Override
   public @Nullable Unparsed next() {
     Unparsed row = records.next();
-    while (row != null && passesOver(row)) {
+    // Joining files leaves repeated headers behind.
+    while (row != null && Records.areAlike(row.cells(), header) && !isLiteral(row.cells())) {
+      passedOver.add(Kind.REPEATED_HEADER, row.line(), 1);
       row = records.next();
     }
-    if (last != null
-        && last.problem() == null
-        && (row == null || Totals.isFooter(last.cells()))
-        && isClosingTotal(last.cells())) {
-      throw usage(
-          "line %d looks like a total, not a task. %s"
-              .formatted(last.line(), removeOrKeep(last.cells())));
-    }
-    if (row != null && last == null && isUnits(row.cells())) {
-      throw usage(
-          "line %d looks like units, not a task. %s"
-              .formatted(row.line(), removeOrKeep(row.cells())));
-    }
-    if (row != null && last == null && isSpacedRule(row.cells())) {
-      throw usage(
-          "line %d looks like the rule over columns that are lined up with spaces. Export the table as CSV, or give --literal '%s' if it is a task."
-              .formatted(row.line(), label(row.cells())));
+    if (row != null) {
+      checkIsNoRule(row.line(), row.cells());
     }
     last = row == null ? null : new Unparsed(row.line(), row.cells(), problemOf(row));
     return last;
   }
 
-  /** Joining files leaves repeated headers behind. */
-  private boolean passesOver(Unparsed row) {
-    boolean isHeader = isHeader(row.cells());
-    if ((!isHeader && !isRule(row.cells())) || values.isLiteral(label(row.cells()))) {
-      return false;
+  /** In a drawn table, the second line of a cell cannot be told from a row with empty cells. */
+  static void checkIsNoRule(long line, List<String> cells) {
+    if (!Spelling.hasLetterOrDigit(cells.getFirst())
+        && cells.stream().allMatch(RULE.asMatchPredicate())
+        && cells.stream().anyMatch(STROKE.asPredicate())) {
+      throw usage(
+          "line %d is a drawn rule. In a table that is drawn for reading, one task can take several lines. Export it as CSV, or remove the rules if each task has one line."
+              .formatted(line));
     }
-    isDrawn |= !isHeader && delimiter == '|';
-    // The rules of psql and mysql have + between the columns, and so are one cell.
-    isMarkdown |= !isHeader && filled(row.cells()) > 1;
-    passedOver.add(isHeader ? Kind.REPEATED_HEADER : Kind.RULE, row.line(), 1);
-    return true;
   }
 
   private @Nullable String problemOf(Unparsed row) {
     List<String> cells = row.cells();
-    if (totals.mayBeTotal(row) && !values.isLiteral(label(cells))) {
-      return "It looks like a total, not a task. " + removeOrKeep(cells);
+    if (last == null && isUnits(cells)) {
+      return "It looks like units, not a task. " + removeOrKeep(cells);
     }
-    if (last != null
+    List<String> above = last == null ? List.of() : last.cells();
+    if (mayHaveTotals && Totals.mayBeTotal(cells, above, columns) && !isLiteral(cells)) {
+      return "It looks like a total, not a task. " + removeTotal(cells);
+    }
+    if (mayHaveTotals
+        && last != null
         && last.problem() == null
-        && totals.isSubtotalOf(last.cells(), cells)
-        && !values.isLiteral(label(last.cells()))) {
+        && Totals.isSubtotalOf(above, cells, columns)
+        && !isLiteral(above)) {
       return "Line %d above it looks like a total, not a task. %s"
-          .formatted(last.line(), removeOrKeep(last.cells()));
-    }
-    if (last != null && mayContinue(last.cells(), cells) && !values.isLiteral(label(cells))) {
-      return "It may be the rest of a cell of the row above. Export the table as CSV, or give"
-          + " --literal '%s' if it is a task.".formatted(label(cells));
+          .formatted(last.line(), removeTotal(above));
     }
     return widths.problemOf(row);
-  }
-
-  /** A database shell draws a cell's further lines as rows whose other cells are empty. */
-  private boolean mayContinue(List<String> above, List<String> cells) {
-    return isDrawn
-        && (cells.indexOf(label(cells)) > above.indexOf(label(above))
-            || 2 * filled(cells) < filled(above)
-            || (filled(cells) == 1 && filled(above) > 1 && mayHaveMoreLines(label(above))));
-  }
-
-  /** Markdown gives no sign that a cell goes on, whereas psql ends the line with a plus. */
-  private boolean mayHaveMoreLines(String cell) {
-    return isMarkdown || cell.endsWith("+");
-  }
-
-  private static long filled(List<String> cells) {
-    return cells.stream().filter(cell -> !cell.isEmpty()).count();
   }
 
   @Override
@@ -167,7 +128,7 @@ final class Csv implements Source {
           "It looks like another header, unlike the first. Import each table by itself. "
               + removeOrKeep(cells));
     }
-    return columns.parse(cells, values);
+    return columns.parse(cells);
   }
 
   @Override
@@ -188,43 +149,26 @@ final class Csv implements Source {
     return notes;
   }
 
-  private boolean isHeader(List<String> cells) {
-    boolean isSame = cells.size() == header.size();
-    for (int i = 0; isSame && i < cells.size(); i++) {
-      isSame = Spelling.visible(cells.get(i)).equalsIgnoreCase(header.get(i));
-    }
-    return isSame;
-  }
-
   private boolean repeatsHeadings(List<String> cells) {
     int repeated = 0;
     for (String cell : cells) {
       repeated += !cell.isEmpty() && headings.contains(cell) ? 1 : 0;
     }
-    return repeated > 1 && 2 * repeated > cells.size() && !values.isLiteral(label(cells));
-  }
-
-  private boolean isRule(List<String> cells) {
-    return (label(cells).contains("--")
-            || (delimiter == '|' && cells.stream().anyMatch(ALIGNED_RULE.asMatchPredicate())))
-        && cells.stream().allMatch(RULE.asMatchPredicate());
-  }
-
-  private boolean isSpacedRule(List<String> cells) {
-    return cells.size() == 1
-        && SPACED_RULE.matcher(label(cells)).matches()
-        && !values.isLiteral(label(cells));
-  }
-
-  private boolean isClosingTotal(List<String> cells) {
-    return (Totals.isBare(label(cells)) || totals.mayEndWithTotal())
-        && !values.isLiteral(label(cells));
+    return repeated > 1 && 2 * repeated > cells.size() && !isLiteral(cells);
   }
 
   private boolean isUnits(List<String> cells) {
     return cells.size() > 1
         && cells.stream().allMatch(UNIT.asMatchPredicate())
-        && !values.isLiteral(label(cells));
+        && !isLiteral(cells);
+  }
+
+  private boolean isLiteral(List<String> cells) {
+    return values.isLiteral(label(cells));
+  }
+
+  private static String removeTotal(List<String> cells) {
+    return removeOrKeep(cells) + " If every row is one, give --no-totals.";
   }
 
   private static String removeOrKeep(List<String> cells) {

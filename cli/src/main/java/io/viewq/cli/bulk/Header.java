@@ -1,286 +1,224 @@
 package io.viewq.cli.bulk;
 
 import static io.viewq.cli.CommandException.usage;
+import static java.util.Comparator.comparingLong;
 
+import io.viewq.cli.CommandException;
+import io.viewq.cli.bulk.Source.Unparsed;
+import io.viewq.cli.bulk.TableOptions.Quotes;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.StringReader;
 import java.nio.CharBuffer;
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Tells from a table's first lines where it begins, how it is divided and if it has a header. */
+/**
+ * Finds where a table begins and how it is divided. A line is the header only if an option says so
+ * or it names known columns, since nothing else tells a header from a task.
+ */
 final class Header {
   private static final int SAMPLE_CHARS = 1 << 16;
-  private static final int SAMPLE_LINES = 30;
-  private static final String DELIMITERS = "\t,;|";
-  private static final Pattern DELIMITER = Pattern.compile("[" + DELIMITERS + "]");
+  private static final int SAMPLE_ROWS = 30;
+  private static final List<Character> DELIMITERS = List.of('\t', ',', ';', '|');
+  private static final Pattern DELIMITER = Pattern.compile("[\t,;|]");
   private static final Pattern QUOTED = Pattern.compile("\"[^\"]*\"");
 
   /** A comma of running text, or a decimal one. */
   private static final Pattern COMMA_IN_TEXT = Pattern.compile(", \\S|(^|[, ])-?\\d+,\\d");
 
-  /** Such as address1 or Week 52 (kg). */
-  private static final Pattern NUMBERED_HEADING = Pattern.compile("\\p{L}\\D*\\d{1,4}( \\D*)?");
-
-  /** A shorter heading may be as long as all its values by chance. */
-  private static final int CODE_CHARS = 6;
-
   /** Excel reads the delimiter from such a first line. */
   private static final Pattern SEP = Pattern.compile("(?i)\"?sep=(.)\"?[,;\t ]*");
 
-  private static final Pattern USUAL_HEADING =
-      Pattern.compile(
-          "sku|qty|quantity|item|product|article|name|notes?|comment|description|text|task"
-              + "|location|from|to|source|destination|action|type|value|data"
-              + "|status|category|colou?r|size|title|address|owner|user|job");
-
-  /** These head columns of codes, but are as likely a task's word among other words. */
-  private static final Pattern THING =
-      Pattern.compile("bin|pallet|shelf|aisle|area|order|customer|message");
-
-  private final int linesSkipped;
-  private final List<String> lines;
-  private final Predicate<String> isKnown;
-
-  /**
-   * Looks at the text without consuming it.
-   *
-   * @param isKnown whether a heading is a field's name, or one that an option gives
-   */
-  Header(BufferedReader text, int linesSkipped, Predicate<String> isKnown) throws IOException {
-    CharBuffer sample = CharBuffer.allocate(SAMPLE_CHARS);
-    text.mark(SAMPLE_CHARS + 1);
-    while (sample.hasRemaining() && text.read(sample) >= 0) {}
-    text.reset();
-    this.isKnown = isKnown;
-    this.linesSkipped = linesSkipped;
-    this.lines = sample.flip().toString().lines().limit(SAMPLE_LINES).toList();
-    try {
-      Text.checkDecoded(filled().limit(1).toList());
-    } catch (InvalidRequestException e) {
-      throw usage("line %d: %s".formatted(linesSkipped + 1, e.getMessage()));
+  /** A row of the sample, as one delimiter divides it. */
+  private record Reading(char delimiter, long line, List<String> cells) {
+    long filled() {
+      return cells.stream().filter(cell -> !cell.isEmpty()).count();
     }
   }
 
-  /** Returns whether the first line only declares the delimiter. */
-  boolean declaresDelimiter() {
-    return !lines.isEmpty() && SEP.matcher(lines.getFirst()).matches();
+  private final TableOptions options;
+  private final Reading first;
+
+  /** The sample's lines from the table's first on, with their quoted cells emptied. */
+  private final List<String> bareLines;
+
+  /** Consumes the lines above the table. */
+  Header(BufferedReader text, TableOptions options) throws IOException {
+    this.options = options;
+    long skipped = skip(text, options.headerLine.orElse(1) - 1);
+    Matcher sep = SEP.matcher(peek(text).lines().findFirst().orElse(""));
+    Optional<Character> declared =
+        sep.matches() ? Optional.of(sep.group(1).charAt(0)) : Optional.empty();
+    skipped += skip(text, declared.isPresent() ? 1 : 0);
+    String sample = peek(text);
+    Optional<Character> given = options.delimiter().or(() -> declared);
+    List<Reading> rows = new ArrayList<>();
+    for (char delimiter : given.map(List::of).orElse(DELIMITERS)) {
+      rows.addAll(read(sample, delimiter, skipped));
+    }
+    rows.sort(comparingLong(Reading::line));
+    boolean mustFind = options.headerLine.isEmpty() && options.names.isEmpty() && !rows.isEmpty();
+    if (rows.isEmpty()) {
+      first = new Reading(given.orElse(','), skipped + 1, List.of());
+    } else {
+      first = bestReading(rows, (mustFind ? find(rows) : rows.getFirst()).line(), given);
+    }
+    if (mustFind) {
+      checkIsTheOnlyOne(rows);
+    }
+    // Ahead of any complaint about the headings, which would not help.
+    rows.stream()
+        .filter(row -> row.line() > first.line() && row.delimiter() == first.delimiter())
+        .forEach(row -> Csv.checkIsNoRule(row.line(), row.cells()));
+    skip(text, first.line() - 1 - skipped);
+    bareLines = QUOTED.matcher(peek(text)).replaceAll("\"").lines().limit(SAMPLE_ROWS).toList();
   }
 
-  /** Of several in the header, the delimiter is the one that sets the most known names apart. */
+  long linesAbove() {
+    return first.line() - 1;
+  }
+
   char delimiter() {
-    Matcher declared = SEP.matcher(lines.isEmpty() ? "" : lines.getFirst());
-    if (declared.matches()) {
-      return declared.group(1).charAt(0);
-    }
-    String header = filled().findFirst().orElse("");
-    List<Character> found =
-        delimitersOf(header)
-            .sorted(Comparator.comparingLong(delimiter -> -count(header, delimiter, isKnown)))
-            .toList();
-    if (found.size() > 1
-        && found.getFirst() != '\t'
-        && count(header, found.get(0), isKnown) == count(header, found.get(1), isKnown)) {
-      throw usage(
-          "line %d has both '%s' and '%s'. Give the one that divides cells as --delimiter, or --header-line if the header is further down."
-              .formatted(numberOf(header), found.get(0), found.get(1)));
-    }
-    return found.isEmpty() ? ',' : found.getFirst();
-  }
-
-  /** Refuses a title, which would be taken for the header, and make a task of the real one. */
-  void checkNothingAbove() {
-    List<String> filled = filled().toList();
-    if (filled.isEmpty()) {
-      return;
-    }
-    long known = most(filled.getFirst(), isKnown);
-    Predicate<String> isNear = isKnown.or(cell -> !Field.resembledBy(cell).isEmpty());
-    long near = most(filled.getFirst(), isNear);
-    Predicate<String> isLabel = isNear.or(Header::isUsual);
-    long labels = most(filled.getFirst(), isLabel);
-    for (String line : filled) {
-      // A task may have a cell such as lock, but hardly two, or one and no digit anywhere.
-      boolean namesMore =
-          Spelling.hasDigit(line)
-              ? most(line, isKnown) > Math.max(known, 1)
-              : most(line, isKnown) > known
-                  || (near == 0
-                      && (most(line, isNear) > 1 || most(line, isLabel) > Math.max(labels, 1)));
-      if (namesMore) {
-        throw titleAbove(line);
-      }
-    }
-    boolean isUndivided = filled.size() > 2 && delimitersOf(filled.getFirst()).findAny().isEmpty();
-    if (isUndivided
-        && filled.stream().skip(1).allMatch(line -> delimitersOf(line).findAny().isPresent())
-        && known == 0) {
-      throw titleAbove(filled.get(1));
-    }
-  }
-
-  /** Refuses a first row that may be a task, which would be lost. */
-  void checkIsHeader(Source.Unparsed first, char delimiter) {
-    List<String> headings = first.cells();
-    String headerLine = filled().findFirst().orElse("");
-    List<List<String>> below =
-        filled()
-            .filter(line -> !line.equalsIgnoreCase(headerLine))
-            .map(line -> cells(line, delimiter))
-            .toList();
-    long known = headings.stream().filter(isKnown).count();
-    long likeValues = 0;
-    // Where all is words, nothing but the headings' own sets them apart, and a task may have one.
-    boolean mayTrustOneWord =
-        below.isEmpty()
-            || below.stream().flatMap(List::stream).anyMatch(Spelling::hasDigit)
-            || 2 * headings.stream().filter(each -> isUsual(each) || isThing(each)).count()
-                >= headings.stream().filter(each -> !each.isEmpty()).count();
-    boolean hasLabel = known > 0 || headings.stream().allMatch(Header::isThing);
-    for (int i = 0; i < headings.size(); i++) {
-      int column = i;
-      String heading = headings.get(column);
-      List<String> values =
-          below.stream()
-              .filter(row -> row.size() > column)
-              .map(row -> row.get(column).strip())
-              .filter(value -> !value.isEmpty() && !Values.isPlaceholder(value))
-              .toList();
-      if (isLikeValues(heading, values)) {
-        // A header may have years or weeks for names, but hardly in its first column.
-        likeValues += column == 0 && Spelling.hasDigit(heading) ? 2 : 1;
-      } else if (!heading.isEmpty()
-          && !Spelling.hasDigit(heading)
-          && !Values.isPlaceholder(heading)) {
-        hasLabel |=
-            (mayTrustOneWord && isUsual(heading))
-                || !Field.resembledBy(heading).isEmpty()
-                || (isThing(heading) && values.stream().allMatch(Spelling::hasDigit))
-                || (areCodes(values) && !mayBeRandomCode(heading, values));
-      }
-    }
-    if (likeValues > known || !hasLabel) {
-      throw usage(
-          "line %1$d may be a task, not a header that names the columns. Name them, such as with --columns id,priority,lock,sku, or give --header-line %1$d if it is the header, or the header's line if that is further down."
-              .formatted(first.line()));
-    }
+    return first.delimiter();
   }
 
   /** Returns whether each line below the first has a comma that may be part of a cell. */
   boolean mayAllRowsHaveStrayCommas() {
-    return filled()
+    return bareLines.stream()
         .skip(1)
-        .allMatch(line -> COMMA_IN_TEXT.matcher(QUOTED.matcher(line).replaceAll("\"")).find());
+        .allMatch(line -> !Spelling.hasLetterOrDigit(line) || COMMA_IN_TEXT.matcher(line).find());
   }
 
   /** Returns whether the header or the first row has a space after its first delimiter. */
-  boolean pads(char delimiter) {
-    return filled()
+  boolean isPadded() {
+    return bareLines.stream()
         .limit(2)
-        .map(line -> QUOTED.matcher(line).replaceAll(""))
-        .anyMatch(line -> line.startsWith(delimiter + " ", line.indexOf(delimiter)));
+        .anyMatch(line -> line.startsWith(delimiter() + " ", line.indexOf(delimiter())));
   }
 
-  private static boolean isUsual(String heading) {
-    return USUAL_HEADING.matcher(Spelling.letters(heading)).matches();
-  }
-
-  private static boolean isThing(String heading) {
-    return THING.matcher(Spelling.letters(heading)).matches();
-  }
-
-  private boolean isLikeValues(String heading, List<String> values) {
-    if (!Spelling.hasDigit(heading)) {
-      return !isKnown.test(heading) && values.contains(heading);
+  static void checkDecoded(long line, List<String> cells) {
+    try {
+      Text.checkDecoded(cells);
+    } catch (InvalidRequestException e) {
+      throw usage("line %d: %s".formatted(line, e.getMessage()));
     }
-    return heading.chars().noneMatch(Character::isLetter)
-        || isAsLong(heading, values)
-        || values.stream().anyMatch(value -> form(value).equals(form(heading)))
-        || (!NUMBERED_HEADING.matcher(heading).matches() && areCodes(values));
   }
 
-  /** A short random code may lack digits by chance, so such a word proves nothing either way. */
-  private static boolean mayBeRandomCode(String heading, List<String> values) {
-    return isAsLong(heading, values) && values.stream().map(Header::form).distinct().count() > 2;
+  private Reading find(List<Reading> rows) {
+    return rows.stream().filter(this::isHeader).findFirst().orElseThrow(() -> notFound(rows));
   }
 
-  private static boolean isAsLong(String heading, List<String> values) {
-    return heading.length() >= CODE_CHARS
-        && values.stream().allMatch(value -> value.length() == heading.length())
-        && values.stream().anyMatch(Spelling::hasDigit);
+  /** A task may have one cell such as lock or zone. */
+  private boolean isHeader(Reading row) {
+    return known(row) > 1 || headings(row).anyMatch(options::marksHeader);
   }
 
-  /** Returns whether they are all numbers, or all alike and with digits, as free text is not. */
-  private static boolean areCodes(List<String> values) {
-    if (values.isEmpty() || !values.stream().allMatch(Spelling::hasDigit)) {
-      return false;
+  private long known(Reading row) {
+    return headings(row).filter(options::isKnown).count();
+  }
+
+  /** Names are compared without their punctuation, so an undivided {@code id;;} would be one. */
+  private Stream<String> headings(Reading row) {
+    return row.cells().stream()
+        .filter(cell -> options.mentions(cell) || !DELIMITER.matcher(cell).find());
+  }
+
+  /** Of several delimiters in the line, takes the one that sets the most known names apart. */
+  private Reading bestReading(List<Reading> rows, long line, Optional<Character> given) {
+    List<Reading> found =
+        rows.stream()
+            .filter(row -> row.line() == line && row.cells().size() > 1)
+            .sorted(comparingLong(row -> -known(row)))
+            .toList();
+    if (found.isEmpty()) {
+      return rows.stream()
+          .filter(row -> row.line() == line && row.delimiter() == given.orElse(','))
+          .findFirst()
+          .orElse(new Reading(given.orElse(','), line, List.of()));
     }
-    return values.stream().allMatch(value -> value.chars().noneMatch(Character::isLetter))
-        || values.stream().noneMatch(value -> value.contains(" "))
-        || (values.size() > 1 && values.stream().map(Header::form).distinct().count() == 1);
-  }
-
-  /** Returns the same for A-17 and BC-2. */
-  private static String form(String value) {
-    return value.strip().replaceAll("\\p{L}+", "a").replaceAll("\\d+", "0");
-  }
-
-  /** Lines that are as full as the supposed header may be the real one, and tasks. */
-  private RuntimeException titleAbove(String header) {
-    String first = filled().findFirst().orElseThrow();
-    Predicate<String> isFilled = cell -> !cell.isBlank();
-    if (most(first, isFilled) >= most(header, isFilled)) {
-      return usage(
-          "line %1$d looks like the header, but may be a task. Give --header-line %2$d if it is a task, or --header-line %1$d if it is the header and no line above it is a task."
-              .formatted(numberOf(header), numberOf(first)));
+    Reading best = found.getFirst();
+    if (found.size() > 1 && best.delimiter() != '\t' && known(best) == known(found.get(1))) {
+      throw usage(
+          "line %d has both '%s' and '%s'. Give the one that divides cells as --delimiter."
+              .formatted(line, best.delimiter(), found.get(1).delimiter()));
     }
+    return best;
+  }
+
+  /** A task may have the cell ID, which is also Idaho, and so may a title. */
+  private void checkIsTheOnlyOne(List<Reading> rows) {
+    for (Reading row : rows) {
+      boolean isRival =
+          row.line() < first.line()
+              ? row.delimiter() == delimiter() && row.filled() > Math.max(1, first.filled() / 2)
+              : row.line() > first.line() && namesAsMuch(row);
+      if (isRival || (row.line() < first.line() && first.filled() == 1)) {
+        throw usage(
+            "line %1$d and line %2$d could each be the header. Give --header-line %1$d if it is, or --header-line %2$d if no line above that is a task, or --columns if there is no header."
+                .formatted(Math.min(row.line(), first.line()), Math.max(row.line(), first.line())));
+      }
+    }
+  }
+
+  private boolean namesAsMuch(Reading row) {
+    boolean beginsAlike =
+        options.isKnown(row.cells().getFirst())
+            && first.cells().stream().limit(1).anyMatch(options::isKnown);
+    return known(row) > Math.max(1, known(first))
+        || (beginsAlike && isHeader(row) && !Records.areAlike(row.cells(), first.cells()));
+  }
+
+  private static CommandException notFound(List<Reading> rows) {
+    for (Reading row : rows) {
+      checkDecoded(row.line(), row.cells());
+      Csv.checkIsNoRule(row.line(), row.cells());
+    }
+    String column =
+        rows.stream()
+            .flatMap(row -> row.cells().stream())
+            .filter(cell -> !DELIMITER.matcher(cell).find())
+            .filter(cell -> Field.resembledBy(cell).equals(List.of(Field.ID)))
+            .findFirst()
+            .orElse("COLUMN");
     return usage(
-        "line %1$d looks like the header, with a title above it. Give --header-line %1$d, or the line that the header is on."
-            .formatted(numberOf(header)));
+        "line %1$d may be the header, a title or a task, since no line names a column `id`. If a column tells the tasks apart, give --map '%2$s=id'. Otherwise give --label, and --header-line %1$d or the line that the header is on. A table without a header needs --columns, such as --columns id,lock,sku."
+            .formatted(rows.getFirst().line(), column));
   }
 
-  private int numberOf(String line) {
-    return linesSkipped + lines.indexOf(line) + 1;
+  private List<Reading> read(String sample, char delimiter, long skipped) {
+    Optional<Quotes> quotes = Optional.of(options.quotes.orElse(Quotes.CSV));
+    Records records =
+        new Records(new StringReader(sample), delimiter, false, quotes, skipped, new PassedOver());
+    List<Reading> rows = new ArrayList<>();
+    try {
+      for (Unparsed row; rows.size() < SAMPLE_ROWS && (row = records.next()) != null; ) {
+        rows.add(new Reading(delimiter, row.line(), row.cells()));
+      }
+    } catch (CommandException wrongDelimiterOrEndOfSample) {
+      // If this delimiter is chosen, the table's own reading reports a fault with its line.
+    }
+    return rows;
   }
 
-  private Stream<String> filled() {
-    return lines.stream()
-        .skip(declaresDelimiter() ? 1 : 0)
-        .filter(line -> !Spelling.visible(line.replaceAll("[\"" + DELIMITERS + "]", "")).isEmpty());
+  private static String peek(BufferedReader text) throws IOException {
+    CharBuffer sample = CharBuffer.allocate(SAMPLE_CHARS);
+    text.mark(SAMPLE_CHARS + 1);
+    while (sample.hasRemaining() && text.read(sample) >= 0) {}
+    text.reset();
+    return sample.flip().toString();
   }
 
-  /** Counts a line's cells of a kind, with the delimiter that gives the most. */
-  private static long most(String line, Predicate<String> kind) {
-    return DELIMITERS.chars().mapToLong(each -> count(line, (char) each, kind)).max().orElseThrow();
-  }
-
-  private static long count(String line, char delimiter, Predicate<String> kind) {
-    return cells(line, delimiter).stream()
-        .filter(cell -> !DELIMITER.matcher(cell.strip()).find() && kind.test(cell))
-        .count();
-  }
-
-  private static Stream<Character> delimitersOf(String line) {
-    return IntStream.range(0, DELIMITERS.length())
-        .mapToObj(DELIMITERS::charAt)
-        .filter(delimiter -> cells(line, delimiter).size() > 1);
-  }
-
-  /** This is rougher than the CSV parser, which would fail on a line of another delimiter. */
-  private static List<String> cells(String line, char delimiter) {
-    String unquoted =
-        QUOTED
-            .matcher(line)
-            .replaceAll(
-                cell ->
-                    Matcher.quoteReplacement(
-                        cell.group().replaceAll("[\"" + DELIMITERS + "]", "")));
-    return List.of(unquoted.split(Pattern.quote(String.valueOf(delimiter)), -1));
+  private static long skip(BufferedReader text, long lines) throws IOException {
+    long skipped = 0;
+    while (skipped < lines && text.readLine() != null) {
+      skipped++;
+    }
+    return skipped;
   }
 }

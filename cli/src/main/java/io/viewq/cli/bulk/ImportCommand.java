@@ -36,8 +36,7 @@ import picocli.CommandLine.Spec;
     description = "Adds the tasks in a JSON Lines or CSV file. It is safe to run again.")
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 public final class ImportCommand implements Callable<Integer> {
-  private static final String RERUN =
-      "Run the same command on the unchanged file: it adds only what is missing.";
+  private static final String RERUN = "Run the same command again: it adds only what is missing.";
 
   /** Each has one thread, and is served by one thread of each node. */
   private static final int CLIENTS = 4;
@@ -58,7 +57,7 @@ public final class ImportCommand implements Callable<Integer> {
       converter = NotEmpty.class,
       paramLabel = "TEXT",
       description =
-          "Tells this import from an earlier one of the same rows, so that those without an id are added again.")
+          "Names this import, and allows rows without an id. A run with the same label adds only rows that are new or changed.")
   private String label = "";
 
   @Option(
@@ -88,24 +87,19 @@ public final class ImportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    MadeUpIds ids = new MadeUpIds(label);
     try (InputStream bytes = input.open();
         Spool spool = openSpool()) {
       if (dryRun) {
-        Summary.Counts counts = check(bytes, spool).counts();
+        Summary.Counts counts = check(bytes, ids, spool);
         print(counts, "%s valid. Nothing was sent.".formatted(tasks(counts.valid())));
         return ExitCode.OK.number();
       }
       List<ViewqClient> clients = Stream.generate(cluster::client).limit(CLIENTS).toList();
       try {
-        Intake.Contents contents = check(bytes, spool);
-        Tally.Totals totals;
-        String scope = cluster.credentials().source().clusterId() + '\n' + label;
-        try (var unfinished = new UnfinishedImports(scratch, scope, input.identity(), contents)) {
-          unfinished.begin(spool);
-          totals = send(clients, spool, contents, unfinished);
-          unfinished.finish();
-        }
-        print(new Result(totals, contents.counts()), describe(totals));
+        Summary.Counts counts = check(bytes, ids, spool);
+        Tally.Totals totals = send(clients, ids, spool, counts.valid());
+        print(new Result(totals, counts), describe(totals));
         return reportLeftOut(totals).number();
       } finally {
         clients.forEach(ViewqClient::close);
@@ -121,14 +115,14 @@ public final class ImportCommand implements Callable<Integer> {
     }
   }
 
-  private Intake.Contents check(InputStream bytes, Spool spool)
+  private Summary.Counts check(InputStream bytes, MadeUpIds ids, Spool spool)
       throws IOException, InterruptedException {
-    Source source = input.rowsOf(bytes, values);
+    Source source = input.rowsOf(bytes, values, /* needsIds= */ !ids.hasLabel());
     Intake.Contents contents;
     try (ProgressBar bar = new ProgressBar(err(), "Checking")) {
       contents =
-          new Intake(source, values, input.defaults(), spool)
-              .readAll(label, rows -> bar.show(rows, InputOptions.shareRead(bytes)));
+          new Intake(source, values, input.defaults(), ids, spool)
+              .readAll(rows -> bar.show(rows, InputOptions.shareRead(bytes)));
     }
     long bad = contents.bad().count();
     if (bad > 0) {
@@ -140,38 +134,29 @@ public final class ImportCommand implements Callable<Integer> {
     source.notes().forEach(this::note);
     values.changes().forEach(this::note);
     contents.counts().print(output.progress());
-    return contents;
+    return contents.counts();
   }
 
-  private Tally.Totals send(
-      List<ViewqClient> clients,
-      Spool spool,
-      Intake.Contents contents,
-      UnfinishedImports unfinished)
+  private Tally.Totals send(List<ViewqClient> clients, MadeUpIds ids, Spool spool, long rows)
       throws IOException, InterruptedException {
     try (ProgressBar bar = new ProgressBar(err(), "Sending");
         Parting _ = new Parting(() -> onInterrupt(bar))) {
       Upload upload =
           new Upload(
               clients,
-              contents.digest(),
+              ids,
               reopensCancelled,
               timeout,
-              tasks -> bar.show(tasks, (double) tasks / (double) contents.counts().valid()));
+              tasks -> bar.show(tasks, (double) tasks / (double) rows));
       try {
         spool.forEach(upload::send);
         upload.finish();
         return upload.tally().totals();
       } catch (ViewqException | CommandException e) {
-        boolean isDenied = e instanceof AccessException;
-        if (upload.stopAndAddedNothing(isDenied ? timeout : Duration.ZERO)) {
-          unfinished.withdraw();
-        }
         throw new CommandException(
-            isDenied ? ExitCode.DENIED : ExitCode.OUTCOME_UNKNOWN,
+            e instanceof AccessException ? ExitCode.DENIED : ExitCode.OUTCOME_UNKNOWN,
             "%s At least %d of %d tasks are in. %s"
-                .formatted(
-                    e.getMessage(), upload.tally().present(), contents.counts().valid(), RERUN));
+                .formatted(e.getMessage(), upload.tally().present(), rows, RERUN));
       }
     }
   }
@@ -214,7 +199,7 @@ public final class ImportCommand implements Callable<Integer> {
     }
     if (totals.conflicting() > 0) {
       output.warn(
-          "%s not added, because a different, unfinished task has the id. Cancel those tasks and give --reopen-cancelled, or import such rows with other ids from a file of their own. An edit of this file would add any rows without an id again."
+          "%s not added, because a different, unfinished task has the id. Cancel those tasks and give --reopen-cancelled, or give those rows other ids."
               .formatted(tasks(totals.conflicting())));
     }
     return totals.leftOut().isEmpty() ? ExitCode.OK : ExitCode.REFUSED;

@@ -8,8 +8,6 @@ import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.Charset;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import picocli.CommandLine.Mixin;
@@ -74,35 +72,17 @@ final class InputOptions {
     }
   }
 
-  /** Returns what tells this file from others, unless it is a stream. */
-  Optional<String> identity() {
-    if (file.equals("-")) {
-      return Optional.empty();
-    }
-    try {
-      // Each process has another file behind /dev/stdin. Any other link is known by its own name,
-      // since an editor may put a file in its place.
-      Path given = Path.of(file).toAbsolutePath().normalize();
-      boolean isPerProcess = given.startsWith("/dev") || given.startsWith("/proc");
-      return Optional.of(isPerProcess ? given.toRealPath() : given)
-          .filter(Files::isRegularFile)
-          .map(path -> String.join("\n", path.toString(), zone, queue));
-    } catch (IOException pipeOrDeleted) {
-      return Optional.empty();
-    }
-  }
-
   /** Returns where the rows go that do not say. */
   Destination defaults() {
     return new Destination(Spelling.visible(zone), Spelling.visible(queue));
   }
 
-  Source rowsOf(InputStream input, Values values) throws IOException {
+  Source rowsOf(InputStream input, Values values, boolean needsIds) throws IOException {
     BufferedReader text = Text.of(input, encoding);
     boolean isTable = table.anyGiven() || TABLE.matcher(file).matches();
     Format chosen = format.orElse(isTable ? Format.CSV : Format.JSONL);
     if (chosen == Format.CSV) {
-      return new Csv(text, table, values, defaults());
+      return new Csv(text, table, values, defaults(), needsIds);
     }
     if (table.anyGiven()) {
       throw usage(

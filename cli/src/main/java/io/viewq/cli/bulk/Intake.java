@@ -1,20 +1,16 @@
 package io.viewq.cli.bulk;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.protocol.wire.NewTask;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -29,24 +25,26 @@ final class Intake {
   private static final int RUN_CHARS = 1 << 18;
   private static final int RUN_ROWS = 2_048;
   private static final int RUNS_AT_ONCE = 2 * Runtime.getRuntime().availableProcessors();
-  private static final int DIGEST_BYTES = 10;
+
+  static final String LABEL_ADVICE =
+      "--label with a name for this import, such as today's date, to have ids made up from it.";
 
   /**
    * A whole file.
    *
-   * @param digest of what its rows mean, however they were written
    * @param named the destinations as the rows give them
    */
-  record Contents(Summary.Counts counts, String digest, Set<Destination> named, BadRows bad) {}
+  record Contents(Summary.Counts counts, Set<Destination> named, BadRows bad) {}
 
   private sealed interface Checked {}
 
   private record Good(
       Destination destination,
-      Batch.Row row,
+      long line,
+      NewTask task,
       boolean hasPriority,
       byte[] encoded,
-      byte[] digest,
+      long idKey,
       Clashes.Hashes hashes)
       implements Checked {}
 
@@ -61,10 +59,11 @@ final class Intake {
   private final Summary summary = new Summary();
   private final Clashes clashes;
   private final WholeColumns wholeColumns;
-  private final MessageDigest digest = sha256();
+  private final MadeUpIds ids;
   private long rows;
 
-  Intake(Source source, Values values, Destination defaults, Spool spool) {
+  Intake(Source source, Values values, Destination defaults, MadeUpIds ids, Spool spool) {
+    this.ids = ids;
     this.source = source;
     this.values = values;
     this.defaults = defaults;
@@ -73,9 +72,8 @@ final class Intake {
     this.spool = spool;
   }
 
-  /** Reads to the end. The label is part of the digest. */
-  Contents readAll(String label, LongConsumer onRows) throws IOException, InterruptedException {
-    digest.update(sha256().digest(label.getBytes(UTF_8)));
+  /** Reads to the end. */
+  Contents readAll(LongConsumer onRows) throws IOException, InterruptedException {
     Deque<CompletableFuture<Void>> underWay = new ArrayDeque<>();
     CompletableFuture<Void> taken = CompletableFuture.completedFuture(null);
     boolean hasMore = true;
@@ -83,10 +81,9 @@ final class Intake {
       if (hasMore && underWay.size() < RUNS_AT_ONCE) {
         List<Source.Unparsed> run = new ArrayList<>();
         hasMore = fill(run);
-        long first = rows + 1;
         rows += run.size();
         taken =
-            CompletableFuture.supplyAsync(() -> checkAll(run, first))
+            CompletableFuture.supplyAsync(() -> run.stream().map(this::check).toList())
                 .thenAcceptBothAsync(taken, (checked, _) -> take(checked));
         underWay.add(taken);
       } else {
@@ -97,11 +94,7 @@ final class Intake {
     spool.finish();
     clashes.report(spool);
     wholeColumns.report(bad);
-    return new Contents(
-        summary.counts(),
-        HexFormat.of().formatHex(digest.digest(), 0, DIGEST_BYTES),
-        destinations.keySet(),
-        bad);
+    return new Contents(summary.counts(), destinations.keySet(), bad);
   }
 
   private static void await(CompletableFuture<Void> taken) throws IOException {
@@ -131,16 +124,7 @@ final class Intake {
     return true;
   }
 
-  private List<Checked> checkAll(List<Source.Unparsed> run, long firstNumber) {
-    List<Checked> checked = new ArrayList<>(run.size());
-    MessageDigest hasher = sha256();
-    for (Source.Unparsed row : run) {
-      checked.add(check(row, firstNumber + checked.size(), hasher));
-    }
-    return checked;
-  }
-
-  private Checked check(Source.Unparsed row, long number, MessageDigest hasher) {
+  private Checked check(Source.Unparsed row) {
     try {
       Text.checkDecoded(row.cells());
       if (row.problem() != null) {
@@ -148,9 +132,22 @@ final class Intake {
       }
       Source.Parsed parsed = source.parse(row.cells());
       Destination to = checked(values.destination(parsed));
-      NewTask task = values.task(parsed);
+      OptionalLong priority = values.integer(Field.PRIORITY, parsed.priority());
+      NewTask task = values.task(parsed).setPriority(priority.orElse(0)).build();
       ValidRequest.check(task);
-      return good(to, new Batch.Row(row.line(), number, task), parsed.hasPriority(), hasher);
+      if (!task.hasId() && !ids.hasLabel()) {
+        return new Bad(
+            row.line(),
+            "It has no `id`. Give it one, remove it if it is no task, or give " + LABEL_ADVICE);
+      }
+      return new Good(
+          to,
+          row.line(),
+          task,
+          priority.isPresent(),
+          Batch.Row.encode(row.line(), task),
+          task.hasId() ? 0 : ids.keyOf(to, task),
+          clashes.hashesOf(to.zone(), task));
     } catch (InvalidRequestException e) {
       return new Bad(row.line(), String.valueOf(e.getMessage()));
     }
@@ -168,14 +165,6 @@ final class Intake {
     return destination;
   }
 
-  private Good good(Destination to, Batch.Row row, boolean hasPriority, MessageDigest hasher) {
-    byte[] encoded = row.encode();
-    hasher.update((to.zone() + '\n' + to.queue() + '\n').getBytes(UTF_8));
-    hasher.update(encoded, Batch.Row.HEAD_BYTES, encoded.length - Batch.Row.HEAD_BYTES);
-    return new Good(
-        to, row, hasPriority, encoded, hasher.digest(), clashes.hashesOf(to.zone(), row.task()));
-  }
-
   private void take(List<Checked> run) {
     for (Checked row : run) {
       switch (row) {
@@ -186,24 +175,18 @@ final class Intake {
   }
 
   private void take(Good good) {
-    digest.update(good.digest());
-    if (summary.add(good.destination(), good.row().task(), good.hasPriority())) {
-      clashes.add(good.destination(), good.row().line());
+    if (!good.task().hasId()) {
+      Batch.Row.setCopy(good.encoded(), ids.count(good.idKey()));
+    }
+    if (summary.add(good.destination(), good.task(), good.hasPriority())) {
+      clashes.add(good.destination(), good.line());
     }
     clashes.add(good.hashes());
-    wholeColumns.add(good.row().task(), good.row().line());
+    wholeColumns.add(good.task(), good.line());
     try {
       spool.add(good.destination(), good.encoded());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
-    }
-  }
-
-  private static MessageDigest sha256() {
-    try {
-      return MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new AssertionError("every JDK has SHA-256", e);
     }
   }
 }

@@ -45,7 +45,7 @@ final class JsonLines implements Source {
     String json = cells.getFirst();
     if (onlyPayloads && !json.equals("[")) {
       NewTask.Builder task = NewTask.newBuilder().setPayload(ByteString.copyFromUtf8(json));
-      return new Parsed(null, null, task, /* hasPriority= */ false);
+      return new Parsed(null, null, task, null, null);
     }
     if (json.startsWith("[")) {
       throw invalid("It opens a JSON array. Give each task one line, as `jq -c '.[]'` does.");
@@ -55,6 +55,6 @@ final class JsonLines implements Source {
           "It is not a JSON object. Remove it, or give --format csv or --format payloads.");
     }
     TaskLine given = TaskLine.read(json);
-    return new Parsed(given.zone(), given.queue(), given.task(), given.hasPriority());
+    return new Parsed(given.zone(), given.queue(), given.task(), given.priority(), given.delayMs());
   }
 }

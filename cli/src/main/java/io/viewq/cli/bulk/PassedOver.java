@@ -12,7 +12,6 @@ final class PassedOver {
     HEADER("Lines read as the header"),
     BLANK("Blank lines, passed over"),
     REPEATED_HEADER("Lines that repeat the header, passed over"),
-    RULE("Lines of dashes, passed over"),
     WITHIN_CELL("Lines that go on with a quoted cell");
 
     private final String words;

@@ -107,13 +107,13 @@ final class Records {
     return "";
   }
 
-  /** Returns how many lines a row takes. */
-  static long linesOf(List<String> cells) {
-    long lines = 1;
-    for (String cell : cells) {
-      lines += hasLineEnd(cell) ? LINE_END.matcher(cell).results().count() : 0;
+  /** Returns whether two rows differ only in letter case and in what cannot be seen. */
+  static boolean areAlike(List<String> cells, List<String> others) {
+    boolean isSame = cells.size() == others.size();
+    for (int i = 0; isSame && i < cells.size(); i++) {
+      isSame = Spelling.visible(cells.get(i)).equalsIgnoreCase(Spelling.visible(others.get(i)));
     }
-    return lines;
+    return isSame;
   }
 
   private static boolean hasLineEnd(String cell) {

@@ -11,9 +11,16 @@ import org.jspecify.annotations.Nullable;
  * A file's rows. Splitting them off is quick and in order; parsing them may be done in parallel.
  */
 interface Source {
-  /** A task and where it goes, with the names as they are written. Nothing is checked yet. */
+  /**
+   * A task and where it goes, with the names and numbers as they are written. Nothing is checked
+   * yet.
+   */
   record Parsed(
-      @Nullable String zone, @Nullable String queue, NewTask.Builder task, boolean hasPriority) {}
+      @Nullable String zone,
+      @Nullable String queue,
+      NewTask.Builder task,
+      @Nullable String priority,
+      @Nullable String delayMs) {}
 
   /**
    * A row's text, and the line on which it begins.

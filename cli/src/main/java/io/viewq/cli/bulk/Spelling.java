@@ -72,6 +72,10 @@ final class Spelling {
     return !text.isEmpty();
   }
 
+  static boolean hasLetterOrDigit(String text) {
+    return text.chars().anyMatch(Character::isLetterOrDigit);
+  }
+
   static boolean hasDigit(String text) {
     return text.chars().anyMatch(Character::isDigit);
   }

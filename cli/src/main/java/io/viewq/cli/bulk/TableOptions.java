@@ -5,6 +5,7 @@ import static io.viewq.cli.CommandException.usage;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import picocli.CommandLine.Option;
 
@@ -30,7 +31,8 @@ final class TableOptions {
   @Option(
       names = "--header-line",
       paramLabel = "NUMBER",
-      description = "The line that names the columns. Those above it are passed over.")
+      description =
+          "The line that names the columns (default: the first with `id`, or with a column that an option names). Those above it are passed over.")
   Optional<Integer> headerLine = Optional.empty();
 
   @Option(
@@ -55,21 +57,38 @@ final class TableOptions {
   @Option(names = "--ignore", paramLabel = "COLUMN", description = "Leave it out. Repeatable.")
   List<String> ignored = List.of();
 
+  @Option(names = "--no-totals", description = "Take rows that look like totals for tasks.")
+  boolean hasNoTotals;
+
   boolean anyGiven() {
     return delimiter.isPresent()
+        || hasNoTotals
         || quotes.isPresent()
         || headerLine.isPresent()
         || !names.isEmpty()
         || columnsMentioned().findAny().isPresent();
   }
 
-  Stream<String> columnsMentioned() {
+  private Stream<String> columnsMentioned() {
     return Stream.of(mapped.keySet(), kept, ignored).flatMap(columns -> columns.stream());
   }
 
+  /** Returns whether an option gives this heading, and not just a column's number. */
+  boolean mentions(String heading) {
+    return !Spelling.isDigits(heading)
+        && columnsMentioned()
+            .map(Spelling::visible)
+            .anyMatch(Spelling.visible(heading)::equalsIgnoreCase);
+  }
+
   boolean isKnown(String heading) {
-    return Field.namedBy(heading).isPresent()
-        || columnsMentioned().anyMatch(heading.strip()::equalsIgnoreCase);
+    return Field.namedBy(heading).isPresent() || mentions(heading);
+  }
+
+  /** Returns whether this heading alone shows its line to be the header. */
+  boolean marksHeader(String heading) {
+    return mentions(heading)
+        || Field.namedBy(heading).filter(Set.of(Field.ID, Field.PAYLOAD)::contains).isPresent();
   }
 
   Optional<Character> delimiter() {

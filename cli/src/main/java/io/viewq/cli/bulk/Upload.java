@@ -2,13 +2,11 @@ package io.viewq.cli.bulk;
 
 import io.viewq.cli.CommandException;
 import io.viewq.cli.ExitCode;
-import io.viewq.client.AccessException;
 import io.viewq.client.Session;
 import io.viewq.client.ViewqClient;
 import io.viewq.client.ViewqException;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.EnqueuedTask;
-import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.Write;
 import io.viewq.server.config.Durations;
 import java.time.Duration;
@@ -17,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +33,7 @@ final class Upload {
   private record Prepared(String zone, Write enqueue, List<Batch.Row> rows) {}
 
   private final List<ViewqClient> clients;
-  private final String digest;
+  private final MadeUpIds ids;
   private final boolean reopensCancelled;
   private final Duration patience;
   private final LongConsumer onTasks;
@@ -49,19 +46,14 @@ final class Upload {
   private volatile long lastAnswerNanos = System.nanoTime();
   private volatile @Nullable Throwable failure;
 
-  /** Completes once it is known whether every batch that was started was denied. */
-  private CompletableFuture<Boolean> allDenied = CompletableFuture.completedFuture(true);
-
-  private boolean isStopped;
-
   Upload(
       List<ViewqClient> clients,
-      String digest,
+      MadeUpIds ids,
       boolean reopensCancelled,
       Duration patience,
       LongConsumer onTasks) {
     this.clients = clients;
-    this.digest = digest;
+    this.ids = ids;
     this.reopensCancelled = reopensCancelled;
     this.patience = patience;
     this.onTasks = onTasks;
@@ -92,17 +84,6 @@ final class Upload {
     reserve(SendWindow.MOST_BYTES);
   }
 
-  /** Starts no more batches, and returns whether those that were started surely added no task. */
-  boolean stopAndAddedNothing(Duration wait) {
-    CompletableFuture<Boolean> verdict;
-    synchronized (this) {
-      isStopped = true;
-      verdict = allDenied;
-    }
-    return tally.present() == 0
-        && verdict.completeOnTimeout(false, wait.toNanos(), TimeUnit.NANOSECONDS).join();
-  }
-
   private CompletableFuture<Session> open(String zone) {
     return clients.get(turns.size() % clients.size()).zone(zone).openSession().start();
   }
@@ -113,31 +94,21 @@ final class Upload {
         Enqueue.newBuilder()
             .setQueue(batch.destination().queue())
             .setReopenCancelled(reopensCancelled);
-    rows.forEach(row -> enqueue.addTasks(named(row)));
+    rows.forEach(row -> enqueue.addTasks(ids.named(batch.destination(), row)));
     return new Prepared(
         batch.destination().zone(), Write.newBuilder().setEnqueue(enqueue).build(), rows);
   }
 
-  private synchronized Session start(Session session, Prepared batch, int weight) {
-    if (isStopped) {
-      return session;
-    }
+  private Session start(Session session, Prepared batch, int weight) {
     long sentNanos = System.nanoTime();
-    CompletableFuture<Boolean> denied =
+    var _ =
         session
             .write(batch.enqueue())
             .start()
             .thenAccept(reply -> count(batch, reply.getEnqueued().getTasksList()))
             .thenRun(() -> window.answered(weight, Duration.ofNanos(System.nanoTime() - sentNanos)))
-            .handle((_, refusal) -> noteFailure(refusal) instanceof AccessException);
-    allDenied = allDenied.thenCombine(denied, Boolean::logicalAnd);
+            .whenComplete((_, refusal) -> noteFailure(refusal));
     return session;
-  }
-
-  /** A rerun makes up the same ids, and no other file or row does. */
-  private NewTask named(Batch.Row row) {
-    NewTask task = row.task();
-    return task.hasId() ? task : task.toBuilder().setId(digest + '-' + row.number()).build();
   }
 
   private void reserve(int bytes) throws InterruptedException {
@@ -162,12 +133,10 @@ final class Upload {
     lastAnswerNanos = System.nanoTime();
   }
 
-  /** Returns the cause, if there is one. */
-  private @Nullable Throwable noteFailure(@Nullable Throwable thrown) {
+  private void noteFailure(@Nullable Throwable thrown) {
     Throwable cause = thrown instanceof CompletionException ? thrown.getCause() : thrown;
     if (cause != null) {
       failure = cause;
     }
-    return cause;
   }
 }

@@ -40,9 +40,6 @@ final class Values {
   /** A spreadsheet shows this formula as the text between its quotes. */
   private static final Pattern TEXT_FORMULA = Pattern.compile("=\"([^\"]*)\"");
 
-  /** Data frames write 1.0 in a column that has gaps. 1.000 might be a thousand. */
-  private static final Pattern ZERO_FRACTION = Pattern.compile("(?<=[0-9])[.,]00?$");
-
   private static final String MONTH = "(Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)";
 
   private record Damage(Pattern form, String cause) {
@@ -114,9 +111,10 @@ final class Values {
         requireNonNullElse(name(Field.QUEUE, row.queue()), ""));
   }
 
-  /** Returns the row's task, with its names as they were meant. */
-  NewTask task(Source.Parsed row) throws InvalidRequestException {
+  /** Returns the row's task but for its priority, with its values as they were meant. */
+  NewTask.Builder task(Source.Parsed row) throws InvalidRequestException {
     NewTask.Builder task = row.task();
+    integer(Field.DELAY_MS, row.delayMs()).ifPresent(task::setDelayMs);
     if (task.hasId()) {
       Optional.ofNullable(name(Field.ID, task.getId())).ifPresentOrElse(task::setId, task::clearId);
     }
@@ -128,7 +126,7 @@ final class Values {
       Optional.ofNullable(name(Field.REPLY_TO, task.getReplyTo()))
           .ifPresentOrElse(task::setReplyTo, task::clearReplyTo);
     }
-    return task.build();
+    return task;
   }
 
   private @Nullable String name(Field field, @Nullable String written)
@@ -156,16 +154,7 @@ final class Values {
     if (number == null) {
       return OptionalLong.empty();
     }
-    try {
-      return OptionalLong.of(
-          Long.parseLong(
-              Spelling.isDigits(number)
-                  ? number
-                  : ZERO_FRACTION.matcher(number.replace('−', '-')).replaceFirst("")));
-    } catch (NumberFormatException e) {
-      throw invalid(
-          "`%s` is '%.40s'. Give a whole number, in digits only.".formatted(field, number));
-    }
+    return OptionalLong.of(WholeNumbers.parse(field, number));
   }
 
   static String vagueLock(String name) {

@@ -15,6 +15,7 @@ import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Resolved;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskPage;
+import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.WorkerInfo;
 import io.viewq.server.config.Durations;
 import java.io.PrintWriter;
@@ -124,9 +125,8 @@ final class ReplyText {
   }
 
   private void changed(Changed changed) {
-    line(
-        Terminal.word(changed.getState())
-            + (changed.getCancelRequested() ? ", cancel requested" : ""));
+    boolean isPending = changed.getCancelRequested() && changed.getState() != TaskState.CANCELLED;
+    line(Terminal.word(changed.getState()) + (isPending ? ", cancel requested" : ""));
   }
 
   private void configured(Configured configured) {

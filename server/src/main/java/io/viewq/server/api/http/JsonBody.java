@@ -10,6 +10,7 @@ import io.viewq.protocol.Limits;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.util.regex.Pattern;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -18,6 +19,8 @@ import tools.jackson.core.json.JsonFactory;
 
 /** A request's body, read once from front to back. No value is converted to another type. */
 final class JsonBody {
+  private static final Pattern ZERO_FRACTION = Pattern.compile("[.]0+$");
+
   /** Reads the current value. */
   interface Element {
     void read() throws InvalidRequestException;
@@ -82,18 +85,14 @@ final class JsonBody {
     }
   }
 
-  /** Also takes 2.0, as a data frame writes the integers of a column that has gaps. */
-  long wholeNumber() throws InvalidRequestException {
-    if (!parser.hasToken(JsonToken.VALUE_NUMBER_FLOAT)) {
-      return int64();
+  /** Returns the text of a number, whether or not it is in quotes. */
+  String numeral() throws InvalidRequestException {
+    if (parser.hasToken(JsonToken.VALUE_STRING)) {
+      return parser.getString();
     }
-    String number = parser.getString();
-    expect(number.endsWith(".0"), "an integer");
-    try {
-      return Long.parseLong(number, 0, number.length() - ".0".length(), 10);
-    } catch (NumberFormatException e) {
-      throw outOfRange();
-    }
+    expect(parser.currentToken().isNumeric(), "an integer");
+    // Outside quotes, the point of 1.000 cannot set off thousands.
+    return ZERO_FRACTION.matcher(parser.getString()).replaceFirst("");
   }
 
   int int32() throws InvalidRequestException {

@@ -10,15 +10,16 @@ public final class TaskLine {
   private static final Shape<TaskLine> SHAPE =
       Commands.NEW_TASK
           .within(TaskLine::task)
-          .reading("priority", (to, json) -> to.setPriority(json.wholeNumber()))
-          .reading("delay_ms", (to, json) -> to.task.setDelayMs(json.wholeNumber()))
+          .reading("priority", (to, json) -> to.priority = json.numeral())
+          .reading("delay_ms", (to, json) -> to.delayMs = json.numeral())
           .optional("zone", (to, json) -> to.zone = json.string())
           .optional("queue", (to, json) -> to.queue = json.string());
 
   private final NewTask.Builder task = NewTask.newBuilder();
   private @Nullable String zone;
   private @Nullable String queue;
-  private boolean hasPriority;
+  private @Nullable String priority;
+  private @Nullable String delayMs;
 
   private TaskLine() {}
 
@@ -38,13 +39,12 @@ public final class TaskLine {
     return queue;
   }
 
-  /** The task itself cannot tell a priority of 0 from none. */
-  public boolean hasPriority() {
-    return hasPriority;
+  /** Returns it as written, since files have more forms of numbers than requests may. */
+  public @Nullable String priority() {
+    return priority;
   }
 
-  private void setPriority(long priority) {
-    task.setPriority(priority);
-    hasPriority = true;
+  public @Nullable String delayMs() {
+    return delayMs;
   }
 }

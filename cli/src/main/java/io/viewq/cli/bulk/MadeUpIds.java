@@ -1,0 +1,66 @@
+package io.viewq.cli.bulk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.util.collection.LongObjectHashMap;
+import io.viewq.protocol.wire.NewTask;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+
+/**
+ * Names a row that has no id after the label, the row's queue and task, and its number among equal
+ * rows. No other row has a part in it, so an edited file adds only what is new, on any machine.
+ * Without a label, today's order would be dropped as a repeat of an equal one of yesterday.
+ */
+final class MadeUpIds {
+  private static final int ID_BYTES = 12;
+
+  private final String label;
+
+  /** Unequal rows that share a key still get different ids. They only skip a number. */
+  private final LongObjectHashMap<Integer> copies = new LongObjectHashMap<>();
+
+  MadeUpIds(String label) {
+    this.label = label;
+  }
+
+  boolean hasLabel() {
+    return !label.isEmpty();
+  }
+
+  /** Returns the same for equal rows. Any thread may call this. */
+  long keyOf(Destination to, NewTask task) {
+    return ByteBuffer.wrap(hash(to, task)).getLong();
+  }
+
+  /** Takes each row's key in the file's order, and returns its number among equal rows, from 1. */
+  int count(long key) {
+    Integer earlier = copies.get(key);
+    Integer copy = earlier == null ? 1 : earlier + 1;
+    copies.put(key, copy);
+    return copy;
+  }
+
+  /** Returns the row's task with an id. Any thread may call this. */
+  NewTask named(Destination to, Batch.Row row) {
+    NewTask task = row.task();
+    return task.hasId()
+        ? task
+        : task.toBuilder()
+            .setId(HexFormat.of().formatHex(hash(to, task), 0, ID_BYTES) + '-' + row.copy())
+            .build();
+  }
+
+  /** An import that is run again after an upgrade must make the same ids, so this cannot change. */
+  private byte[] hash(Destination to, NewTask task) {
+    try {
+      MessageDigest hasher = MessageDigest.getInstance("SHA-256");
+      hasher.update(String.join("\0", label, to.zone(), to.queue(), "").getBytes(UTF_8));
+      return hasher.digest(task.toByteArray());
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError("every JDK has SHA-256", e);
+    }
+  }
+}
