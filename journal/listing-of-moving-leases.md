@@ -1,19 +1,49 @@
-# A listing of claimed tasks repeats or misses those whose leases move
+# Pages of held tasks follow their tokens
 
-Found by a model testing the clients. It is not fixed.
+Found by a model testing the clients.
 
-**How it shows.** 300 tasks were held, and each was extended every 5 s. A reader that spent 50 ms on each was stopped after 1,500 entries. An `extend` that shortens a lease can also drop its task from the listing.
+## The problem
 
-**Cause.** Claimed tasks are listed by the ends of their leases, and the cursor is such an end. Each `extend` moves its task.
+Claimed tasks were listed, and searched, by the ends of their leases within one queue, and a cursor was such an end. `extend` moves
+a task across it, and `complete` with `next` moves a lock or a worker to a queue that a search has passed.
 
-**Why it stays.** The released manual promises that order, and a cursor that any node can follow. A moved task looks the same whether or not an earlier page had it, so one cursor cannot tell.
+With 300 tasks held and each extended every 5 s, a reader of one page a second got 332 entries. With 3,000 held and 30 handovers a second,
+125 of 500 searches found nothing for a lock that was held throughout.
 
-| weighed by argument | why not |
+## Options
+
+| weighed by argument | verdict |
 |---|---|
-| End at the last lease of the first page's time | It ends, but misses every task that is extended before its turn. That is worse than a repeat. |
-| A second pass over shortened leases, as [a search](search-misses-a-held-task.md) makes | It would list each of those twice and out of order, also where nothing changed meanwhile. |
-| List by token | It is stable, but breaks programs that rely on the order, and needs a further index entry for each claim. |
+| End at the last lease of the first page's time | It ends, but misses every task that is extended before its turn. |
+| A second index of shortened leases, which a search reads last | Release 0.2.0 had it. It mended neither listings nor handovers, and is deleted. |
 | Keep a snapshot for each listing | Pages could no longer go to any node, and idle readers would pin storage. |
-| Have Python's `Zone.tasks` skip the ids that it has seen | A model checking this argument found that its reader then ended. That is worth doing in a program, but it mends neither the miss nor the API, and the set has no bound. |
+| An index by token for each queue | It mends listings. A search still misses a handover to an earlier queue. |
+| **An index by token for each zone** | Chosen. `extend` keeps the token, and a new claim is ahead of every cursor. |
 
-**Test.** Two cases of `MovingLeasesTest` are expected to fail.
+A search reads that index to its end. A listing stops at the highest token of its first page, or a slow reader would never end.
+Each entry's rank has its queue's number, so a listing passes over other queues without reading their tasks.
+
+The wrong guess, twice before, was that such an index costs every claim too much and that the order of leases had to stay the default.
+Only a claim that lasts over 250 ms enters any index. And since neither index by token depends on the lease, `extend` now leaves both alone:
+it used to remove and add two entries, and now moves one. The order of leases stays as `order=due`.
+
+## The other listings
+
+`overdue` and `delayed` go by a time that cannot change while the task stays in the state, and `dead` by a ticket.
+The search for queues goes by their numbers. Only `ready` has a rank that moves, by `update`, and the API fixes that order.
+
+## Older stores
+
+The indexes of leases have each task's token and key, so a store from before 0.3.0 gets the new index as it opens, without reading a task
+(`HeldIndexUpgrade`). What that spills goes through the undo log, so a crash in the middle starts it again.
+
+## Waiting and dead tasks in a search
+
+A search for the pallet of a dead or waiting task said that there was no such task. Waiting tasks are already indexed by lock, in lanes or
+in runs, so the search looks up a few spellings there. It shows ten, since a lock can have millions and `viewq holder` reads every page.
+Dead tasks have no index by lock. One would need a migration that reads them all, and would match only exact spellings. So they are
+compared one by one, like the held. That makes a search take a page for each 1,000 dead tasks.
+
+## Tests
+
+`MovingLeasesTest`, `NameSearchTest`, and `CompatibilityTest`, which lists each earlier release's claimed tasks in both orders.

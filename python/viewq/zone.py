@@ -3,7 +3,7 @@
 import re
 import uuid
 from collections.abc import Callable, Iterator, Mapping
-from typing import Any
+from typing import Any, Literal
 from urllib.parse import quote, urlencode
 
 from viewq.fate import outcome_unknown
@@ -54,13 +54,21 @@ class Zone:
     def task(self, task_id: str) -> Task:
         return Task.of(self._get("tasks", task_id))
 
-    def tasks(self, queue: str, state: Unfinished = "ready") -> Iterator[Task]:
-        """Yields a queue's tasks in one state, fetching them page by page."""
-        page = self._get("queues", queue, "tasks", state=state)
-        yield from map(Task.of, page["tasks"])
-        while "next" in page:
-            page = self._get("queues", queue, "tasks", state=state, after=page["next"])
+    def tasks(
+        self, queue: str, state: Unfinished = "ready", *, order: Literal["due"] | None = None
+    ) -> Iterator[Task]:
+        """Yields a queue's tasks in one state, fetching them page by page.
+
+        Claimed tasks come oldest claim first, each once. With `order="due"` they come by the ends
+        of their leases, and one that is extended meanwhile can be repeated or missed.
+        """
+        query: dict[str, str] = {"state": state, "order": order} if order else {"state": state}
+        while True:
+            page = self._get("queues", queue, "tasks", **query)
             yield from map(Task.of, page["tasks"])
+            if "next" not in page:
+                return
+            query["after"] = page["next"]
 
     def queue(self, name: str) -> Queue:
         return Queue.of(self._get("queues", name))

@@ -46,8 +46,8 @@ async function inAllZones(name, prefix, abandoned) {
     tasks: distinct(sweeps.flatMap((swept) => swept.items)),
     gap: unavailable > 0 ? `${counted(unavailable, "group")} could not answer.` : cut,
     none:
-      `Nothing is held under this name in ${where}, and the search found no such task. ` +
-      "The id of a task that nobody holds must be spelled exactly.",
+      `Nothing is held or dead under this name in ${where}. ` +
+      "A waiting task is found only by its exact id or lock, and a finished one by its exact id.",
   };
 }
 

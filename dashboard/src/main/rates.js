@@ -12,8 +12,8 @@ const WINDOW_MS = 300_000;
 /** @type {Tile[]} */
 const TILES = [
   { title: "Requests a second", field: "requests", format: number },
-  { title: "Median wait", field: "median_wait_ms", format: wait },
-  { title: "99th percentile wait", field: "p99_wait_ms", format: wait },
+  { title: "Median response time", field: "median_wait_ms", format: wait },
+  { title: "99th percentile response time", field: "p99_wait_ms", format: wait },
   { title: "Refusals a second", field: "refused", format: number },
   { title: "Connections", field: "connections", format: number },
 ];

@@ -35,7 +35,7 @@ test("a task is found by its id, its worker and its lock, with its digits", asyn
   }
   await photograph(page, "search");
   await find(page, "nothing");
-  await sees(page, "#found", "found no such task");
+  await sees(page, "#found", "Nothing is held or dead under this name");
 });
 
 test("users' text stays text", async (t) => {

@@ -91,7 +91,7 @@ test("a supervisor sees and releases the tasks of its own zones only", async (t)
   await sees(
     page,
     "#found",
-    'Nothing is held under this name in the zones that begin with "wh07-"',
+    'Nothing is held or dead under this name in the zones that begin with "wh07-"',
   );
 
   await page.getByRole("button", { name: "Release" }).click();

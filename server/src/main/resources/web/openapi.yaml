@@ -449,11 +449,19 @@ paths:
           in: query
           required: true
           schema: { enum: [ready, delayed, claimed, overdue, dead] }
+        - name: order
+          in: query
+          description: >-
+            Lists claimed tasks by the ends of their leases. One that is extended between two pages
+            can then be repeated or missed. Not for ready or dead tasks.
+          schema: { enum: [due] }
         - $ref: "#/components/parameters/Limit"
         - $ref: "#/components/parameters/After"
       responses:
         "200":
-          description: One page. Ready tasks come in claim order.
+          description: >-
+            One page, which may be short or empty and still have a `next`. Ready tasks come in claim
+            order, and claimed ones oldest claim first.
           content:
             application/json:
               schema:
@@ -565,8 +573,9 @@ paths:
         - name: name
           in: query
           description: >-
-            Finds the held tasks whose id, holder or lock is this, give or take letter case and
-            spaces, and other tasks with this id. Two pages may list the same task.
+            Finds the held and dead tasks whose id, holder or lock is this, give or take letter case
+            and spaces, other tasks with this id, and in each zone the first ten that wait with this
+            lock. Two pages may list the same task.
           schema: { type: string, minLength: 1 }
         - $ref: "#/components/parameters/ZonePrefix"
         - $ref: "#/components/parameters/Limit"

@@ -34,6 +34,9 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 @Timeout(180)
 class CompatibilityTest {
+  /** These releases listed claimed tasks as {@code order=due} does. */
+  private static final List<String> LISTED_BY_LEASE = List.of("0.1.0", "6ff92d9", "0.2.0");
+
   @TempDir private Path scratch;
 
   static List<Path> releases() throws IOException {
@@ -113,9 +116,16 @@ class CompatibilityTest {
     String name = release.getFileName().toString().replace(".zip", "");
     assertThat(exchanges).isNotEmpty();
     for (Exchange exchange : exchanges) {
-      assertThat(kept.apply(client.ask(exchange.question()).essence(name)))
-          .as("%s", exchange.question())
-          .isEqualTo(kept.apply(exchange.answer().essence(name)));
+      Question question = exchange.question();
+      Answer expected = kept.apply(exchange.answer().essence(name));
+      if (question.path().endsWith("?state=claimed") && LISTED_BY_LEASE.contains(name)) {
+        assertThat(kept.apply(client.ask(question).essence(name)).body().path("tasks"))
+            .containsExactlyInAnyOrderElementsOf(expected.body().path("tasks"));
+        question = Question.get(question.path() + "&order=due");
+      }
+      assertThat(kept.apply(client.ask(question).essence(name)))
+          .as("%s", question)
+          .isEqualTo(expected);
     }
   }
 

@@ -101,7 +101,7 @@ public final class Zone {
     return tasks(ListTasks.newBuilder().setQueue(queue).setState(state).build());
   }
 
-  /** Reads any page of a queue's tasks. */
+  /** Reads any page of a queue's tasks, in any order. Only the last page has no {@code next}. */
   public Call<TaskPage> tasks(ListTasks page) {
     return call(request().setListTasks(page), Reply::getTasks);
   }

@@ -89,13 +89,12 @@ public abstract class NameCommand extends ReplyCommand {
   /** {@code viewq search}. */
   @Command(
       name = "search",
-      description = "Finds a task, or what a worker or a lock holds, in any zone.")
+      description = "Finds a task, a lock's tasks or what a worker holds, in any zone.")
   public static final class AnyNameCommand extends NameCommand {
     @Parameters(
         index = "0",
         paramLabel = "NAME",
-        description =
-            "Letter case and spaces are ignored, except in the id of a task that nobody holds.")
+        description = "Letter case and spaces are ignored, except for waiting and finished tasks.")
     private String name;
 
     @Override

@@ -2,6 +2,7 @@ package io.viewq.cli.zone;
 
 import io.viewq.client.OperationId;
 import io.viewq.client.Zone;
+import io.viewq.protocol.wire.ListOrder;
 import io.viewq.protocol.wire.ListTasks;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.TaskState;
@@ -30,6 +31,10 @@ public final class QueryCommands {
   /** {@code viewq tasks}. */
   @Command(name = "tasks", description = "Lists a queue's tasks in one state.")
   public static final class TasksCommand extends ZoneCommand {
+    private enum Order {
+      DUE
+    }
+
     @Parameters(index = "1", paramLabel = "QUEUE")
     private String queue;
 
@@ -38,6 +43,12 @@ public final class QueryCommands {
         paramLabel = "ready|delayed|claimed|overdue|dead",
         description = "Default: ready.")
     private TaskState state = TaskState.READY;
+
+    @Option(
+        names = "--order",
+        paramLabel = "due",
+        description = "Lists claimed tasks by the ends of their leases, not oldest claim first.")
+    private Optional<Order> order;
 
     @Option(names = "--limit", paramLabel = "N", description = "Up to 1,000 (default: 100).")
     private Optional<Integer> limit;
@@ -48,6 +59,7 @@ public final class QueryCommands {
     @Override
     Reply replyFrom(Zone zone) {
       ListTasks.Builder page = ListTasks.newBuilder().setQueue(queue).setState(state);
+      order.ifPresent(_ -> page.setOrder(ListOrder.DUE));
       limit.ifPresent(page::setLimit);
       after.ifPresent(page::setAfter);
       return ask(zone.tasks(page.build()));

@@ -117,7 +117,6 @@ final class Filing {
       return;
     }
     task.holder = null;
-    task.wasLeaseShortened = false;
     if (task.lock != null) {
       tables.locks().named(task.zone, task.lock).free(task.ticket);
       tables.live().reinstate(task);

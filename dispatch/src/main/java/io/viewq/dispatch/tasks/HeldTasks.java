@@ -5,8 +5,10 @@ import io.viewq.group.Invariant;
 import io.viewq.protocol.wire.TaskState;
 
 /**
- * Keeps each held task in the indexes of its queue's leases and of its worker's tasks, and for
- * {@link NameSearch} in that of the shortened leases.
+ * Keeps each held task in three indexes: its queue's leases, its worker's tasks and its zone's.
+ *
+ * <p>The last is for reads that take several pages. It is in the order of tokens, so a task keeps
+ * its place however its lease changes, and a new claim is ahead of every cursor.
  */
 final class HeldTasks {
   final FreshClaims fresh = new FreshClaims(this::index);
@@ -21,29 +23,57 @@ final class HeldTasks {
     this.indexes = indexes;
   }
 
+  /**
+   * Returns a place in {@link Keys#heldIn}. With the queue in it, a listing can pass over others.
+   */
+  static Rank rankInZone(long ticket, long queueNumber) {
+    return Rank.of(ticket, queueNumber);
+  }
+
+  static boolean isInQueue(IndexEntry ofZone, TaskQueue queue) {
+    return ofZone.rank().ticket() == queue.number;
+  }
+
   void add(Task task, long nowMillis) {
     fresh.add(task, nowMillis);
   }
 
   void remove(TaskQueue queue, Task task) {
     if (!fresh.remove(task)) {
-      leases.remove(queue, task);
+      removeLease(queue, task);
       indexes.remove(heldBy(task), Rank.ofTicket(task.ticket));
-      countIfOverdue(queue, task, -1);
-      if (task.wasLeaseShortened) {
-        indexes.remove(Keys.shortened(queue.number), Rank.ofTicket(task.ticket));
-      }
+      indexes.remove(queue.zonesHeldIndex, rankInZone(task.ticket, queue.number));
+    }
+  }
+
+  /** Gives a held task's lease another end. The caller must save the task. */
+  void moveLease(Task task, long dueMillis, long nowMillis) {
+    if (fresh.remove(task)) {
+      task.dueMillis = dueMillis;
+      fresh.add(task, nowMillis);
+    } else {
+      TaskQueue queue = queues.of(task);
+      removeLease(queue, task);
+      task.dueMillis = dueMillis;
+      addLease(queue, task);
     }
   }
 
   private void index(Task task) {
     TaskQueue queue = queues.of(task);
-    leases.add(queue, task);
+    addLease(queue, task);
     indexes.add(heldBy(task), Rank.ofTicket(task.ticket), task.key);
+    indexes.add(queue.zonesHeldIndex, rankInZone(task.ticket, queue.number), task.key);
+  }
+
+  private void addLease(TaskQueue queue, Task task) {
+    leases.add(queue, task);
     countIfOverdue(queue, task, 1);
-    if (task.wasLeaseShortened) {
-      indexes.add(Keys.shortened(queue.number), Rank.ofTicket(task.ticket), task.key);
-    }
+  }
+
+  private void removeLease(TaskQueue queue, Task task) {
+    leases.remove(queue, task);
+    countIfOverdue(queue, task, -1);
   }
 
   private void countIfOverdue(TaskQueue queue, Task task, int change) {

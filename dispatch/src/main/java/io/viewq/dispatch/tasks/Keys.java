@@ -127,14 +127,19 @@ final class Keys {
     return Key.tagged(0x26).number(queue).build();
   }
 
-  /** The index of a queue's held tasks whose leases have been shortened, by token. */
-  static Key shortened(long queue) {
+  /** An index that only release 0.2.0 kept, of a queue's shortened leases. */
+  static Key formerShortened(long queue) {
     return Key.tagged(0x27).number(queue).build();
   }
 
   /** The index of a worker's tasks, by token. */
   static Key heldBy(String zone, String worker) {
     return Key.of(0x30, zone, worker);
+  }
+
+  /** The index of a zone's held tasks, by token. */
+  static Key heldIn(String zone) {
+    return Key.tagged(0x31).text(zone).build();
   }
 
   static Key lockHolder(String zone, String lock) {

@@ -12,7 +12,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The board's one row of counters and marks, which also names the format of all its rows. */
 final class Ledger {
-  private static final int FORMAT = 10;
+  private static final int FORMAT = 11;
+
+  /** That of release 0.2.0. Up to this one, a store {@link #lacksHeldIndex}. */
+  private static final int FORMAT_OF_0_2 = 10;
 
   /** That of the build 6ff92d9, whose rows are all still valid. */
   private static final int PREVIOUS_FORMAT = 9;
@@ -53,6 +56,9 @@ final class Ledger {
 
   /** Null unless tasks of release 0.1.0 wait for their {@link Conversion}. */
   Conversion.@Nullable Progress conversion;
+
+  /** Not stored: whether the store awaits the {@link HeldIndexUpgrade}. */
+  boolean lacksHeldIndex;
 
   Stranded stranded = Stranded.NONE;
 
@@ -129,7 +135,7 @@ final class Ledger {
 
   private void decode(RowReader in) {
     long format = in.unsigned();
-    if (format != FORMER_FORMAT && format != PREVIOUS_FORMAT) {
+    if (format != FORMER_FORMAT && format != PREVIOUS_FORMAT && format != FORMAT_OF_0_2) {
       expect("format version", FORMAT, format);
     }
     // Generations are cut by this setting, so another value would miss finished tasks.
@@ -154,7 +160,8 @@ final class Ledger {
       tasksInRuns = in.unsigned();
       conversion = in.flag() ? Conversion.Progress.read(in) : null;
     }
-    if (format == FORMAT) {
+    lacksHeldIndex = format <= FORMAT_OF_0_2;
+    if (format >= FORMAT_OF_0_2) {
       downtimeMillis = in.unsigned();
       countsDowntime = in.flag();
       countedDowntimeMillis = in.unsigned();

@@ -46,10 +46,8 @@ final class Lifecycle {
   }
 
   void extend(Task task, long leaseMillis, long nowMillis) {
-    filing.unfile(task);
-    long dueMillis = Deadlines.after(nowMillis, leaseMillis);
-    task.wasLeaseShortened |= dueMillis < task.dueMillis;
-    enter(task, TaskState.CLAIMED, dueMillis, nowMillis);
+    tables.held().moveLease(task, Deadlines.after(nowMillis, leaseMillis), nowMillis);
+    tables.live().changed(task);
   }
 
   /** A ready task stays as old as it was, and a delayed one keeps its time. */

@@ -14,27 +14,31 @@ import org.jspecify.annotations.Nullable;
 /**
  * Fills one page with the tasks that go by a name.
  *
- * <p>Every held task is compared with the name, by its id, its holder and its lock. Other tasks are
- * too many for that, so each zone is asked for a few spellings of the id. It is also asked for the
- * exact lock and worker, so that those are on its first page.
+ * <p>Every held or dead task is compared with the name, by its id, its holder and its lock. Other
+ * tasks are too many for that, so each zone is asked for a few spellings of the id and of the lock.
+ * It is also asked for the exact worker, so that what is spelled exactly is on its first page.
  *
- * <p>A queue's held tasks come by the ends of their leases, and a lease that is shortened between
- * two pages can move behind the cursor. So those that have been shortened then come again, in the
- * order of their tokens, which do not move.
+ * <p>A zone's held tasks come by token, and are read to their end. So a lock or a worker that goes
+ * on to another task between two pages is still ahead of the cursor.
  */
 final class NameSearch {
   /** A page ends after this many look-ups and comparisons, however little they have found. */
   static final int STEPS_PER_PAGE = 1_000;
 
-  /** In a cursor, the {@link Rank#queue} of the ranks among the shortened leases. */
-  private static final long AMONG_SHORTENED = 1;
+  /** A lock can have millions of waiting tasks, and a search shows this many of them. */
+  static final int MOST_WAITING = 10;
+
+  // The parts of the search, as the Rank.queue of a cursor. A zone's first queue has all three.
+  private static final long LOOK_UPS = 0;
+  private static final long HELD = 1;
+  private static final long DEAD = 2;
 
   private final Tables tables;
   private final TypedName name;
   private final long nowMillis;
   private final Found.Builder page;
   private final int limit;
-  private final List<Function<String, @Nullable TaskInfo>> lookUps = new ArrayList<>();
+  private final List<Function<String, List<TaskInfo>>> lookUps = new ArrayList<>();
   private final Set<Key> listed = new HashSet<>();
   private int stepsLeft = STEPS_PER_PAGE;
 
@@ -47,50 +51,52 @@ final class NameSearch {
     name.spellings().forEach(id -> lookUps.add(zone -> withId(zone, id)));
     lookUps.add(zone -> withId(zone, tables.locks().named(zone, typed).heldTask()));
     lookUps.add(zone -> firstHeldBy(zone, typed));
+    name.spellings().forEach(lock -> lookUps.add(zone -> waitingFor(zone, lock)));
   }
 
-  /**
-   * Searches a queue from a rank on, and returns where to go on if the page has ended. A rank
-   * without a time numbers one of the zone's look-ups, and so sorts before every lease.
-   */
+  /** Searches a queue from a rank on, and returns where to go on if the page has ended. */
   @Nullable Rank search(TaskQueue queue, Rank from) {
     if (isFull()) {
       return from;
     }
-    if (from.queue() == AMONG_SHORTENED) {
-      return searchShortened(queue, from.inQueue(0));
+    Rank rest = null;
+    if (from.queue() <= HELD && isFirstOfZone(queue)) {
+      rest = from.queue() == LOOK_UPS ? lookUp(queue.zone, from.ticket()) : null;
+      rest = rest != null ? rest : compare(HELD, queue.zonesHeldIndex, from);
     }
-    if (from.value() == 0 && isFirstOfZone(queue)) {
-      for (long next = from.ticket(); next < lookUps.size(); next++) {
-        if (isFull()) {
-          return Rank.ofTicket(next);
-        }
-        stepsLeft--;
-        add(queue.zone, lookUps.get((int) next).apply(queue.zone));
+    if (rest == null && queue.count(TaskState.DEAD) > 0) {
+      rest = compare(DEAD, queue.indexOf(TaskState.DEAD), from);
+    }
+    stepsLeft--;
+    return rest;
+  }
+
+  /** Makes the look-ups from that one on. The finds of each go on one page. */
+  private @Nullable Rank lookUp(String zone, long first) {
+    for (long next = first; next < lookUps.size(); next++) {
+      List<TaskInfo> found = isFull() ? null : lookUps.get((int) next).apply(zone);
+      if (found == null || page.getTasksCount() + found.size() > limit) {
+        return Rank.ofTicket(next).inQueue(LOOK_UPS);
       }
+      stepsLeft--;
+      found.forEach(task -> add(zone, task));
     }
-    Rank rest = compare(queue, queue.indexOf(TaskState.CLAIMED), from);
-    return rest != null ? rest : searchShortened(queue, Rank.ofTicket(0));
+    return null;
   }
 
-  private @Nullable Rank searchShortened(TaskQueue queue, Rank from) {
-    Rank rest = compare(queue, Keys.shortened(queue.number), from);
-    return rest == null ? null : rest.inQueue(AMONG_SHORTENED);
-  }
-
-  /** Compares the held tasks of an index, and returns the rank of the first that found no room. */
-  private @Nullable Rank compare(TaskQueue queue, Key index, Rank from) {
-    for (IndexEntry entry : tables.indexes().list(index, from, Math.max(stepsLeft, 0) + 1)) {
+  /** Compares the tasks of an index, and returns the rank of the first that found no room. */
+  private @Nullable Rank compare(long part, Key index, Rank from) {
+    Rank first = from.queue() == part ? from.inQueue(0) : Rank.LOWEST;
+    for (IndexEntry entry : tables.indexes().list(index, first, Math.max(stepsLeft, 0) + 1)) {
       if (isFull()) {
-        return entry.rank();
+        return entry.rank().inQueue(part);
       }
       stepsLeft--;
       Task task = tables.live().peek(entry);
       if (name.matches(task.id()) || name.matches(task.lock) || name.matchesWorker(task.holder)) {
-        add(queue.zone, describe(task));
+        add(task.zone, describe(task));
       }
     }
-    stepsLeft--;
     return null;
   }
 
@@ -103,25 +109,41 @@ final class NameSearch {
     return Linked.row(tables.indexes().first(queues), queues).target().equals(queue.key);
   }
 
-  private @Nullable TaskInfo withId(String zone, @Nullable String id) {
+  private List<TaskInfo> withId(String zone, @Nullable String id) {
     if (id == null) {
-      return null;
+      return List.of();
     }
-    Task task = tables.peek(Keys.task(zone, id));
-    return task == null ? tables.finished().find(Keys.task(zone, id), nowMillis) : describe(task);
+    Key key = Keys.task(zone, id);
+    Task task = tables.peek(key);
+    TaskInfo info = task == null ? tables.finished().find(key, nowMillis) : describe(task);
+    return info == null ? List.of() : List.of(info);
   }
 
-  private @Nullable TaskInfo firstHeldBy(String zone, String worker) {
-    IndexEntry first = tables.indexes().first(Keys.heldBy(zone, worker));
-    return first == null ? null : describe(tables.live().peek(first));
+  private List<TaskInfo> firstHeldBy(String zone, String worker) {
+    return firstIn(Keys.heldBy(zone, worker), 1);
+  }
+
+  /** A lock's waiting tasks are either all in its lanes or all in one run. */
+  private List<TaskInfo> waitingFor(String zone, String lock) {
+    int most = Math.min(MOST_WAITING, limit);
+    List<TaskInfo> inLanes = firstIn(Keys.lanes(zone, lock), most);
+    return inLanes.isEmpty()
+        ? tables.runs().peekLock(zone, lock).stream().limit(most).map(this::describe).toList()
+        : inLanes;
+  }
+
+  private List<TaskInfo> firstIn(Key index, int most) {
+    return tables.indexes().list(index, Rank.LOWEST, most).stream()
+        .map(entry -> describe(tables.live().peek(entry)))
+        .toList();
   }
 
   private TaskInfo describe(Task task) {
     return tables.states().describeAsFound(task).build();
   }
 
-  private void add(String zone, @Nullable TaskInfo task) {
-    if (task != null && listed.add(Keys.task(zone, task.getId()))) {
+  private void add(String zone, TaskInfo task) {
+    if (listed.add(Keys.task(zone, task.getId()))) {
       page.addTasks(task.toBuilder().clearResult().setZone(zone));
     }
   }

@@ -2,9 +2,7 @@ package io.viewq.dispatch.tasks;
 
 import io.viewq.dispatch.store.Key;
 import io.viewq.group.Invariant;
-import io.viewq.protocol.Limits;
 import io.viewq.protocol.wire.ClaimedTask;
-import io.viewq.protocol.wire.ListTasks;
 import io.viewq.protocol.wire.LockInfo;
 import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.QueueList;
@@ -12,10 +10,8 @@ import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskPage;
-import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.WorkerInfo;
 import java.util.Comparator;
-import java.util.List;
 
 /** Answers reads. They run on one replica only, so they must change no row. */
 final class Reads {
@@ -105,27 +101,7 @@ final class Reads {
   }
 
   private TaskPage.Builder page(Request request) throws Refusal {
-    ListTasks listing = request.getListTasks();
-    TaskState state = listing.getState();
-    Rank from =
-        listing.hasAfter() ? PageCursor.parse(state, listing.getAfter()).task() : Rank.LOWEST;
-    int limit = listing.hasLimit() ? listing.getLimit() : Limits.DEFAULT_PAGE_SIZE;
-    TaskQueue queue = tables.queues().find(request.getZone(), listing.getQueue());
-    // One entry more tells whether there is a next page.
-    List<IndexEntry> entries =
-        queue == null ? List.of() : tables.states().list(queue, state, from, limit + 1);
-    TaskPage.Builder page = TaskPage.newBuilder();
-    ReplyRoom room = new ReplyRoom(limit);
-    for (int i = 0; i < entries.size(); i++) {
-      if (room.isFull()) {
-        return page.setNext(
-            new PageCursor(Rank.ofTicket(0), entries.get(i - 1).rank().next()).format(state));
-      }
-      Key key = entries.get(i).target();
-      TaskInfo task = describe(request, Linked.row(tables.peek(key), key));
-      page.addTasks(task);
-      room.add(task.getPayload());
-    }
-    return page;
+    return new Listing(tables, request.getListTasks(), task -> describe(request, task))
+        .page(request.getZone());
   }
 }

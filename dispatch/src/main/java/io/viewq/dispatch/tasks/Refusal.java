@@ -38,7 +38,15 @@ final class Refusal extends Exception {
 
   static Refusal badCursor() {
     String message =
-        "`after` is not a cursor of this listing. Pass the `next` of the previous page.";
+        "`after` is not a cursor of this listing, or is one from before an upgrade. Pass the `next` of"
+            + " the previous page, or begin again without `after`.";
+    return new Refusal(ErrorCode.INVALID_REQUEST, Failure.newBuilder().setMessage(message));
+  }
+
+  static Refusal cursorByLease() {
+    String message =
+        "`after` is a cursor of a listing by lease, and since 0.3.0 claimed tasks come oldest claim"
+            + " first. Add `order=due` to go on, or begin again without `after`.";
     return new Refusal(ErrorCode.INVALID_REQUEST, Failure.newBuilder().setMessage(message));
   }
 

@@ -131,6 +131,19 @@ final class Runs {
     return slots == null ? null : slots.first();
   }
 
+  /** Returns copies of the lock's tasks for reading only, if they are in a run. */
+  List<Task> peekLock(String zone, String lock) {
+    Slots slots = taskCount() == 0 ? null : slotsOfLock(zone, lock, 0);
+    if (slots == null) {
+      return List.of();
+    }
+    List<Task> tasks = new ArrayList<>();
+    for (long left = slots.bits(); left != 0; left &= left - 1) {
+      tasks.add(slots.run().task(Long.numberOfTrailingZeros(left)));
+    }
+    return tasks;
+  }
+
   /** Gives the task a row again, if it is in a run. */
   @Nullable Task takeOut(Key task) {
     Slots slots = slotsOf(task, 0);
@@ -142,12 +155,7 @@ final class Runs {
    * those that were created by the time of that ticket.
    */
   boolean takeOutLock(String zone, String lock, long sinceTicket) {
-    ToLongFunction<Run> slotsIn = run -> run.withLock(rows.present(run), lock);
-    Slots slots = searchLastFound(zone, slotsIn);
-    slots =
-        slots != null
-            ? slots
-            : searchRuns(rows.find(Keys.lanes(zone, lock), sinceTicket), zone, slotsIn);
+    Slots slots = slotsOfLock(zone, lock, sinceTicket);
     if (slots != null) {
       takeOutAndShrink(slots);
     }
@@ -235,6 +243,14 @@ final class Runs {
     ToLongFunction<Run> slotsIn = run -> run.withId(rows.present(run), id);
     Slots slots = searchLastFound(zone, slotsIn);
     return slots != null ? slots : searchRuns(rows.find(task, sinceTicket), zone, slotsIn);
+  }
+
+  private @Nullable Slots slotsOfLock(String zone, String lock, long sinceTicket) {
+    ToLongFunction<Run> slotsIn = run -> run.withLock(rows.present(run), lock);
+    Slots slots = searchLastFound(zone, slotsIn);
+    return slots != null
+        ? slots
+        : searchRuns(rows.find(Keys.lanes(zone, lock), sinceTicket), zone, slotsIn);
   }
 
   private @Nullable Slots searchRuns(long[] numbers, String zone, ToLongFunction<Run> slotsIn) {

@@ -7,6 +7,7 @@ import io.viewq.protocol.wire.Found;
 import io.viewq.protocol.wire.Search;
 import io.viewq.protocol.wire.Sought;
 import io.viewq.protocol.wire.TaskState;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** Answers one page of this group's part of a search, with work that no state can make larger. */
@@ -34,13 +35,13 @@ final class Searches {
     Key index = isForQueues() || byName != null ? Keys.allQueues() : Keys.queuesWith(soughtState());
     Rank last = ZoneOrder.lastWith(search.getZonePrefix());
     PageCursor start = start();
-    IndexEntry queue = tables.indexes().ceiling(index, start.queue());
+    IndexEntry queue = tables.indexes().ceiling(index, start.frame());
     while (queue != null && !last.isBefore(queue.rank())) {
       tables.room().make();
-      Rank from = queue.rank().equals(start.queue()) ? start.task() : Rank.ofTicket(0);
+      Rank from = queue.rank().equals(start.frame()) ? start.task() : Rank.ofTicket(0);
       Rank rest = room == 0 ? from : add(queue.target(), from);
       if (rest != null) {
-        return page.setNext(new PageCursor(queue.rank(), rest).format(search.getSought()));
+        return page.setNext(new PageCursor(queue.rank(), rest).format(cursorKind()));
       }
       queue = tables.indexes().ceiling(index, queue.rank().next());
     }
@@ -50,9 +51,8 @@ final class Searches {
   private PageCursor start() throws Refusal {
     PageCursor first =
         new PageCursor(ZoneOrder.firstWith(search.getZonePrefix()), Rank.ofTicket(0));
-    PageCursor next =
-        search.hasAfter() ? PageCursor.parse(search.getSought(), search.getAfter()) : first;
-    return first.queue().isBefore(next.queue()) ? next : first;
+    PageCursor next = search.hasAfter() ? PageCursor.parse(cursorKind(), search.getAfter()) : first;
+    return first.frame().isBefore(next.frame()) ? next : first;
   }
 
   /** Adds what is sought of a queue, and returns the rank of its first task that found no room. */
@@ -79,6 +79,11 @@ final class Searches {
       page.addTasks(tables.states().describeAsFound(tables.live().peek(task)));
     }
     return null;
+  }
+
+  /** Before release 0.3.0, the ranks in a cursor of "named_tasks" had another meaning. */
+  private String cursorKind() {
+    return byName != null ? "named" : search.getSought().name().toLowerCase(Locale.ROOT);
   }
 
   private boolean isForQueues() {

@@ -45,9 +45,6 @@ final class Task {
   /** The hash of a large payload's meaning, or 0 if it was stored without: see {@link Likeness}. */
   long payloadHash;
 
-  /** Whether its holder has made its lease shorter in this claim. */
-  boolean wasLeaseShortened;
-
   /** Not stored, and null once the claim is in the indexes. */
   FreshClaims.@Nullable Entry freshClaim;
 

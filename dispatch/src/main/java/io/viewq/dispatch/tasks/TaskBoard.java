@@ -64,6 +64,9 @@ public final class TaskBoard {
     reads = new Reads(tables);
     timers = new Timers(tables, lifecycle);
     waitingHolders = new WaitingHolders(tables, lifecycle);
+    if (ledger.lacksHeldIndex && new HeldIndexUpgrade(tables.indexes(), tables.room()).run()) {
+      store.write(store.checkpoint(), this::writeBack);
+    }
   }
 
   /** Begins a log entry, whose commands and timers share the {@link EntryLimits}. */

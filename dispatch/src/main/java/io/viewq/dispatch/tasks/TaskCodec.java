@@ -21,7 +21,8 @@ final class TaskCodec implements RowCodec<Task> {
   private static final int HAS_REASON = 1 << 5;
   private static final int IS_CANCEL_REQUESTED = 1 << 6;
   private static final int HAS_PAYLOAD_HASH = 1 << 7;
-  private static final int WAS_LEASE_SHORTENED = 1 << 8;
+
+  // Release 0.2.0 set the bit 1 << 8 for a lease that had been shortened. It is ignored.
   private static final int ALL_BITS = (1 << 9) - 1;
 
   @Override
@@ -68,8 +69,7 @@ final class TaskCodec implements RowCodec<Task> {
             | (task.replyTo != null ? HAS_REPLY_TO : 0)
             | (task.reason != null ? HAS_REASON : 0)
             | (task.cancelRequested ? IS_CANCEL_REQUESTED : 0)
-            | (task.payloadHash != 0 ? HAS_PAYLOAD_HASH : 0)
-            | (task.wasLeaseShortened ? WAS_LEASE_SHORTENED : 0));
+            | (task.payloadHash != 0 ? HAS_PAYLOAD_HASH : 0));
     if (task.inlinePayload != null) {
       out.bytes(task.inlinePayload);
     }
@@ -95,7 +95,6 @@ final class TaskCodec implements RowCodec<Task> {
     task.reason = (bits & HAS_REASON) == 0 ? null : in.text();
     task.cancelRequested = (bits & IS_CANCEL_REQUESTED) != 0;
     task.payloadHash = (bits & HAS_PAYLOAD_HASH) == 0 ? 0 : in.fixed();
-    task.wasLeaseShortened = (bits & WAS_LEASE_SHORTENED) != 0;
   }
 
   @Override

@@ -33,6 +33,7 @@ final class TaskQueue {
   final Key offeredIndex;
 
   final Key runsIndex;
+  final Key zonesHeldIndex;
   private final Key claimedIndex;
 
   QueueSettings settings = DEFAULT_SETTINGS;
@@ -62,6 +63,7 @@ final class TaskQueue {
     this.number = number;
     this.offeredIndex = Keys.offered(number);
     this.runsIndex = Keys.runsOf(number);
+    this.zonesHeldIndex = Keys.heldIn(zone);
     this.claimedIndex = Keys.inState(number, TaskState.CLAIMED);
   }
 
@@ -166,7 +168,7 @@ final class TaskQueue {
 
     @Override
     public int heapBytes(TaskQueue queue) {
-      return 456 + queue.zone.length() + queue.name.length();
+      return 504 + 2 * queue.zone.length() + queue.name.length();
     }
   }
 }

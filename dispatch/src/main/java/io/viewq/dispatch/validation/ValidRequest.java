@@ -6,11 +6,13 @@ import io.viewq.dispatch.validation.JsonText.RepeatedNames;
 import io.viewq.group.Invariant;
 import io.viewq.protocol.Limits;
 import io.viewq.protocol.wire.GetOperation;
+import io.viewq.protocol.wire.ListOrder;
 import io.viewq.protocol.wire.ListTasks;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.OpenSession;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Search;
+import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Write;
 
 /**
@@ -157,6 +159,11 @@ public record ValidRequest(Request request, long fingerprint) {
           throw invalid(
               "`state` must be ready, delayed, claimed, overdue or dead."
                   + " Finished tasks can only be looked up by id.");
+    }
+    boolean isTimed = listing.getState() != TaskState.READY && listing.getState() != TaskState.DEAD;
+    if (listing.getOrder() != ListOrder.LIST_ORDER_UNSPECIFIED
+        && (listing.getOrder() != ListOrder.DUE || !isTimed)) {
+      throw invalid("`order` can only be due, for delayed, claimed or overdue tasks.");
     }
     if (listing.hasLimit()) {
       Fields.range("limit", listing.getLimit(), 1, Limits.TASKS_PER_REQUEST);

@@ -87,6 +87,13 @@ class FormerRowsTest {
   }
 
   @Test
+  void aHeldTaskIsInItsZonesIndex() {
+    assertThat(board.list("pick", TaskState.CLAIMED, 9))
+        .map(TaskInfo::getId)
+        .containsExactly("held");
+  }
+
+  @Test
   void aHeldTaskKeepsItsTokenItsMarkAndItsLock() {
     assertThat(board.lookUp("held").getTask().getCancelRequested()).isTrue();
     board.apply(Complete.newBuilder().setTask("held").setToken(HELD_TOKEN));

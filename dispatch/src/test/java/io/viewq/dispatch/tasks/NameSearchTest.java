@@ -4,21 +4,23 @@ import static io.viewq.dispatch.tasks.TestBoard.completion;
 import static io.viewq.dispatch.tasks.TestBoard.task;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.dispatch.store.Table;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Complete;
 import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.Extend;
 import io.viewq.protocol.wire.Found;
+import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.Search;
 import io.viewq.protocol.wire.Sought;
 import io.viewq.protocol.wire.TaskInfo;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NameSearchTest {
   private final TestBoard board = new TestBoard(60_000, 256 << 20);
@@ -42,13 +44,46 @@ class NameSearchTest {
   }
 
   @Test
-  void aTaskThatNobodyHoldsIsFoundByItsIdAlone() {
+  void aFinishedTaskIsFoundByItsIdAndAWaitingOneAlsoByItsLock() {
     board.apply(completion(hold("ORDER-1", "robot", "pallet")));
     board.enqueue("pick", task("order-1").setLock("pallet"));
+    board.enqueue("pack", task("later").setLock("pallet").setDelayMs(9_000));
 
     assertThat(find(" Order-1\u00a0", 100)).containsExactly("order-1", "ORDER-1");
-    assertThat(find("pallet", 100)).isEmpty();
+    assertThat(find(" Pallet", 100)).containsExactly("order-1", "later");
     assertThat(find("robot", 100)).isEmpty();
+  }
+
+  @Test
+  void aLockIsFoundInADeepBacklogAndShowsItsFirstFewTasks() {
+    NewTask.Builder[] batch = new NewTask.Builder[1_000];
+    Arrays.setAll(batch, i -> task("order-" + i).setLock(i < 900 ? "pallet-" + i / 2 : "dock"));
+    board.enqueue("pick", batch);
+    board.restart();
+
+    assertThat(board.store.contents(Table.RUNS)).isNotEmpty();
+    assertThat(find("PALLET-300", 100)).containsExactly("order-600", "order-601");
+    assertThat(find("dock", 100)).hasSize(NameSearch.MOST_WAITING).startsWith("order-900");
+    assertThat(find("dock", 3)).hasSize(3);
+  }
+
+  @Test
+  void aDeadTaskIsFoundHoweverItsLockOrIdIsTyped() {
+    board.apply(Configure.newBuilder().setQueue("first"));
+    board.apply(Configure.newBuilder().setQueue("pick").setMaxAttempts(1));
+    for (int i = 0; i < 2 * NameSearch.STEPS_PER_PAGE; i++) {
+      board.apply(TestBoard.requeueOf(hold("Order-" + i, "robot", "Pallet-" + i)));
+    }
+
+    assertThat(find("pallet 1999", 100)).containsExactly("Order-1999");
+    assertThat(find("order 7", 1)).containsExactly("Order-7");
+  }
+
+  @Test
+  void aCursorOfTheLastReleaseIsRefused() {
+    Search.Builder search = search("pallet").setAfter("named_tasks-0-0-0-1-1-0-0-7");
+
+    assertThat(board.read(search).getFailure().getMessage()).contains("begin again");
   }
 
   @Test
@@ -145,9 +180,6 @@ class NameSearchTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the search has passed the queue in which the lock is held next",
-      withExceptions = AssertionError.class)
   void aLockIsFoundThoughItsHolderGoesOnInAnotherQueue() {
     board.enqueue("early", task("second").setLock("PALLET-7"));
     for (int i = 0; i < NameSearch.STEPS_PER_PAGE; i++) {

@@ -440,7 +440,7 @@ final class ReferenceZone {
               case READY ->
                   Comparator.<Item>comparingLong(item -> item.info.getPriority())
                       .thenComparingLong(item -> item.turn);
-              case DEAD -> Comparator.comparingLong(item -> item.ticket);
+              case DEAD, CLAIMED -> Comparator.comparingLong(item -> item.ticket);
               default -> BY_DUE_TIME;
             });
   }

@@ -9,6 +9,7 @@ import io.viewq.protocol.wire.GetOperation;
 import io.viewq.protocol.wire.GetQueue;
 import io.viewq.protocol.wire.GetTask;
 import io.viewq.protocol.wire.GetWorker;
+import io.viewq.protocol.wire.ListOrder;
 import io.viewq.protocol.wire.ListQueues;
 import io.viewq.protocol.wire.ListTasks;
 import io.viewq.protocol.wire.OpenSession;
@@ -25,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The paths that become a {@link Request}: those below a zone, and the searches across zones. */
 final class ZoneRoutes {
-  private static final List<String> LISTING_PARAMETERS = List.of("state", "limit", "after");
+  private static final List<String> LISTING_PARAMETERS =
+      List.of("state", "order", "limit", "after");
 
   /** A header and not a parameter, since an earlier release would refuse that. */
   private static final String EPISODES_HEADER = "Viewq-Episodes";
@@ -141,6 +143,12 @@ final class ZoneRoutes {
       throws InvalidRequestException {
     ListTasks.Builder listing =
         ListTasks.newBuilder().setQueue(queue).setState(state(query.getOrDefault("state", "")));
+    if (query.containsKey("order")) {
+      if (!"due".equals(query.get("order"))) {
+        throw invalid("`order` can only be due. Leave it out for the usual order.");
+      }
+      listing.setOrder(ListOrder.DUE);
+    }
     limit(query).ifPresent(listing::setLimit);
     Optional.ofNullable(query.get("after")).ifPresent(listing::setAfter);
     return listing;

@@ -16,6 +16,7 @@ import io.viewq.protocol.wire.ClaimTask;
 import io.viewq.protocol.wire.Complete;
 import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.Extend;
+import io.viewq.protocol.wire.ListOrder;
 import io.viewq.protocol.wire.ListTasks;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.OnOverdue;
@@ -142,6 +143,8 @@ class RequestMappingTest {
     assertThat(get("/queues/..").getGetQueue().getQueue()).isEqualTo("..");
     assertThat(get("/workers/a;b").getGetWorker().getWorker()).isEqualTo("a;b");
     assertThat(get("/queues").hasListQueues()).isTrue();
+    assertThat(get("/queues/q/tasks?state=claimed&order=due").getListTasks().getOrder())
+        .isEqualTo(ListOrder.DUE);
     assertThat(get("/queues/q/tasks?state=dead&limit=5&after=c%3D").getListTasks())
         .isEqualTo(
             ListTasks.newBuilder()
@@ -214,6 +217,8 @@ class RequestMappingTest {
         "/queues/q/tasks",
         "/queues/q/tasks?state=completed",
         "/queues/q/tasks?state=ready&limt=5",
+        "/queues/q/tasks?state=ready&order=due",
+        "/queues/q/tasks?state=claimed&order=token",
         "/queues/q/tasks?state=ready&limit=many",
         "/queues/q/tasks?state=ready&state=dead",
       })
