@@ -385,6 +385,37 @@
         </plugins>
       </build>
     </profile>
+    <!-- Lets .ci/run and scripts/plant-bugs run tests outside Maven, from target/test.classpath. -->
+    <profile>
+      <id>classpath</id>
+      <dependencies>
+        <dependency>
+          <groupId>org.junit.platform</groupId>
+          <artifactId>junit-platform-console</artifactId>
+          <scope>test</scope>
+        </dependency>
+      </dependencies>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-dependency-plugin</artifactId>
+            <version>3.8.1</version>
+            <executions>
+              <execution>
+                <id>test-classpath</id>
+                <phase>process-test-classes</phase>
+                <goals>
+                  <goal>build-classpath</goal>
+                </goals>
+                <configuration>
+                  <outputFile>${project.build.directory}/test.classpath</outputFile>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- The formatter runs inside Maven's own JVM, so it needs JAVA_HOME to be JDK 25. -->
     <profile>
       <id>format</id>

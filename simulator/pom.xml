@@ -16,6 +16,8 @@
   <properties>
     <!-- Simulations run long enough for the optimising compiler to pay. -->
     <test.jit>-XX:TieredStopAtLevel=4</test.jit>
+    <!-- Of the cores. It is small, because the tests of real processes run meanwhile. -->
+    <test.share>0.125</test.share>
   </properties>
 
   <dependencies>
@@ -51,7 +53,7 @@
               junit.jupiter.execution.parallel.enabled = true
               junit.jupiter.execution.parallel.mode.default = concurrent
               junit.jupiter.execution.parallel.config.strategy = dynamic
-              junit.jupiter.execution.parallel.config.dynamic.factor = 0.125
+              junit.jupiter.execution.parallel.config.dynamic.factor = ${test.share}
             </configurationParameters>
           </properties>
         </configuration>
