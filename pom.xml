@@ -42,7 +42,6 @@
     <excludedGroups>slow</excludedGroups>
     <!-- Only the Java client and its protocol are libraries, and so have sources and Javadoc. -->
     <internal>true</internal>
-    <protobuf.version>4.36.2</protobuf.version>
     <errorprone>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF -XepExcludedPaths:.*/target/generated-.* -XepOpt:NullAway:AnnotatedPackages=io.viewq -XepOpt:NullAway:UnannotatedSubPackages=io.viewq.protocol.wire -XepOpt:NullAway:JSpecifyMode=true</errorprone>
   </properties>
 
@@ -132,8 +131,8 @@
       </dependency>
       <dependency>
         <groupId>com.google.protobuf</groupId>
-        <artifactId>protobuf-javalite</artifactId>
-        <version>${protobuf.version}</version>
+        <artifactId>protobuf-java</artifactId>
+        <version>4.36.2</version>
       </dependency>
       <dependency>
         <groupId>org.bouncycastle</groupId>

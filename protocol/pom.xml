@@ -19,9 +19,11 @@
   </properties>
 
   <dependencies>
+    <!-- The messages are lite, and run on either runtime. The lite one has classes of the same names
+         as the full one, and would break a program that uses that, as gRPC does. -->
     <dependency>
       <groupId>com.google.protobuf</groupId>
-      <artifactId>protobuf-javalite</artifactId>
+      <artifactId>protobuf-java</artifactId>
     </dependency>
   </dependencies>
 
@@ -32,7 +34,8 @@
         <artifactId>protobuf-maven-plugin</artifactId>
         <version>3.10.3</version>
         <configuration>
-          <protocVersion>${protobuf.version}</protocVersion>
+          <!-- A program's own version of the runtime replaces ours. This one's code fits all from 3.11 on. -->
+          <protocVersion>3.25.5</protocVersion>
           <liteOnly>true</liteOnly>
         </configuration>
         <executions>
