@@ -43,8 +43,28 @@ public final class ClusterOptions {
       @Nullable String ca,
       @Nullable String tokenFile) {}
 
-  /** A cluster that has answered, and credentials that no other cluster accepts. */
-  public record Reached(ClusterMap map, Credentials credentials) {}
+  /**
+   * A cluster that has answered, and credentials that no other cluster accepts.
+   *
+   * @param tunnel where the map's node answers, if it cannot be reached at its own address
+   */
+  public record Reached(ClusterMap map, Credentials credentials, Optional<Address> tunnel) {
+    /** Returns an address for what any node can answer. */
+    public Address contact() {
+      return tunnel.or(() -> Tunnel.addressOfAuthor(map)).orElseThrow();
+    }
+
+    /** Fails if the command is behind a tunnel, since it needs the nodes' own addresses. */
+    public void requireNoTunnel(String need) {
+      if (tunnel.isPresent()) {
+        throw new CommandException(
+            ExitCode.UNAVAILABLE,
+            "this command reaches n%d at %s, but not at the node's own address, %s. %s, so run it where the nodes' addresses can be reached, as on one of them."
+                .formatted(
+                    map.getNode(), tunnel.get(), Tunnel.addressOfAuthor(map).orElseThrow(), need));
+      }
+    }
+  }
 
   @Option(
       names = "--nodes",
@@ -166,7 +186,12 @@ public final class ClusterOptions {
   private Reached reach(Contact contact, Output output) throws InterruptedException {
     contact.client().close();
     Credentials credentials = credentials().forCluster(contact.map().getClusterId());
-    return new Reached(NewestMap.from(contact.map(), credentials, output::warn), credentials);
+    try (Tunnel tunnel = new Tunnel(nodes(), contact.map(), credentials)) {
+      ClusterMap newest = NewestMap.from(contact.map(), credentials, output::warn);
+      // Any other node has answered at its own address.
+      boolean isFirst = newest.getNode() == contact.map().getNode();
+      return new Reached(newest, credentials, isFirst ? tunnel.entrance() : Optional.empty());
+    }
   }
 
   /** Asks the nodes of a map for the present one. */
@@ -208,7 +233,7 @@ public final class ClusterOptions {
       throw new CommandException(
           ExitCode.UNAVAILABLE,
           e.getMessage()
-              + ". Check that these nodes run, with HTTP on these ports. Name others with --nodes, --cluster or "
+              + ". Check that these nodes run, with HTTP on these ports, and that each next port can be reached too. Name others with --nodes, --cluster or "
               + VARIABLE
               + ", or start a cluster with 'viewq up'.");
     }

@@ -79,6 +79,10 @@ final class TokenCommand implements Callable<Integer> {
       write(file.get(), tokens);
     } else {
       spec.commandLine().getOut().print(tokens);
+      if (spec.commandLine().getOut().checkError()) {
+        throw new CommandException(
+            ExitCode.FAILED, "the tokens could not be written to the output; issue new ones");
+      }
     }
     for (Grant grant : grants) {
       spec.commandLine()

@@ -24,6 +24,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import picocli.CommandLine;
@@ -55,9 +56,11 @@ public final class Viewq {
   public static void main(String[] args) {
     // Files, hellos and messages must not depend on the host's language, digits or decimal mark.
     Locale.setDefault(Locale.ROOT);
+    StandardOutput out = new StandardOutput();
     int exitCode =
         run(
-            new PrintWriter(System.out, true, UTF_8),
+            new PrintWriter(out, true, UTF_8),
+            out::hasReaderLeft,
             new PrintWriter(System.err, true, UTF_8),
             args);
     Preload.awaitLibraries(); // Netty deletes the library that it unpacks only once it is loaded.
@@ -66,6 +69,11 @@ public final class Viewq {
 
   /** Runs a command, and returns its exit code. */
   static int run(PrintWriter standardOutput, PrintWriter err, String... args) {
+    return run(standardOutput, () -> false, err, args);
+  }
+
+  private static int run(
+      PrintWriter standardOutput, BooleanSupplier hasReaderLeft, PrintWriter err, String[] args) {
     ResultWriter result = new ResultWriter(standardOutput);
     PrintWriter out = new PrintWriter(result, true);
     Failures failures = new Failures(err);
@@ -73,8 +81,8 @@ public final class Viewq {
     if (exitCode != ExitCode.OK.number() && result.isEmpty() && asksForJson(args)) {
       out.println(failures.asJson(ExitCode.numbered(exitCode)));
     }
-    // This also flushes. A script must not take a claim whose token it never saw for a success.
-    return out.checkError() && exitCode == ExitCode.OK.number()
+    // This also flushes. A reader that left has all that it wanted, but a full disk has not.
+    return out.checkError() && !hasReaderLeft.getAsBoolean() && exitCode == ExitCode.OK.number()
         ? failures.fail(
             ExitCode.FAILED, "the command succeeded, but its output could not be written")
         : exitCode;

@@ -3,6 +3,7 @@ package io.viewq.cli;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpServer;
 import io.prometheus.metrics.core.metrics.Gauge;
 import io.viewq.group.Epoch;
 import io.viewq.group.NodeId;
@@ -14,6 +15,10 @@ import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.GroupPlacement;
 import io.viewq.server.api.Backend.SeenView;
 import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -138,6 +143,24 @@ class AdminCommandsTest extends CommandTest {
   }
 
   @Test
+  void nodesOfAnEarlierReleaseAreJudgedByTheirVitals() throws IOException {
+    serve();
+    ScriptedNode old = nodes.getLast();
+    HttpServer front = withoutCheckup(old);
+    try {
+      ClusterMap.Builder map = nodes.getFirst().map.toBuilder();
+      map.setNodes(2, map.getNodes(2).toBuilder().setPort(front.getAddress().getPort()));
+      nodes.getFirst().map = map.build();
+      assertThat(viewq("can-stop n2").exitCode()).isZero();
+
+      Gauge.builder().name("viewq_disk_low").register(old.metrics).set(1);
+      assertThat(viewq("can-stop n2").out()).contains("n3: its disk is low on space");
+    } finally {
+      front.stop(0);
+    }
+  }
+
+  @Test
   void theOnlyNodeThatJoinsTheOthersCannotStop() {
     serve();
     nodes.getLast().suspected = List.of(new NodeId(2));
@@ -220,6 +243,28 @@ class AdminCommandsTest extends CommandTest {
     assertThat(outcome.out()).contains("n1,n2,n3: waiting for more disks");
   }
 
+  /** Serves all of a node's pages but the one that 0.2.0 added. */
+  private static HttpServer withoutCheckup(ScriptedNode node) throws IOException {
+    HttpServer front =
+        HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+    front.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            String path = exchange.getRequestURI().getPath().replace("checkup", "unknown");
+            var page =
+                (HttpURLConnection)
+                    URI.create("http://127.0.0.1:" + node.port + path).toURL().openConnection();
+            exchange.sendResponseHeaders(page.getResponseCode(), 0);
+            if (page.getResponseCode() == 200) {
+              page.getInputStream().transferTo(exchange.getResponseBody());
+            }
+          }
+        });
+    front.start();
+    return front;
+  }
+
   private static SeenView failover(String reason) {
     List<NodeId> members = List.of(new NodeId(1));
     Roster roster = Roster.vacant(members);
@@ -237,12 +282,5 @@ class AdminCommandsTest extends CommandTest {
             0,
             0),
         1);
-  }
-
-  private void serve() {
-    for (ScriptedNode node : nodes) {
-      Role role = node.equals(nodes.getFirst()) ? Role.SEQUENCER : Role.FOLLOWER;
-      node.status = new Status(role, null, true, true, 0, "");
-    }
   }
 }

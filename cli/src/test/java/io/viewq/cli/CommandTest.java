@@ -2,6 +2,8 @@ package io.viewq.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.viewq.group.Status;
+import io.viewq.group.Status.Role;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.GroupPlacement;
 import io.viewq.protocol.wire.NodeAddress;
@@ -37,6 +39,14 @@ abstract class CommandTest {
     map.addGroups(group);
     for (int i = 0; i < count; i++) {
       nodes.get(i).map = map.setNode(i + 1).build();
+    }
+  }
+
+  /** Makes the group serve, with the first node as its sequencer. */
+  void serve() {
+    for (ScriptedNode node : nodes) {
+      Role role = node.equals(nodes.getFirst()) ? Role.SEQUENCER : Role.FOLLOWER;
+      node.status = new Status(role, null, true, true, 0, "");
     }
   }
 

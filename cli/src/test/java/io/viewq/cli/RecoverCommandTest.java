@@ -192,11 +192,4 @@ class RecoverCommandTest extends CommandTest {
     assertThat(outcome.exitCode()).isEqualTo(4);
     assertThat(outcome.err()).contains("its map may be outdated").doesNotContain("listed");
   }
-
-  private void serve() {
-    for (ScriptedNode node : nodes) {
-      Role role = node.equals(nodes.getFirst()) ? Role.SEQUENCER : Role.FOLLOWER;
-      node.status = new Status(role, null, true, true, 0, "");
-    }
-  }
 }

@@ -55,6 +55,10 @@ final class ScriptedNode implements Backend, AutoCloseable {
 
   int port;
   volatile ClusterMap map = ClusterMap.newBuilder().setClusterId(CLUSTER_ID).build();
+
+  /** If set, clients get this map, while the node's own survey goes by {@link #map}. */
+  volatile ClusterMap mapForClients;
+
   volatile Status status = Status.STARTING;
   volatile boolean isDirectoryBehind;
   volatile boolean isDirectoryEmpty;
@@ -109,7 +113,7 @@ final class ScriptedNode implements Backend, AutoCloseable {
 
   @Override
   public ClusterMap clusterMap() {
-    return map;
+    return mapForClients != null && loops.next().inEventLoop() ? mapForClients : map;
   }
 
   @Override

@@ -61,6 +61,9 @@ public final class CanStopCommand implements Callable<Integer> {
               .findAny()
               .orElse(null);
       boolean isSafe = endangered.isEmpty() && directory == null;
+      if (!isSafe) {
+        HiddenNodes.requireNone(nodes, health);
+      }
       Verdict verdict = new Verdict(isSafe, stopping, endangered, directory);
       output.print(verdict, out -> print(out, verdict));
       return (isSafe ? ExitCode.OK : ExitCode.REFUSED).number();

@@ -14,7 +14,15 @@ record Checkups(Map<String, Page> pages) {
    *
    * @param trouble empty for a sound node
    */
-  record Page(String trouble) {}
+  record Page(String trouble) {
+    /** Returns as much as the vitals of a node that has no such page can tell. */
+    static Page of(Overview.Vitals vitals) {
+      if (vitals.stuck()) {
+        return new Page("its disk or a thread is stalled");
+      }
+      return new Page(vitals.diskLow() ? "its disk is low on space" : "");
+    }
+  }
 
   /** Returns the group as it would be left: with the sound replicas that all reach each other. */
   Health.Group after(Health.Group group, List<String> stopping, Links links) {

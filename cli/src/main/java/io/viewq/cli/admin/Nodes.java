@@ -65,8 +65,15 @@ final class Nodes implements AutoCloseable {
     }
   }
 
-  private record VitalsPage(String node, Vitals vitals) {
-    record Vitals(boolean diskLow) {}
+  private record VitalsPage(String node, Overview.Vitals vitals) {}
+
+  /** A node's answer that it has no such page, as one of an earlier release may give. */
+  private static final class NoSuchPage extends IllegalStateException {
+    private static final long serialVersionUID = 1;
+
+    NoSuchPage() {
+      super("HTTP status 404");
+    }
   }
 
   private record RecoverBody(List<RecoverBody.Group> groups, boolean startEmpty) {
@@ -75,19 +82,21 @@ final class Nodes implements AutoCloseable {
 
   private record RecoverPage(List<Integer> groups) {}
 
+  private final ClusterOptions.Reached reached;
   private final ClusterMap map;
   private final Credentials credentials;
   private final HttpClient http;
   private final Semaphore turns = new Semaphore(AT_ONCE);
 
-  private Nodes(ClusterMap map, Credentials credentials) {
-    this.credentials = credentials;
+  private Nodes(ClusterOptions.Reached reached) {
+    this.reached = reached;
+    this.credentials = reached.credentials();
     this.http = credentials.httpClient();
-    this.map = map;
+    this.map = reached.map();
   }
 
   static Nodes of(ClusterOptions.Reached reached) {
-    return new Nodes(reached.map(), reached.credentials());
+    return new Nodes(reached);
   }
 
   ClusterMap map() {
@@ -135,8 +144,7 @@ final class Nodes implements AutoCloseable {
 
   /** The clients' map leaves out the directory, and where groups are going. */
   private Topology wholeMap() {
-    JsonNode page =
-        ask(List.of(map.getNode()), "/v1/cluster/map", JsonNode.class, TIMEOUT).getFirst();
+    JsonNode page = askContact("/v1/cluster/map", JsonNode.class, TIMEOUT);
     return TopologyJson.MAPPER.treeToValue(page, MapPage.class).map();
   }
 
@@ -168,12 +176,21 @@ final class Nodes implements AutoCloseable {
         asked.put(
             name,
             fetch(request(node, "/v1/node/checkup"), Checkups.Page.class)
+                .exceptionallyCompose(failure -> checkUpByVitals(node, failure))
                 .exceptionally(failure -> new Checkups.Page(describe(failure))));
       }
     }
     Map<String, Checkups.Page> pages = new TreeMap<>();
     asked.forEach((name, page) -> pages.put(name, page.join()));
     return new Checkups(pages);
+  }
+
+  /** Nodes before 0.2.0 cannot try their disks, and must still be stopped for their upgrade. */
+  private CompletableFuture<Checkups.Page> checkUpByVitals(NodeAddress node, Throwable failure) {
+    return failure.getCause() instanceof NoSuchPage
+        ? fetch(request(node, "/v1/node/report"), VitalsPage.class)
+            .thenApply(page -> Checkups.Page.of(page.vitals()))
+        : CompletableFuture.failedFuture(failure);
   }
 
   /** Returns those of the named nodes that say that their disks are low. */
@@ -237,27 +254,42 @@ final class Nodes implements AutoCloseable {
         .map(stamp -> Long.valueOf(stamp.substring(prefix.length())));
   }
 
+  /** Asks the node that the command has reached for a page that any node can give. */
+  <T> T askContact(String path, Class<T> page, Duration timeout) {
+    return askAt(List.of(reached.contact()), path, page, timeout).getFirst();
+  }
+
   /**
-   * Asks those nodes at once for a page, and returns the answers, of which there is at least one.
+   * Asks those nodes at once for a page, and returns the answers, of which there is at least one. A
+   * tunnel may lead to one of them, so it is asked too.
    */
   <T> List<T> ask(List<Integer> numbers, String path, Class<T> page, Duration timeout) {
-    List<CompletableFuture<T>> asked =
+    Stream<Address> own =
         map.getNodesList().stream()
             .filter(node -> numbers.contains(node.getNumber()))
-            .map(node -> fetch(request(node, path).timeout(timeout), page))
+            .map(Nodes::addressOf);
+    return askAt(Stream.concat(own, reached.tunnel().stream()).toList(), path, page, timeout);
+  }
+
+  private <T> List<T> askAt(List<Address> nodes, String path, Class<T> page, Duration timeout) {
+    List<CompletableFuture<T>> asked =
+        nodes.stream()
+            .map(node -> fetch(credentials.request(node, path).timeout(timeout), page))
             .toList();
     List<T> answers = new ArrayList<>();
-    String problem = "";
-    for (CompletableFuture<T> answer : asked) {
+    List<String> problems = new ArrayList<>();
+    for (int i = 0; i < nodes.size(); i++) {
       try {
-        answers.add(answer.join());
+        answers.add(asked.get(i).join());
       } catch (CompletionException e) {
         rethrowDenial(e);
-        problem = describe(e);
+        problems.add(nodes.get(i) + ": " + describe(e));
       }
     }
     if (answers.isEmpty()) {
-      throw new CommandException(ExitCode.UNAVAILABLE, "no node answered " + path + ": " + problem);
+      throw new CommandException(
+          ExitCode.UNAVAILABLE,
+          "no node answered %s (%s)".formatted(path, String.join("; ", problems)));
     }
     return answers;
   }
@@ -320,6 +352,9 @@ final class Nodes implements AutoCloseable {
                     ExitCode.DENIED,
                     Json.MAPPER.readTree(response.body()).at("/error/message").asString());
               }
+              if (response.statusCode() == 404) {
+                throw new NoSuchPage();
+              }
               if (response.statusCode() != 200) {
                 throw new IllegalStateException(
                     response.statusCode() == 421
@@ -340,7 +375,11 @@ final class Nodes implements AutoCloseable {
   }
 
   private HttpRequest.Builder request(NodeAddress node, String path) {
-    return credentials.request(new Address(node.getHost(), node.getPort()), path).timeout(TIMEOUT);
+    return credentials.request(addressOf(node), path).timeout(TIMEOUT);
+  }
+
+  private static Address addressOf(NodeAddress node) {
+    return new Address(node.getHost(), node.getPort());
   }
 
   private static List<NodeReport> await(List<CompletableFuture<NodeReport>> reports) {

@@ -64,6 +64,8 @@ public final class RecoverCommand implements Callable<Integer> {
     try (Nodes nodes = Nodes.of(cluster.reach(output))) {
       RecoveryPlan plan = nodes.planRecovery();
       Health health = plan.health();
+      // A recovery would go on without the logs of a node that runs.
+      HiddenNodes.requireNone(nodes, health);
       if (health.waiting().isEmpty()) {
         if (nodes.refuseForLackOfAMap(health)) {
           throw new CommandException(

@@ -4,6 +4,7 @@ import io.viewq.cli.ClusterOptions;
 import io.viewq.cli.ExitCode;
 import io.viewq.cli.text.Output;
 import java.io.PrintWriter;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -27,14 +28,21 @@ public final class StatusCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     try (Nodes nodes = Nodes.of(cluster.reachPastRefusals(output))) {
       Health surveyed = nodes.surveyPastRefusals();
-      Health usable =
-          nodes.refuseForLackOfAMap(surveyed)
-              ? surveyed.withAllRefusing(HealthText.NO_MAP)
-              : surveyed;
-      Health health = usable.withLowDisks(nodes.withLowDisks(usable.running())).withoutCutOff();
+      Optional<HiddenNodes> hidden = HiddenNodes.find(nodes, surveyed);
+      hidden.ifPresent(it -> output.warn(it.describe() + ". That report is shown."));
+      Health health =
+          hidden.map(it -> it.overview().asHealth()).orElseGet(() -> completed(surveyed, nodes));
       output.print(health, out -> print(out, health));
       return (health.waiting().isEmpty() ? ExitCode.OK : ExitCode.UNAVAILABLE).number();
     }
+  }
+
+  private static Health completed(Health surveyed, Nodes nodes) {
+    Health usable =
+        nodes.refuseForLackOfAMap(surveyed)
+            ? surveyed.withAllRefusing(HealthText.NO_MAP)
+            : surveyed;
+    return usable.withLowDisks(nodes.withLowDisks(usable.running())).withoutCutOff();
   }
 
   private void print(PrintWriter out, Health health) {

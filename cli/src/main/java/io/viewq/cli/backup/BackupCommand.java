@@ -7,8 +7,10 @@ import io.viewq.cli.FileErrors;
 import io.viewq.cli.text.Output;
 import io.viewq.cli.text.Parting;
 import io.viewq.protocol.wire.ClusterMap;
+import io.viewq.protocol.wire.NodeAddress;
 import io.viewq.server.backup.Frozen;
 import io.viewq.server.backup.Parallel;
+import io.viewq.server.config.Address;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -76,7 +78,7 @@ public final class BackupCommand implements Callable<Integer> {
     }
     Instant began = Instant.now().truncatedTo(ChronoUnit.SECONDS);
     ClusterOptions.Reached reached = cluster.reach(output);
-    ClusterMap map = reached.map();
+    ClusterMap map = sourcesIn(reached);
     try (Draft draft = new Draft(target);
         Download download =
             new Download(
@@ -97,5 +99,26 @@ public final class BackupCommand implements Callable<Integer> {
     }
     Backup.Summary written = Backup.open(target).summary();
     output.print(written, out -> out.printf("Wrote %s: %s.%n", target, written.inWords()));
+  }
+
+  /** Returns the map with only the nodes that the command can copy from, at working addresses. */
+  static ClusterMap sourcesIn(ClusterOptions.Reached reached) {
+    ClusterMap map = reached.map();
+    if (reached.tunnel().isEmpty()) {
+      return map;
+    }
+    if (!map.getGroupsList().stream()
+        .allMatch(it -> it.getReplicasList().contains(map.getNode()))) {
+      reached.requireNoTunnel("That node has no replica of some groups");
+    }
+    Address tunnel = reached.contact();
+    return map.toBuilder()
+        .clearNodes()
+        .addNodes(
+            NodeAddress.newBuilder()
+                .setNumber(map.getNode())
+                .setHost(tunnel.host())
+                .setPort(tunnel.port()))
+        .build();
   }
 }

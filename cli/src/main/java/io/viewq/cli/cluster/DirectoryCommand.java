@@ -52,7 +52,7 @@ abstract class DirectoryCommand implements Callable<Integer> {
   public final Integer call() throws IOException, InterruptedException {
     reached = cluster.reach(output);
     try (DirectoryClient directory =
-        new DirectoryClient(addresses(reached.map()), reached.credentials(), PATIENCE)) {
+        new DirectoryClient(addresses(reached), reached.credentials(), PATIENCE)) {
       run(directory);
       return ExitCode.OK.number();
     } catch (DirectoryClient.Refusal e) {
@@ -160,7 +160,9 @@ abstract class DirectoryCommand implements Callable<Integer> {
       Duration due = line.equals(shown) ? LINE_INTERVAL.multipliedBy(10) : LINE_INTERVAL;
       if (Instant.now().isAfter(shownAt.plus(due))) {
         output.progress().println(line);
-        showObstacles(directory, page.map());
+        if (reached.tunnel().isEmpty()) {
+          showObstacles(directory, page.map());
+        }
         shown = line;
         shownAt = Instant.now();
       }
@@ -193,7 +195,11 @@ abstract class DirectoryCommand implements Callable<Integer> {
   }
 
   /** Returns the node that answers first, and then all others, since that one may be leaving. */
-  private static List<Address> addresses(ClusterMap map) {
+  private static List<Address> addresses(ClusterOptions.Reached reached) {
+    if (reached.tunnel().isPresent()) {
+      return List.of(reached.contact());
+    }
+    ClusterMap map = reached.map();
     return map.getNodesList().stream()
         .sorted(Comparator.comparing(node -> node.getNumber() != map.getNode()))
         .map(node -> new Address(node.getHost(), node.getPort()))

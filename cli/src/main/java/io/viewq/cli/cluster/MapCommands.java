@@ -31,7 +31,11 @@ final class MapCommands {
       Topology map = page.map();
       Table roles = new Table("DIRECTORY", "ROLE");
       for (Member member : keepers(map)) {
-        roles.row(member.node(), directory.roleAt(member.address()));
+        roles.row(
+            member.node(),
+            reached.tunnel().isEmpty()
+                ? directory.roleAt(member.address())
+                : "not asked, since %s is beyond this command's reach".formatted(member.address()));
       }
       output.print(TopologyJson.MAPPER.valueToTree(page), out -> print(out, map, roles));
     }
@@ -59,6 +63,7 @@ final class MapCommands {
   static final class RecoverCommand extends DirectoryCommand {
     @Override
     void run(DirectoryClient directory) throws IOException, InterruptedException {
+      reached.requireNoTunnel("A recovery must ask each of the directory's nodes");
       List<String> refusals = new ArrayList<>();
       for (Member member : keepers(directory.map(0).map())) {
         if (directory.recoverAt(member.address())) {

@@ -11,6 +11,7 @@ import io.viewq.client.NoAnswerException;
 import io.viewq.client.OutcomeUnknownException;
 import io.viewq.client.ViewqClient;
 import io.viewq.client.ViewqException;
+import io.viewq.protocol.wire.Claims;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.server.api.http.ReplyJson;
 import java.io.PrintWriter;
@@ -51,6 +52,7 @@ abstract class ReplyCommand implements Runnable {
     try (ViewqClient client = cluster.client()) {
       Reply reply = replyFrom(client);
       print(reply);
+      requireClaimsDelivered(reply);
       afterPrinting(reply);
     } catch (ViewqException e) {
       // Without an operation, "outcome_unknown" would suggest that something may have changed.
@@ -67,6 +69,16 @@ abstract class ReplyCommand implements Runnable {
       out.print(Terminal.escapeInJson(new String(ReplyJson.bodyOf(reply), UTF_8)));
     } else {
       new ReplyText(out).print(reply);
+    }
+  }
+
+  /** Other output may go unread, but nobody would work on a task whose claim was never seen. */
+  private void requireClaimsDelivered(Reply reply) {
+    Claims claims = reply.hasClaims() ? reply.getClaims() : reply.getCompleted().getNext();
+    if (claims.getTasksCount() > 0 && spec.commandLine().getOut().checkError()) {
+      throw new CommandException(
+          ExitCode.FAILED,
+          "tasks were claimed, but the output could not be written; 'viewq tasks --state claimed' lists them");
     }
   }
 
