@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -147,6 +148,11 @@ public final class Dispatcher implements Application {
     service.setDiskRoom(room);
   }
 
+  /** Sets how long ago a lease must have ended for its task to be requeued. */
+  public void setRequeueLag(LongSupplier lagMillis) {
+    service.setRequeueLag(lagMillis);
+  }
+
   /** Sets whether enqueues are refused to leave room in the log for a replica to catch up. */
   public void setLogCrowded(boolean logCrowded) {
     service.setLogCrowded(logCrowded);
@@ -175,6 +181,13 @@ public final class Dispatcher implements Application {
   /** Returns the group's overdue and dead tasks, as far as this replica has applied. */
   public Stranded stranded() {
     return state.stranded();
+  }
+
+  /** Returns for how long the oldest requeue has been kept back for holders that may be waiting. */
+  public long requeueDelayMillis() {
+    return standing.isRestoring() || standing.hasDeparted()
+        ? 0
+        : Math.max(0, state.checkpoint().timeMillis() - state.firstPostponedMillis());
   }
 
   /** Returns a hash of the results computed so far, for comparing with other replicas. */

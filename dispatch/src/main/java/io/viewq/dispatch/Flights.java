@@ -1,18 +1,16 @@
 package io.viewq.dispatch;
 
 import io.viewq.dispatch.store.RowWriter;
-import io.viewq.dispatch.tasks.Instruction.Hold;
 import io.viewq.group.Clock;
 import io.viewq.group.Group;
 import io.viewq.protocol.wire.Write;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** This replica's messages that are multicast and not yet delivered, and who waits for each. */
@@ -50,9 +48,6 @@ final class Flights {
   private final Consumer<Call> onLost;
   private final ArrayDeque<Flight> inOrder = new ArrayDeque<>();
   private final Map<Copy, Flight> byCopy = new HashMap<>();
-
-  /** Oldest first. No two of a group's claims have the same token, whatever their zones. */
-  private final SequencedMap<Hold, Long> noticeTags = new LinkedHashMap<>();
 
   private final Window window = new Window();
   private final RowWriter encoder = new RowWriter();
@@ -109,28 +104,17 @@ final class Flights {
     return clock.monotonicMillis() - flight.sentMillis() <= BOARDING_MILLIS;
   }
 
-  /** Multicasts an {@link Ordered.Timer}, unless one is in flight. */
-  void sendTimer(long leasesDueByMillis, long graceEndMillis, int mostRequeues) {
+  /** Multicasts the timer message that is made for a tag, unless one is in flight. */
+  void sendTimer(LongFunction<Ordered.Timer> timer) {
     if (timerTag <= endedTag) {
       timerTag = ++sentTag;
-      group.multicast(LogMessage.timer(timerTag, leasesDueByMillis, graceEndMillis, mostRequeues));
-    }
-  }
-
-  /** Multicasts an {@link Ordered.LeaseNotice}, unless the same is in flight. */
-  void sendLeaseNotice(String zone, Hold hold) {
-    while (!noticeTags.isEmpty() && noticeTags.firstEntry().getValue() <= endedTag) {
-      noticeTags.pollFirstEntry();
-    }
-    if (noticeTags.putIfAbsent(hold, sentTag + 1) == null) {
-      group.multicast(LogMessage.leaseNotice(++sentTag, zone, hold));
+      group.multicast(LogMessage.encode(timer.apply(timerTag)));
     }
   }
 
   /**
    * Ends the flight of a delivered message, and returns its calls, the sender first. There are none
-   * for a timer, a notice, or a message that crossed a snapshot's installation and was taken for
-   * lost.
+   * for a timer, or for a message that crossed a snapshot's installation and was taken for lost.
    */
   List<Call> land(long tag) {
     loseUpTo(tag - 1, onLost);

@@ -35,15 +35,13 @@ record LogMessage(Kind kind, long tag, Terms terms, long fingerprint, Request re
     PROBE
   }
 
-  /** Encodes an {@link Ordered.Timer}. */
-  static byte[] timer(long tag, long leasesDueByMillis, long graceEndMillis, int mostRequeues) {
-    RowWriter out = begin(TIMER, tag).unsigned(leasesDueByMillis).unsigned(graceEndMillis);
-    return out.unsigned(mostRequeues).finish();
-  }
-
-  /** Encodes an {@link Ordered.LeaseNotice}. */
-  static byte[] leaseNotice(long tag, String zone, Hold hold) {
-    return begin(LEASE_NOTICE, tag).text(zone).text(hold.task()).unsigned(hold.token()).finish();
+  static byte[] encode(Ordered.Timer timer) {
+    return begin(TIMER, timer.tag())
+        .unsigned(timer.leasesDueByMillis())
+        .unsigned(timer.graceEndMillis())
+        .unsigned(timer.mostRequeues())
+        .unsigned(timer.requeuesDueByMillis())
+        .finish();
   }
 
   private static RowWriter begin(int form, long tag) {
@@ -128,10 +126,17 @@ record LogMessage(Kind kind, long tag, Terms terms, long fingerprint, Request re
               Instructions.read(version, in));
       case TIMER ->
           version.isAtLeast(LogVersion.V5)
-              ? new Ordered.Timer(version, tag, in.unsigned(), in.unsigned(), in.unsignedInt())
-              : new Ordered.Timer(version, tag, Long.MAX_VALUE, 0, Integer.MAX_VALUE);
+              ? new Ordered.Timer(
+                  version,
+                  tag,
+                  in.unsigned(),
+                  in.unsigned(),
+                  in.unsignedInt(),
+                  version.isAtLeast(LogVersion.V6) ? in.unsigned() : Long.MAX_VALUE)
+              : new Ordered.Timer(
+                  version, tag, Long.MAX_VALUE, 0, Integer.MAX_VALUE, Long.MAX_VALUE);
       case LEASE_NOTICE ->
-          version.isAtLeast(LogVersion.V5)
+          version == LogVersion.V5
               ? new Ordered.LeaseNotice(version, tag, in.text(), new Hold(in.text(), in.unsigned()))
               : null;
       case ABOUT_SESSION -> {

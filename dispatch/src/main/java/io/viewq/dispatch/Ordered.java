@@ -34,14 +34,20 @@ sealed interface Ordered {
    * Ends the delays that are due, and marks the time. Its own times are group times.
    *
    * @param leasesDueByMillis it ends no lease that is due later
+   * @param requeuesDueByMillis it requeues no task whose lease is due later
    * @param graceEndMillis no lease may end before this
    * @param mostRequeues it requeues no more tasks, and leaves the later leases due
    */
   record Timer(
-      LogVersion version, long tag, long leasesDueByMillis, long graceEndMillis, int mostRequeues)
+      LogVersion version,
+      long tag,
+      long leasesDueByMillis,
+      long graceEndMillis,
+      int mostRequeues,
+      long requeuesDueByMillis)
       implements Ordered {}
 
-  /** Keeps the lease of a holder whose command the disks have no room for. */
+  /** Keeps the lease of a holder whose command the disks had no room for. Only in version 5. */
   record LeaseNotice(LogVersion version, long tag, String zone, Instruction.Hold hold)
       implements Ordered {}
 }

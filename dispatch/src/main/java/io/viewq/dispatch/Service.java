@@ -2,7 +2,6 @@ package io.viewq.dispatch;
 
 import io.viewq.dispatch.LogMessage.Kind;
 import io.viewq.dispatch.sessions.Verdict;
-import io.viewq.dispatch.tasks.Instruction.Hold;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Clock;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -105,6 +105,10 @@ final class Service {
 
   void setDiskRoom(DiskRoom room) {
     disk.setRoom(room);
+  }
+
+  void setRequeueLag(LongSupplier lagMillis) {
+    timekeeper.setRequeueLag(lagMillis);
   }
 
   /** See {@link DiskGate#needsWriteBack}. */
@@ -323,18 +327,7 @@ final class Service {
         && (disk.hasRoomInFlight() || disk.isSlight(request))) {
       send(call, nowMillis);
     } else {
-      if (!disk.hasRoomInFlight()) {
-        keepLeaseOf(call);
-      }
       queue.add(call, nowMillis);
-    }
-  }
-
-  /** A holder that has asked in time must not lose its task because the disks make it wait. */
-  private void keepLeaseOf(Call call) {
-    Hold hold = state.holdAtRisk(call.request(), groupMillis());
-    if (hold != null) {
-      flights.sendLeaseNotice(call.zone(), hold);
     }
   }
 
@@ -417,7 +410,6 @@ final class Service {
     } else if (lacksRoomForAnswer(call) || (call.isLargeWrite() && flights.hasLeftWithout(call))) {
       shed(call);
     } else if (!disk.admit(call.request())) {
-      keepLeaseOf(call);
       refuse(call, call.write().hasEnqueue() ? Refusals.DISK_FULL : Refusals.DISK_RESERVE_USED);
     } else if (Call.isWaitingClaim(call.request())) {
       routeWaitingClaim(call);

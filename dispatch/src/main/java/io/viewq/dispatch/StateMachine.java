@@ -31,6 +31,7 @@ import io.viewq.protocol.wire.SessionOpened;
 import io.viewq.protocol.wire.WorkerInfo;
 import io.viewq.protocol.wire.Write;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -50,9 +51,6 @@ final class StateMachine {
   static final long SHORT_OUTAGE_MILLIS = 5_000;
 
   static final long LEASE_GRACE_MILLIS = 30_000;
-
-  /** A read counts a lease down for this long after the last entry, by when another is due. */
-  private static final long UNLOGGED_MILLIS = Timekeeper.BEAT_MILLIS + 250;
 
   /** A replica's estimate of group time is about this good. */
   private static final long CLOCK_ERROR_MILLIS = 100;
@@ -75,8 +73,8 @@ final class StateMachine {
   private Checkpoint checkpoint;
   private Checkpoint writtenBack;
 
-  /** Before the last restart of all replicas, reads may have counted leases down to this time. */
-  private long shownMillis;
+  /** The group time from which the group went on after the last restart of all replicas. */
+  private OptionalLong restartMillis = OptionalLong.empty();
 
   StateMachine(DispatchConfig config, Store store, Listener listener) {
     this.config = config;
@@ -118,7 +116,12 @@ final class StateMachine {
         long nowMillis = checkpoint.timeMillis();
         board.holdLeasesUntil(timer.graceEndMillis());
         long dueByMillis = Math.min(nowMillis, timer.leasesDueByMillis());
-        yield board.runTimers(timer.version(), nowMillis, dueByMillis, timer.mostRequeues())
+        yield board.runTimers(
+                timer.version(),
+                nowMillis,
+                dueByMillis,
+                timer.requeuesDueByMillis(),
+                timer.mostRequeues())
             ? new Outcome.RequeuesUsedUp()
             : Outcome.NONE;
       }
@@ -134,8 +137,8 @@ final class StateMachine {
     if (view.outageMillis() > SHORT_OUTAGE_MILLIS) {
       board.holdLeasesUntil(checkpoint.timeMillis() + LEASE_GRACE_MILLIS);
     }
-    if (view.outageMillis() == Long.MAX_VALUE && board.hasRunningTimers()) {
-      shownMillis = checkpoint.timeMillis() + UNLOGGED_MILLIS;
+    if (view.outageMillis() == Long.MAX_VALUE && firstRunningTimerMillis() < Long.MAX_VALUE) {
+      restartMillis = OptionalLong.of(checkpoint.timeMillis());
     }
   }
 
@@ -145,11 +148,11 @@ final class StateMachine {
       return lookUp(request, elapsedAt(nowMillis));
     }
     Reply.Builder reply =
-        board.read(request, request.hasGetWorker() ? leaseClockAt(nowMillis) : nowMillis);
+        board.read(request, request.hasGetWorker() ? checkpoint.timeMillis() : nowMillis);
     if (reply.hasWorker()) {
       String worker = request.getGetWorker().getWorker();
       long generation = sessions.generationOf(request.getZone(), worker, elapsedAt(nowMillis));
-      reply.setWorker(reply.getWorker().toBuilder().setGeneration(generation));
+      reply.setWorker(countedDown(reply.getWorker(), nowMillis).setGeneration(generation));
     }
     ErrorCode code = reply.getFailure().getCode();
     boolean isResult = code != ErrorCode.INVALID_REQUEST && code != ErrorCode.TOO_LARGE;
@@ -193,18 +196,6 @@ final class StateMachine {
         && sessions.check(zone, claim.getSession(), claim.getSeq(), elapsedAt(nowMillis))
             instanceof Verdict.Undecided(Session session)
         && isInOrder(session, claim.getAfter(), claim.getAfterApplied());
-  }
-
-  /** Returns the hold that a write would act on, if its task is soon to be requeued. */
-  @Nullable Hold holdAtRisk(Request request, long nowMillis) {
-    String zone = request.getZone();
-    Hold hold = Hold.of(request.getWrite());
-    return hold != null
-            && board.isLeaseAtRisk(zone, hold, nowMillis)
-            && verdictOn(request, nowMillis) instanceof Verdict.Undecided
-            && !Ownership.usesForeignClaim(request.getActingAs(), zone, hold, board)
-        ? hold
-        : null;
   }
 
   /** Returns the elapsed time that goes with a group time at or after the checkpoint. */
@@ -297,9 +288,14 @@ final class StateMachine {
     return Math.min(board.nextTimerMillis(), dropMillis);
   }
 
-  /** See {@link TaskBoard#hasRunningTimers}. */
-  boolean hasRunningTimers() {
-    return board.hasRunningTimers();
+  /** See {@link TaskBoard#firstRunningTimerMillis}. */
+  long firstRunningTimerMillis() {
+    return board.firstRunningTimerMillis();
+  }
+
+  /** See {@link TaskBoard#firstPostponedMillis}. */
+  long firstPostponedMillis() {
+    return board.firstPostponedMillis();
   }
 
   void setCacheBytes(long cacheBytes) {
@@ -532,13 +528,33 @@ final class StateMachine {
     return checkpoint.elapsedMillis() > terms.expiresMillis();
   }
 
-  /** Returns the time to count leases from, such that no restart can make one grow. */
-  private long leaseClockAt(long nowMillis) {
-    return Math.max(shownMillis, Math.min(nowMillis, checkpoint.timeMillis() + UNLOGGED_MILLIS));
+  /** Takes leases as of the checkpoint, and counts them down to that group time. */
+  private WorkerInfo.Builder countedDown(WorkerInfo worker, long nowMillis) {
+    WorkerInfo.Builder counted = worker.toBuilder().clearHeld();
+    for (ClaimedTask held : worker.getHeldList()) {
+      counted.addHeld(held.toBuilder().setLeaseMs(countedDown(held.getLeaseMs(), nowMillis)));
+    }
+    return counted;
+  }
+
+  /**
+   * A restart of all replicas loses the time since the last entry, and must not make a lease grow.
+   * So a lease is counted down only until another entry is due, and after a restart from there.
+   */
+  private long countedDown(long leaseMillis, long nowMillis) {
+    long passedMillis = nowMillis - checkpoint.timeMillis();
+    long leftMillis = leaseMillis - Math.min(passedMillis, Beat.unloggedMillisFor(leaseMillis));
+    if (restartMillis.isPresent()) {
+      long thenMillis = leaseMillis + (checkpoint.timeMillis() - restartMillis.getAsLong());
+      leftMillis = Math.min(leftMillis, thenMillis - Beat.unloggedMillisFor(thenMillis));
+    }
+    return Math.max(0, leftMillis);
   }
 
   private Reply describe(String zone, Opened opened, long position) {
-    WorkerInfo worker = board.worker(zone, opened.worker(), leaseClockAt(checkpoint.timeMillis()));
+    long nowMillis = checkpoint.timeMillis();
+    WorkerInfo.Builder worker =
+        countedDown(board.worker(zone, opened.worker(), nowMillis), nowMillis);
     return Reply.newBuilder()
         .setPosition(position)
         .setReplayed(opened.replayed())

@@ -1,7 +1,9 @@
 package io.viewq.dispatch;
 
+import io.viewq.dispatch.tasks.LogVersion;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Clock;
+import java.util.function.LongSupplier;
 
 /**
  * Sends the timer messages, while this replica is the sequencer.
@@ -10,16 +12,16 @@ import io.viewq.group.Clock;
  * on ordering for a moment after its majority has gone, and only a delivery shows that the holders
  * could still have been served.
  *
- * <p>While any lease or delay runs, one is sent each second in which nothing else is logged. After
- * a restart of all replicas, group time goes on from the last entry, so that is all that it can
- * lose. And a longer gap in the log then shows a stall, whether or not a view records one.
+ * <p>It requeues only the tasks whose leases were due before any holder's command that may still be
+ * waiting had arrived. See {@link io.viewq.dispatch.holders.HolderWaits}.
+ *
+ * <p>While any lease or delay runs, one is sent whenever nothing else has been logged for a {@link
+ * Beat}. A much longer gap in the log then shows a stall, whether or not a view records one.
  *
  * <p>A flood of requeues could outrun the merges of a full disk, so it is slowed there. It is never
  * stopped, since the full disk may be this replica's alone.
  */
 final class Timekeeper {
-  static final long BEAT_MILLIS = 1_000;
-
   /** Timers should end within a second, so only a backlog that misses that anyway is slowed. */
   private static final long BURST_MILLIS = 1_000;
 
@@ -36,6 +38,7 @@ final class Timekeeper {
   private final Clock clock;
   private final Rest rest = new Rest(BURST_MILLIS);
 
+  private LongSupplier requeueLagMillis = () -> 0;
   private long graceEndMillis;
   private long mergePauseEndMillis = Long.MIN_VALUE;
 
@@ -45,6 +48,10 @@ final class Timekeeper {
     this.flights = flights;
     this.disk = disk;
     this.clock = clock;
+  }
+
+  void setRequeueLag(LongSupplier lagMillis) {
+    requeueLagMillis = lagMillis;
   }
 
   /** Must hear of every entry, since this replica may be the next sequencer. */
@@ -81,21 +88,52 @@ final class Timekeeper {
         && rest.endMillis() <= clock.monotonicMillis()
         && (mergePauseEndMillis <= clock.monotonicMillis() || !disk.awaitsMerges())) {
       noteGapUntil(standing.groupMillis(), state.elapsedAt(standing.groupMillis()));
-      flights.sendTimer(state.checkpoint().timeMillis(), graceEndMillis, disk.mostRequeues());
+      flights.sendTimer(this::timer);
     }
+  }
+
+  private Ordered.Timer timer(long tag) {
+    return new Ordered.Timer(
+        LogVersion.CURRENT,
+        tag,
+        /* leasesDueByMillis= */ state.checkpoint().timeMillis(),
+        graceEndMillis,
+        disk.mostRequeues(),
+        requeuesDueByMillis());
+  }
+
+  private long requeuesDueByMillis() {
+    // In this order, so that a pause between the two makes the result earlier.
+    long nowMillis = standing.groupMillis();
+    return Math.max(0, nowMillis - requeueLagMillis.getAsLong());
   }
 
   /** Goes by elapsed time, since a flush can lose group time without knowing it. */
   private void noteGapUntil(long groupMillis, long elapsedMillis) {
     long gapMillis = elapsedMillis - state.checkpoint().elapsedMillis();
-    if (gapMillis > StateMachine.SHORT_OUTAGE_MILLIS && state.hasRunningTimers()) {
+    if (gapMillis > StateMachine.SHORT_OUTAGE_MILLIS && spansABeat(gapMillis / 2)) {
       graceEndMillis = Math.max(graceEndMillis, groupMillis + StateMachine.LEASE_GRACE_MILLIS);
     }
   }
 
   private boolean isDueBy(long groupMillis) {
     return state.nextTimerMillis() <= groupMillis
-        || (groupMillis - state.checkpoint().timeMillis() >= BEAT_MILLIS
-            && state.hasRunningTimers());
+        || isRequeueDueBy(groupMillis)
+        || spansABeat(groupMillis - state.checkpoint().timeMillis());
+  }
+
+  private boolean isRequeueDueBy(long groupMillis) {
+    long dueMillis = state.firstPostponedMillis();
+    return dueMillis <= groupMillis && dueMillis <= requeuesDueByMillis();
+  }
+
+  /** Whether a timer is running whose beat is no longer than that. */
+  private boolean spansABeat(long millis) {
+    if (millis < Beat.SHORTEST_MILLIS) {
+      return false;
+    }
+    long endMillis = state.firstRunningTimerMillis();
+    return endMillis < Long.MAX_VALUE
+        && millis >= Beat.millisFor(endMillis - state.checkpoint().timeMillis());
   }
 }

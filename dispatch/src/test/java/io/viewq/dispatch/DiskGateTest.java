@@ -255,6 +255,7 @@ class DiskGateTest extends GroupScenario {
   @ParameterizedTest
   @EnumSource(names = {"LASTING", "PAYLOADS", "SLIGHT"})
   void aHolderThatIsRefusedKeepsItsTaskForAsLongAsItTries(Growth growth) {
+    group.watchHolders();
     ClaimedTask held = claimInAQueueThatRequeues("x");
     b.send(manager.enqueue("y"));
     Request write =
@@ -276,6 +277,7 @@ class DiskGateTest extends GroupScenario {
 
   @Test
   void aHolderThatWaitsForRoomInFlightKeepsItsTask() {
+    group.watchHolders();
     ClaimedTask held = claimInAQueueThatRequeues("x");
     b.send(manager.enqueue("y"));
     room.limitBytes = 0;
@@ -289,34 +291,17 @@ class DiskGateTest extends GroupScenario {
   }
 
   @Test
-  void aRefusedHoldersTriesShareOneMessageAndItsLeaseEndsOnceItGivesUp() {
+  void aRefusedHoldersTriesLogNothingAndItsLeaseEndsOnceItGivesUp() {
+    group.watchHolders();
     Request extension = robot.extend(claimInAQueueThatRequeues("x"));
     room.refuseUpTo(Growth.SLIGHT);
     int entries = group.logSize();
 
-    b.hearing = false;
     b.send(extension);
     b.send(extension);
-    b.hearing = true;
-    group.settle();
-    b.send(extension);
-    assertThat(group.logSize()).isEqualTo(entries + 1);
+    assertThat(group.logSize()).isEqualTo(entries);
 
     group.pass(10_000 + 2 * Dispatcher.TICK_MILLIS);
-    assertThat(stateOf("x")).isEqualTo(TaskState.READY);
-  }
-
-  @Test
-  void noRefusalKeepsALeaseThatItsWriteCouldNotExtend() {
-    ClaimedTask held = claimInAQueueThatRequeues("x");
-    group.open("robot");
-    room.refuseUpTo(Growth.SLIGHT);
-
-    b.send(robot.extend(held));
-    b.send(manager.extend(held).toBuilder().setActingAs("manager").build());
-    b.send(manager.extend(held.toBuilder().setToken(held.getToken() + 1).build()));
-    group.pass(LEASE_MILLIS + 2 * Dispatcher.TICK_MILLIS);
-
     assertThat(stateOf("x")).isEqualTo(TaskState.READY);
   }
 

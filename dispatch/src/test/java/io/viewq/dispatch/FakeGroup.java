@@ -1,5 +1,7 @@
 package io.viewq.dispatch;
 
+import io.viewq.dispatch.holders.HolderWaits;
+import io.viewq.dispatch.holders.Intake;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Checkpoint;
@@ -39,6 +41,11 @@ final class FakeGroup implements Clock {
 
   private record Barrier(long number, int logSize) {}
 
+  /** Null unless the nodes report their holders' waits. It stands for what each of them knows. */
+  private HolderWaits holders;
+
+  private Intake intake;
+
   private final List<Entry> log = new ArrayList<>();
   private List<Checkpoint.DeliveredView> views = List.of();
   private long position;
@@ -73,6 +80,12 @@ final class FakeGroup implements Clock {
     throw new AssertionError("a dispatcher must not read the wall clock");
   }
 
+  /** Has requeues wait for holders from now on, as they do on real nodes. */
+  void watchHolders() {
+    holders = new HolderWaits(this, 1);
+    intake = holders.newIntake();
+  }
+
   int logSize() {
     return log.size();
   }
@@ -96,6 +109,10 @@ final class FakeGroup implements Clock {
   /** Lets time pass with a single tick. */
   void leap(long millis) {
     groupMillis += millis;
+    if (holders != null) {
+      intake.readUpTo(monotonicMillis());
+      holders.heard(a.id, 0, holders.own());
+    }
     nodes.forEach(node -> node.dispatcher.tick());
     settle();
   }
@@ -193,7 +210,8 @@ final class FakeGroup implements Clock {
 
     Client submit(Request request, Client client) {
       try {
-        dispatcher.submit(ValidRequest.of(request), client);
+        dispatcher.submit(
+            ValidRequest.of(request), intake == null ? client : intake.watch(request, client));
       } catch (InvalidRequestException e) {
         throw new AssertionError(e);
       }
@@ -273,6 +291,7 @@ final class FakeGroup implements Clock {
     private void start() {
       era++;
       dispatcher = new Dispatcher(config, store, this, FakeGroup.this, tasks::add, memory);
+      dispatcher.setRequeueLag(() -> holders == null ? 0 : holders.requeueLagMillis(0));
       resumeFrom(store.checkpoint());
       setServing(true);
     }

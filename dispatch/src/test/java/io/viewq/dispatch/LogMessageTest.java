@@ -63,7 +63,7 @@ class LogMessageTest {
 
   @Test
   void refusesAnotherVersion() {
-    byte[] bytes = LogMessage.timer(1, 0, 0, 1);
+    byte[] bytes = LogMessage.encode(new Ordered.Timer(LogVersion.CURRENT, 1, 0, 0, 1, 0));
     bytes[0] = 7;
 
     assertThatIllegalArgumentException()

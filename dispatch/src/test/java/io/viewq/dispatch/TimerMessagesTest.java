@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewq.dispatch.store.Table;
 import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.TaskState;
+import io.viewq.protocol.wire.WorkerInfo;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TimerMessagesTest extends GroupScenario {
@@ -26,6 +28,56 @@ class TimerMessagesTest extends GroupScenario {
     logSize = group.logSize();
     group.pass(60_000);
     assertThat(group.logSize()).isEqualTo(logSize);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"300000, 14", "3600000, 3"})
+  void aLeaseThatIsFarOffIsMarkedSeldom(long leaseMillis, int entries) {
+    a.send(manager.enqueue("x"));
+    claimFor(leaseMillis);
+    int logSize = group.logSize();
+
+    group.pass(190_000);
+
+    assertThat(group.logSize()).isEqualTo(logSize + entries);
+    assertThat(remainingLease()).isEqualTo(leaseMillis - 190_000);
+  }
+
+  @Test
+  void theLongBeatOfOneLeaseIsNoStallForTheNext() {
+    a.send(manager.enqueue("x", "y"));
+    claimFor(3_600_000);
+    group.pass(61_000 + 50_000);
+    claimFor(100);
+    group.pass(150);
+
+    assertThat(stateOf("y")).isEqualTo(TaskState.OVERDUE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {8_000, 20_000, 36_000, 40_000, 50_000, 100_000})
+  void noBeatHidesAStallFromALeaseThatNeedsTheGrace(long leaseMillis) {
+    a.send(manager.enqueue("x"));
+    claimFor(leaseMillis);
+    group.leap(5_001);
+    group.pass(29_950);
+
+    assertThat(stateOf("x")).isEqualTo(TaskState.CLAIMED);
+  }
+
+  @Test
+  void aRestartInALongBeatMakesNoLeaseGrowAndShowsANewOneNearlyWhole() {
+    a.send(manager.enqueue("x", "y"));
+    claimFor(3_600_000);
+    group.pass(59_000);
+    long before = remainingLease();
+
+    group.restartAll();
+    claimFor(30_000);
+
+    WorkerInfo worker = b.send(Device.getWorker("robot")).result().getWorker();
+    assertThat(worker.getHeld(0).getLeaseMs()).isBetween(before - 1_250, before);
+    assertThat(worker.getHeld(1).getLeaseMs()).isBetween(27_000L, 30_000L);
   }
 
   @Test

@@ -141,7 +141,7 @@ class WaitingClaimsTest extends GroupScenario {
     group.pass(2_000);
 
     assertThat(next.taskIds()).containsExactly("x");
-    assertThat(group.logSize()).as("with the two that mark the time").isEqualTo(logSize + 2);
+    assertThat(group.logSize()).isEqualTo(logSize);
     assertThat(a.send(Device.edit(claim, w -> w.setWaitMs(0))).result().getReplayed()).isFalse();
   }
 

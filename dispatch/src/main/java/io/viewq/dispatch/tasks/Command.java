@@ -259,6 +259,7 @@ record Command(
   private Configured.Builder configure(Configure configure) {
     TaskQueue queue = tables.queues().findOrCreate(zone, configure.getQueue());
     queue.configure(configure);
+    tables.leases().resume(queue); // It may no longer requeue, and then has nothing to wait for.
     tables.queues().changed(queue);
     tables.offers().announce(queue);
     return Configured.newBuilder().setQueue(queue.name).setSettings(queue.settings);

@@ -32,6 +32,11 @@ final class Keys {
     return Key.tagged(0x02).number(state.getNumber()).build();
   }
 
+  /** The same, for the alarms that a {@link Timetable} has postponed. */
+  static Key postponedAlarms(TaskState state) {
+    return Key.tagged(0x02).number(state.getNumber()).number(1).build();
+  }
+
   /** The index of all zones' queues, in {@link ZoneOrder} and then by number. */
   static Key allQueues() {
     return Key.tagged(0x04).build();

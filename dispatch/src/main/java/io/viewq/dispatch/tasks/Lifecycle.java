@@ -77,16 +77,35 @@ final class Lifecycle {
 
   /** Takes a held task back, to be claimed again unless it is cancelled or out of attempts. */
   void requeue(Task task, Comeback comeback, long nowMillis) {
+    takeBack(task, comeback, "It was requeued on its last attempt.", nowMillis);
+  }
+
+  /** Does the same to a task whose lease has run out. */
+  void lapse(Task task, long nowMillis) {
+    Comeback comeback = new Comeback(task.priority, 0, null);
+    takeBack(task, comeback, "Its lease ran out on its last attempt.", nowMillis);
+  }
+
+  /** A dead task waits for a person, who must be told why even if its holder gave no reason. */
+  private void takeBack(Task task, Comeback comeback, String causeOfDeath, long nowMillis) {
+    String earlier = task.reason;
     // A held task's place in the indexes does not depend on its priority.
     task.priority = comeback.priority();
     task.reason = comeback.reason();
     if (task.cancelRequested) {
       finish(task, TaskState.CANCELLED, null, nowMillis);
     } else if (task.attempt >= tables.queues().of(task).settings.getMaxAttempts()) {
+      if (isBlank(task.reason) && tables.budget().version().isAtLeast(LogVersion.V6)) {
+        task.reason = isBlank(earlier) ? causeOfDeath : causeOfDeath + " Before that: " + earlier;
+      }
       bury(task, nowMillis);
     } else {
       waitAgain(task, comeback.delayMillis(), nowMillis);
     }
+  }
+
+  private static boolean isBlank(@Nullable String reason) {
+    return reason == null || reason.isEmpty();
   }
 
   /** Takes a held task from its holder, or revives a dead one. */

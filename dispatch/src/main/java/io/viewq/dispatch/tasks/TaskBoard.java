@@ -107,14 +107,8 @@ public final class TaskBoard {
   private void keepLeaseOfDeferred(
       String zone, @Nullable Hold hold, LogVersion version, long nowMillis) {
     if (hold != null && version.isAtLeast(LogVersion.V5)) {
-      waitingHolders.keepLease(zone, hold, nowMillis);
+      waitingHolders.keepLease(zone, hold, version, nowMillis);
     }
-  }
-
-  /** Whether a holder whose command is not sent now could lose its task before its next try. */
-  public boolean isLeaseAtRisk(String zone, Hold hold, long nowMillis) {
-    cache.trim();
-    return waitingHolders.isAtRisk(zone, hold, nowMillis);
   }
 
   /**
@@ -172,22 +166,36 @@ public final class TaskBoard {
     return timers.nextMillis();
   }
 
-  /** Whether any lease or delay has yet to end. */
-  public boolean hasRunningTimers() {
+  /** Returns a time before which no lease or delay ends, or {@link Long#MAX_VALUE} if none runs. */
+  public long firstRunningTimerMillis() {
     cache.trim();
-    return timers.areRunning();
+    return timers.firstRunningMillis();
+  }
+
+  /**
+   * Returns when the first requeue was due that {@link #runTimers} has postponed, or {@link
+   * Long#MAX_VALUE}. {@link #nextTimerMillis} leaves those out.
+   */
+  public long firstPostponedMillis() {
+    cache.trim();
+    return timers.firstPostponedMillis();
   }
 
   /**
    * Does a bounded part of the work of ending timers and reopening locks, and drops old tasks.
    *
    * @param leasesDueByMillis stands in for the present, at most, for leases
+   * @param requeuesDueByMillis it postpones the requeue of a task whose lease is due later
    * @return whether it has requeued {@code mostRequeues} tasks, and so may have left some due
    */
   public boolean runTimers(
-      LogVersion version, long nowMillis, long leasesDueByMillis, int mostRequeues) {
+      LogVersion version,
+      long nowMillis,
+      long leasesDueByMillis,
+      long requeuesDueByMillis,
+      int mostRequeues) {
     beginOperation("", version); // Timers belong to no zone.
-    return timers.run(nowMillis, leasesDueByMillis, mostRequeues);
+    return timers.run(nowMillis, leasesDueByMillis, requeuesDueByMillis, mostRequeues);
   }
 
   /** Takes the time that group time has missed in all. Must come before each entry. */

@@ -3,6 +3,8 @@ package io.viewq.dispatch.tasks;
 import io.viewq.protocol.wire.OnOverdue;
 import io.viewq.protocol.wire.TaskState;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Ends delays and leases, earliest first, reopens free locks, and drops old finished tasks. */
 final class Timers {
@@ -34,24 +36,40 @@ final class Timers {
         Math.min(firstDueMillis(tables.delays()), leaseMillis), tables.finished().nextDropMillis());
   }
 
-  boolean areRunning() {
-    return Math.min(firstDueMillis(tables.delays()), firstLeaseMillis()) < Long.MAX_VALUE;
+  long firstRunningMillis() {
+    return Math.min(
+        Math.min(firstDueMillis(tables.delays()), firstLeaseMillis()),
+        dueMillisOf(tables.leases().firstPostponed()));
+  }
+
+  long firstPostponedMillis() {
+    return Math.max(
+        dueMillisOf(tables.leases().firstPostponed()), tables.ledger().leasesHeldUntilMillis);
   }
 
   /** See {@link TaskBoard#runTimers}. */
-  boolean run(long nowMillis, long leasesDueByMillis, int mostRequeues) {
+  boolean run(long nowMillis, long leasesDueByMillis, long requeuesDueByMillis, int mostRequeues) {
     requeuesLeft = Math.max(1, mostRequeues);
     if (firstDueMillis(tables.delays()) <= nowMillis) {
       // This ends them all. The alarms only tell the claims that are waiting.
       tables.ledger().delaysEndedMillis = nowMillis;
-      answerAlarms(tables.delays(), nowMillis, queue -> announceDelays(queue, nowMillis));
+      answerAlarms(
+          tables.delays()::firstAlarm, nowMillis, queue -> announceDelays(queue, nowMillis));
     }
     if (leasesDueByMillis >= tables.ledger().leasesHeldUntilMillis) {
       tables.room().settleClaims();
+      Timetable leases = tables.leases();
+      answerAlarms(leases::firstPostponed, requeuesDueByMillis, leases::resume);
       answerAlarms(
-          tables.leases(),
+          leases::firstAlarm,
           leasesDueByMillis,
-          queue -> endLeases(queue, leasesDueByMillis, nowMillis));
+          queue -> {
+            if (queue.settings.getOnOverdue() == OnOverdue.REQUEUE) {
+              requeueOrPostpone(queue, requeuesDueByMillis, nowMillis);
+            } else {
+              markOverdue(queue, leasesDueByMillis);
+            }
+          });
     }
     tables.locks().reopenSome();
     tables.finished().dropExpired(nowMillis);
@@ -68,15 +86,19 @@ final class Timers {
   }
 
   private static long firstDueMillis(Timetable timers) {
-    IndexEntry alarm = timers.firstAlarm();
+    return dueMillisOf(timers.firstAlarm());
+  }
+
+  private static long dueMillisOf(@Nullable IndexEntry alarm) {
     return alarm == null ? Long.MAX_VALUE : alarm.rank().value();
   }
 
   /** The action must move its queue's alarm on. */
-  private void answerAlarms(Timetable timers, long nowMillis, Consumer<TaskQueue> action) {
+  private void answerAlarms(
+      Supplier<@Nullable IndexEntry> first, long nowMillis, Consumer<TaskQueue> action) {
     for (int answered = 0; answered < ALARMS_PER_RUN && requeuesLeft > 0; answered++) {
       tables.room().make();
-      IndexEntry alarm = timers.firstAlarm();
+      IndexEntry alarm = first.get();
       if (alarm == null || alarm.rank().value() > nowMillis) {
         return;
       }
@@ -91,16 +113,20 @@ final class Timers {
   }
 
   /** A requeue may free a lock, bury the task or send a reply, so each takes an alarm. */
-  private void endLeases(TaskQueue queue, long dueByMillis, long nowMillis) {
-    Timetable leases = tables.leases();
-    if (queue.settings.getOnOverdue() == OnOverdue.REQUEUE) {
-      Task task = tables.live().get(Linked.row(leases.next(queue), queue.key));
-      lifecycle.requeue(task, new Lifecycle.Comeback(task.priority, 0, null), nowMillis);
-      requeuesLeft--;
+  private void requeueOrPostpone(TaskQueue queue, long dueByMillis, long nowMillis) {
+    IndexEntry next = Linked.row(tables.leases().next(queue), queue.key);
+    if (next.rank().value() > dueByMillis) {
+      tables.leases().postpone(queue);
     } else {
-      leases.pass(queue, dueByMillis);
-      long lapsed = leases.countDueBy(queue, dueByMillis) - queue.count(TaskState.OVERDUE);
-      tables.queues().addToCount(queue, TaskState.OVERDUE, lapsed);
+      lifecycle.lapse(tables.live().get(next), nowMillis);
+      requeuesLeft--;
     }
+  }
+
+  private void markOverdue(TaskQueue queue, long dueByMillis) {
+    Timetable leases = tables.leases();
+    leases.pass(queue, dueByMillis);
+    long lapsed = leases.countDueBy(queue, dueByMillis) - queue.count(TaskState.OVERDUE);
+    tables.queues().addToCount(queue, TaskState.OVERDUE, lapsed);
   }
 }

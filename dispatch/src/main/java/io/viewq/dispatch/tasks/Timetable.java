@@ -1,5 +1,7 @@
 package io.viewq.dispatch.tasks;
 
+import static java.util.Objects.requireNonNull;
+
 import io.viewq.dispatch.store.Key;
 import io.viewq.protocol.wire.TaskState;
 import java.util.List;
@@ -10,17 +12,21 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Ending one changes no row. A time moves on, and the tasks that were due by then count as ready
  * or overdue, so a million end as quickly as one. Each queue has one <em>alarm</em>, in an index of
- * the whole group, for its first timer that the queue has not {@linkplain #pass passed}.
+ * the whole group, for its first timer that the queue has not {@linkplain #pass passed}. An alarm
+ * that is due but cannot be answered yet is {@linkplain #postpone postponed}, to a second index, so
+ * that it does not stand in the way of the others.
  */
 final class Timetable {
   private final TaskState state;
   private final Key alarms;
+  private final Key postponed;
   private final Indexes indexes;
 
   /** Takes the state in which tasks have such a timer. */
   Timetable(TaskState state, Indexes indexes) {
     this.state = state;
     this.alarms = Keys.alarms(state);
+    this.postponed = Keys.postponedAlarms(state);
     this.indexes = indexes;
   }
 
@@ -45,6 +51,25 @@ final class Timetable {
   /** Returns the earliest alarm, whose rank has its time and whose target is its queue. */
   @Nullable IndexEntry firstAlarm() {
     return indexes.first(alarms);
+  }
+
+  @Nullable IndexEntry firstPostponed() {
+    return indexes.first(postponed);
+  }
+
+  /** Sets the queue's alarm aside until it is resumed, or is for another task. */
+  void postpone(TaskQueue queue) {
+    Rank rank = requireNonNull(next(queue)).rank();
+    indexes.remove(alarms, rank);
+    indexes.add(postponed, rank, queue.key);
+  }
+
+  /** Puts the queue's alarm back, if it has been postponed. */
+  void resume(TaskQueue queue) {
+    IndexEntry next = firstPostponed() == null ? null : next(queue);
+    if (next != null && indexes.contains(postponed, next.rank())) {
+      moveAlarm(queue, next);
+    }
   }
 
   /** Returns the task that the queue's alarm is for. */
@@ -80,7 +105,8 @@ final class Timetable {
 
   private void moveAlarm(TaskQueue queue, @Nullable IndexEntry before) {
     if (before != null) {
-      indexes.remove(alarms, before.rank());
+      indexes.remove(
+          indexes.contains(postponed, before.rank()) ? postponed : alarms, before.rank());
     }
     IndexEntry next = next(queue);
     if (next != null) {

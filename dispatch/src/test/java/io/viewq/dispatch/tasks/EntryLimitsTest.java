@@ -33,7 +33,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No state may make one entry dear. The store counts the cost, so the budget cannot hide any. */
 class EntryLimitsTest {
@@ -188,9 +187,6 @@ class EntryLimitsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a waiting holder's lease is kept only if its queue requeues at the time of the try",
-      withExceptions = AssertionError.class)
   void aWaitingHolderKeepsItsTaskIfItsQueueBeginsToRequeueBeforeTheNextTry() {
     TestBoard board = newBoard();
     board.apply(Configure.newBuilder().setQueue("job").setLeaseMs(1_000));

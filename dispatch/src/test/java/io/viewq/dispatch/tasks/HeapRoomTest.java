@@ -198,7 +198,8 @@ class HeapRoomTest {
     Runnable measure = () -> most[0] = Math.max(most[0], board.board.unwrittenBytes());
     board.store.beforeGet = measure;
     List<Reply> replies = entry.stream().map(board::applyInThisEntry).toList();
-    board.board.runTimers(board.version, board.nowMillis, board.nowMillis, Integer.MAX_VALUE);
+    board.board.runTimers(
+        board.version, board.nowMillis, board.nowMillis, board.nowMillis, Integer.MAX_VALUE);
     measure.run();
     board.writeBack();
     return new Outcome(replies, board.read(ListQueues.newBuilder()), most[0]);

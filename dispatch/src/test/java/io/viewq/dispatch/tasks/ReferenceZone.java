@@ -104,8 +104,7 @@ final class ReferenceZone {
     }
     for (Item item : nowMillis < leasesHeldUntilMillis ? List.<Item>of() : due(CLAIMED)) {
       if (settings(item).getOnOverdue() == OnOverdue.REQUEUE) {
-        item.info.clearReason();
-        giveBack(item, 0);
+        giveBack(item, 0, null, "Its lease ran out");
       } else {
         item.info.setState(OVERDUE);
       }
@@ -161,7 +160,6 @@ final class ReferenceZone {
     if (item != null
         && item.info.getState() == CLAIMED
         && item.ticket == token
-        && settings(item).getOnOverdue() == OnOverdue.REQUEUE
         && item.dueMillis <= nowMillis + 10_000) {
       lease(item, 10_000);
     }
@@ -221,8 +219,8 @@ final class ReferenceZone {
   private Changed.Builder requeue(Requeue requeue) {
     Item item = heldWith(requeue.getTask(), requeue.getToken());
     setIf(requeue.hasPriority(), item.info::setPriority, requeue.getPriority());
-    setIf(requeue.hasReason(), item.info.clearReason()::setReason, requeue.getReason());
-    giveBack(item, requeue.getDelayMs());
+    String reason = requeue.hasReason() ? requeue.getReason() : null;
+    giveBack(item, requeue.getDelayMs(), reason, "It was requeued");
     return changed(item);
   }
 
@@ -363,10 +361,18 @@ final class ReferenceZone {
     item.dueMillis = nowMillis + (millis == 0 ? settings(item).getLeaseMs() : millis) + 1;
   }
 
-  private void giveBack(Item item, long delayMillis) {
+  private void giveBack(Item item, long delayMillis, String reason, String cause) {
+    String earlier = item.info.getReason();
+    setIf(reason != null, item.info.clearReason()::setReason, reason);
     if (item.info.getCancelRequested()) {
       end(item, CANCELLED);
     } else if (item.info.getAttempt() >= settings(item).getMaxAttempts()) {
+      if (item.info.getReason().isEmpty()) {
+        item.info.setReason(
+            cause
+                + " on its last attempt."
+                + (earlier.isEmpty() ? "" : " Before that: " + earlier));
+      }
       end(item, DEAD);
     } else {
       becomeReady(item, delayMillis);

@@ -123,7 +123,7 @@ final class TestBoard {
 
   void runTimers() {
     board.beginEntry();
-    board.runTimers(version, nowMillis, nowMillis, Integer.MAX_VALUE);
+    board.runTimers(version, nowMillis, nowMillis, nowMillis, Integer.MAX_VALUE);
   }
 
   /** Moves time on and runs the timers until none is due. */

@@ -1,0 +1,157 @@
+package io.viewq.dispatch.holders;
+
+import io.viewq.group.Clock;
+import io.viewq.group.NodeId;
+import io.viewq.group.detector.WaitReports;
+import io.viewq.group.detector.Waits;
+import io.viewq.protocol.Zones;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Knows for how long a holder's {@code complete}, {@code requeue} or {@code extend} may have been
+ * waiting, on this node or on any that it hears from. A sequencer requeues only the leases that
+ * ended before that, so a holder that asked in time keeps its task.
+ *
+ * <p>Nodes report what they have <i>finished</i>: each heartbeat says that all such commands up to
+ * some age are decided. So a thread that stalls, or a node that freezes, holds requeues back by
+ * doing nothing, and no place that delays a request has to announce it.
+ *
+ * <p>A node has one. Any thread may call it.
+ */
+public final class HolderWaits implements WaitReports {
+  /** After a refusal, allows five seconds for the next try to come, and five for its answer. */
+  public static final long RETRY_MILLIS = 10_000;
+
+  /** A silent node's clients get this long to give up on it, and to be answered by another. */
+  public static final long SILENCE_MILLIS = 15_000;
+
+  /** A node that is not heard for this long may have lost requests, or made clients give up. */
+  private static final long GAP_MILLIS = 1_000;
+
+  /** A node that sends no heartbeats here tells of waits only once they are this long. */
+  private static final int NOTABLE_MILLIS = 150;
+
+  /** Every requeue waits this long, for such news to arrive and for the clocks' error. */
+  private static final long MARGIN_MILLIS = 300;
+
+  private static final int ANY_GROUP = -1;
+
+  /** What a node last said. No requeue may come before {@code heldUntilMillis}. */
+  private record Report(Waits waits, long atMillis, long process, long heldUntilMillis) {
+    boolean isForgottenAt(long nowMillis) {
+      return nowMillis - atMillis > SILENCE_MILLIS;
+    }
+  }
+
+  private final Clock clock;
+  private final int groups;
+  private final List<Intake> intakes = new CopyOnWriteArrayList<>();
+
+  /** When a holder's command was last refused here, by group. */
+  private final Map<Integer, Long> refusedMillis = new ConcurrentHashMap<>();
+
+  /** From heartbeats, by node. */
+  private final Map<NodeId, Report> reports = new ConcurrentHashMap<>();
+
+  /** From nodes that pass requests on to this one, which need not be the sequencer's neighbours. */
+  private final Map<NodeId, Report> relayed = new ConcurrentHashMap<>();
+
+  public HolderWaits(Clock clock, int groups) {
+    this.clock = clock;
+    this.groups = groups;
+  }
+
+  /** Adds a thread that reads requests. It must report its progress from now on. */
+  public Intake newIntake() {
+    Intake intake = new Intake(this, clock);
+    intakes.add(intake);
+    return intake;
+  }
+
+  /** Returns how long ago a lease of the group must have ended for its task to be requeued. */
+  public long requeueLagMillis(int group) {
+    long nowMillis = clock.monotonicMillis();
+    long longestMillis = 0;
+    for (Report report : reports.values()) {
+      if (nowMillis < report.heldUntilMillis) {
+        return Waits.UNBOUNDED_MILLIS;
+      } else if (!report.isForgottenAt(nowMillis)) {
+        long waitedMillis = report.waits.millisOf(group) + (nowMillis - report.atMillis);
+        longestMillis = Math.max(longestMillis, waitedMillis);
+      }
+    }
+    return longestMillis + MARGIN_MILLIS;
+  }
+
+  @Override
+  public Waits own() {
+    long nowMillis = clock.monotonicMillis();
+    relayed.values().removeIf(report -> report.isForgottenAt(nowMillis));
+    Waits all = ofClients();
+    for (Report report : relayed.values()) {
+      all = all.and(report.waits.after(nowMillis - report.atMillis));
+    }
+    return all;
+  }
+
+  @Override
+  public void heard(NodeId node, long process, Waits waits) {
+    long nowMillis = clock.monotonicMillis();
+    Report last = reports.get(node);
+    long heldUntilMillis = Long.MIN_VALUE;
+    if (last != null) {
+      boolean wasAway = process != last.process || nowMillis - last.atMillis > GAP_MILLIS;
+      heldUntilMillis = wasAway ? last.atMillis + SILENCE_MILLIS : last.heldUntilMillis;
+    }
+    reports.put(node, new Report(waits, nowMillis, process, heldUntilMillis));
+  }
+
+  /** Takes what {@link #ofClients} gave on a node that passes requests on to this one. */
+  public void heardOverRelay(NodeId node, Waits waits) {
+    if (isNotable(waits)) {
+      relayed.put(node, new Report(waits, clock.monotonicMillis(), 0, Long.MIN_VALUE));
+    } else {
+      relayed.remove(node);
+    }
+  }
+
+  /** Whether waits are too long for the margin that every requeue has. */
+  public static boolean isNotable(Waits waits) {
+    return waits.anyMillis() >= NOTABLE_MILLIS || !waits.groupMillis().isEmpty();
+  }
+
+  /** Returns the waits of this node's own clients. */
+  public Waits ofClients() {
+    long nowMillis = clock.monotonicMillis();
+    // Intakes first: a command is noted as refused before it leaves its intake.
+    Waits all = Waits.NONE;
+    for (Intake intake : intakes) {
+      all = all.and(intake.waitsAt(nowMillis));
+    }
+    // A holder's first try may have gone to any node, at any time, so its age is unknown.
+    Map<Integer, Integer> refused = new HashMap<>();
+    refusedMillis.forEach(
+        (group, millis) -> {
+          if (nowMillis - millis < RETRY_MILLIS) {
+            refused.put(group, Waits.UNBOUNDED_MILLIS);
+          } else {
+            refusedMillis.remove(group, millis);
+          }
+        });
+    return all.and(new Waits(refused.getOrDefault(ANY_GROUP, 0), refused));
+  }
+
+  /** Notes that what may be a holder's command must be sent again. Its zone may be unknown. */
+  public void refused(@Nullable String zone) {
+    refusedMillis.put(zone == null ? ANY_GROUP : groupOf(zone), clock.monotonicMillis());
+  }
+
+  int groupOf(String zone) {
+    return Zones.groupOf(zone, groups);
+  }
+}

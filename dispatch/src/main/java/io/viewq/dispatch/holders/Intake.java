@@ -1,0 +1,169 @@
+package io.viewq.dispatch.holders;
+
+import io.viewq.dispatch.Caller;
+import io.viewq.group.Clock;
+import io.viewq.group.detector.Waits;
+import io.viewq.protocol.Replies;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Write;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The holders' commands that one thread has yet to read, or has read and not yet seen answered. It
+ * watches them from outside, so it covers every place in which they may wait or be refused. Only
+ * that thread may call it.
+ */
+public final class Intake {
+  /** How often the thread should call {@link #readUpTo}. */
+  public static final int PERIOD_MILLIS = 50;
+
+  /** A shorter wait counts for all groups, which spares heartbeats a list of the busy ones. */
+  private static final long BRIEF_MILLIS = 100;
+
+  private static final int FEW_WATCHED = 1_024;
+
+  private record Progress(Waits waits, long atMillis) {}
+
+  private final HolderWaits node;
+  private final Clock clock;
+
+  /** Oldest first. At most half of them have been answered, unless they are few. */
+  private final List<Watched> watched = new ArrayList<>();
+
+  private int sweepAtSize = FEW_WATCHED;
+  private long readUpToMillis;
+  private volatile Progress progress;
+
+  Intake(HolderWaits node, Clock clock) {
+    this.node = node;
+    this.clock = clock;
+    readUpToMillis = clock.monotonicMillis();
+    progress = new Progress(Waits.NONE, readUpToMillis);
+  }
+
+  /** Whether it is a command with which a holder ends or extends its claim. */
+  public static boolean isHolders(Request request) {
+    Write write = request.getWrite();
+    return write.hasComplete() || write.hasRequeue() || write.hasExtend();
+  }
+
+  /** Returns the caller to submit a request with, which has just been read. */
+  public Caller watch(Request request, Caller caller) {
+    if (!isHolders(request)) {
+      return caller;
+    }
+    if (watched.size() >= sweepAtSize) {
+      sweep();
+    }
+    Watched command = new Watched(request.getZone(), caller, readUpToMillis);
+    watched.add(command);
+    return command;
+  }
+
+  /** Takes the reply to a request that never got to {@link #watch}. */
+  public void answered(Request request, Reply reply) {
+    if (isHolders(request) && isRefusal(reply)) {
+      node.refused(request.getZone());
+    }
+  }
+
+  /** See {@link HolderWaits#refused}. It is for requests that were not even decoded. */
+  public void refused(@Nullable String zone) {
+    node.refused(zone);
+  }
+
+  /** Returns the time before which all that reached this thread's sockets has been read. */
+  public long readUpToMillis() {
+    return readUpToMillis;
+  }
+
+  /** Says that all that had reached this thread's sockets by that monotonic time has been read. */
+  public void readUpTo(long millis) {
+    readUpToMillis = millis;
+    sweep();
+    long nowMillis = clock.monotonicMillis();
+    long anySinceMillis = millis;
+    Map<Integer, Integer> groupMillis = new HashMap<>();
+    for (Watched command : watched) {
+      if (nowMillis - command.sinceMillis <= BRIEF_MILLIS) {
+        anySinceMillis = Math.min(anySinceMillis, command.sinceMillis);
+        break;
+      }
+      groupMillis.putIfAbsent(
+          node.groupOf(command.zone), Waits.bounded(nowMillis - command.sinceMillis));
+    }
+    progress =
+        new Progress(new Waits(Waits.bounded(nowMillis - anySinceMillis), groupMillis), nowMillis);
+  }
+
+  /** For any thread. The waits grow for as long as this one does not report. */
+  Waits waitsAt(long nowMillis) {
+    Progress last = progress;
+    return last.waits.after(Math.max(0, nowMillis - last.atMillis));
+  }
+
+  /**
+   * A command that is out of order has been in the log, which keeps that one lease. It shows no
+   * fault of the cluster, so it must not delay other requeues.
+   */
+  private static boolean isRefusal(Reply reply) {
+    ErrorCode code = reply.getFailure().getCode();
+    return Replies.asksForRetry(code) && code != ErrorCode.OUT_OF_ORDER;
+  }
+
+  private void sweep() {
+    watched.removeIf(command -> command.caller == null);
+    sweepAtSize = Math.max(FEW_WATCHED, 2 * watched.size());
+  }
+
+  /** One command, from the earliest time at which it may have arrived until its reply. */
+  private final class Watched implements Caller {
+    final String zone;
+    final long sinceMillis;
+
+    /** Null once it is answered. */
+    volatile @Nullable Caller caller;
+
+    Watched(String zone, Caller caller, long sinceMillis) {
+      this.zone = zone;
+      this.caller = caller;
+      this.sinceMillis = sinceMillis;
+    }
+
+    @Override
+    public void reply(Reply reply) {
+      if (isRefusal(reply)) {
+        node.refused(zone);
+      }
+      Caller waiting = caller;
+      caller = null;
+      if (waiting != null) {
+        waiting.reply(reply);
+      }
+    }
+
+    /** A holder that has hung up will try again, so the fate of its command matters even then. */
+    @Override
+    public boolean isGone() {
+      return false;
+    }
+
+    @Override
+    public long waitedMillis() {
+      Caller waiting = caller;
+      return waiting == null ? 0 : waiting.waitedMillis();
+    }
+
+    @Override
+    public boolean hasRoomFor(int replyBytes) {
+      Caller waiting = caller;
+      return waiting != null && waiting.hasRoomFor(replyBytes);
+    }
+  }
+}

@@ -1,0 +1,182 @@
+package io.viewq.dispatch.holders;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.dispatch.Caller;
+import io.viewq.group.Clock;
+import io.viewq.group.NodeId;
+import io.viewq.group.detector.Waits;
+import io.viewq.protocol.Replies;
+import io.viewq.protocol.Zones;
+import io.viewq.protocol.wire.Enqueue;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Extend;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Write;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** One node takes requests, and sends heartbeats to another, which is the sequencer. */
+class HolderWaitsTest {
+  private static final int GROUPS = 640;
+  private static final String ZONE = "wh";
+  private static final int GROUP = Zones.groupOf(ZONE, GROUPS);
+  private static final int OTHER_GROUP = (GROUP + 1) % GROUPS;
+  private static final long HEALTHY_MILLIS = 500;
+  private static final NodeId NODE = new NodeId(2);
+
+  private static final Caller DEVICE =
+      new Caller() {
+        @Override
+        public void reply(Reply reply) {}
+
+        @Override
+        public boolean isGone() {
+          return false;
+        }
+      };
+
+  private long nowMillis = -5_000;
+  private long process = 1;
+  private boolean isReading = true;
+  private boolean isHeard = true;
+  private final Clock clock = Clock.following(() -> nowMillis);
+  private final HolderWaits node = new HolderWaits(clock, GROUPS);
+  private final Intake intake = node.newIntake();
+  private final HolderWaits sequencer = new HolderWaits(clock, GROUPS);
+
+  @Test
+  void aCommandUnderWayDelaysItsOwnGroupByItsAgeUntilItIsAnswered() {
+    Caller caller = intake.watch(extension(), DEVICE);
+    pass(3_000);
+    assertThat(sequencer.requeueLagMillis(GROUP)).isBetween(3_000L, 3_000 + HEALTHY_MILLIS);
+    assertHealthy(OTHER_GROUP);
+
+    caller.reply(Replies.failure(ErrorCode.STALE_TOKEN, "final"));
+    pass(Intake.PERIOD_MILLIS);
+    assertHealthy(GROUP);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"OVERLOADED", "NO_QUORUM", "DISK_FULL", "OUTCOME_UNKNOWN"})
+  void aRefusalStopsItsGroupsRequeuesUntilTheRetryHasHadItsTime(ErrorCode code) {
+    intake.watch(extension(), DEVICE).reply(Replies.failure(code, "again"));
+
+    pass(HolderWaits.RETRY_MILLIS - 100);
+    assertStopped(GROUP);
+    assertHealthy(OTHER_GROUP);
+    pass(200);
+    assertHealthy(GROUP);
+  }
+
+  @Test
+  void otherRequestsDelayNothing() {
+    Write.Builder write = Write.newBuilder().setEnqueue(Enqueue.getDefaultInstance());
+    Request enqueue = Request.newBuilder().setZone(ZONE).setWrite(write).build();
+    Reply refusal = Replies.failure(ErrorCode.OVERLOADED, "again");
+
+    intake.watch(enqueue, DEVICE).reply(refusal);
+    intake.answered(enqueue, refusal);
+    pass(1_000);
+
+    assertHealthy(GROUP);
+  }
+
+  @Test
+  void aThreadThatStopsReadingDelaysEveryGroupAndDatesWhatItReadsNext() {
+    isReading = false;
+    pass(4_000);
+    assertThat(sequencer.requeueLagMillis(OTHER_GROUP)).isGreaterThan(4_000);
+
+    var _ = intake.watch(extension(), DEVICE);
+    isReading = true;
+    pass(100);
+    assertThat(sequencer.requeueLagMillis(GROUP)).isGreaterThan(4_100);
+    assertHealthy(OTHER_GROUP);
+  }
+
+  @Test
+  void aSilentNodeHoldsRequeuesOnlyUntilItsClientsHaveGoneElsewhere() {
+    pass(100);
+    isHeard = false;
+    pass(HolderWaits.SILENCE_MILLIS);
+    assertThat(sequencer.requeueLagMillis(GROUP)).isGreaterThan(HolderWaits.SILENCE_MILLIS);
+
+    pass(100);
+    assertHealthy(GROUP);
+  }
+
+  @Test
+  void aNodeThatReturnsFromAShortFreezeHoldsThemAsLong() {
+    pass(100);
+    nowMillis += 3_000;
+
+    assertStoppedFor(HolderWaits.SILENCE_MILLIS - 3_000);
+  }
+
+  @Test
+  void soDoesOneThatRestartsQuickly() {
+    pass(100);
+    process++;
+
+    assertStoppedFor(HolderWaits.SILENCE_MILLIS);
+  }
+
+  @Test
+  void theWaitsOfANodeThatPassesRequestsOnReachTheSequencerThroughItsReplica() {
+    HolderWaits relay = new HolderWaits(clock, GROUPS);
+    relay.refused(ZONE);
+
+    node.heardOverRelay(new NodeId(9), relay.ofClients());
+    pass(100);
+    assertStopped(GROUP);
+
+    node.heardOverRelay(new NodeId(9), Waits.NONE);
+    pass(100);
+    assertHealthy(GROUP);
+  }
+
+  @Test
+  void refusalsInMoreGroupsThanAHeartbeatHoldsCountForAll() {
+    IntStream.range(0, 300).forEach(zone -> intake.refused("zone-" + zone));
+    pass(100);
+
+    assertThat(node.own().bytes()).isEqualTo(Waits.NONE.bytes());
+    IntStream.range(0, GROUPS).forEach(this::assertStopped);
+  }
+
+  private void assertStoppedFor(long millis) {
+    pass(millis - 100);
+    assertStopped(GROUP);
+    pass(200);
+    assertHealthy(GROUP);
+  }
+
+  private void assertStopped(int group) {
+    assertThat(sequencer.requeueLagMillis(group)).isGreaterThanOrEqualTo(Waits.UNBOUNDED_MILLIS);
+  }
+
+  private void assertHealthy(int group) {
+    assertThat(sequencer.requeueLagMillis(group)).isLessThan(HEALTHY_MILLIS);
+  }
+
+  private void pass(long millis) {
+    for (long left = millis; left > 0; left -= Intake.PERIOD_MILLIS) {
+      nowMillis += Intake.PERIOD_MILLIS;
+      if (isReading) {
+        intake.readUpTo(nowMillis);
+      }
+      if (isHeard) {
+        sequencer.heard(NODE, process, node.own());
+      }
+    }
+  }
+
+  private static Request extension() {
+    Write.Builder write = Write.newBuilder().setExtend(Extend.getDefaultInstance());
+    return Request.newBuilder().setZone(ZONE).setWrite(write).build();
+  }
+}

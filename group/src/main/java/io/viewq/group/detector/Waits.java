@@ -1,0 +1,82 @@
+package io.viewq.group.detector;
+
+import java.nio.ByteBuffer;
+import java.util.Collections;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * For how long a node may have kept requests waiting that its groups' timers must not overtake.
+ *
+ * @param anyMillis holds for every group
+ * @param groupMillis the groups whose requests have waited longer than that
+ */
+public record Waits(int anyMillis, SortedMap<Integer, Integer> groupMillis) {
+  public static final Waits NONE = new Waits(0, Map.of());
+
+  /** Stands for a wait whose beginning is unknown. */
+  public static final int UNBOUNDED_MILLIS = Integer.MAX_VALUE;
+
+  /** So many fit in a heartbeat. */
+  private static final int MOST_GROUPS = 100;
+
+  private static final int GROUP_BYTES = 2 * Integer.BYTES;
+
+  /** If there are too many groups to name, their longest wait counts for all. */
+  public Waits {
+    if (groupMillis.size() > MOST_GROUPS) {
+      anyMillis = Math.max(anyMillis, Collections.max(groupMillis.values()));
+    }
+    int floorMillis = anyMillis;
+    SortedMap<Integer, Integer> longer = new TreeMap<>(groupMillis);
+    longer.values().removeIf(millis -> millis <= floorMillis);
+    groupMillis = Collections.unmodifiableSortedMap(longer);
+  }
+
+  public Waits(int anyMillis, Map<Integer, Integer> groupMillis) {
+    this(anyMillis, new TreeMap<>(groupMillis));
+  }
+
+  public int millisOf(int group) {
+    return groupMillis.getOrDefault(group, anyMillis);
+  }
+
+  /** Returns what they have grown to that much later, if none has ended. */
+  public Waits after(long millis) {
+    SortedMap<Integer, Integer> later = new TreeMap<>(groupMillis);
+    later.replaceAll((_, waited) -> bounded(waited + millis));
+    return new Waits(bounded(anyMillis + millis), later);
+  }
+
+  /** Returns the longer wait of the two for each group. */
+  public Waits and(Waits other) {
+    SortedMap<Integer, Integer> both = new TreeMap<>(groupMillis);
+    other.groupMillis.forEach((group, millis) -> both.merge(group, millis, Math::max));
+    return new Waits(Math.max(anyMillis, other.anyMillis), both);
+  }
+
+  public int bytes() {
+    return Integer.BYTES + groupMillis.size() * GROUP_BYTES;
+  }
+
+  public ByteBuffer writeTo(ByteBuffer bytes) {
+    bytes.putInt(anyMillis);
+    groupMillis.forEach((group, millis) -> bytes.putInt(group).putInt(millis));
+    return bytes;
+  }
+
+  /** Reads to the buffer's end, and throws {@link java.nio.BufferUnderflowException} if cut. */
+  public static Waits readFrom(ByteBuffer bytes) {
+    int anyMillis = bounded(bytes.getInt());
+    SortedMap<Integer, Integer> groupMillis = new TreeMap<>();
+    while (bytes.hasRemaining()) {
+      groupMillis.put(bytes.getInt(), bytes.getInt());
+    }
+    return new Waits(anyMillis, groupMillis);
+  }
+
+  public static int bounded(long millis) {
+    return Math.clamp(millis, 0, UNBOUNDED_MILLIS);
+  }
+}
