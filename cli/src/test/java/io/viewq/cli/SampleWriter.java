@@ -29,6 +29,7 @@ import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.operator.ContentSigner;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,6 +39,7 @@ import org.junit.jupiter.api.io.TempDir;
  *
  * <pre>mvn -pl cli -am test -Dtest=SampleWriter -Drelease=VERSION</pre>
  */
+@Tag("manual")
 @Timeout(180)
 class SampleWriter {
   /** Results, sessions and finished tasks expire by the wall clock, even while nothing runs. */

@@ -1,5 +1,6 @@
 package io.viewq.simulator.bugs;
 
+import io.viewq.simulator.bugs.Hunt.Depth;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -28,6 +29,9 @@ import picocli.CommandLine.Parameters;
 final class PlantBugs implements Callable<Integer> {
   private static final long PATIENCE_MINUTES = 30;
 
+  /** Each JVM compiles the simulator anew, so a few wide searches cost less than many narrow. */
+  private static final int THREADS_FOR_A_SEARCH = 4;
+
   @Parameters(paramLabel = "NAME", description = "Files of simulator/bugs. Default: all.")
   List<String> names = new ArrayList<>();
 
@@ -36,6 +40,11 @@ final class PlantBugs implements Callable<Integer> {
 
   @Option(names = "--threads", paramLabel = "N", description = "Default: one for each core.")
   int threads = Runtime.getRuntime().availableProcessors();
+
+  @Option(
+      names = "--record",
+      description = "Search for each bug's most telling catch, and save it in simulator/hints.txt.")
+  boolean record;
 
   @Option(names = "--help", usageHelp = true, description = "Show this help.")
   boolean help;
@@ -66,15 +75,26 @@ final class PlantBugs implements Callable<Integer> {
     for (Bug bug : chosenBugs()) {
       overlays.put(bug, Overlay.compile(bug, root, scratch));
     }
-    Optional<String> unplanted = hunt(Files.createDirectory(scratch.resolve("unchanged")), threads);
+    Path unchanged = Files.createDirectory(scratch.resolve("unchanged"));
+    Optional<String> unplanted = hunt(unchanged, Depth.FIRST_CATCH, "", threads);
     if (unplanted.isPresent()) {
       throw new IllegalStateException("the unchanged code fails: " + unplanted.get());
     }
     System.out.printf("The unchanged code passes the scenarios and %d seeds.%n%n", lastSeed);
 
-    int survivors = huntAll(overlays);
-    System.out.printf("%n%d of %d bugs survived%n", survivors, overlays.size());
-    return survivors == 0 ? 0 : 1;
+    System.out.printf("%-30s %-7s %s%n", "bug", "promise", "caught by");
+    Hints hints = new Hints(root.resolve("simulator/hints.txt"));
+    Map<Bug, Path> survivors = overlays;
+    if (!record) {
+      survivors = huntAll(survivors, Depth.HINT, hints);
+    }
+    survivors = huntAll(survivors, record ? Depth.BEST_CATCH : Depth.FIRST_CATCH, hints);
+    survivors.keySet().forEach(bug -> print(bug, "SURVIVED"));
+    if (record) {
+      hints.save(Bug.readAll(root));
+    }
+    System.out.printf("%n%d of %d bugs survived%n", survivors.size(), overlays.size());
+    return survivors.isEmpty() ? 0 : 1;
   }
 
   private List<Bug> chosenBugs() throws IOException {
@@ -87,41 +107,60 @@ final class PlantBugs implements Callable<Integer> {
     return all.stream().filter(bug -> names.isEmpty() || names.contains(bug.name())).toList();
   }
 
-  /** Prints each bug's fate, and returns how many survived. */
-  private int huntAll(Map<Bug, Path> overlays) throws InterruptedException, ExecutionException {
-    int threadsEach = Math.max(1, threads / overlays.size());
-    ExecutorService pool = Executors.newFixedThreadPool(threads);
+  /** Prints each catch, and returns the bugs that are left. */
+  private Map<Bug, Path> huntAll(Map<Bug, Path> overlays, Depth depth, Hints hints)
+      throws InterruptedException, ExecutionException {
+    int threadsEach =
+        depth == Depth.HINT
+            ? 1
+            : Math.clamp(
+                threads / Math.max(1, overlays.size()),
+                Math.min(threads, THREADS_FOR_A_SEARCH),
+                threads);
+    ExecutorService pool = Executors.newFixedThreadPool(threads / threadsEach);
     Map<Bug, Future<Optional<String>>> hunts = new LinkedHashMap<>();
     overlays.forEach(
-        (bug, classes) -> hunts.put(bug, pool.submit(() -> hunt(classes, threadsEach))));
+        (bug, classes) -> {
+          String hint = hints.of(bug);
+          hunts.put(bug, pool.submit(() -> hunt(classes, depth, hint, threadsEach)));
+        });
     pool.shutdown();
 
-    int survivors = 0;
-    System.out.printf("%-30s %-7s %s%n", "bug", "promise", "caught by");
+    Map<Bug, Path> left = new LinkedHashMap<>(overlays);
     for (Map.Entry<Bug, Future<Optional<String>>> hunt : hunts.entrySet()) {
-      Bug bug = hunt.getKey();
       Optional<String> caught = hunt.getValue().get();
-      survivors += caught.isEmpty() ? 1 : 0;
-      System.out.printf("%-30s %-7d %s%n", bug, bug.promise(), caught.orElse("SURVIVED"));
+      if (caught.isPresent()) {
+        print(hunt.getKey(), caught.get());
+        hints.put(hunt.getKey(), caught.get());
+        left.remove(hunt.getKey());
+      }
     }
-    return survivors;
+    return left;
+  }
+
+  private static void print(Bug bug, String fate) {
+    System.out.printf("%-30s %-7d %s%n", bug, bug.promise(), fate);
   }
 
   /** Returns what caught the overlay's bug. A hunt that crashes or hangs has caught nothing. */
-  private Optional<String> hunt(Path overlay, int processors)
+  private Optional<String> hunt(Path overlay, Depth depth, String hint, int processors)
       throws IOException, InterruptedException {
     Path verdict = overlay.resolve("verdict");
     Process process =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-XX:ActiveProcessorCount=" + processors,
+                // A hint takes seconds, too short for the optimising compiler to pay.
+                "-XX:TieredStopAtLevel=" + (depth == Depth.HINT ? 1 : 4),
                 "-XX:+UseParallelGC",
                 "-Xmx2g",
                 "--sun-misc-unsafe-memory-access=allow",
                 "-cp",
                 overlay + File.pathSeparator + Overlay.REAL_CLASSES,
                 Hunt.class.getName(),
+                depth.name(),
                 Long.toString(lastSeed),
+                hint,
                 verdict.toString())
             .inheritIO()
             .start();

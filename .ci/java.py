@@ -1,0 +1,89 @@
+"""Finds each module's tests, and runs them outside Maven with the options that its pom gives."""
+
+import math
+import os
+import re
+import subprocess
+from collections import defaultdict
+from dataclasses import dataclass
+from pathlib import Path
+from xml.etree import ElementTree
+
+from results import java_cases, method_of
+
+_POM = {"": "http://maven.apache.org/POM/4.0.0"}
+_SUREFIRE = ".//plugin[artifactId='maven-surefire-plugin']/configuration/"
+
+
+@dataclass(frozen=True)
+class Test:
+    method: str
+    """As class#method."""
+    unique_id: str
+
+
+class Module:
+    """A module that was built with the profile `classpath`."""
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.name = directory.name
+        self._poms = [ElementTree.parse(it / "pom.xml") for it in (directory, directory.parent)]
+
+    @staticmethod
+    def all_with_tests(root: Path) -> list["Module"]:
+        listed = ElementTree.parse(root / "pom.xml").findall("modules/module", _POM)
+        directories = [root / str(each.text) for each in listed]
+        return [Module(each) for each in directories if (each / "src/test/java").is_dir()]
+
+    def discover(self, reports: Path) -> list[Test]:
+        """Returns every test, even in a class whose name Surefire would pass over.
+
+        The tag `manual` marks a tool that is written as a test.
+        """
+        everything = ["--scan-classpath=target/test-classes", "--include-classname=.*"]
+        everything += ["--exclude-tag=manual"]
+        dry = ["--config=junit.platform.execution.dryRun.enabled=true", "--details=none"]
+        subprocess.run(self.junit(reports, *everything, *dry), cwd=self.directory, check=True)
+        return sorted(map(_test_of, java_cases(reports)), key=lambda test: test.unique_id)
+
+    def junit(self, reports: Path, *arguments: str) -> list[str]:
+        """Returns a command to run in the module's directory."""
+        options = re.sub(
+            r"\$\{(.*?)}",
+            lambda name: self._setting(f"properties/{name[1]}"),
+            self._setting(_SUREFIRE + "argLine"),
+        )
+        target = self.directory / "target"
+        path = f"{target}/test-classes:{target}/classes:{(target / 'test.classpath').read_text()}"
+        java = [f"{os.environ['JAVA_HOME']}/bin/java", "-ea", *options.split(), "-cp", path]
+        launcher = ["org.junit.platform.console.ConsoleLauncher", "execute", "--disable-banner"]
+        reporting = ["--disable-ansi-colors", "--fail-if-no-tests", f"--reports-dir={reports}"]
+        return [*java, *launcher, *reporting, *arguments]
+
+    def environment(self) -> dict[str, str]:
+        variables = self._poms[0].findall(_SUREFIRE + "environmentVariables/*", _POM)
+        return {each.tag.rpartition("}")[2]: each.text or "" for each in variables}
+
+    def _setting(self, path: str) -> str:
+        found = (pom.findtext(path, namespaces=_POM) for pom in self._poms)
+        return next(text for text in found if text is not None)
+
+
+def _test_of(case: ElementTree.Element) -> Test:
+    unique_id = case.findtext("system-out", "").split("unique-id: ")[1].splitlines()[0]
+    return Test(method_of(case), unique_id)
+
+
+def by_class(tests: list[Test]) -> dict[str, list[Test]]:
+    """Returns them by their classes' names, less the project's prefix."""
+    classes = defaultdict(list)
+    for test in tests:
+        classes[test.method.partition("#")[0].removeprefix("io.viewq.")].append(test)
+    return classes
+
+
+def deal(tests: list[Test], total_s: float, shard_s: float) -> list[list[Test]]:
+    """Divides a class's tests among enough shards for each to take about `shard_s`."""
+    shards = max(1, min(len(tests), math.ceil(total_s / shard_s)))
+    return [tests[first::shards] for first in range(shards)]
