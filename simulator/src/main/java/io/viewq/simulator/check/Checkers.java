@@ -33,6 +33,7 @@ public final class Checkers implements Observer {
             new DeadlineChecker(history),
             new LeaseChecker(history),
             new LateCopyChecker(history),
+            new OpeningChecker(history),
             new ConvergenceChecker(history));
   }
 

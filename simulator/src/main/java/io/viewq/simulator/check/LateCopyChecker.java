@@ -1,40 +1,37 @@
 package io.viewq.simulator.check;
 
-import io.viewq.group.Epoch;
-import io.viewq.group.View;
-import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Request;
 import io.viewq.simulator.observe.Observation;
-import io.viewq.simulator.observe.Observation.Answered;
 import io.viewq.simulator.observe.Observation.Arrived;
-import io.viewq.simulator.observe.Operation;
+import io.viewq.simulator.observe.Observation.Delivered;
+import io.viewq.simulator.observe.Observation.Logged;
+import io.viewq.simulator.observe.ReplicaId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
- * A copy that was held up does not undo what its client has done since. A write is not applied
- * behind one that began after its patience had run out, and only a newer opening ends a session.
+ * A write is applied only if one of its copies got its place in the order within 4 seconds of its
+ * arrival and its wait, by true time. A large one gets 10 ms more for each KB.
  */
 final class LateCopyChecker extends Checker {
-  /** For how long after its arrival and its wait a copy may be ordered, with time to spare. */
-  private static final long PATIENCE_MILLIS = 4_500;
+  private static final long PATIENCE_MILLIS = 4_000;
+  private static final int BYTES_PER_MILLI = 100;
 
-  /** Openings that arrive so close together have no order. */
-  private static final long RACE_MILLIS = 250 + GroupTimeChecker.ROUNDING_MILLIS;
+  private record Slot(ReplicaId replica, long index) {}
 
-  private record Arrival(Operation operation, long realMillis, Epoch epoch) {}
+  private record Entry(int group, long index, int hash) {}
 
-  private record Worker(String zone, String name) {
-    static Worker of(Request opening) {
-      return new Worker(opening.getZone(), opening.getOpenSession().getWorker());
-    }
-  }
+  private record Place(int group, long index) {}
 
-  private final Map<Integer, List<Arrival>> writes = new HashMap<>();
-  private final Map<Worker, List<Arrival>> openings = new HashMap<>();
-  private final Map<String, Operation> openingOfSession = new HashMap<>();
+  private final Map<Integer, List<Long>> arrivalsOfOperation = new HashMap<>();
+
+  /** Several epochs may have put entries at one index, so the deliverer's log says which counts. */
+  private final Map<Slot, Entry> logs = new HashMap<>();
+
+  private final Map<Entry, Long> firstLoggedMillis = new HashMap<>();
+  private final Map<Place, Long> placedMillis = new HashMap<>();
 
   LateCopyChecker(History history) {
     super(history);
@@ -43,68 +40,51 @@ final class LateCopyChecker extends Checker {
   @Override
   public void observe(Observation observation) {
     switch (observation) {
-      case Arrived(var attempt) when !attempt.resolving() -> note(attempt.operation());
-      case Answered(var attempt, var reply) when reply.hasSessionOpened() ->
-          openingOfSession.put(reply.getSessionOpened().getSession(), attempt.operation());
-      case Answered answered when answered.code() == ErrorCode.SESSION_SUPERSEDED ->
-          checkSuperseded(answered.attempt().operation());
+      case Arrived(var attempt) when attempt.request().hasWrite() ->
+          arrivalsOfOperation
+              .computeIfAbsent(attempt.operation().serial(), _ -> new ArrayList<>())
+              .add(history.nowMillis());
+      case Logged(var replica, long index, int hash) -> {
+        Entry entry = new Entry(replica.group(), index, hash);
+        logs.put(new Slot(replica, index), entry);
+        firstLoggedMillis.putIfAbsent(entry, history.nowMillis());
+      }
+      case Delivered(var replica, _, _, var after) when history.isNews(replica, after) -> {
+        Entry entry = logs.get(new Slot(replica, after.index()));
+        placedMillis.put(
+            new Place(replica.group(), after.index()),
+            firstLoggedMillis.getOrDefault(entry, history.nowMillis()));
+      }
       default -> {}
     }
   }
 
-  private void note(Operation operation) {
-    Request request = operation.request();
-    Epoch epoch = epochAt(operation.group(), history.head(operation.group()).position());
-    Arrival arrival = new Arrival(operation, history.nowMillis(), epoch);
-    if (request.hasOpenSession()) {
-      openings.computeIfAbsent(Worker.of(request), _ -> new ArrayList<>()).add(arrival);
-    } else if (request.hasWrite()) {
-      writes.computeIfAbsent(operation.serial(), _ -> new ArrayList<>()).add(arrival);
-    }
-  }
-
-  private void checkSuperseded(Operation write) {
-    Operation opening = openingOfSession.get(write.request().getWrite().getSession());
-    if (opening == null) {
-      return;
-    }
-    long sinceMillis = history.fateOf(opening).began.realMillis() - RACE_MILLIS;
-    require(
-        openings.getOrDefault(Worker.of(opening.request()), List.of()).stream()
-            .anyMatch(it -> !it.operation.equals(opening) && it.realMillis >= sinceMillis),
-        "an older opening ended a session",
-        write,
-        opening);
-  }
-
   @Override
   void finish() {
-    Map<Integer, Long> lastBeganMillis = new HashMap<>();
-    for (History.Result result : history.results()) {
-      Operation operation = result.operation();
-      if (operation.request().hasWrite()) {
-        long beganMillis = history.fateOf(operation).began.realMillis();
-        check(result, lastBeganMillis.merge(operation.group(), beganMillis, Math::max));
-      }
-    }
+    history.results().stream()
+        .filter(result -> result.operation().request().hasWrite())
+        .forEach(this::check);
   }
 
-  /** A flush may lose group time, and a copy from before it then lasts that much longer. */
-  private void check(History.Result result, long overtakenMillis) {
+  private void check(History.Result result) {
     int group = result.operation().group();
-    long position = result.reply().getPosition();
-    long appliedMillis = history.stepAt(group, position).realMillis();
-    Epoch epoch = epochAt(group, position);
-    long earliestMillis = overtakenMillis - result.write().getWaitMs() - PATIENCE_MILLIS;
+    History.Step step = history.stepAt(group, result.reply().getPosition());
+    long atMillis =
+        placedMillis.getOrDefault(new Place(group, step.after().index()), step.realMillis());
+    long ageMillis =
+        arrivalsOfOperation.getOrDefault(result.operation().serial(), List.of()).stream()
+            .mapToLong(arrivedMillis -> atMillis - arrivedMillis)
+            .filter(age -> age >= 0)
+            .min()
+            .orElse(Long.MAX_VALUE);
+    Request request = result.operation().request();
     require(
-        writes.getOrDefault(result.operation().serial(), List.of()).stream()
-            .filter(copy -> copy.realMillis <= appliedMillis)
-            .anyMatch(copy -> copy.realMillis >= earliestMillis || !copy.epoch.equals(epoch)),
-        "a write was applied long after it had been given up",
-        result.operation());
-  }
-
-  private Epoch epochAt(int group, long position) {
-    return history.stepAt(group, position).after().view().map(View::epoch).orElse(Epoch.NONE);
+        ageMillis
+            <= PATIENCE_MILLIS
+                + request.getWrite().getWaitMs()
+                + request.getSerializedSize() / BYTES_PER_MILLI,
+        "a write got its place long after it had arrived",
+        result.operation(),
+        "its youngest copy was %d ms old".formatted(ageMillis));
   }
 }

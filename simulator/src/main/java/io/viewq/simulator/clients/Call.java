@@ -15,6 +15,9 @@ public final class Call {
   /** Patience doubles with each copy, up to this, so that a slow group is not buried. */
   private static final int MOST_PATIENCE_MILLIS = 2_000;
 
+  private static final double PROXY_RATE = 0.5;
+  private static final int PROXY_MILLIS = 8_000;
+
   private final Clients clients;
   private final Operation operation;
   private final List<Connection> connections = new ArrayList<>();
@@ -58,7 +61,7 @@ public final class Call {
 
   /**
    * Drops the connections, as a rebooting device does, and from now on only asks what happened. An
-   * opening is given up altogether.
+   * opening is given up altogether, but a proxy may still deliver it, and show no hang-up.
    */
   void abandon() {
     connections.forEach(Connection::close);
@@ -66,6 +69,10 @@ public final class Call {
     if (operation.request().hasOpenSession() && !isDecided()) {
       isGivenUp = true;
       clients.noteGivenUp();
+      if (clients.dice.chance(PROXY_RATE)) {
+        Runnable deliver = () -> clients.send(operation, anyNode(), false, _ -> {});
+        clients.world.scheduler().afterMillis(clients.dice.spread(1, PROXY_MILLIS), deliver);
+      }
     }
   }
 

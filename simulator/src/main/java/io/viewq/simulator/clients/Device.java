@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A worker in one zone. It sends a few operations, waits for them all, thinks, and goes on. */
 final class Device {
+  /** Of devices whose openings do not say what they replace, as those of earlier releases. */
+  private static final double BARE_RATE = 0.4;
+
   private final Workload workload;
   private final Clients clients;
   private final Dice dice;
@@ -24,6 +27,7 @@ final class Device {
   private final Commands commands;
   private final List<ClaimedTask> held = new ArrayList<>();
   private final List<Call> pending = new ArrayList<>();
+  private final boolean opensBare;
   private NodeId node;
   private @Nullable String session;
   private long seq;
@@ -36,6 +40,7 @@ final class Device {
     this.zone = zone;
     this.worker = worker;
     this.commands = commands;
+    this.opensBare = dice.chance(BARE_RATE);
     this.node = clients.anyNode(zone);
   }
 
@@ -46,7 +51,7 @@ final class Device {
     if (session == null) {
       OpenSession.Builder open =
           OpenSession.newBuilder().setWorker(worker).setKey("k" + ++openings);
-      call(Request.newBuilder().setOpenSession(open));
+      call(Request.newBuilder().setOpenSession(opensBare ? open : open.setReplaces(0)));
     } else if (dice.chance(0.2)) {
       call(commands.read(worker));
     } else {
@@ -92,6 +97,11 @@ final class Device {
 
   private void hear(Answered answer) {
     node = dice.chance(0.1) ? clients.anyNode(zone) : answer.attempt().node();
+    if (answer.code() == ErrorCode.GENERATION_MISMATCH) {
+      OpenSession.Builder open = answer.attempt().request().getOpenSession().toBuilder();
+      open.setReplaces(answer.reply().getFailure().getGeneration());
+      call(Request.newBuilder().setOpenSession(open));
+    }
     if (answer.code() == ErrorCode.SESSION_SUPERSEDED) {
       session = null;
     }

@@ -35,6 +35,18 @@ import org.junit.jupiter.api.Test;
 
 /** Each checker of what clients see accepts a history up to its one wrong step. */
 final class ServiceCheckersTest {
+  private static OpenSession.Builder open(String key) {
+    return OpenSession.newBuilder().setWorker("robot").setKey(key);
+  }
+
+  private static Request.Builder opening(OpenSession.Builder open) {
+    return Request.newBuilder().setOpenSession(open);
+  }
+
+  private static Reply.Builder opened(String session) {
+    return Reply.newBuilder().setSessionOpened(SessionOpened.newBuilder().setSession(session));
+  }
+
   private static final long WINDOW_MILLIS = 10_000;
   private static final long LEASE_MILLIS = 1_000;
 
@@ -183,12 +195,16 @@ final class ServiceCheckersTest {
   }
 
   @Test
-  void aWriteThatIsAppliedLongAfterItArrived() {
+  void aWriteThatGetsItsPlaceLongAfterItArrived() {
     Forgery run = new Forgery(LateCopyChecker::new);
+    Attempt placedInTime = run.ask(enqueue());
     Attempt retried = run.ask(enqueue());
     Attempt givenUp = run.ask(enqueue());
-    run.nowMillis = 5_000;
-    run.apply(claim(), claimed("x", 1));
+    run.nowMillis = 4_000;
+    run.sync(A, 2);
+    run.nowMillis = 4_001;
+    run.deliver(A, run.multicast(A));
+    run.answer(placedInTime, enqueued());
     run.askAgain(retried.operation());
     run.deliver(A, run.multicast(A));
     run.answer(retried, enqueued());
@@ -200,17 +216,41 @@ final class ServiceCheckersTest {
 
   @Test
   void anOlderOpeningThatEndsASession() {
-    Forgery run = new Forgery(LateCopyChecker::new);
-    for (String session : List.of("first", "second")) {
+    Forgery run = new Forgery(OpeningChecker::new);
+    for (String session : List.of("s-1", "s-2")) {
       run.nowMillis += 1_000;
-      run.answer(
-          run.ask(Request.newBuilder().setOpenSession(OpenSession.newBuilder().setWorker("robot"))),
-          Reply.newBuilder().setSessionOpened(SessionOpened.newBuilder().setSession(session)));
+      run.answer(run.ask(opening(open(session))), opened(session));
     }
-    run.refuse(run.ask(claim().setSession("first")), ErrorCode.SESSION_SUPERSEDED);
+    run.refuse(run.ask(claim().setSession("s-1")), ErrorCode.SESSION_SUPERSEDED);
     run.assertBreaks(
         "an older opening",
-        () -> run.refuse(run.ask(claim().setSession("second")), ErrorCode.SESSION_SUPERSEDED));
+        () -> run.refuse(run.ask(claim().setSession("s-2")), ErrorCode.SESSION_SUPERSEDED));
+  }
+
+  @Test
+  void anOpeningThatNamesAGenerationIsNoNewerForArrivingLate() {
+    Forgery run = new Forgery(OpeningChecker::new);
+    Attempt givenUp = run.ask(opening(open("given up").setReplaces(0)));
+    run.nowMillis += 1;
+    run.answer(run.ask(opening(open("newer").setReplaces(0))), opened("s-1"));
+    Attempt late = run.askAgain(givenUp.operation());
+
+    run.assertBreaks(
+        "an older opening",
+        () -> run.refuse(run.ask(claim().setSession("s-1")), ErrorCode.SESSION_SUPERSEDED));
+    run.assertBreaks("than it named", () -> run.answer(late, opened("s-2")));
+  }
+
+  @Test
+  void anOutdatedGeneration() {
+    Forgery run = new Forgery(OpeningChecker::new);
+    Request.Builder read =
+        Request.newBuilder().setGetWorker(GetWorker.newBuilder().setWorker("robot"));
+    Reply.Builder none = Reply.newBuilder().setWorker(WorkerInfo.getDefaultInstance());
+    Attempt concurrent = run.ask(read);
+    run.answer(run.ask(opening(open("k"))), opened("s-1"));
+    run.answer(concurrent, none);
+    run.assertBreaks("outdated generation", () -> run.answer(run.ask(read), none));
   }
 
   @Test

@@ -4,7 +4,9 @@ import static io.viewq.simulator.script.Scenario.A;
 import static io.viewq.simulator.script.Scenario.E;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.OpenSession;
+import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.simulator.observe.Operation;
@@ -13,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A request reaches a node that has just been cut off or paused, and its client goes on. */
 final class GivenUpScenariosTest extends DeviceStory {
@@ -49,20 +50,18 @@ final class GivenUpScenariosTest extends DeviceStory {
     assertThat(story.stateOf("x", A)).isEqualTo(TaskState.CLAIMED);
   }
 
-  @ExpectedToFail(
-      value =
-          "an opening with an unknown key that has only just arrived is a rebooted device's, for all that a node can tell",
-      withExceptions = AssertionError.class)
   @Test
   void anOpeningThatWasHeldUpOutsideTheClusterDoesNotEndTheNextSession() {
     OpenSession.Builder open = OpenSession.newBuilder().setWorker("scanner").setKey("given up");
-    Operation inAProxy = story.prepare(Request.newBuilder().setOpenSession(open));
+    Operation inAProxy = story.prepare(Request.newBuilder().setOpenSession(open.setReplaces(0)));
     Session scanner = story.openSession("scanner");
     story.runFor(Duration.ofSeconds(30));
 
-    story.send(inAProxy, E).await();
+    Reply late = story.send(inAProxy, E).await();
 
+    assertThat(late.getFailure().getCode()).isEqualTo(ErrorCode.GENERATION_MISMATCH);
     succeed(scanner, A, Verbs.claim());
+    story.finish();
   }
 
   private void loseE(boolean isPaused) {
