@@ -52,6 +52,8 @@ class Robot:
 
     def recover(self, error: viewq.ViewqError) -> list[viewq.Claim]:
         """After a long time without Wi-Fi an answer is gone for good, but not what it holds."""
+        if isinstance(error, viewq.AccessError):
+            raise error  # Only another token helps. After its restart it goes on from `held`.
         if error.code == "session_superseded":
             raise error  # Another robot has taken this name, and a new session would only fight it.
         if error.code == "session_expired":

@@ -45,6 +45,7 @@ class Seen:
     at: float
     ip: str
     cluster: str
+    replaces: str
 
 
 OPENED = Step(body={"session": "s", "worker": "w", "held": []})
@@ -54,6 +55,11 @@ SILENT = Step(0, is_silent=True)
 
 def refusal(status: int, code: str, **details: str) -> Step:
     return Step(status, {"error": {"code": code, "message": "No.", **details}})
+
+
+def mismatch(generation: int) -> Step:
+    error = {"code": "generation_mismatch", "message": "No.", "generation": generation}
+    return Step(409, {"error": error})
 
 
 class Script:
@@ -100,9 +106,9 @@ class Handler(http.server.BaseHTTPRequestHandler):
         body = json.loads(self.read_body() or "0")
         verb, key = self.path.rpartition("/")[2], self.headers.get("Idempotency-Key", "")
         ip, port = self.connection.getsockname()
-        cluster = self.headers.get("Viewq-Cluster", "")
+        named = (self.headers.get(name, "") for name in ("Viewq-Cluster", "Viewq-Replaces"))
         step = script.next_step(
-            Seen(port, self.client_address[1], verb, key, body, time.monotonic(), ip, cluster)
+            Seen(port, self.client_address[1], verb, key, body, time.monotonic(), ip, *named)
         )
         if step.is_silent:
             script.over.wait()

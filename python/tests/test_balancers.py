@@ -1,12 +1,16 @@
 """A client behind a load balancer or a gateway, which hides nodes and has answers of its own."""
 
 import dataclasses
+import itertools
 import unittest.mock
+from collections.abc import Callable
 
 import viewq
 from scripted import CLAIM, Handler, ScriptedTest, Step, refusal
 
 DATE = "Date: Thu, 01 Jan 1970 00:00:00 GMT\r\n"
+NODE = DATE + "Viewq-Map: c:1\r\n"
+PROXY = "Server: nginx\r\n"
 
 
 class LowerCase(Handler):
@@ -24,8 +28,10 @@ class BalancersTest(ScriptedTest):
     def assert_in_doubt(self, node: str, first: Step) -> None:
         session = self.session_at(node)
         self.play(first, refusal(401, "unauthenticated"))
-        with self.subTest(first), self.assertRaises(viewq.OutcomeUnknownError):
-            session.cancel("a")
+        with self.subTest(first):
+            with self.assertRaises(viewq.OutcomeUnknownError) as caught:
+                session.cancel("a")
+            self.assertEqual(caught.exception.code, "outcome_unknown")
 
     def test_a_gateways_error_in_json_leaves_a_copy_in_doubt(self) -> None:
         for status in (500, 502, 503, 504, 524):
@@ -64,9 +70,49 @@ class BalancersTest(ScriptedTest):
         self.assertEqual(len(session.claim("q", wait_ms=20_000)), 1)
         self.assertGreater(seen[2].body["wait_ms"], 0)
 
-    @unittest.expectedFailure  # The answer is the same as if the proxy had tried only one node.
     def test_a_token_that_ends_between_a_proxys_two_tries_leaves_doubt(self) -> None:
-        self.play(dataclasses.replace(refusal(401, "unauthenticated"), headers=DATE))
-        with self.assertRaises(viewq.ViewqError) as caught:
-            self.session.cancel("a")
-        self.assertIsInstance(caught.exception, viewq.OutcomeUnknownError)
+        for headers in (NODE, NODE + PROXY):
+            session = self.session_at(self.nodes[0])
+            self.play(dataclasses.replace(refusal(401, "unauthenticated"), headers=headers))
+            with self.subTest(headers):
+                with self.assertRaises(viewq.OutcomeUnknownError) as caught:
+                    session.cancel("a")
+                self.assertIsInstance(caught.exception, viewq.AccessError)
+                self.assertEqual(caught.exception.code, "unauthenticated")
+                self.assertEqual(caught.exception.operation_id, "s:1")
+
+    def test_such_an_operation_is_resolved_before_the_next(self) -> None:
+        self.play(refusal(401, "unauthenticated"))
+        self.assertRaises(viewq.AccessError, self.session.cancel, "a")
+        seen = self.play(Step())
+
+        self.session.cancel("b")
+
+        sent = [(copy.verb, copy.key) for copy in seen]
+        self.assertEqual(sent, [("resolve", "s:1"), ("cancel", "s:2")])
+
+    def test_other_refusals_of_access_leave_doubt_only_behind_a_proxy(self) -> None:
+        calls: dict[str, Callable[[viewq.Session], object]] = {
+            "write": lambda session: session.cancel("a"),
+            "opening": lambda _: self.zone.open_session("w"),
+        }
+        cases = [
+            ("write", refusal(403, "forbidden")),
+            ("write", refusal(421, "wrong_cluster")),
+            ("opening", refusal(403, "forbidden")),
+            ("opening", refusal(401, "unauthenticated")),
+        ]
+        for (call, step), headers in itertools.product(cases, (NODE, NODE + PROXY, DATE)):
+            session = self.session_at(self.nodes[0])
+            self.play(dataclasses.replace(step, headers=headers))
+            with self.subTest(call=call, status=step.status, headers=headers):
+                with self.assertRaises(viewq.AccessError) as caught:
+                    calls[call](session)
+                is_in_doubt = isinstance(caught.exception, viewq.OutcomeUnknownError)
+                self.assertEqual(is_in_doubt, headers != NODE)
+
+    def test_a_read_that_is_refused_leaves_no_doubt(self) -> None:
+        self.play(dataclasses.replace(refusal(401, "unauthenticated"), headers=NODE + PROXY))
+        with self.assertRaises(viewq.AccessError) as caught:
+            self.zone.queues()
+        self.assertNotIsInstance(caught.exception, viewq.OutcomeUnknownError)

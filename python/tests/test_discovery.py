@@ -27,7 +27,7 @@ class DiscoveryTest(ScriptedTest):
         return self.client.zone("z").open_session("w")
 
     def knows(self, node: int) -> bool:
-        return self.nodes[node] in self.client._nodes._known
+        return self.nodes[node] in self.client._transport._nodes._known
 
     def test_a_call_tries_nodes_that_are_learned_after_it_began(self) -> None:
         self.place_zone("c:1", self.ports[1])

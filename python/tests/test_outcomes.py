@@ -17,7 +17,7 @@ ERRORS = {
     "no_answer": viewq.NoAnswerError,
     "unknown": viewq.OutcomeUnknownError,
 }
-# The client looks at an error's status only to see whether it asks for a retry.
+# The statuses that ask for a retry. What only a proxy can make of others is in test_balancers.py.
 STATUSES = {"overloaded": 429, "no_quorum": 503, "outcome_unknown": 504, "disk_full": 507}
 
 
@@ -25,7 +25,8 @@ def step_of(word: str) -> Step:
     if word.startswith("late:"):
         return dataclasses.replace(step_of(word.removeprefix("late:")), until_copies=2)
     steps = {"ok": Step(), "lost": LOST, "silent": SILENT}
-    return steps.get(word) or refusal(STATUSES.get(word, 400), word)
+    refused = refusal(STATUSES.get(word, 400), word)
+    return steps.get(word) or dataclasses.replace(refused, headers="Viewq-Map: c:1\r\n")
 
 
 def calls(zone: viewq.Zone, session: viewq.Session) -> dict[str, Callable[[], object]]:

@@ -7,7 +7,7 @@ import unittest.mock
 from pathlib import Path
 from typing import Any
 
-from scripted import CLAIM, LOST, Handler, ScriptedTest, Step, refusal
+from scripted import CLAIM, LOST, OPENED, Handler, ScriptedTest, Step, mismatch, refusal
 
 PAGE = Path(__file__).resolve().parents[2] / "docs/api.md"
 REVOKED = {"replayed": True, "revoked": ["a"]}
@@ -27,6 +27,16 @@ class RecipeTest(ScriptedTest):
                 self.play(first, last)
                 with self.subTest(first=first, last=last):
                     self.assertEqual(self.write("cancel"), (504, "outcome_unknown"))
+
+    def test_a_refused_token_leaves_doubt_since_a_proxy_may_have_tried_twice(self) -> None:
+        for last in (refusal(401, "unauthenticated"), refusal(403, "forbidden")):
+            self.play(last)
+            self.assertEqual(self.write("cancel"), (504, "outcome_unknown"))
+
+    def test_an_opening_names_the_generation_that_it_is_told(self) -> None:
+        seen = self.play(mismatch(7), OPENED)
+        self.assertEqual(self.write("sessions", worker="w"), (200, OPENED.body))
+        self.assertEqual((seen[0].replaces, seen[-1].replaces), ("0", "7"))
 
     def test_a_refusal_from_the_operations_record_ends_the_doubt(self) -> None:
         self.play(LOST, refusal(404, "task_not_found"))

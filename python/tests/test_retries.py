@@ -87,7 +87,7 @@ class RetriesTest(ScriptedTest):
         for step, raised in (
             (refusal(410, "session_expired"), viewq.SessionEndedError),
             (refusal(409, "task_unavailable", holder="x"), viewq.TaskError),
-            (refusal(403, "forbidden"), viewq.AccessError),
+            (refusal(403, "forbidden"), viewq.AccessLostError),
         ):
             seen = self.play(step)
             with self.assertRaises(viewq.ViewqError) as caught:
@@ -97,7 +97,7 @@ class RetriesTest(ScriptedTest):
 
     def test_nor_is_one_that_a_second_address_confirms(self) -> None:
         for step, raised in (
-            (refusal(401, "unauthenticated"), viewq.AccessError),
+            (refusal(401, "unauthenticated"), viewq.AccessLostError),
             (Step(404, "Some other server"), viewq.ViewqError),
         ):
             seen = self.play(step)

@@ -3,6 +3,7 @@
 from viewq.client import Client
 from viewq.errors import (
     AccessError,
+    AccessLostError,
     NoAnswerError,
     OutcomeUnknownError,
     SessionEndedError,
@@ -16,6 +17,7 @@ from viewq.zone import Zone
 
 __all__ = [
     "AccessError",
+    "AccessLostError",
     "Change",
     "Claim",
     "Client",

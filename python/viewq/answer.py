@@ -23,6 +23,10 @@ NO_MAP = MapVersion("", 0)
 """Stands for the header that a load balancer's own page lacks, as does an earlier release's."""
 
 
+TURNED_AWAY = {429: "overloaded", 503: "no_quorum", 507: "disk_full"}
+"""The refusals that ask for a retry. A node sends them without a date."""
+
+
 @dataclass(frozen=True)
 class Answer:
     status: int
@@ -40,6 +44,15 @@ class Answer:
             case _:
                 return None
 
+    @property
+    def generation(self) -> int | None:
+        """What an opening must replace, if it was refused for naming another."""
+        match self.body:
+            case {"error": {"code": "generation_mismatch", "generation": int() as generation}}:
+                return generation
+            case _:
+                return None
+
 
 def read_answer(response: http.client.HTTPResponse, received: Callable[[int], None]) -> Answer:
     """Raises `IncompleteRead` if the connection ends first. `received` gets each block's size."""
@@ -54,15 +67,20 @@ def read_answer(response: http.client.HTTPResponse, received: Callable[[int], No
         raise http.client.IncompleteRead(bytes(data), response.length)
     retry_after = response.getheader("Retry-After", "")
     stamp = re.fullmatch(r"([!-~]+):([0-9]{1,20})", response.getheader("Viewq-Map", ""))
-    # A node sends no date. A proxy must add one, and those that do not put names in lower case.
-    names = response.headers.keys()
     return Answer(
         response.status,
         int(retry_after) if retry_after.isdecimal() else 0,
         MapVersion(stamp[1], int(stamp[2])) if stamp else NO_MAP,
-        is_proxied="Date" in names or "Content-Length" not in names,
+        is_proxied=_is_proxied(response),
         body=body,
     )
+
+
+def _is_proxied(response: http.client.HTTPResponse) -> bool:
+    """A proxy must add a missing date. Those that do not put the names in lower case."""
+    names = set(response.headers.keys())
+    has_added_date = response.status in TURNED_AWAY and "Date" in names
+    return has_added_date or "Content-Length" not in names or bool(names & {"Server", "Via"})
 
 
 def _object_in(data: bytes) -> dict[str, Any] | None:

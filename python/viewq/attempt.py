@@ -48,7 +48,8 @@ class Attempt:
         self._message = message
         self._cluster_id = nodes.cluster_expected_at(place.address)
         self._connection = nodes.borrow(place)
-        self._lock = threading.Lock()
+        # A signal handler may close the client on a thread that is abandoning this copy.
+        self._lock = threading.RLock()
         self._is_abandoned = False
         self._socket: socket.socket | None = None
 

@@ -1,6 +1,5 @@
 """Where a program begins."""
 
-import contextlib
 import os
 import ssl
 from collections.abc import Callable, Sequence
@@ -42,17 +41,20 @@ class Client:
         addresses = nodes.split(",") if isinstance(nodes, str) else nodes
         if ca is not None and not isinstance(ca, ssl.SSLContext):
             ca = _trusting(ca)
-        self._nodes = Nodes([address.strip() for address in addresses], ca)
+        known = Nodes([address.strip() for address in addresses], ca)
         self._transport = Transport(
-            self._nodes, lambda: _credentials(token, cluster_id), timeout_s, discover
+            known, lambda: _credentials(token, cluster_id), timeout_s, discover
         )
 
     def zone(self, name: str) -> Zone:
         return Zone(self._transport, name)
 
     def close(self) -> None:
-        """Closes the idle connections. Sessions need no closing."""
-        self._nodes.close()
+        """Ends the calls under way as a timeout would, and refuses later ones.
+
+        Sessions need no closing.
+        """
+        self._transport.close()
 
     def __enter__(self) -> "Client":
         return self
@@ -62,12 +64,20 @@ class Client:
 
 
 def _trusting(authority: str | os.PathLike[str]) -> ssl.SSLContext:
-    """Reads the file here, since the errors of `ssl` do not name it."""
+    """Trusts each certificate in the file, root or not, as the nodes and the Java client do.
+
+    The flags of `ssl.create_default_context` depend on Python's version: before 3.13 it refuses
+    an intermediate authority, and from then on one that lacks a key usage.
+    """
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.verify_flags = ssl.VERIFY_X509_TRUSTED_FIRST | ssl.VERIFY_X509_PARTIAL_CHAIN
+    # It is read here, since the errors of `ssl` do not name the file.
     pem = Path(authority).read_text(encoding="ascii", errors="ignore")
-    if pem:  # Given nothing, a context would trust the system's authorities.
-        with contextlib.suppress(ssl.SSLError):
-            return ssl.create_default_context(cadata=pem)
-    raise ValueError(f"{authority} holds no certificate in PEM, or a damaged one.")
+    try:
+        context.load_verify_locations(cadata=pem)
+    except (ssl.SSLError, ValueError):
+        raise ValueError(f"{authority} holds no certificate in PEM, or a damaged one.") from None
+    return context
 
 
 def _credentials(token: str | Callable[[], str], cluster_id: str) -> dict[str, str]:

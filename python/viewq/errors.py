@@ -30,11 +30,14 @@ class SessionEndedError(ViewqError):
 
 
 class AccessError(ViewqError):
-    """A certificate, the token or the cluster's id does not fit this call. Nothing was applied."""
+    """A certificate, the token or the cluster's id does not fit this call.
+
+    Nothing was applied, unless it is an `OutcomeUnknownError` too.
+    """
 
 
 class NoAnswerError(ViewqError):
-    """The timeout passed."""
+    """The timeout passed, or the client was closed during the call."""
 
 
 class OutcomeUnknownError(NoAnswerError):
@@ -46,6 +49,10 @@ class OutcomeUnknownError(NoAnswerError):
     """
 
     operation_id: str = ""
+
+
+class AccessLostError(AccessError, OutcomeUnknownError):
+    """The token was refused, but a proxy may have got the same copy in at another node before."""
 
 
 def error_of(error: Mapping[str, str]) -> ViewqError:

@@ -1,5 +1,6 @@
 """Sends copies of one request until an answer decides it: the recipe in docs/api.md."""
 
+import dataclasses
 import math
 import queue
 import random
@@ -46,7 +47,7 @@ class Exchange:
         self._credentials = credentials
         self._note_map = note_map
         self._rota = Rota(nodes)
-        self._ended: queue.SimpleQueue[Attempt] = queue.SimpleQueue()
+        self._ended: queue.SimpleQueue[Attempt | None] = queue.SimpleQueue()
         self._copies: list[Attempt] = []
         self._ping: Attempt | None = None
         self._is_ping_due = False
@@ -64,6 +65,7 @@ class Exchange:
         self._refusal: ViewqError | None = None
         self._deadline = math.inf
         self._trouble = "No node answered."
+        self._is_cut_short = False
 
     def run(self, deadline: float = math.inf) -> Answer:
         """Returns an answer of 200 with a body, or raises the error that decides the call."""
@@ -77,6 +79,13 @@ class Exchange:
             self._abandon_all()
         raise error
 
+    def cut_short(self) -> None:
+        """Hangs up on every copy at once, and has `run` fail. For any thread or signal handler."""
+        self._is_cut_short = True
+        for copy in list(self._copies):
+            copy.abandon()
+        self._ended.put(None)
+
     def _await_result(self) -> Answer:
         while (now := time.monotonic()) < self._deadline:
             if self._refusal is None and now >= self._due:
@@ -86,6 +95,8 @@ class Exchange:
                 attempt = self._ended.get(timeout=max(0, until - now))
             except queue.Empty:
                 continue
+            if attempt is None:
+                raise NoAnswerError("no_answer", "The client was closed.")
             if (result := self._consider(attempt)) is not None:
                 return result
             if (refusal := self._refusal) and not (
@@ -141,6 +152,8 @@ class Exchange:
         message = self._request.message(self._credentials, max(0, self._wait_ends - now))
         # It is listed first, so that a Ctrl-C cannot leave it on its way unknown.
         self._copies.append(copy := Attempt(self._nodes, place, message))
+        if self._is_cut_short:
+            copy.abandon()
         copy.start(self._ended.put)
         self._answer_due = max(self._wait_ends, now + len(message.body) / _UPLOAD_BYTES_PER_S)
         self._await_answer(now)
@@ -172,7 +185,9 @@ class Exchange:
         if not self._request.wait_ms:
             self._nodes.observe(time.monotonic() - attempt.begun)
         is_late = attempt.progress.longest_silence_s() > self._fresh_s
-        if answer.status != 200 or answer.body is None:
+        if self._request.opening_key and answer.generation is not None:
+            self._replace(answer.generation, attempt.place)
+        elif answer.status != 200 or answer.body is None:
             stranger = f"{attempt.place} answered {answer.status}, and not as a viewq node does."
             self._refusal = answer.error or ViewqError("bad_answer", stranger)
             self._deadline = min(self._deadline, time.monotonic() + _OTHER_COPIES_S)
@@ -194,6 +209,12 @@ class Exchange:
         return self._odd_place is None or (
             self._odd_place == place and (self._has_met_others or is_awaited)
         )
+
+    def _replace(self, generation: int, place: Place) -> None:
+        """A hedged copy may bring the same news, and then one that has it is on its way."""
+        if self._refusal is None and (generation != self._request.replaces or not self._copies):
+            self._request = dataclasses.replace(self._request, replaces=generation)
+            self._send(place, time.monotonic())
 
     def _ask_again(self, place: Place) -> None:
         """A replay says which tasks have been taken away since. It is due at once."""

@@ -23,6 +23,8 @@ class Request:
     body: Mapping[str, object] | None = None
     operation_id: str = ""
     opening_key: str = ""
+    # An opening names the generation that it replaces, so once given up it ends no later session.
+    replaces: int = 0
     is_change: bool = False
     wait_ms: int = 0
     # Whether an answer's body tells a device that it holds a task, which may cease to be true.
@@ -32,6 +34,8 @@ class Request:
         """`wait_s` is what remains of a claim's wait."""
         key = self.operation_id or self.opening_key
         headers = credentials() | ({"Idempotency-Key": key} if key else {})
+        if self.opening_key:
+            headers["Viewq-Replaces"] = str(self.replaces)
         if self.body is None:
             # A task's episode lets `release` tell whether it has changed since this read.
             return Message("GET", self.path, headers | {"Viewq-Episodes": "true"})

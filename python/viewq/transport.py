@@ -6,8 +6,10 @@ from typing import Any
 
 from viewq.answer import Answer, MapVersion
 from viewq.discovery import PATIENCE_S, Discovery
+from viewq.errors import ViewqError
 from viewq.exchange import Exchange
 from viewq.nodes import Nodes
+from viewq.process import PerProcess
 from viewq.request import Credentials, Request
 
 
@@ -19,6 +21,15 @@ class Transport:
         self._credentials = credentials
         self._timeout_s = math.inf if timeout_s is None else timeout_s
         self._discovery = Discovery(nodes, self._get) if discover else None
+        # A child of `fork` must not hang up on its parent's calls.
+        self._running: PerProcess[set[Exchange]] = PerProcess(set)
+        self._is_closed = False
+
+    def close(self) -> None:
+        self._is_closed = True
+        for exchange in list(self._running.get()):
+            exchange.cut_short()
+        self._nodes.close()
 
     def use_zone(self, path: str) -> None:
         if self._discovery:
@@ -37,7 +48,15 @@ class Transport:
         return self._run(Request(path), time.monotonic() + PATIENCE_S)
 
     def _run(self, request: Request, deadline: float) -> Answer:
-        return Exchange(self._nodes, request, self._credentials, self._note).run(deadline)
+        exchange = Exchange(self._nodes, request, self._credentials, self._note)
+        running = self._running.get()
+        try:
+            running.add(exchange)  # First, so that a `close` either sees it or is seen.
+            if self._is_closed:
+                raise ViewqError("closed", "The client has been closed. Make a new one.")
+            return exchange.run(deadline)
+        finally:
+            running.discard(exchange)
 
     def _note(self, seen: MapVersion) -> None:
         if self._discovery:

@@ -10,6 +10,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
@@ -45,6 +46,9 @@ final class SampleClient implements AutoCloseable {
         if (rest.has("outcome")) {
           rest.remove("revoked"); // They did not list these when an operation was looked up.
         }
+      }
+      if (rest.has("held") && List.of("0.1.0", "6ff92d9", "0.2.0").contains(release)) {
+        rest.remove("generation"); // They gave none with a worker.
       }
       // Only a replayed write keeps its first position.
       if (!rest.has("replayed") || rest.has("session")) {

@@ -58,6 +58,11 @@ final class FakeCluster implements AutoCloseable {
     map = map.toBuilder().setClusterId(id).setVersion(1).setKnowsAfterApplied(true).build();
   }
 
+  /** Has the nodes say that they take the generation which an opening replaces. */
+  void knowGenerations() {
+    map = map.toBuilder().setKnowsGenerations(true).build();
+  }
+
   /** Has the map give these HTTP ports for the first nodes. */
   void advertise(List<Integer> ports) {
     ClusterMap.Builder changed = map.toBuilder();

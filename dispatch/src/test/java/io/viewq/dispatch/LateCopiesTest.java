@@ -10,7 +10,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Copies of requests that are held up until their clients have gone on to something else. */
 class LateCopiesTest extends GroupScenario {
@@ -129,18 +128,6 @@ class LateCopiesTest extends GroupScenario {
     arriveSoonAndBeHeldUp(first);
 
     assertIsLive(scanner);
-  }
-
-  @ExpectedToFail(
-      value = "the cluster sees the same as when the opening was given up on its way",
-      withExceptions = AssertionError.class)
-  @Test
-  void anOpeningThatIsHeldUpSupersedesOneThatWasAnsweredJustBeforeIt() {
-    open(Device.open("scanner", "first"));
-
-    Client second = arriveSoonAndBeHeldUp(Device.open("scanner", "second"));
-
-    assertThat(second.answer().hasSessionOpened()).isTrue();
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.viewq.client.engine;
 import io.viewq.client.engine.Exchange.State;
 import io.viewq.client.io.EventLoop;
 import io.viewq.protocol.Replies;
+import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
@@ -116,7 +117,9 @@ final class Courier implements Link.Listener {
       return; // It may be as late as the answer that is being checked.
     }
     boolean ofLatest = latest.id == reply.getId();
-    if (!Replies.asksForRetry(reply.getFailure().getCode())) {
+    if (reply.getFailure().hasGeneration() && exchange.seeksGeneration()) {
+      onGeneration(exchange, latest, from, reply.getFailure().getGeneration());
+    } else if (!Replies.asksForRetry(reply.getFailure().getCode())) {
       latest.route.onServedBy(from);
       if (!ofLatest) {
         latest.abandon();
@@ -213,6 +216,16 @@ final class Courier implements Link.Listener {
     }
   }
 
+  /** Only an exchange whose caller still waits gets here, and so can replace a newer session. */
+  private void onGeneration(Exchange opening, Copy latest, Link from, long generation) {
+    if (opening.state == State.REFUSED) {
+      reviewRefused(opening);
+    } else if (opening.replace(generation)) {
+      latest.route.onServedBy(from);
+      sender.send(opening);
+    }
+  }
+
   private void onAnswer(Exchange exchange, Copy latest, Link from, Reply reply) {
     if (!exchange.isWaitingClaim() && exchange.refusals == 0) {
       hedgeDelay.onAnswer(exchange.startedAt(), loop.polledAt());
@@ -302,12 +315,12 @@ final class Courier implements Link.Listener {
   }
 
   /**
-   * An opening cannot be resolved, and a copy that left this machine later would supersede the
+   * An opening cannot be resolved, and a bare copy that left this machine later would supersede the
    * worker's next session. So each connection on which one may still wait is dropped.
    */
   private static void recallOpening(Exchange exchange) {
     Copy latest = exchange.copy;
-    if (latest != null && Fate.isChange(latest.request) && exchange.fate.mayBeApplied()) {
+    if (latest != null && Requests.isBareOpening(latest.request) && exchange.fate.mayBeApplied()) {
       exchange.links().filter(link -> link.provenAt() <= latest.sentAt).forEach(Link::close);
     }
   }

@@ -57,6 +57,8 @@ public final class Exchange {
   private int copies;
   private int outdatedCopies;
   private @Nullable Route countedOn;
+  // What an opening replaces. A worker without a session needs no round trip to find that out.
+  private long generation;
 
   private @Nullable Set<Link> hedgedFrom;
 
@@ -152,16 +154,21 @@ public final class Exchange {
     return request.hasWrite() && !isWaitingClaim();
   }
 
-  Frame nextCopy(boolean knowsAfterApplied) {
+  Frame nextCopy(Abilities nodes) {
     long copyNumber = copies++ & COPY_MASK;
-    Request next = updatedRequest(knowsAfterApplied);
+    Request next = updatedRequest(nodes);
     Frame frame = encoded != null && encoded.request().equals(next) ? encoded : new Frame(next);
     encoded = null;
     return frame.withId(number << COPY_BITS | copyNumber);
   }
 
-  /** Returns the request with what is left of the wait, and the present predecessor. */
-  private Request updatedRequest(boolean knowsAfterApplied) {
+  /** Returns the request with what is left of the wait, and what it now follows or replaces. */
+  private Request updatedRequest(Abilities nodes) {
+    if (seeksGeneration() && nodes.knowsGenerations) {
+      return request.toBuilder()
+          .setOpenSession(request.getOpenSession().toBuilder().setReplaces(generation))
+          .build();
+    }
     Write write = request.getWrite();
     long after = predecessor == null ? 0 : predecessor.seq();
     // The first copy keeps the caller's wait, even an invalid one, for the node to judge.
@@ -170,12 +177,24 @@ public final class Exchange {
       return with(write.toBuilder().setWaitMs((int) Math.max(0, leftMillis)).setAfter(after));
     }
     return request.hasWrite() && after != write.getAfter()
-        ? with(write.toBuilder().setAfter(after).setAfterApplied(knowsAfterApplied))
+        ? with(write.toBuilder().setAfter(after).setAfterApplied(nodes.knowsAfterApplied))
         : request;
   }
 
   private Request with(Write.Builder write) {
     return request.toBuilder().setWrite(write).build();
+  }
+
+  /** Whether it is an opening whose caller has left it to the client to say what it replaces. */
+  boolean seeksGeneration() {
+    return request.hasOpenSession() && !request.getOpenSession().hasReplaces();
+  }
+
+  /** Has later copies replace that generation, and returns whether that is a change. */
+  boolean replace(long newest) {
+    boolean isNews = generation != newest;
+    generation = newest;
+    return isNews;
   }
 
   /** From now on, only a later copy's answer is recent enough. */

@@ -42,7 +42,7 @@ final class Router {
   private final int lot = ThreadLocalRandom.current().nextInt(1 << 16);
   private final KnownMap map = new KnownMap();
   private int mapVersion;
-  private boolean knowsAfterApplied;
+  private Abilities abilities = Abilities.NONE;
 
   Router(EventLoop loop, Settings settings, HedgeDelay hedgeDelay, Link.Listener listener) {
     this.loop = loop;
@@ -89,13 +89,12 @@ final class Router {
     return map.question();
   }
 
-  /** Whether the nodes' release takes {@code Write.after_applied}. */
-  boolean knowsAfterApplied() {
-    return knowsAfterApplied;
+  Abilities abilities() {
+    return abilities;
   }
 
   void onMap(Link from, ClusterMap received) {
-    knowsAfterApplied = received.getKnowsAfterApplied();
+    abilities = new Abilities(received);
     boolean isNewCluster = map.isOfAnotherCluster(received);
     if (isNewCluster) {
       forgetCluster();

@@ -123,7 +123,7 @@ final class Sender {
   }
 
   private boolean sendOne(Exchange exchange) {
-    boolean isEarly = order.isEarlyResolve(exchange, router.knowsAfterApplied());
+    boolean isEarly = order.isEarlyResolve(exchange, router.abilities().knowsAfterApplied);
     if (order.isBehindUnsent(exchange) || (isEarly && exchange.predecessor != null)) {
       exchange.state = State.HELD;
       return false;
@@ -137,7 +137,7 @@ final class Sender {
     if (exchange.copy != null) {
       exchange.copy.abandon();
     }
-    Copy copy = Copy.send(exchange.nextCopy(router.knowsAfterApplied()), route, link);
+    Copy copy = Copy.send(exchange.nextCopy(router.abilities()), route, link);
     exchange.setCopy(copy);
     exchange.isTurnedAway = false;
     exchange.state = State.SENT;
