@@ -42,7 +42,7 @@ final class HollowNode implements FailureDetector.Output, AutoCloseable {
             Purpose.HEARTBEAT,
             loop,
             (from, frame) -> {
-              if (frame.remaining() == Heartbeat.BYTES) {
+              if (frame.remaining() > Heartbeat.FIXED_BYTES) {
                 detector.receive(from, Heartbeat.decode(frame));
               }
             });
@@ -70,7 +70,8 @@ final class HollowNode implements FailureDetector.Output, AutoCloseable {
   public void send(NodeId to, Heartbeat heartbeat) {
     Link link = heartbeats.linkTo(to);
     if (link != null) {
-      link.send(Heartbeat.BYTES).writeBytes(heartbeat.encode());
+      byte[] frame = heartbeat.encode();
+      link.send(frame.length).writeBytes(frame);
     }
   }
 

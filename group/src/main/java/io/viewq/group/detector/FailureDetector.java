@@ -25,6 +25,9 @@ public final class FailureDetector {
 
   private static final long HEARTBEAT_MILLIS = 30;
 
+  /** A longer round trip is the echo of another process, or a silence that is judged as such. */
+  private static final long LONGEST_WAY_MILLIS = 1_000;
+
   /** Where the detector's heartbeats and verdicts go. Every peer starts out suspected. */
   public interface Output {
     void send(NodeId to, Heartbeat heartbeat);
@@ -60,6 +63,9 @@ public final class FailureDetector {
   private final NavigableMap<NodeId, Peer> peers = new TreeMap<>();
 
   private Health health = Health.GOOD;
+  private WaitReports waitReports = WaitReports.NONE;
+  private Waits waits = Waits.NONE;
+  private long waitsMillis;
   private long beatAt;
 
   /**
@@ -81,7 +87,13 @@ public final class FailureDetector {
     this.clock = clock;
     this.output = output;
     awake = new AwakeClock(clock);
+    waitsMillis = clock.monotonicMillis();
     setPeers(peers);
+  }
+
+  /** Has heartbeats carry the waits of requests from now on. */
+  public void setWaitReports(WaitReports waitReports) {
+    this.waitReports = waitReports;
   }
 
   /** Watches these peers from now on. No verdict is given on a former one. */
@@ -101,6 +113,9 @@ public final class FailureDetector {
     health = own;
     if (wasPaused || awake.now() >= beatAt) {
       beatAt = awake.now() + HEARTBEAT_MILLIS;
+      waits = waitReports.own();
+      waitsMillis = clock.monotonicMillis();
+      waitReports.heard(self, atStart.process(), waits);
       peers.values().forEach(Peer::beat);
     }
     peers.values().forEach(Peer::judgeSilence);
@@ -140,7 +155,7 @@ public final class FailureDetector {
     private final Timeout timeout = new Timeout();
 
     private Heartbeat last =
-        new Heartbeat(Milestone.NONE, 0, 0, false, Health.GOOD, Milestone.NONE);
+        new Heartbeat(Milestone.NONE, 0, 0, false, Health.GOOD, Milestone.NONE, Waits.NONE);
     private Milestone witnessed = Milestone.NONE;
     private long lastArrivedMillis;
     private long heardAt = Integer.MIN_VALUE;
@@ -155,7 +170,16 @@ public final class FailureDetector {
     void beat() {
       long now = clock.monotonicMillis();
       long echoMillis = last.sentMillis() + now - lastArrivedMillis;
-      output.send(node, new Heartbeat(milestone(), now, echoMillis, isHeard(), health, witnessed));
+      output.send(
+          node,
+          new Heartbeat(
+              milestone(),
+              now,
+              echoMillis,
+              isHeard(),
+              health,
+              witnessed,
+              waits.after(now - waitsMillis)));
     }
 
     /** Its last heartbeat may still be on its way, and must not revive it. */
@@ -183,11 +207,15 @@ public final class FailureDetector {
       last = heartbeat;
       lastArrivedMillis = clock.monotonicMillis();
       heardAt = awake.now();
+      // It has been on its way for no longer than the round trip.
+      long roundTripMillis = lastArrivedMillis - heartbeat.echoMillis();
+      long wayMillis = Math.clamp(roundTripMillis, 0, LONGEST_WAY_MILLIS);
+      waitReports.heard(node, heartbeat.own().process(), heartbeat.waits().after(wayMillis));
       if (heartbeat.hearsYou()) {
         // That it does not hear this node counts only as time passes: this node may have been
         // paused.
         confirmedAt = heardAt;
-        timeout.sample(lastArrivedMillis - heartbeat.echoMillis());
+        timeout.sample(roundTripMillis);
         confirm(heartbeat.health().stuck() ? Verdict.STUCK : Verdict.TRUSTED);
       }
       if (!wasHeard) {

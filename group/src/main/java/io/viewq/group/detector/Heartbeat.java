@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
  *     since it arrived; gives the round trip
  * @param hearsYou whether the sender has lately heard from the receiver
  * @param yours how far the sender has seen the receiver come
+ * @param waits of the requests at the sender
  */
 public record Heartbeat(
     Milestone own,
@@ -18,9 +19,10 @@ public record Heartbeat(
     long echoMillis,
     boolean hearsYou,
     Health health,
-    Milestone yours) {
-  /** The size of an encoded heartbeat. */
-  public static final int BYTES = 2 * Milestone.BYTES + 2 * Long.BYTES + Short.BYTES;
+    Milestone yours,
+    Waits waits) {
+  /** The size of an encoded heartbeat, but for its waits. */
+  public static final int FIXED_BYTES = 2 * Milestone.BYTES + 2 * Long.BYTES + Short.BYTES;
 
   public byte[] encode() {
     int flags =
@@ -30,12 +32,12 @@ public record Heartbeat(
             | (health.logCrowded() ? 8 : 0)
             | health.diskShortage() << 4
             | (health.behind() ? 256 : 0);
-    ByteBuffer bytes = own.writeTo(ByteBuffer.allocate(BYTES));
+    ByteBuffer bytes = own.writeTo(ByteBuffer.allocate(FIXED_BYTES + waits.bytes()));
     bytes.putLong(sentMillis).putLong(echoMillis).putShort((short) flags);
-    return yours.writeTo(bytes).array();
+    return waits.writeTo(yours.writeTo(bytes)).array();
   }
 
-  /** Reads {@link #BYTES} bytes. */
+  /** Reads to the buffer's end, and throws {@link java.nio.BufferUnderflowException} if cut. */
   public static Heartbeat decode(ByteBuffer bytes) {
     Milestone own = Milestone.readFrom(bytes);
     long sentMillis = bytes.getLong();
@@ -49,6 +51,12 @@ public record Heartbeat(
             flags >> 4 & 15,
             (flags & 256) != 0);
     return new Heartbeat(
-        own, sentMillis, echoMillis, (flags & 1) != 0, health, Milestone.readFrom(bytes));
+        own,
+        sentMillis,
+        echoMillis,
+        (flags & 1) != 0,
+        health,
+        Milestone.readFrom(bytes),
+        Waits.readFrom(bytes));
   }
 }

@@ -13,6 +13,7 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.viewq.dispatch.holders.HolderWaits;
 import io.viewq.group.Clock;
 import io.viewq.protocol.Framing;
 import io.viewq.server.SystemClock;
@@ -74,7 +75,8 @@ public final class ClientPorts implements AutoCloseable {
       Clock clock) {
     this.surveyor =
         new Surveyor(backend, registry, secured == null ? null : secured.security().tls());
-    this.connections = new Connections(acceptor, loops, limits, registry, clock);
+    this.connections =
+        new Connections(acceptor, loops, limits, registry, new HolderWaits(clock, 1), clock);
     this.handshakes =
         secured == null
             ? null

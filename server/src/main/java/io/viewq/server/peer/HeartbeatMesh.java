@@ -3,6 +3,7 @@ package io.viewq.server.peer;
 import io.viewq.group.NodeId;
 import io.viewq.group.detector.Heartbeat;
 import io.viewq.server.loop.IoLoop;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -58,11 +59,15 @@ final class HeartbeatMesh implements Peers.Heartbeats {
   private final class Input implements Mesh.Listener {
     @Override
     public void received(NodeId from, ByteBuffer frame) {
-      switch (frame.remaining()) {
-        case Heartbeat.BYTES -> listener.received(from, Heartbeat.decode(frame));
-        case Traffic.Note.BYTES -> notes.accept(from, Traffic.Note.decode(frame));
-        default ->
-            throw new BadFrameException("it sent a heartbeat of " + frame.remaining() + " bytes");
+      int bytes = frame.remaining();
+      try {
+        if (bytes == Traffic.Note.BYTES) {
+          notes.accept(from, Traffic.Note.decode(frame));
+        } else {
+          listener.received(from, Heartbeat.decode(frame));
+        }
+      } catch (BufferUnderflowException e) {
+        throw new BadFrameException("it sent a heartbeat of " + bytes + " bytes", e);
       }
     }
 

@@ -22,7 +22,7 @@ record Hello(
     long process,
     Purpose purpose) {
   /** Covers all that nodes say to each other, the groups' messages and log entries included. */
-  static final int VERSION = 4;
+  static final int VERSION = 5;
 
   /** "VWP", then the version. All versions begin like this. */
   static final int PREAMBLE = ('V' << 24) | ('W' << 16) | ('P' << 8) | VERSION;

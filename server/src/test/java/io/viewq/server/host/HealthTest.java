@@ -7,10 +7,12 @@ import io.viewq.group.detector.Health;
 import io.viewq.group.detector.Heartbeat;
 import io.viewq.group.detector.Milestone;
 import io.viewq.group.detector.StallWatch;
+import io.viewq.group.detector.Waits;
 import io.viewq.server.loop.IoLoop;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -126,7 +128,8 @@ class HealthTest {
             5,
             true,
             new Health(false, true, false, 15, true),
-            new Milestone(6, 7, 8));
+            new Milestone(6, 7, 8),
+            new Waits(9, Map.of(3, 10, 700, Waits.UNBOUNDED_MILLIS)));
 
     assertThat(Heartbeat.decode(ByteBuffer.wrap(sent.encode()))).isEqualTo(sent);
   }

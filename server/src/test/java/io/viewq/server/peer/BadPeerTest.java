@@ -12,6 +12,7 @@ import io.viewq.group.Incarnation;
 import io.viewq.group.Lineup;
 import io.viewq.group.NodeId;
 import io.viewq.group.detector.Heartbeat;
+import io.viewq.group.detector.Waits;
 import io.viewq.group.log.Bundle;
 import io.viewq.group.log.Entry;
 import io.viewq.group.log.LogOutline;
@@ -210,11 +211,11 @@ class BadPeerTest {
   @Test
   void heartbeatsOfAnotherSizeEndTheConnectionAndOthersDoNoHarm() throws IOException {
     assertEachCloses(
-        Purpose.HEARTBEAT, new byte[1], new byte[Heartbeat.BYTES + 1], new byte[2_000]);
+        Purpose.HEARTBEAT, new byte[1], new byte[Heartbeat.FIXED_BYTES + 1], new byte[2_000]);
 
     try (Peer peer = new Peer(2, Purpose.HEARTBEAT)) {
       for (int i = 0; i < 2_000; i++) {
-        ByteBuffer beat = ByteBuffer.allocate(Heartbeat.BYTES);
+        ByteBuffer beat = ByteBuffer.allocate(Heartbeat.FIXED_BYTES + Waits.NONE.bytes());
         beat.putLong(edge()).putLong(edge()).putLong(edge());
         beat.putLong(~edge()).putLong(-edge()).putShort((short) i);
         peer.send(beat.putLong(edge()).putLong(edge()).putLong(edge()).array());

@@ -22,6 +22,9 @@ final class Frames {
   /** A tag and the longest varint: as much of a frame as {@link #idOf} looks at. */
   static final int ID_BYTES = 11;
 
+  /** Enough of a frame for {@link #envelopeOf}, with the longest names. */
+  static final int ENVELOPE_BYTES = 1 << 10;
+
   /** Well above the seven that each task of the largest enqueue can have. */
   private static final int MAX_FIELDS = 16 * Limits.TASKS_PER_REQUEST;
 
@@ -90,29 +93,39 @@ final class Frames {
     }
   }
 
-  /** Reads the start of a frame, whose fields must be in the order of their numbers to be found. */
+  /**
+   * Reads the start of a frame, whose fields must be in the order of their numbers to be found.
+   * Unless it finds another command, the frame may be a holder's.
+   */
   static BulkyRequests.Envelope envelopeOf(byte[] frame) {
     CodedInputStream in = CodedInputStream.newInstance(frame);
     String zone = "";
     String session = "";
-    boolean endsClaim = false;
+    int command = 0;
     try {
       if (nextDelimited(in) == Request.ZONE_FIELD_NUMBER) {
         zone = in.readString();
         if (nextDelimited(in) == Request.WRITE_FIELD_NUMBER) {
-          var _ = in.pushLimit(in.readRawVarint32());
+          var _ = in.readRawVarint32(); // Its length, which may reach beyond what has arrived.
           if (nextDelimited(in) == Write.SESSION_FIELD_NUMBER) {
             session = in.readString();
-            int command = nextDelimited(in);
-            endsClaim =
-                command == Write.COMPLETE_FIELD_NUMBER || command == Write.REQUEUE_FIELD_NUMBER;
+            command = nextDelimited(in);
           }
         }
       }
     } catch (IOException _) {
       // Decoding will say what is wrong with it.
     }
-    return new BulkyRequests.Envelope(zone, session, endsClaim, frame.length);
+    boolean isHolders =
+        switch (command) {
+          case 0,
+              Write.COMPLETE_FIELD_NUMBER,
+              Write.REQUEUE_FIELD_NUMBER,
+              Write.EXTEND_FIELD_NUMBER ->
+              true;
+          default -> false;
+        };
+    return new BulkyRequests.Envelope(zone, session, isHolders, frame.length);
   }
 
   /** Skips a few numbers, and returns the number of the length-delimited field after them, or 0. */

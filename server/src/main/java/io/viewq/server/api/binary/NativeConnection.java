@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.socket.SocketChannel;
+import io.viewq.dispatch.holders.Intake;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.protocol.Framing;
@@ -16,6 +17,7 @@ import io.viewq.protocol.wire.Authenticate;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Write;
 import io.viewq.server.api.Backend;
 import io.viewq.server.api.WrongCluster;
 import io.viewq.server.api.connection.BulkyRequests;
@@ -67,6 +69,7 @@ public final class NativeConnection extends Connection {
   private int requestsInFlight;
   private long bytesInFlight;
   private boolean greeted;
+  private boolean carriesHolders;
   private long bytesToSkip;
 
   /** All connections of the loop have the same throttles. */
@@ -127,6 +130,7 @@ public final class NativeConnection extends Connection {
       if (mayDecode(frame)) {
         serve(Frames.decode(frame));
       } else {
+        noteRefusal(frame);
         refuse(Frames.idOf(frame), NO_TIME);
       }
     } catch (InvalidRequestException e) {
@@ -152,6 +156,11 @@ public final class NativeConnection extends Connection {
       return false;
     }
     bytesToSkip = input.readUnsignedInt();
+    if (reason == Drop.BUFFERS_FULL) {
+      int known =
+          (int) Math.min(Math.min(bytesToSkip, input.readableBytes()), Frames.ENVELOPE_BYTES);
+      noteRefusal(ByteBufUtil.getBytes(input, input.readerIndex(), known));
+    }
     skip(input);
     refuse(id, reason == Drop.SLOW_REQUEST ? TOO_SLOW : NO_MEMORY);
     return true;
@@ -181,8 +190,17 @@ public final class NativeConnection extends Connection {
     return requestsInFlight > 0;
   }
 
+  /** Nobody can tell what waits behind a full window, but a mere loader's is no holder's. */
+  @Override
+  protected boolean keepsHoldersWaiting(boolean hasInput) {
+    return carriesHolders && hasInput && !hasRoom();
+  }
+
   @Override
   protected void explain(Drop reason) {
+    if (reason == Drop.BUFFERS_FULL && carriesHolders) {
+      loop().intake().refused(null);
+    }
     if (greeted) {
       refuse(
           NO_REQUEST,
@@ -222,9 +240,20 @@ public final class NativeConnection extends Connection {
         || Frames.idOf(frame) == NO_REQUEST;
   }
 
+  /** Takes the start of a frame that is refused for load, undecoded. */
+  private void noteRefusal(byte[] frame) {
+    BulkyRequests.Envelope envelope = Frames.envelopeOf(frame);
+    if (envelope.endsClaim() && !gate().isStranger()) {
+      loop().intake().refused(envelope.zone().isEmpty() ? null : envelope.zone());
+    }
+  }
+
   private void serve(Request request) {
     Exchange exchange = new Exchange(this, request);
+    Write write = request.getWrite();
+    carriesHolders |= Intake.isHolders(request) || write.hasClaim() || write.hasClaimTask();
     if (isThrottled(exchange)) {
+      loop().intake().answered(request, THROTTLED);
       refuse(request.getId(), THROTTLED);
       return;
     }
@@ -241,9 +270,10 @@ public final class NativeConnection extends Connection {
         track(exchange)
             .reply(Descriptions.answer(request.getDescribeCluster(), backend.clusterMap()));
       } else {
-        backend.submit(gate().permit(valid), track(exchange));
+        backend.submit(gate().permit(valid), loop().intake().watch(request, track(exchange)));
       }
     } catch (InvalidRequestException e) {
+      loop().intake().answered(request, e.reply());
       report(exchange, e.reply());
       refuse(request.getId(), e.reply());
     }

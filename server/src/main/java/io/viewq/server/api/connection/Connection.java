@@ -134,6 +134,9 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     return false;
   }
 
+  /** Whether a holder's command may have arrived here that this node is not yet ready to take. */
+  protected abstract boolean keepsHoldersWaiting(boolean hasInput);
+
   /** Frees what is held for an unfinished request, once the connection has closed. */
   protected void forgetUnfinished() {}
 
@@ -215,6 +218,10 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
   /** Returns for how long a request that is taken now may have waited for the process to run. */
   final long waitedMillis() {
     return loop.unread().waitedMillis(emptiedAtPauseCount);
+  }
+
+  final boolean keepsHoldersWaiting() {
+    return isServing() && !closed && keepsHoldersWaiting(input.isReadable());
   }
 
   final boolean isUnreachable() {
@@ -347,6 +354,9 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
       discardInput();
     }
     channel.config().setAutoRead(!(input.isReadable() && isFull()));
+    if (keepsHoldersWaiting()) {
+      loop.progress().leftUnread(this);
+    }
   }
 
   private boolean awaitsInput() {

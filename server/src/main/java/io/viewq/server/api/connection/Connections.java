@@ -13,6 +13,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.util.concurrent.EventExecutor;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.viewq.dispatch.holders.HolderWaits;
 import io.viewq.group.Clock;
 import io.viewq.server.loop.Budget;
 import io.viewq.server.loop.ReplyBacklog;
@@ -43,6 +44,7 @@ public final class Connections {
       EventLoopGroup threads,
       PortLimits limits,
       PrometheusRegistry registry,
+      HolderWaits holders,
       Clock clock) {
     this.threads = threads;
     Budget open = new Budget(limits.connections());
@@ -51,7 +53,8 @@ public final class Connections {
     metrics = new PortMetrics(registry, open, buffers);
     seats = new Seats(open, metrics, this::reviewTokens);
     for (EventExecutor thread : threads) {
-      loops.put(thread, new Loop(thread, limits, buffers, backlog, metrics, clock));
+      loops.put(
+          thread, new Loop(thread, limits, buffers, backlog, metrics, holders.newIntake(), clock));
     }
     new Awakenings(acceptor.next(), seats, List.copyOf(loops.values()), clock).start();
   }

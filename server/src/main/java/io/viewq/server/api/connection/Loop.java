@@ -1,9 +1,11 @@
 package io.viewq.server.api.connection;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.socket.SocketChannel;
 import io.netty.util.concurrent.EventExecutor;
+import io.viewq.dispatch.holders.Intake;
 import io.viewq.group.Clock;
 import io.viewq.server.loop.Budget;
 import io.viewq.server.loop.ReplyBacklog;
@@ -45,6 +47,7 @@ public final class Loop {
   private final Arrivals arrivals;
   private final BulkyRequests bulky;
   private final Unread unread;
+  private final ReadProgress progress;
   private final Set<Connection> connections = new HashSet<>();
 
   /** Those that may have a deadline. A sweep of all would hold the loop up for milliseconds. */
@@ -66,6 +69,7 @@ public final class Loop {
       Budget buffers,
       ReplyBacklog backlog,
       PortMetrics metrics,
+      Intake intake,
       Clock clock) {
     this.thread = thread;
     this.limits = limits;
@@ -77,6 +81,8 @@ public final class Loop {
     this.unread = new Unread(clock);
     long periodNanos = limits.patience().toNanos() / SWEEPS_OF_PATIENCE;
     this.sweeps = thread.scheduleWithFixedDelay(this::sweep, periodNanos, periodNanos, NANOSECONDS);
+    this.progress = new ReadProgress(intake, clock);
+    execute(this::checkProgress);
   }
 
   public PortLimits limits() {
@@ -91,6 +97,14 @@ public final class Loop {
     return bulky;
   }
 
+  public Intake intake() {
+    return progress.intake();
+  }
+
+  ReadProgress progress() {
+    return progress;
+  }
+
   Budget buffers() {
     return buffers;
   }
@@ -103,12 +117,9 @@ public final class Loop {
     return unread;
   }
 
-  /**
-   * Ends the oldest pause once the connections that were accepted so far have been read. It takes
-   * their way, first as a task and then in turn, so that it stays behind them. For any thread.
-   */
+  /** Ends the oldest pause once what gathered in it has been read. For any thread. */
   void endPauseOnceRead() {
-    execute(() -> receive(() -> afterPasses(PASSES_OVER_ALL_SOCKETS, unread::removePause)));
+    execute(() -> onceAllIsRead(unread::removePause));
   }
 
   /** Runs a new connection's first step on the loop, in its turn. For any thread. */
@@ -208,6 +219,23 @@ public final class Loop {
       var _ = thread.schedule(connection::leave, delayNanos, NANOSECONDS);
       delayNanos += gapNanos;
     }
+  }
+
+  /**
+   * Runs a step once the connections that were accepted so far have been read. It takes their way,
+   * first as a task and then in turn, so that it stays behind them.
+   */
+  private void onceAllIsRead(Runnable step) {
+    receive(() -> afterPasses(PASSES_OVER_ALL_SOCKETS, step));
+  }
+
+  private void checkProgress() {
+    progress.beginCheck();
+    onceAllIsRead(
+        () -> {
+          progress.endCheck();
+          var _ = thread.schedule(this::checkProgress, Intake.PERIOD_MILLIS, MILLISECONDS);
+        });
   }
 
   /** A timer, unlike a task, also lets the tasks go first that this pass has yet to add. */

@@ -13,6 +13,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.util.ByteProcessor;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.protocol.Replies;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
@@ -24,6 +25,7 @@ import io.viewq.server.api.connection.Loop;
 import io.viewq.server.api.connection.Port;
 import io.viewq.server.security.Gate;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,8 @@ public final class HttpConnection extends Connection {
 
   /** By default nginx gives up on a request after 60 s, and then takes its node for dead. */
   private static final int LONGEST_WAIT_MILLIS = 55_000;
+
+  private static final Set<String> HOLDERS_VERBS = Set.of("complete", "requeue", "extend");
 
   private static final Response NO_MEMORY =
       Errors.of(
@@ -138,7 +142,15 @@ public final class HttpConnection extends Connection {
   }
 
   @Override
+  protected boolean keepsHoldersWaiting(boolean hasInput) {
+    return awaitingCheck != null;
+  }
+
+  @Override
   protected void explain(Drop reason) {
+    if (reason == Drop.BUFFERS_FULL) {
+      noteRefusal(reader == null ? current : reader.head());
+    }
     forgetUnfinished();
     respond(reason == Drop.SLOW_REQUEST ? Errors.requestTimeout() : NO_MEMORY);
   }
@@ -161,6 +173,7 @@ public final class HttpConnection extends Connection {
     current = received.head();
     if (received.isDiscarded()) {
       loop().metrics().refused(Port.HTTP, ErrorCode.OVERLOADED);
+      noteRefusal(current);
       respond(NO_MEMORY);
       return;
     }
@@ -197,13 +210,31 @@ public final class HttpConnection extends Connection {
     ValidRequest valid = gate().permit(ValidRequest.of(request).waitingAtMost(LONGEST_WAIT_MILLIS));
     Exchange exchange = new Exchange(this, request);
     waiting = exchange.waits() ? exchange : null;
-    backend.submit(valid, exchange);
+    backend.submit(valid, loop().intake().watch(request, exchange));
   }
 
   private void refuse(InvalidRequestException refusal) {
     Reply reply = refusal.reply();
     loop().metrics().refused(Port.HTTP, reply.getFailure().getCode());
+    if (Replies.asksForRetry(reply.getFailure().getCode())) {
+      noteRefusal(current);
+    }
     respond(ReplyJson.responseTo(reply));
+  }
+
+  /** Takes the head of a request that must be sent again, and never reached the backend. */
+  private void noteRefusal(@Nullable HttpRequest head) {
+    if (head == null || !head.method().equals(HttpMethod.POST)) {
+      return;
+    }
+    try {
+      List<String> path = Target.parse(head.uri()).path();
+      if (path.size() == 4 && HOLDERS_VERBS.contains(path.getLast())) {
+        loop().intake().refused(path.get(2)); // As in /v1/zones/ZONE/complete.
+      }
+    } catch (InvalidRequestException _) {
+      // No retry of it could succeed.
+    }
   }
 
   private void respond(Response response) {

@@ -101,6 +101,11 @@ final class RequestReader extends HttpRequestDecoder {
     return heldBytes + body.writableBytes() + 2 * Math.min(lineBytes, HEADER_BYTES);
   }
 
+  /** Returns the unfinished request's line and headers, if they have all come. */
+  @Nullable HttpRequest head() {
+    return head;
+  }
+
   /** Returns about how much memory the last request's line and headers take. */
   int headBytes() {
     return headBytes;

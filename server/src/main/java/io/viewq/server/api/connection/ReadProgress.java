@@ -1,0 +1,56 @@
+package io.viewq.server.api.connection;
+
+import io.viewq.dispatch.holders.Intake;
+import io.viewq.group.Clock;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Tells a loop's {@link Intake} up to what time its sockets have been read. A check notes the time,
+ * and ends once the loop has been through all sockets. It runs on the loop's thread.
+ */
+final class ReadProgress {
+  /** The input that a connection has yet to take arrived no earlier than {@code sinceMillis}. */
+  private record Backlog(long sinceMillis, long lastCheck) {}
+
+  private final Intake intake;
+  private final Clock clock;
+  private final Map<Connection, Backlog> backlogs = new HashMap<>();
+  private long check;
+  private long beganMillis;
+
+  ReadProgress(Intake intake, Clock clock) {
+    this.intake = intake;
+    this.clock = clock;
+  }
+
+  Intake intake() {
+    return intake;
+  }
+
+  void beginCheck() {
+    check++;
+    beganMillis = clock.monotonicMillis();
+  }
+
+  /** Notes a connection that has left input for later. More may wait in its socket. */
+  void leftUnread(Connection connection) {
+    Backlog known = backlogs.get(connection);
+    long sinceMillis = known == null ? intake.readUpToMillis() : known.sinceMillis;
+    backlogs.put(connection, new Backlog(sinceMillis, check));
+  }
+
+  /** A backlog is over once its connection has kept up for a whole check. */
+  void endCheck() {
+    backlogs.keySet().stream()
+        .filter(Connection::keepsHoldersWaiting)
+        .toList()
+        .forEach(this::leftUnread);
+    backlogs.values().removeIf(backlog -> backlog.lastCheck < check);
+    long upToMillis = beganMillis;
+    for (Backlog backlog : backlogs.values()) {
+      upToMillis = Math.min(upToMillis, backlog.sinceMillis);
+    }
+    intake.readUpTo(upToMillis);
+  }
+}
