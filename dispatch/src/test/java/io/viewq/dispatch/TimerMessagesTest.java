@@ -31,7 +31,7 @@ class TimerMessagesTest extends GroupScenario {
   }
 
   @ParameterizedTest
-  @CsvSource({"300000, 14", "3600000, 3"})
+  @CsvSource({"300000, 15", "3600000, 3"})
   void aLeaseThatIsFarOffIsMarkedSeldom(long leaseMillis, int entries) {
     a.send(manager.enqueue("x"));
     claimFor(leaseMillis);
