@@ -8,7 +8,7 @@ state machine, with its store and its garbage. It took 12. One hot queue is boun
 
 ## How it was measured
 
-`scripts/bench-apply`, which [the manual](../docs/performance.md#the-state-machine) describes. The machine
+`scripts/bench-apply`, which [the manual](measured-performance.md#the-state-machine) describes. The machine
 (32 AMD EPYC cores, one 32 MiB L3 cache) had a load average of 20 to 70 from other work. That makes every
 cache miss dearer, and one build varied from 3.4 to 5.7 µs. **So only runs made at the same time can be
 compared.** Counts and bytes do not depend on the load.

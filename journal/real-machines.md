@@ -1,6 +1,6 @@
 # Runs on many machines
 
-The figures are in [scale.md](../docs/scale.md#on-real-machines). This is what it took to get them, and what is still not understood.
+The figures are in [scale.md](measured-scale.md#on-real-machines). This is what it took to get them, and what is still not understood.
 
 ## Telling a stall from a false suspicion
 

@@ -23,7 +23,7 @@ These had a machine with 32 cores to themselves; their own load average was 26 t
 | run | times | result |
 |---|---|---|
 | `viewq bench --scenario stampede-one-node --devices 40000 --trials 1 --duration 2s --warmup 15s --rest 0s` | 6, each on a new cluster | All answered after 2,630, 1,606 and 1,622 ms; then 1,677, 1,270 and 1,285. Others' p99 was 87 to 191 ms. One flush in each of the dead node's groups, and none elsewhere |
-| `overload`, [as in the manual](../docs/failover.md#overload-waves-and-stampedes) | 6 | No view change, and no unknown outcome. A refusal's p99 was 1.8 to 5.2 s |
+| `overload`, [as in the manual](measured-failover.md#overload-waves-and-stampedes) | 6 | No view change, and no unknown outcome. A refusal's p99 was 1.8 to 5.2 s |
 
 On a shared machine at a load average of about 100, the 8,000 retries and the 50,000 enqueues passed twice more, in 2.6 to 2.7 s and 5.3 to 6.0 s, and the short-lived tasks once more.
 One `overload` there, on ten cores that other work also used, had a capacity of 1,900 operations a second and no view change. It gave its trial's figures, but had not ended when it was stopped after seven minutes; that was not traced.

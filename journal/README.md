@@ -1,0 +1,353 @@
+# The journal
+
+Each entry records one design decision or one bug: the problem, the options that were tried with their numbers, and why one was chosen.
+An entry describes the code as it was when the entry was written. The [manual](../README.md#documentation) describes the present.
+
+Start with [the flush](flush-and-primary-partition.md), [operation IDs](operation-ids.md) and [storage](storage.md).
+
+## Design decisions
+
+### Replication and failover
+
+- [The flush and the primary-partition rule](flush-and-primary-partition.md)
+- [Where acknowledgements go](acknowledgements.md)
+- [Noticing that a node has failed](noticing-failure.md)
+- [Why a cluster's first failover took three seconds](first-failover.md)
+- [The Java client: order, hedging and giving up](client-failover.md)
+- [How soon an HTTP client should give up on a node](http-retries.md)
+- [State transfer: finishing, and finishing soon](state-transfer.md)
+- [Moving a group's replicas](roster-moves.md)
+- [Old disks, and a damaged last batch, after a reboot](old-disks.md)
+- [Measuring downtime](downtime.md)
+- [Slow links](slow-links.md)
+
+### Exactly once
+
+- [Operation IDs and remembered results](operation-ids.md)
+- [When a client may say "not applied"](unknown-outcomes.md)
+- [A late copy of a request undid what its client had done since](late-copies.md)
+- [What the windows and the result log buy](backlogs-and-results.md)
+- [Changing what a verb does](changing-a-verb.md)
+
+### Tasks and storage
+
+- [Storage: one shared log and one RocksDB](storage.md)
+- [How tasks are stored](task-storage.md)
+- [Runs](runs.md)
+- [Finding a task by its id](hash-index.md)
+- [Blob files](blob-files.md)
+- [Bounded entries](bounded-entries.md)
+- [Coming due](coming-due.md)
+- [Draining a full cluster](full-disks.md)
+- [The second day](second-day.md)
+- [Restarts](restarts.md)
+- [Finding what is held under a name](search-by-name.md)
+- [Pages of held tasks follow their tokens](listing-of-moving-leases.md)
+
+### Speed and overload
+
+- [Thread layout](threads.md)
+- [The apply path](apply-path.md)
+- [One heap for all groups](memory.md)
+- [The garbage collector](garbage-collector.md)
+- [Overload](overload.md)
+- [Stampedes](stampedes.md)
+- [Bulk load](bulk-load.md)
+- [Client connections: flow control and the way back for replies](client-connections.md)
+- [Who encodes a client's requests](client-encoding.md)
+- [What a request costs over HTTP](http-cost.md)
+- [Requests that are passed on](passed-on-requests.md)
+
+### The cluster
+
+- [The directory](directory.md)
+- [Who may found a group](founding.md)
+- [What a thousand nodes would have tripped over](scale.md)
+- [Host names, and nodes that stay down](names.md)
+- [Backup and restore](backup.md)
+- [TLS and tokens](tls-and-tokens.md)
+- [Guards against operators' mistakes](operators-mistakes.md)
+
+### Tools
+
+- [Importing a file exactly once](import.md)
+- [An import that does not guess](import-refuses-to-guess.md)
+- [How the dashboard sees the whole cluster](dashboard-survey.md)
+- [Commands behind a tunnel](commands-behind-a-tunnel.md)
+
+### Testing
+
+- [Planted bugs, and what the checkers may see](planted-bugs.md)
+- [What the fault tests found](fault-findings.md)
+- [The warehouse load](warehouse-load.md)
+- [Fitting the tests into ten minutes on two cores](test-time.md)
+- [CI from 47 minutes to under 10](fast-ci.md)
+
+## Measurements
+
+- [The first version](first-version.md)
+- [Throughput, cost and disk, as measured before 0.2.0](measured-performance.md)
+- [Failovers, stampedes and overload, as measured before 0.2.0](measured-failover.md)
+- [Large clusters, as measured before 0.2.0](measured-scale.md)
+- [Seeds and fault runs before 0.2.0](measured-seeds-and-faults.md)
+- [A deep backlog, measured](deep-backlog.md)
+- [Runs on many machines](real-machines.md)
+- [What the fixes of 0.2.0 cost](cost-of-the-fixes.md)
+
+## Bugs
+
+Those that are still open are among the [known issues](../docs/known-issues.md).
+
+### Old, damaged and misplaced disks
+
+- [A wrong data path could displace groups that it had never heard of](admitted-by-too-few-groups.md)
+- [A copy of a node was admitted beside the original](cloned-nodes.md)
+- [A displaced disk completed a flush, and acknowledged claims vanished](displaced-disk-counted.md)
+- [A drained node on a wrong data path took groups' only copies](drained-node-on-a-wrong-path.md)
+- [RocksDB's own faults were taken for damage](fault-taken-for-damage.md)
+- [A node's former disk can pass for intact](former-disk-can-pass-for-intact.md)
+- [A log that was cut short passed for intact](log-cut-short.md)
+- [A machine that was restored with its memory voted with old state](machine-restored-with-its-memory.md)
+- [A node on a wrong data path took the only copies of moving groups](moves-to-a-wrong-path.md)
+- [Old data directories that still passed for current](old-disks-that-still-passed.md)
+- [Seeds in which a group waits after many wrong data paths](seeds-on-many-wrong-paths.md)
+- [A snapshot hides a failed write-back](snapshot-hides-a-failed-write-back.md)
+- [Start-up misjudged a sound log, and spoiled a store that it set aside](sound-data-judged-badly.md)
+- [A stale witness made nodes set their newest data aside](stale-witness.md)
+- [A power cut that tore RocksDB's manifest](torn-manifest.md)
+- [A wrong data path after an upgrade founded an empty cluster](wrong-path-after-an-upgrade.md)
+
+### Backups, founding and recovery
+
+- [`cluster.map` was stale or unused, and a recovery emptied intact groups](added-nodes-without-a-map.md)
+- [A backup failed on a slow link](backup-on-a-slow-link.md)
+- [A backup could be damaged in transit, or give up too soon](backups-damaged-or-given-up.md)
+- [A node with a read-only directory started moved groups empty](empty-start-from-a-map-without-moves.md)
+- [First nodes that were installed anew founded a second cluster](first-nodes-installed-anew.md)
+- [A node that a restore had left out kept an earlier release's cluster waiting](left-out-node-vetoed-a-restore.md)
+- [A node that a restore left out took groups' only copies](moves-to-a-node-left-out-of-a-restore.md)
+- [Putting back an outranked copy needed the consent to lose every task](putting-back-asked-to-lose-everything.md)
+- [A recovered directory could lose revocations, and use a version twice](recovering-the-directory.md)
+- [A recovery emptied a group that had moved away](recovery-by-a-map-from-mid-move.md)
+- [A recovery's plan left out the nodes that a group was moving to](recovery-left-out-a-moves-targets.md)
+- [A recovery passed over the surviving copy](recovery-passed-over-the-survivor.md)
+- [A recovery started groups empty without saying so](recovery-started-groups-empty.md)
+- [Two nodes that were replaced at their own addresses left groups beyond recovery](replaced-in-place-beyond-recovery.md)
+- [A recovery preferred a restored backup to a group's live history](restore-over-a-group-that-has-served.md)
+- [A restored secure cluster refused every request, while `status` said that all groups serve](restored-cluster-without-a-map.md)
+- [After a restore, new tokens could be smaller than old ones, and old ones could work](tokens-after-a-restore.md)
+
+### Leases, sessions and time
+
+- [A node that woke to a long backlog applied requests that had been given up](backlog-after-a-pause.md)
+- [Wall clocks that jump while every replica is down](clocks-that-jump-in-an-outage.md)
+- [A deferral changed the order of a session's writes](deferral-reorders-a-session.md)
+- [A deferred holder loses its lease](deferred-holder-loses-its-lease.md)
+- [A million delays seemed to end late](delays-that-seemed-late.md)
+- [Finished ids outlast downtime](finished-ids-outlast-downtime.md)
+- [A dead sequencer's late messages hid an outage](late-word-hides-an-outage.md)
+- [A switch to requeue can take a waiting holder's task](lease-at-a-switch-to-requeue.md)
+- [A lease ended in an outage, without its grace](lease-ends-in-an-outage.md)
+- [Waiting for merges cost robots their tasks](leases-waited-for-merges.md)
+- [An empty /proc/uptime halted the node](masked-uptime-halted-a-node.md)
+- [An opening that was held up between two nodes ended a newer session](opening-held-on-a-relay-link.md)
+- [An opening that waits out a short pause can end a newer session](opening-in-a-short-pause.md)
+- [An opening that follows another at once is refused if it is held up](opening-just-after-another.md)
+- [A waiting holder's overdue task got a lease that could end](overdue-task-given-a-lease.md)
+- [Overdue when a queue begins to requeue](overdue-when-a-queue-begins-to-requeue.md)
+- [A restart set a quiet group's time back](quiet-time.md)
+- [A holder that a full disk refused lost its task](refused-holder-loses-its-lease.md)
+- [A replayed extension told a replaced robot that it could move](replaced-robot-extended.md)
+- [Resolve failed after a restart, and old results hid lost tasks](resolve-after-reopening.md)
+- [A stale release after a revival](stale-release-after-a-revival.md)
+- [Wrong wall clocks outvoted replicas that had kept running](wall-clocks-outvoted-survivors.md)
+- [A write took effect just after its 504](write-applied-after-its-504.md)
+
+### Moves
+
+- [Draining a node that could not save the map made another refuse its zones](drain-of-a-node-that-cannot-save-the-map.md)
+- [A drained node that was cut off stayed behind its load balancer](drained-node-cut-off-said-serving.md)
+- [Groups of three that waited for ever](groups-of-three-that-waited.md)
+- [A group of one that had just moved was out of reach while the directory was down](moved-group-of-one-without-the-directory.md)
+- [A group of one answered `no_quorum` as it changed hands](no-quorum-as-a-group-of-one-changes-hands.md)
+- [A healthy cluster answered `no_quorum` during a move](no-quorum-during-a-move.md)
+- [A node with a read-only directory followed no move after the upgrade](read-only-node-directory.md)
+- [Groups of one refuse a few requests when cluster changes come in quick succession](refusals-between-quick-changes.md)
+- [Replacing every node never ended, and the log advised deleting the only copy](replacing-every-node.md)
+- [Groups without a majority kept other groups from being rebuilt](stopped-groups-blocked-other-moves.md)
+- [Moves of groups that served were called off again and again](turns-that-go-round.md)
+- [An undrain soon after a drain had a healthy cluster answer `no_quorum`](undrain-refused-group-of-one.md)
+
+### Slow nodes and links
+
+- [After an outage of network and disks, every replica waited 10 s for the others](all-waited-for-each-other.md)
+- [An import on a network of 100 Mbit/s made groups fail over](busy-link-taken-for-bad.md)
+- [A node whose round trip was over 500 ms never rejoined](far-node-never-rejoined.md)
+- [A late copy of a log's beginning stopped a follower](late-beginning-of-the-log.md)
+- [A load that is faster than the links holds up other requests](load-faster-than-the-links.md)
+- [Healthy sequencers stood back in turn on long links, and the group stopped](long-links-taken-for-slow.md)
+- [A busy node with many peers on a slow network kept losing its groups](many-peers-on-a-slow-network.md)
+- [A reset on a new peer connection halted the node](resets-and-passing-errors.md)
+- [Saturated nodes are taken for silent, and refuse late](saturated-nodes.md)
+- [A sequencer behind a bad link was never replaced](sequencer-behind-a-bad-link.md)
+- [A sequencer that could receive little kept its role](sequencer-with-a-slow-intake.md)
+- [A group with slow disks served nothing](slow-majority-served-nothing.md)
+- [One slow replica stopped the others](slow-replica-stopped-the-others.md)
+- [A replica that installed a snapshot gave its writes up too soon](snapshot-answered-too-soon.md)
+- [Snapshots that the log's trimming spoiled](spoiled-snapshots.md)
+- [Each connection that was reset early logged a stack trace](warning-for-each-reset.md)
+
+### Full disks
+
+- [Cancels used up a full disk's reserve](cancels-outran-the-merges.md)
+- [Cancels kept claims off a full disk](cancels-starved-claims.md)
+- [Large claims used up a small disk's reserve](claims-outran-the-merges.md)
+- [A cold start never ended beside a slow disk](cold-start-beside-a-slow-disk.md)
+- [A node with a low disk could not be replaced under load](low-disk-could-not-be-replaced.md)
+- [A disk without inodes, and a stop that never ended](out-of-inodes.md)
+- [Lapsed leases used up a small disk's reserve](requeues-outran-the-merges.md)
+- [A drain stops if another program takes the reserve](reserve-taken.md)
+- [Expired results stayed on a quiet disk](results-left-on-disk.md)
+- [A node whose disk was too small hung for good](small-disk-deadlock.md)
+- [A disk that was too small slowed the others' enqueues](small-disk-slowed-the-others.md)
+- [A node did not start on a full disk](start-on-a-full-disk.md)
+- [After an upgrade on tiny full disks, the cluster does not serve](upgrade-on-a-tiny-full-disk.md)
+
+### Overload and memory
+
+- [Requests without a deadline behind a blocked apply thread](blocked-apply-thread.md)
+- [The budget depends on a hint](budget-depends-on-a-hint.md)
+- [One zone or stopped group used up what all share](budgets-that-zones-share.md)
+- [A burst of batches held up every other client of the node](burst-of-batches.md)
+- [Entries that fill the heap](entries-that-fill-the-heap.md)
+- [A flood of batches starved the other clients of its zone](flood-starved-its-own-zone.md)
+- [The retries of one large enqueue stopped its group](large-retry-without-end.md)
+- [A repeated id hurries merges](repeated-id-hurries-merges.md)
+- [Searches kept other zones' reads waiting](searches-kept-the-turn.md)
+- [Memory that no share counted](uncounted-memory.md)
+
+### The API
+
+- [A balancer's check that turned a partial outage into a total one](balancer-check.md)
+- [Edges of the HTTP port](http-edges.md)
+- [A made-up id cannot be named](made-up-id-cannot-be-named.md)
+- [A name that differed by a dash and a space was not found](name-with-a-dash-and-a-space.md)
+- [Payloads compared inexactly](payloads-compared-inexactly.md)
+- [A search believed a node that was cut off](search-beside-a-cut-off-node.md)
+- [A search misses a held task](search-misses-a-held-task.md)
+
+### Tokens and certificates
+
+- [A node that was added during a change of the authority could not join](added-node-trusted-one-authority.md)
+- [A certificate that became valid while it was tried was refused for good](certificate-valid-during-its-rehearsal.md)
+- [The list of revocations stays full after the signing key is replaced](full-list-of-revocations.md)
+- [On a nearly full node, a herd's newcomers evicted each other](newcomers-evicted-each-other.md)
+- [A host that was installed again took voided tokens](old-signing-key-on-a-reinstalled-host.md)
+- [One node that refused the token stopped `status` and `can-stop`](one-node-refused-the-token.md)
+- [Hosts that were installed again took revoked tokens](reinstalled-hosts-forget-revocations.md)
+- [`renew` wrote a certificate that the node did not trust](renew-wrote-an-untrusted-certificate.md)
+- [`renew` wrote certificates that no node could use](renewal-beside-a-second-authority.md)
+- [`renew` could not move the expiry](renewal-under-an-ending-authority.md)
+- [`revoke --name` left one of the name's tokens working](revocation-by-name-misses-a-token.md)
+- [`revoke` said nothing of the nodes that had missed it](revoke-beside-a-stopped-node.md)
+- [A node behind a slow link took a revoked token](revoked-token-behind-a-slow-link.md)
+- [A node took a revoked token while its neighbour was still getting the map](revoked-token-behind-a-stale-neighbour.md)
+- [Revoked tokens that still worked](revoked-tokens.md)
+- [A slow newcomer lost its seat before far older strangers](sheltered-connection-went-first.md)
+- [A signing key in PKCS #1 was refused](signing-key-in-pkcs-1.md)
+- [Two nodes that had missed a revocation vouched for each other](stale-nodes-vouched-for-each-other.md)
+- [What a stranger's connections could hold](strangers-connections.md)
+- [A starting node waited without end for a map that no running node had](wait-for-a-map-that-nobody-has.md)
+
+### The Java client
+
+- [Abandoned calls held up a Java session for minutes](abandoned-calls-held-up-a-session.md)
+- [A claim on a slow downlink took many times as long as its answer needs](claim-on-a-slow-downlink.md)
+- [One group without a majority made a Java client refuse all its zones](dead-group-filled-a-client.md)
+- [Another process's `resolve` broke a session's order](foreign-resolve-breaks-the-order.md)
+- [The Java client's alarm piled up timers](java-alarm-piles-up-timers.md)
+- [The Java client sent a batch for ever on a link that was too slow for it](java-batch-too-large-for-its-link.md)
+- [The Java client followed the map into another cluster](java-client-follows-the-map-astray.md)
+- [An enqueue expired while it waited for disk space](java-enqueue-expired-while-it-waited.md)
+- [The Java client missed its one way into the cluster](java-few-ways-in.md)
+- [Hedged copies clogged a slow link](java-hedges-clog-a-slow-link.md)
+- [A late answer told a robot that it held a task](java-late-answers.md)
+- [The Java example robot repeated a pick, and a crash](java-robot-repeats-itself.md)
+- [The Java example robot completed a task that it had not picked](java-robot-skipped-a-pick.md)
+- [A hedged copy's late answer passed for the check](java-second-late-answer.md)
+- [A second run broke a session's order](java-second-run-breaks-the-order.md)
+- [Half a surrogate pair, a request with an id, and TLS at a plain node](java-small-faults.md)
+- [The Java client failed calls that had a good token](java-stale-refusals.md)
+- [Java producers waited for ever at one low disk](java-stayed-with-a-low-disk.md)
+- [A call went on after `orTimeout`](java-timed-out-future-goes-on.md)
+- [A node that had been cut off gave a robot a task that another held](late-first-answer-from-a-node-that-was-cut-off.md)
+
+### The Python client
+
+- [A call under way made the Python client forget to prefer its zone's replicas](python-call-undid-its-zones-replicas.md)
+- [A cluster id with a newline made Python retry for ever](python-cluster-id-with-a-newline.md)
+- [A Ctrl-C could leave a Python session locked](python-ctrl-c-kept-the-turn.md)
+- [The Python client followed the map into another cluster](python-follows-the-map-elsewhere.md)
+- [A signal handler could still hang the Python client](python-handler-and-shared-locks.md)
+- [A signal handler overtook an operation whose ID was being saved](python-handler-in-before-send.md)
+- [Large requests never ended in Python and the recipe](python-large-transfers.md)
+- [Python and the recipe passed on tasks that had been taken away](python-late-answers.md)
+- [The Python client hung although nodes served](python-loses-the-nodes.md)
+- [Python called the release of a ready task invalid](python-release-of-a-ready-task.md)
+- [Python released a task that had changed since its read](python-released-a-changed-task.md)
+- [The Python example robot repeated a task](python-robot-repeats-a-task.md)
+- [A signal handler that used a busy Python session deadlocked](python-signal-handler.md)
+- [The Python client stayed on a useless connection](python-sticks-to-a-connection.md)
+- [One node that refused a token captured Python clients](python-stuck-to-a-refusing-node.md)
+- [Python and the recipe said "not applied" behind a proxy](python-trusts-a-gateway.md)
+
+### Commands
+
+- [`can-stop` said yes beside a full disk, or a broken link](can-stop-beside-a-full-disk-or-a-broken-link.md)
+- [`can-stop` said yes beside a slow disk, or one that had frozen while idle](can-stop-beside-a-slow-or-idle-disk.md)
+- [`can-stop` said yes while another node's disk had stalled](can-stop-beside-a-stalled-disk.md)
+- [`cluster drain` failed after it had made its change](change-failed-after-it-was-made.md)
+- [`cluster add` blamed the directory for an earlier release](cluster-add-against-an-earlier-release.md)
+- [A command called a refused operation unknown](command-calls-a-full-disk-unknown.md)
+- [Commands that exited with 0 and did nothing, or the opposite](commands-that-did-nothing.md)
+- [The operator's commands failed when they were needed](commands-when-machines-are-off.md)
+- [A command said "nothing changed" after it had made its change](denied-after-the-change.md)
+- [Settings files were written with the locale's digits](digits-in-settings-files.md)
+- [An edited `nodes` in `client.toml` was overwritten](edited-client-file-overwritten.md)
+- [Commands left parts of files on a full disk](half-written-files-of-commands.md)
+- [The host's locale](host-locale.md)
+- [`--paused null` resumed a queue](null-meant-false.md)
+- [Nodes whose addresses were edited started without a word, and never met](renumbered-in-node-toml.md)
+- [Three small faults of commands](small-faults-of-commands.md)
+- [`status` promised a spare failure beside a broken link](status-beside-a-broken-link.md)
+- [`init` made a cluster that could not serve](too-many-groups-for-a-node.md)
+- [The version number](version-number.md)
+
+### Import
+
+- [Following import's advice added rows twice](import-advice-doubled-rows.md)
+- [A drawn cell's second line in the first column became a task](import-drawn-first-column.md)
+- [A file that is edited between an interruption and its rerun](import-edited-meanwhile.md)
+- [Rules, footers and ditto marks were imported](import-false-tasks.md)
+- [Two imports of /dev/stdin refused each other](import-from-dev-stdin.md)
+- [Rows that an import dropped](import-lost-rows.md)
+- [Tables that an import misread](import-misreadings.md)
+- [An import over a slow uplink never got a task in](import-on-a-slow-uplink.md)
+- [More plain tables refused, and a total under one row](import-plain-tables-refused.md)
+- [A stray quote under quoted headings swallowed rows](import-stray-quote-under-quoted-headings.md)
+- [An import that is suspended, edited and run again](import-suspended.md)
+- [Plain rows refused as totals, and totals that passed](import-totals-by-their-sums.md)
+- [First tasks and totals that had a second reading](import-two-readings.md)
+
+### The dashboard and alerts
+
+- [The dashboard denied a release that had happened](browser-repeats-a-release.md)
+- [The dashboard and the alert ignored broken links](dashboard-and-alert-beside-a-broken-link.md)
+- [A device's token made the dashboard's look-ups seem to fail](dashboard-look-up-with-a-devices-token.md)
+- [The dashboard said that a task had left the list, when its group had not answered](dashboard-task-of-a-silent-group.md)
+- [The dashboard freed the wrong pallet, or misled](dashboard-wrong-pallet.md)
+- [A live button slid under the finger when a list's last row left](last-row-leaves.md)
+- [A double tap closed a refused release unseen](refusal-closed-unseen.md)
+- [Alerts that stayed silent](silent-alerts.md)
+- [One old map silenced the alert for stuck moves](stuck-moves-beside-an-old-map.md)
+- [Two slow surveys seemed to hold up a node's own report](two-slow-surveys.md)
