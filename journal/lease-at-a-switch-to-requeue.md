@@ -1,6 +1,6 @@
 # A switch to requeue can take a waiting holder's task
 
-Found by a model testing the rule that keeps a waiting holder's lease. It is open.
+Found by a model testing the rule that keeps a waiting holder's lease. It has since been [closed](holders-that-wait.md).
 
 **How it shows.** A low disk refuses a holder's `complete`, which is sent again each second. A tenth of a second before the lease ends, the queue is set to `requeue`. The task becomes ready, and the next try gets 409.
 

@@ -1,5 +1,7 @@
 # A holder that a full disk refused lost its task
 
+The notices have since been [replaced](holders-that-wait.md).
+
 Suspected by a model reading the disk gate, and then shown on a real node.
 
 **How it showed.** On a full disk, 20 robots with leases of 4 s each sent `complete` with `next` in time, and again every second. All got 429 until their leases had lapsed,

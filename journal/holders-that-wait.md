@@ -1,0 +1,62 @@
+# Requeues wait for the holders that asked in time
+
+This replaces the notices of [a refused holder](refused-holder-loses-its-lease.md), and closes
+[the switch to requeue](lease-at-a-switch-to-requeue.md).
+
+## Problem
+
+A thousand robots sent `complete` with results of 200 KB, 3 s before their leases ended, and 730 tasks went to a second robot.
+Of those robots, 41 had never been refused: their requests lay unread in sockets, or queued. In a second story, robots that renewed
+leases of 3 s lost them while their node was frozen. The group failed over in a fraction of a second, so no grace was due.
+
+About ten places refuse or delay a command. Two of them told the timers, by a message in the log.
+
+## Options
+
+| option | why not |
+|---|---|
+| A notice from each place | A request that lies unread is in no place, and the log is what an overload blocks. |
+| A lane for holders | It was there, for 8 MiB a pass. A flood of holders fills it. |
+| A bit in the heartbeat, set for 10 s after a refusal, a wait of 250 ms or a long pass | It comes too late for a request that arrives just before its lease ends, and a frozen node sets no bit. Where every answer takes 250 ms, it would be set for ever. One group without a majority would stop the requeues of all the others. |
+| Hold all leases back, through the time that timer messages already carry | It needs no new format. But it hides overdue tasks from those who never requeue, which is the default. |
+| Extend each lease as it falls due | It rewrites each task again and again, and reads would show leases that grow. |
+
+## Design
+
+A node reports what it has finished, not what is wrong. Each heartbeat says for each group: "every holder's command that reached me
+more than this long ago is decided". The sequencer requeues only leases that ended before the oldest such time (`HolderWaits`).
+A report that is not renewed grows older by itself, so a stalled thread or a frozen node holds requeues back by doing nothing.
+
+| what happens to a command | how it is seen | requeues are |
+|---|---|---|
+| It lies unread | Every 50 ms a client thread notes the time, and reports it once it has been through all its sockets (`ReadProgress`) | Late by the thread's lag |
+| It lies behind a full window of a native connection that has carried claims | The connection's backlog keeps that time from advancing | Late by the backlog's age |
+| It is queued, in flight, deferred or passed on | `Intake` wraps its caller | Late by its age, in its group |
+| It is refused, or its outcome is unknown | The same wrapper, or the port if it was never decoded | Stopped in its group for 10 s |
+| Its node is silent for over a second, or restarts | No report comes | Stopped until 15 s after the last report |
+| Its node has no replica of the group | The node sends its report over a relay link, once a wait passes 150 ms | The same, which is why every requeue waits 300 ms more |
+
+A refusal stops all of a group's requeues, not only those after its own arrival. A first draft kept the time of the first refusal.
+But a client that goes round the nodes starts afresh on each, and when the first node's record expires the lease is uncovered.
+
+A holder that hangs up is treated as still there. Otherwise its command is dropped without a reply, and nobody can tell a
+client that gave up on a slow node from one that sent its request and left.
+
+`out_of_order` holds nothing back, since any client can have it from a healthy group. Such a command has been in the log, which keeps
+that one lease for 10 s, now in any queue, so that a switch to `requeue` finds it kept.
+
+In the state machine, a due alarm of a queue that requeues moves to a second index until a timer message allows it. So it is not in the way of the
+queues that hold, and a postponement costs one step for a queue, however many of its leases are due.
+
+## Cost
+
+- On a healthy group a requeue comes about 0.4 s after the lease's end, with one more timer message.
+- A rolling restart delays requeues until 15 s after each node stopped.
+- A holder that is refused for ever, as by a full disk, stops its group's requeues for ever. The notices held only its own task, and checked
+  its token, which cannot be done for a request that was never decoded. A cap would turn that delay into a task done twice, so there is
+  none: `viewq_group_requeue_delay_seconds` and an alert show it.
+
+## Not covered
+
+A request that never reached a node that the sequencer hears: one in a node that has been cut off for over 15 s, in a frozen node
+that is no neighbour of the sequencer, or in a stalled one that has no relay link to the group yet.
