@@ -1,22 +1,37 @@
-# After a restore, new tokens could be smaller than old ones, and old ones could work
+# Tokens after a restore
 
 Found by a model testing the operator's tools.
 
-**How it showed.** A cluster was backed up, recovered, and then restored. The held tasks' new tokens were below those that the recovered
-cluster had given out. And two clusters that were restored from one backup gave the same tokens, so each took the other's.
+## The problem
 
-**Cause.** Those tokens depended on the backup alone.
+A restore gives every held task a new token. An outside system that compares tokens needs it to be above all that the old cluster gave
+out, also after the backup, and no other restore of that backup may give the same.
 
-**Fix.** `init --for-restore` writes its time into `node.toml`, and the tokens are dated by that. If the new cluster was made before the
-backup, its id picks one of a million offsets instead, so no other cluster's token works in it.
+Nodes are restored apart and must end with the same rows, so offline they can use only dates that they share.
 
-**What stays open.** Such a standby cluster's tokens for held tasks can still be below those of a recovery or restore that came after
-both its `init` and the backup. Tokens of later claims are not. Nodes are restored apart and must end with the same state, so they can use
-only dates that they share. The time of each node's restore would give replicas different rows. Nor can any number that is worked out from the backup and
-`node.toml` do: the old cluster's last recovery may come at any later time, and a date far ahead would put the new cluster's later claims below its held tasks. Renewing the tokens in the group's
-first view would rewrite every held task in one entry, with no bound, and was weighed and not built.
+| dated by | what went wrong |
+|---|---|
+| The backup | Below the tokens of a later recovery, and two clusters from one backup took each other's tokens. |
+| `init --for-restore`, in release 0.2.0 | A standby cluster whose `init` came before the old cluster's last recovery or restore still had lower tokens. |
 
-**Cost.** One more key in `node.toml`.
+The group's first view has what is needed: its era is dated by the sequencer, and already lifts the tokens of later claims.
 
-**Tests.** In `BackupTest`, `aRestoreDatesHeldTokensByItsNewCluster` and `clustersThatAreOlderThanTheirBackupShareNoToken`, and for the
-open part `aClusterThatIsOlderThanItsBackupGivesLargerTokensThanAnEarlierRestore`, which is expected to fail.
+## Options
+
+| weighed by argument | verdict |
+|---|---|
+| Renew the tokens in that view | One entry would rewrite every held task, with no bound. |
+| Renew 1,000 with each timer message | Bounded, but openings and reads of a worker must wait until it is done, and that needs a replicated cursor and a way to defer a read. |
+| **Number them offline, and let the view add one number to all** | Chosen. The view changes three numbers in the ledger, and nothing waits. |
+
+Adding to the backup's own tokens does not work: they can lie 2^51 apart, and the counter would leap past all eras to come. So the restore
+still renumbers the held tasks, consecutively. A token is then its task's ticket, plus the lift if the ticket is in that range (`RestoredTokens`).
+The order of tickets is that of tokens, so no index changes. The cluster's id adds an offset of up to half an era, for two clusters that begin in the same second.
+
+## Cost
+
+Two comparisons wherever a token is given or checked.
+
+## Tests
+
+`QuarantineTest`, and `BackupTest.aStandbyClusterGivesLargerTokensThanOneThatWasMadeLaterAndStartedSooner`.

@@ -49,7 +49,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A secure cluster of real processes is backed up, goes on, and is lost. */
 @Timeout(180)
@@ -407,36 +406,21 @@ class BackupTest {
 
   @Test
   @Tag("slow")
-  void aRestoreDatesHeldTokensByItsNewCluster() throws Exception {
-    long now = Instant.now().getEpochSecond();
-    assertThat(heldTokenInClusterOf("later", now + 1_000))
-        .isGreaterThan(heldTokenInClusterOf("sooner", now + 500));
+  void aStandbyClusterGivesLargerTokensThanOneThatWasMadeLaterAndStartedSooner() throws Exception {
+    Path standby = restoredSite("standby");
+    long earlier = heldTokenIn(restoredSite("earlier"));
+    Thread.sleep(1_000); // Eras are dated in whole seconds.
+
+    assertThat(heldTokenIn(standby)).isGreaterThan(earlier);
   }
 
-  @Test
-  @Tag("slow")
-  void clustersThatAreOlderThanTheirBackupShareNoToken() throws Exception {
-    assertThat(heldTokenInClusterOf("standby-a", 1))
-        .isNotEqualTo(heldTokenInClusterOf("standby-b", 1));
-  }
-
-  @Test
-  @Tag("slow")
-  @ExpectedToFail(
-      value = "Nodes are restored apart, and share no date but those of the backup and of init",
-      withExceptions = AssertionError.class)
-  void aClusterThatIsOlderThanItsBackupGivesLargerTokensThanAnEarlierRestore() throws Exception {
-    long earlier = heldTokenInClusterOf("earlier", Instant.now().getEpochSecond() + 500);
-    assertThat(heldTokenInClusterOf("standby", 1)).isGreaterThan(earlier);
-  }
-
-  private static long heldTokenInClusterOf(String name, long createdSecond) throws Exception {
+  private static Path restoredSite(String name) throws Exception {
     Path site = init(name, 1, "--for-restore --groups=2");
-    Path file = site.resolve("n1/node.toml");
-    Files.writeString(
-        file,
-        Files.readString(file).replaceFirst("created = [0-9]+", "created = " + createdSecond));
     succeed("restore", backup, site);
+    return site;
+  }
+
+  private static long heldTokenIn(Path site) throws Exception {
     try (LocalCluster restored = open(site);
         ViewqClient client = restored.client()) {
       restored.start();

@@ -16,13 +16,8 @@ public final class Revival {
 
   private Revival() {}
 
-  /**
-   * Takes a store that holds the backup's rows to the checkpoint of a {@link Seed}.
-   *
-   * @param createdSecond when the new cluster was made, or 0 if an earlier release made it
-   */
-  public static void revive(
-      Store store, Checkpoint seed, long keepFinishedMillis, long clusterId, long createdSecond) {
+  /** Takes a store that holds the backup's rows to the checkpoint of a {@link Seed}. */
+  public static void revive(Store store, Checkpoint seed, long keepFinishedMillis) {
     store.write(seed, SessionTable::dropAll);
     // It adds nothing to the hash indexes, so its salt is never stored.
     TaskBoard board =
@@ -34,7 +29,7 @@ public final class Revival {
             DispatchConfig.OVERRUN_BYTES,
             0,
             (_, _) -> {});
-    board.skipTokensTo(firstToken(seed, clusterId, createdSecond));
+    board.skipTokensTo(StateMachine.numbersPassedOverAt(seed));
     board.quarantine(
         () -> {
           if (board.needsWriteBack()) {
@@ -42,17 +37,5 @@ public final class Revival {
           }
         });
     store.write(seed, board::writeBack);
-  }
-
-  /**
-   * The old cluster may have begun eras since the backup, and other clusters may have been restored
-   * from it. So tokens are dated by the new cluster. If that is the older, its id sets them apart.
-   */
-  private static long firstToken(Checkpoint seed, long clusterId, long createdSecond) {
-    long ofBackup = StateMachine.numbersPassedOverAt(seed);
-    long ofCluster = StateMachine.NUMBERS_PER_ERA * createdSecond;
-    return ofCluster > ofBackup || createdSecond == 0
-        ? Math.max(ofCluster, ofBackup)
-        : ofBackup + Math.floorMod(clusterId, StateMachine.NUMBERS_PER_ERA);
   }
 }

@@ -134,6 +134,8 @@ final class StateMachine {
 
   void apply(View view) {
     board.skipTokensTo(numbersPassedOverAt(checkpoint));
+    // Two clusters may be restored from one backup in the same second. Half of the era stays free.
+    board.dateRestoredTokens(Math.floorMod(config.clusterId(), NUMBERS_PER_ERA / 2));
     if (view.outageMillis() > SHORT_OUTAGE_MILLIS) {
       board.holdLeasesUntil(checkpoint.timeMillis() + LEASE_GRACE_MILLIS);
     }

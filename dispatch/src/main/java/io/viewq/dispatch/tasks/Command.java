@@ -275,14 +275,13 @@ record Command(
 
   private Task heldWith(String id, long token) throws Refusal {
     Key key = Keys.task(zone, id);
-    Task task = tables.live().find(key);
-    if (task == null && !tables.runs().has(key)) {
+    Task task = tables.live().findHeld(key, token);
+    if (task != null) {
+      return task;
+    } else if (tables.live().find(key) == null && !tables.runs().has(key)) {
       finished(id); // A task that is not remembered either is refused as unknown.
     }
-    if (task == null || !task.isHeldWith(token)) {
-      throw Refusal.staleToken();
-    }
-    return task;
+    throw Refusal.staleToken();
   }
 
   /** Returns the task, or refuses a finished one. */

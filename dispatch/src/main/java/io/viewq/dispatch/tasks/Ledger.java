@@ -60,6 +60,8 @@ final class Ledger {
   /** Not stored: whether the store awaits the {@link HeldIndexUpgrade}. */
   boolean lacksHeldIndex;
 
+  RestoredTokens restoredTokens = RestoredTokens.NONE;
+
   Stranded stranded = Stranded.NONE;
 
   private long lastTicket;
@@ -87,6 +89,21 @@ final class Ledger {
 
   void skipTicketsTo(long ticket) {
     lastTicket = Math.max(lastTicket, ticket);
+  }
+
+  /** Returns the token of a held task. */
+  long tokenOf(Task task) {
+    return restoredTokens.tokenOf(task.ticket);
+  }
+
+  /**
+   * Puts {@link RestoredTokens} that are waiting for it above every ticket so far, plus the offset.
+   */
+  void liftRestoredTokens(long offset) {
+    if (restoredTokens.awaitLift()) {
+      restoredTokens = restoredTokens.liftedAbove(lastTicket + offset);
+      lastTicket = restoredTokens.tokenOf(restoredTokens.last());
+    }
   }
 
   long nextQueueNumber() {
@@ -127,10 +144,8 @@ final class Ledger {
     if (conversion != null) {
       conversion.write(out);
     }
-    return out.unsigned(downtimeMillis)
-        .flag(countsDowntime)
-        .unsigned(countedDowntimeMillis)
-        .finish();
+    out.unsigned(downtimeMillis).flag(countsDowntime).unsigned(countedDowntimeMillis);
+    return restoredTokens.write(out).finish();
   }
 
   private void decode(RowReader in) {
@@ -165,6 +180,9 @@ final class Ledger {
       downtimeMillis = in.unsigned();
       countsDowntime = in.flag();
       countedDowntimeMillis = in.unsigned();
+    }
+    if (format == FORMAT) {
+      restoredTokens = RestoredTokens.read(in);
     }
   }
 

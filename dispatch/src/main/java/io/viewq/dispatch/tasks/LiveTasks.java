@@ -19,8 +19,10 @@ final class LiveTasks {
   private final Rows<Task> tasks;
   private final Rows<ByteString> payloads;
   private final Rows<ByteString> formerPayloads;
+  private final Ledger ledger;
 
-  LiveTasks(RowCache cache) {
+  LiveTasks(RowCache cache, Ledger ledger) {
+    this.ledger = ledger;
     tasks = cache.countedRows(Table.ROWS, Task.CODEC, Keys.TASK_CENSUS);
     payloads = cache.rows(Table.PAYLOADS, new PayloadCodec());
     formerPayloads = cache.rows(Table.ROWS, new PayloadCodec());
@@ -28,6 +30,12 @@ final class LiveTasks {
 
   @Nullable Task find(Key task) {
     return tasks.get(task);
+  }
+
+  /** Returns null unless the task is held with that token. */
+  @Nullable Task findHeld(Key task, long token) {
+    Task found = find(task);
+    return found != null && found.isHeld() && ledger.tokenOf(found) == token ? found : null;
   }
 
   /** Leaves the cache as it is. */
@@ -126,7 +134,7 @@ final class LiveTasks {
         payload(task),
         task.priority,
         task.attempt,
-        task.ticket,
+        ledger.tokenOf(task),
         Deadlines.remainingMillis(task.dueMillis, nowMillis),
         task.lock);
   }

@@ -3,7 +3,10 @@ package io.viewq.dispatch.tasks;
 import io.viewq.dispatch.store.Key;
 import io.viewq.protocol.wire.TaskState;
 
-/** Pauses every queue, and gives every held task a new token. It keeps its holder and its lock. */
+/**
+ * Pauses every queue, and gives every held task one of the {@link RestoredTokens}. It keeps its
+ * holder and its lock.
+ */
 final class Quarantine {
   private final Tables tables;
   private final Filing filing;
@@ -29,6 +32,8 @@ final class Quarantine {
       betweenSteps.run();
       entry = tables.indexes().ceiling(Keys.allQueues(), entry.rank().next());
     }
+    tables.ledger().restoredTokens =
+        new RestoredTokens(firstNewToken, tables.ledger().lastTicket(), 0);
   }
 
   /** Each task that is done moves on in the index, behind those that are due with it. */

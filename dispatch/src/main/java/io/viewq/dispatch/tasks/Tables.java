@@ -32,7 +32,7 @@ record Tables(
       long hashSalt,
       TaskBoard.Listener listener) {
     EntryBudget budget = new EntryBudget(limits);
-    LiveTasks live = new LiveTasks(cache);
+    LiveTasks live = new LiveTasks(cache, ledger);
     Indexes indexes = new Indexes(cache, ledger);
     Queues queues = new Queues(cache, indexes, ledger);
     Timetable delays = new Timetable(TaskState.DELAYED, indexes);

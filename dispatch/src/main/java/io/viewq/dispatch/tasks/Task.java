@@ -23,7 +23,7 @@ final class Task {
   int attempt;
   boolean cancelRequested;
 
-  /** The token while the task is held; otherwise it tells when the task entered its state. */
+  /** Tells when the task entered its state. While it is held, see {@link Ledger#tokenOf}. */
   long ticket;
 
   /** When a waiting task became or will become ready, or a held one overdue; otherwise 0. */
@@ -114,10 +114,6 @@ final class Task {
 
   boolean isHeld() {
     return holder != null;
-  }
-
-  boolean isHeldWith(long token) {
-    return isHeld() && ticket == token;
   }
 
   /** Returns what tells this claim, or this death, from all others of its id. Otherwise 0. */

@@ -146,8 +146,8 @@ public final class TaskBoard {
   /** Returns the worker that holds the task, or null unless it is held with this token. */
   public @Nullable String holderWith(String zone, String task, long token) {
     cache.trim();
-    Task found = tables.live().find(Keys.task(zone, task));
-    return found != null && found.isHeldWith(token) ? found.holder : null;
+    Task found = tables.live().findHeld(Keys.task(zone, task), token);
+    return found == null ? null : found.holder;
   }
 
   /** Returns about how many tasks claims on the queue could take now; 0 only if there is none. */
@@ -212,6 +212,14 @@ public final class TaskBoard {
   public void skipTokensTo(long number) {
     tables.ledger().skipTicketsTo(number);
     tables.recentKeys().forgetAll(); // What a sender saw may have been lost in a recovery.
+  }
+
+  /**
+   * Must follow each {@link #skipTokensTo} of a view. The first after a {@link #quarantine} puts
+   * the held tasks' tokens above those skipped, and that many further.
+   */
+  public void dateRestoredTokens(long offset) {
+    tables.ledger().liftRestoredTokens(offset);
   }
 
   /** Pauses every queue and voids every token. The caller may write back between the steps. */

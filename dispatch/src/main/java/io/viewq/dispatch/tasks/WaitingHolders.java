@@ -12,8 +12,8 @@ record WaitingHolders(Tables tables, Lifecycle lifecycle) {
   static final long KEPT_LEASE_MILLIS = 10_000;
 
   void keepLease(String zone, Hold hold, LogVersion version, long nowMillis) {
-    Task task = tables.live().find(Keys.task(zone, hold.task()));
-    if (task == null || !task.isHeldWith(hold.token())) {
+    Task task = tables.live().findHeld(Keys.task(zone, hold.task()), hold.token());
+    if (task == null) {
       return;
     }
     TaskQueue queue = tables.queues().of(task);

@@ -63,6 +63,47 @@ class QuarantineTest {
     assertThat(board.queue("running").getPausedByRestore()).isFalse();
   }
 
+  @Test
+  void theFirstViewPutsHeldTokensAboveItsEraAndBelowLaterClaims() {
+    board.enqueue("pick", task("a"), task("b"), task("c"));
+    board.claim(2, "pick");
+    quarantine();
+    List<ClaimedTask> undated = held();
+
+    for (long era : List.of(1_000_000L, 1_000_000L, 2_000_000L)) {
+      board.board.skipTokensTo(era);
+      board.board.dateRestoredTokens(70);
+      board.restart();
+      assertThat(held()).map(ClaimedTask::getToken).containsExactly(1_000_072L, 1_000_073L);
+    }
+    assertThat(board.apply(completion(undated.getFirst())).getFailure().getCode())
+        .isEqualTo(ErrorCode.STALE_TOKEN);
+    assertThat(board.apply(completion(held().getFirst())).hasCompleted()).isTrue();
+    board.apply(Configure.newBuilder().setQueue("pick").setPaused(false));
+    assertThat(board.take("pick").getToken()).isGreaterThan(2_000_000L);
+  }
+
+  @Test
+  void clustersThatBeginInTheSameEraShareNoTokenAndReuseNone() {
+    board.enqueue("pick", task("a"), task("b"));
+    board.take("pick");
+    quarantine();
+    List<Long> tokens = new ArrayList<>();
+    for (long offset : List.of(0L, 70L)) {
+      board.open();
+      board.board.skipTokensTo(1_000_000);
+      board.board.dateRestoredTokens(offset);
+      board.apply(Configure.newBuilder().setQueue("pick").setPaused(false));
+      tokens.addAll(List.of(held().getFirst().getToken(), board.take("pick").getToken()));
+    }
+
+    assertThat(tokens).isSorted().doesNotHaveDuplicates();
+  }
+
+  private List<ClaimedTask> held() {
+    return board.board.worker(board.zone, board.worker, 0).getHeldList();
+  }
+
   private void quarantine() {
     board.board.quarantine(
         () -> {

@@ -43,8 +43,11 @@ public record Frozen(int group, long index, long position, long timeMillis, long
     return new Checkpoint(index, position, timeMillis, digest, List.of());
   }
 
-  /** The seed's era is dated, so that the newer of two backups would win a flush. */
+  /**
+   * The seed's era is dated, so that the newer of two backups would win a flush. Its id is not the
+   * plain digest, which releases before 0.3.0 gave to the different state that they made of it.
+   */
   Seed seed(Instant takenAt) {
-    return new Seed(digest, Math.max(era + 1, takenAt.getEpochSecond()), position + 1, timeMillis);
+    return new Seed(~digest, Math.max(era + 1, takenAt.getEpochSecond()), position + 1, timeMillis);
   }
 }

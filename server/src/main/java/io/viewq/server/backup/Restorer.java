@@ -70,8 +70,7 @@ public final class Restorer {
     rows.commit().join();
     Checkpoint seed =
         frozen.seed(backup.takenAt()).checkpointFor(Topology.of(cluster).replicasOf(group));
-    Revival.revive(
-        store, seed, cluster.keepFinished().toMillis(), cluster.id(), cluster.createdSecond());
+    Revival.revive(store, seed, cluster.keepFinished().toMillis());
     return seed;
   }
 }
