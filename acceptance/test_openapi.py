@@ -146,6 +146,7 @@ class OpenApiTest(unittest.TestCase):
         self.call("recover", {"groups": [shown], "start_empty": False})
         self.call("readBackup", {}, cursor=self.call("beginBackup", {}, group=0)["next"])
         self.call("recoverDirectory", {})
+        self.call("foundCluster", {})
         rehearsal = {"change": {"action": "rebalance"}, "dry_run": True, "force": False}
         self.call("changeCluster", rehearsal)
         self.call("changeCluster", {"change": {"action": "drain", "nodes": ["n1"]}})

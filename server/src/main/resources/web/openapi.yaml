@@ -742,13 +742,12 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [node, groups, suspected, arrival_obstacle, empty_start_obstacle]
+                required: [node, groups, suspected, arrival_obstacle]
                 properties:
                   node: { type: string }
                   groups: { type: array, items: { $ref: "#/components/schemas/Replica" } }
                   suspected: { type: array, items: { type: string }, description: The nodes that share a group with it and that it does not trust just now. }
                   arrival_obstacle: { type: string, description: "Why no group may move to the node, or empty." }
-                  empty_start_obstacle: { type: string, description: "Why a recovery starts no group empty on the node, or empty." }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/node/checkup:
@@ -829,10 +828,19 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [node, groups]
+                required: [node, groups, refusals]
                 properties:
                   node: { type: string }
                   groups: { $ref: "#/components/schemas/Groups" }
+                  refusals:
+                    description: Why it would begin others neither empty nor from a backup, and what to do.
+                    type: array
+                    items:
+                      type: object
+                      required: [group, reason]
+                      properties:
+                        group: { type: integer }
+                        reason: { type: string }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/node/backup/{group}:
@@ -955,6 +963,24 @@ paths:
               schema: { $ref: "#/components/schemas/History" }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/node/directory/found:
+    post:
+      tags: [Inspection]
+      operationId: foundCluster
+      summary: Vouch that the cluster has never served, as `viewq cluster found` does
+      requestBody: { $ref: "#/components/requestBodies/Empty" }
+      responses:
+        "200":
+          description: Whether the node knows by now that the cluster has been founded.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [founded]
+                properties:
+                  founded: { type: boolean }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/node/directory/recover:
     post:
       tags: [Inspection]
@@ -968,9 +994,10 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [recovering]
+                required: [recovering, refusal]
                 properties:
                   recovering: { type: boolean }
+                  refusal: { type: string, description: "Why it would not begin the directory again, or empty." }
         default: { $ref: "#/components/responses/Error" }
 
 components:

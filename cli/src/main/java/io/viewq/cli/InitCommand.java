@@ -157,10 +157,7 @@ final class InitCommand implements Runnable {
             Durations.parse(keepFinished),
             protection,
             new Origin.Founding(
-                racks,
-                forRestore,
-                forRestore ? Instant.now().getEpochSecond() : 0,
-                /* mayHaveServed= */ false));
+                racks, forRestore, Instant.now().getEpochSecond(), /* mayHaveServed= */ false));
     if (replicas.isEmpty() && addresses.size() == 2) {
       throw new ConfigException(
           "two nodes would keep only one copy of each task, since a majority of two copies could"
@@ -225,6 +222,9 @@ final class InitCommand implements Runnable {
     for (int i = 0; i < homes.size(); i++) {
       out.printf("  viewq node %s    # %s%n", homes.get(i), cluster.nodes().get(i));
     }
+    out.printf(
+        "If that is over a day after %s, then also run: viewq cluster found --cluster %s%n",
+        forRestore ? "the restore" : "now", directory);
     if (cluster.isSecure()) {
       out.printf(
           """

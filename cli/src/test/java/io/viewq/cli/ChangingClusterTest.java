@@ -35,7 +35,6 @@ import io.viewq.server.config.NodeFile;
 import io.viewq.server.config.Origin;
 import io.viewq.server.config.Sizing;
 import io.viewq.server.directory.Founders;
-import io.viewq.server.directory.FoundingRecord;
 import io.viewq.server.directory.MapSeed;
 import io.viewq.server.security.Certificates;
 import io.viewq.server.topology.Change;
@@ -354,7 +353,7 @@ class ChangingClusterTest {
     assertThat(seed.read().map(Topology::revoked)).hasValue(List.of(first, second));
 
     Topology newer = mapAt(1).withVersion(mapAt(1).version() + 100);
-    seed.writeIfAllFounded(newer);
+    seed.write(newer);
     succeed(run("revoke", first, "--cluster=" + spare));
     assertThat(seed.read()).hasValue(newer);
   }
@@ -370,9 +369,6 @@ class ChangingClusterTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only the lost disk had the revocation",
-      withExceptions = AssertionError.class)
   void aHostThatIsInstalledFromFilesThatMissedARevocationRefusesTheToken() throws Exception {
     found(1, "--groups=1");
     Credentials robot = device();
@@ -383,12 +379,10 @@ class ChangingClusterTest {
 
     start(1);
 
-    int status;
-    do {
-      run("recover", "--yes", "--start-empty", "--cluster=" + site());
-      status = statusOfWhoami(robot, 1);
-    } while (status == 503);
-    assertThat(status).isEqualTo(401);
+    Outcome recovery = run("recover", "--yes", "--start-empty", "--cluster=" + site());
+    assertThat(recovery.exitCode()).isEqualTo(ExitCode.UNAVAILABLE.number());
+    assertThat(recovery.err()).contains("'viewq init'");
+    assertThat(statusOfWhoami(robot, 1)).isEqualTo(503);
   }
 
   private Outcome revokeByAddress(String id) {
@@ -810,61 +804,25 @@ class ChangingClusterTest {
 
   @Test
   void commandsSayThatNodesWithoutAMapRefuseRequestsAndWhatEndsThat() throws Exception {
-    restoreOverAStartedNode();
-    String atSite = "--cluster=" + site();
+    found(2, "--groups=2", "--replicas=1");
     Credentials robot = device();
-
-    Outcome status = run("status", atSite);
-    Outcome recovery = run("recover", "--yes", atSite);
-
-    assertThat(statusOfWhoami(robot, 1)).isEqualTo(503);
-    assertThat(List.of(status.exitCode(), recovery.exitCode()))
-        .containsOnly(ExitCode.UNAVAILABLE.number());
-    assertThat(status.out()).contains("1 of 1 groups are not serving", "not ready");
-    assertThat(List.of(status.out(), recovery.err()))
-        .allSatisfy(it -> assertThat(it).contains("every request", "'viewq cluster recover'"));
-
-    succeed(cluster("recover"));
-    await(() -> nodes.get(1).backend().isServing());
-    succeed(run("status", atSite));
-    assertThat(statusOfWhoami(robot, 1)).isEqualTo(200);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the node cannot tell that no other has a map with revocations",
-      withExceptions = AssertionError.class)
-  void aRestoredClusterWhoseFirstDirectoryIsLostTakesTokens() throws Exception {
-    restoreOverAStartedNode();
-    Thread.sleep(4_000); // Twice what a node with a map gives the directory.
-
-    assertThat(statusOfWhoami(device(), 1)).isEqualTo(200);
-  }
-
-  /** Starts a new cluster's only node, and then empties and restores it. */
-  private void restoreOverAStartedNode() throws Exception {
-    String backup = scratch.resolve("backup").toString();
-    found(1, "--groups=1");
-    succeed(run("backup", backup, "--cluster=" + site()));
-    nodes.remove(1).stop();
-    MappedWitness.delete(new Owner(NodeFile.read(home(1)).cluster().name(), new NodeId(1)));
-    Directories.delete(site());
-    succeed(
-        run(
-            "init",
-            site().toString(),
-            "--secure",
-            "--for-restore",
-            "--groups=1",
-            "--nodes=" + address(1)));
-    start(1);
-    String name = NodeFile.read(home(1)).cluster().name();
-    await(() -> !FoundingRecord.groupsIn(home(1), name).isEmpty());
+    nodes.remove(2).stop();
     nodes.remove(1).stop();
     Directories.delete(home(1).resolve("data"));
-    succeed(run("restore", backup, site().toString()));
-    start(1);
-    await(() -> hasReadyReplica(1));
+    Files.delete(home(2).resolve("data/map"));
+    start(1, 2);
+    await(() -> hasReadyReplica(2));
+
+    Outcome status = run("status", "--cluster=" + site());
+
+    assertThat(statusOfWhoami(robot, 2)).isEqualTo(503);
+    assertThat(status.exitCode()).isEqualTo(ExitCode.UNAVAILABLE.number());
+    assertThat(status.out())
+        .contains("2 of 2 groups are not serving", "every request", "'viewq cluster recover'");
+
+    await(() -> cluster("recover").exitCode() == 0);
+    await(() -> nodes.get(2).backend().isServing());
+    assertThat(statusOfWhoami(robot, 2)).isEqualTo(200);
   }
 
   private boolean hasReadyReplica(int node) {

@@ -13,6 +13,7 @@ import io.viewq.server.config.Address;
 import io.viewq.server.topology.Change;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
@@ -99,20 +100,6 @@ class RecoverCommandTest extends CommandTest {
   }
 
   @Test
-  void startsNoGroupEmptyThatMayHaveMovedToSilentNodes() {
-    nodes.forEach(node -> node.logEnd = Optional.empty());
-    beginToReplace(2, 3);
-
-    Outcome refused = viewq("recover --yes --start-empty");
-    assertThat(refused.exitCode()).isEqualTo(4);
-    assertThat(refused.err()).contains("group 0 may have moved to", "n4", "n5");
-    assertThat(words).isEmpty();
-
-    beginToReplace(3);
-    assertThat(viewq("recover --yes --start-empty").exitCode()).isZero();
-  }
-
-  @Test
   void aGroupThatHasItsDataWaitsForNoNodeThatItWasMovingTo() {
     beginToReplace(2, 3);
 
@@ -183,7 +170,7 @@ class RecoverCommandTest extends CommandTest {
   void saysWhyTheNodesStartNoGroupEmpty() {
     for (ScriptedNode node : nodes) {
       node.logEnd = Optional.empty();
-      node.emptyStartObstacle = Optional.of("its map may be outdated");
+      node.refusals = Map.of(0, "its map may be outdated");
       node.onRecover = _ -> List.of();
     }
 

@@ -22,6 +22,7 @@ import io.viewq.server.api.Backend;
 import io.viewq.server.api.Backend.ReplicaState;
 import io.viewq.server.api.ClientPorts;
 import io.viewq.server.api.RecoveryOrder;
+import io.viewq.server.api.RecoveryResult;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.Origin;
@@ -37,6 +38,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -64,7 +66,7 @@ final class ScriptedNode implements Backend, AutoCloseable {
   volatile boolean isDirectoryEmpty;
   volatile Optional<String> trouble = Optional.empty();
   volatile List<NodeId> suspected = List.of();
-  volatile Optional<String> emptyStartObstacle = Optional.empty();
+  volatile Map<Integer, String> refusals = Map.of();
   volatile Optional<Mark> logEnd = Optional.empty();
   volatile Function<RecoveryOrder, List<Integer>> onRecover = _ -> List.of();
   volatile Runnable onReadingMap = () -> {};
@@ -138,11 +140,6 @@ final class ScriptedNode implements Backend, AutoCloseable {
   }
 
   @Override
-  public Optional<String> emptyStartObstacle() {
-    return emptyStartObstacle;
-  }
-
-  @Override
   public boolean isReady() {
     return status.ready();
   }
@@ -153,8 +150,8 @@ final class ScriptedNode implements Backend, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<List<Integer>> recover(RecoveryOrder order) {
-    return CompletableFuture.completedFuture(onRecover.apply(order));
+  public CompletableFuture<RecoveryResult> recover(RecoveryOrder order) {
+    return CompletableFuture.completedFuture(new RecoveryResult(onRecover.apply(order), refusals));
   }
 
   @Override
@@ -213,7 +210,7 @@ final class ScriptedNode implements Backend, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Boolean> recover() {
+    public void permitFounding() {
       throw new UnsupportedOperationException();
     }
   }

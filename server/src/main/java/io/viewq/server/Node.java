@@ -6,6 +6,7 @@ import io.netty.channel.EventLoopGroup;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.viewq.dispatch.store.ChangedSettingException;
 import io.viewq.group.Clock;
+import io.viewq.group.View;
 import io.viewq.protocol.AddressBook;
 import io.viewq.server.api.Backend;
 import io.viewq.server.api.ClientPorts;
@@ -15,6 +16,7 @@ import io.viewq.server.config.ConfigException;
 import io.viewq.server.config.NodeConfig;
 import io.viewq.server.config.Sizing;
 import io.viewq.server.directory.Directory;
+import io.viewq.server.directory.FoundingPermit;
 import io.viewq.server.directory.FoundingRecord;
 import io.viewq.server.directory.MapCache;
 import io.viewq.server.directory.MapSeed;
@@ -34,6 +36,7 @@ import io.viewq.server.security.NodeSecurity;
 import io.viewq.server.security.Renewal;
 import io.viewq.server.topology.Member;
 import io.viewq.storage.NodeStorage;
+import io.viewq.storage.Staging;
 import io.viewq.storage.StorageConfig;
 import io.viewq.storage.identity.Owner;
 import io.viewq.storage.identity.Standing;
@@ -43,6 +46,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
@@ -138,10 +142,15 @@ public final class Node implements AutoCloseable {
           config.self() + " has been removed from the cluster. " + Member.ADVICE_IF_REMOVED);
     }
     StoreUpgrade.runIfDue(storage, config.cluster(), sizing.memory());
+    if (holdsHistory(storage)) {
+      cache.noteHistory();
+    }
     Identity identity =
         new Identity(
             config, new SecureRandom().nextLong(), security == null ? null : security.tls(), cache);
-    directory = new Directory(identity, cache, storage, clock, failed);
+    FoundingPermit permit =
+        new FoundingPermit(config.cluster(), Staging.createdMillis(data), clock);
+    directory = new Directory(identity, cache, permit, storage, clock, failed);
 
     closers.push(directory::close);
     SavedAddresses addresses = new SavedAddresses(AddressBook.SHARED, storage.addressFile(), cache);
@@ -190,7 +199,7 @@ public final class Node implements AutoCloseable {
 
     runtime.start();
     router.start();
-    directory.start(host::follow);
+    directory.start(host::follow, this::groupsWithData);
     LOG.info(
         "{} serves {} on {}, the native protocol on port {} and its peers on port {}",
         config.self(),
@@ -244,17 +253,19 @@ public final class Node implements AutoCloseable {
     }
   }
 
+  private static boolean holdsHistory(NodeStorage storage) {
+    return storage.recoveredGroups().stream()
+        .flatMap(group -> storage.store(group).checkpoint().view().stream())
+        .anyMatch(View::founded);
+  }
+
   private FoundingRecord readFounded(Path home, NodeStorage storage, Path data) {
     ClusterConfig cluster = config.cluster();
     boolean isBlank = storage.directory().standing() == Standing.BLANK;
     boolean hasRows =
         storage.recoveredGroups().stream()
             .anyMatch(group -> storage.store(group).checkpoint().index() > 0);
-    // Only a restore gives such a cluster its first rows, so they show that the path is right.
-    // A node without them may have been left out, and must not veto those that have them.
-    if (cluster.mayHaveServed() && cluster.isRestored() && !hasRows) {
-      directory.leaveFoundingToOthers();
-    }
+    // A node that a restore left out must not veto the others. It founds nothing by itself.
     boolean mayHaveServed = cluster.mayHaveServed() && !cluster.isRestored();
     FoundingRecord founded =
         new FoundingRecord(home, cluster.name(), mayHaveServed, directory::execute);
@@ -271,7 +282,8 @@ public final class Node implements AutoCloseable {
           "an earlier release wrote the node.toml of {}, so the node takes it that it has served"
               + " before, but it starts with no data in {}. If the path is wrong or its disk is not"
               + " mounted, stop the node and start it on the right one. Only if the cluster has"
-              + " never served, set 'version = 2' in every node.toml and start the nodes again",
+              + " never served, set 'version = 2' in every node.toml, start the nodes again, and run"
+              + " 'viewq cluster found'",
           config.self(),
           data);
     }
@@ -285,6 +297,16 @@ public final class Node implements AutoCloseable {
     directory.every(RevocationCheck.PERIOD_MILLIS, revocations::check);
     directory.every(Renewal.PERIOD_MILLIS, security.renewal()::check);
     NodeMetrics.addCertificate(metrics, security.renewal());
+  }
+
+  private CompletableFuture<List<Integer>> groupsWithData() {
+    return host.replicas()
+        .thenApply(
+            replicas ->
+                replicas.stream()
+                    .filter(replica -> replica.logEnd().isPresent())
+                    .map(Backend.ReplicaState::group)
+                    .toList());
   }
 
   private Scout newScout() {

@@ -37,7 +37,7 @@ record NodeAdministration(ClusterConfig cluster, Directory directory, Host host)
   }
 
   @Override
-  public CompletableFuture<Boolean> recover() {
-    return host.recoverDirectory();
+  public void permitFounding() {
+    directory.permitFounding();
   }
 }

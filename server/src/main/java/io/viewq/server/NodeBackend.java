@@ -9,6 +9,7 @@ import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.server.api.Administration;
 import io.viewq.server.api.Backend;
 import io.viewq.server.api.RecoveryOrder;
+import io.viewq.server.api.RecoveryResult;
 import io.viewq.server.config.NodeConfig;
 import io.viewq.server.directory.Directory;
 import io.viewq.server.host.CurrentSnapshot;
@@ -35,6 +36,7 @@ final class NodeBackend implements Backend {
   private final int groups;
   private final ClientMap map;
   private final Administration administration;
+  private final Recoveries recoveries;
 
   NodeBackend(
       Host host,
@@ -54,6 +56,7 @@ final class NodeBackend implements Backend {
     this.groups = config.cluster().groups();
 
     this.map = new ClientMap(config, directory::map, router::sequencerOf);
+    this.recoveries = new Recoveries(host, directory, config.cluster().directory());
     this.administration = new NodeAdministration(config.cluster(), directory, host);
   }
 
@@ -75,11 +78,6 @@ final class NodeBackend implements Backend {
   @Override
   public Optional<String> arrivalObstacle() {
     return node.arrivalObstacle().or(host::arrivalObstacle);
-  }
-
-  @Override
-  public Optional<String> emptyStartObstacle() {
-    return node.emptyStartObstacle();
   }
 
   @Override
@@ -124,8 +122,8 @@ final class NodeBackend implements Backend {
   }
 
   @Override
-  public CompletableFuture<List<Integer>> recover(RecoveryOrder order) {
-    return host.recover(order);
+  public CompletableFuture<RecoveryResult> recover(RecoveryOrder order) {
+    return recoveries.carryOut(order);
   }
 
   @Override

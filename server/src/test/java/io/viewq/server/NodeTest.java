@@ -58,6 +58,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -74,7 +75,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whole nodes in one process, mostly four. The zone's group is on n1, n2 and n3. */
 @Timeout(TestClusters.LIMIT_SECONDS * 2)
@@ -170,6 +170,10 @@ class NodeTest {
     for (int seq = 1; seq <= 20; seq++) {
       decide(3, enqueue(session, seq));
     }
+    await("the map", () -> Files.exists(disks.resolve("first1/map")));
+    Files.copy(
+        disks.resolve("first1/map"),
+        Files.createDirectory(disks.resolve("second1")).resolve("map"));
     restartAllOn("second");
     nodes.remove(3).close();
     await("the operator's word", () -> recover(1, true).contains(0));
@@ -307,22 +311,6 @@ class NodeTest {
 
   @Test
   @Tag("slow")
-  @ExpectedToFail(
-      value = "With no call from the cluster, the first files and an empty disk are a first start",
-      withExceptions = AssertionError.class)
-  void firstNodesThatAreInstalledAnewFoundNothingWhileTheClusterIsOutOfReach() throws Exception {
-    moveAwayFromTheOnlyFounder(/* isRemoved= */ true);
-    nodes.remove(2).close();
-
-    start(1, "second");
-
-    await(
-        "n1 to decide", () -> nodes.get(1).backend().isReady() || directoryWaitsFor(1, "not new"));
-    assertThat(nodes.get(1).backend().isReady()).isFalse();
-  }
-
-  @Test
-  @Tag("slow")
   void aFirstNodeThatWasInstalledAnewRemembersTheClustersCall() throws Exception {
     moveAwayFromTheOnlyFounder(/* isRemoved= */ true);
     start(1, "second");
@@ -340,84 +328,25 @@ class NodeTest {
     assertThat(nodes.get(1).backend().isReady()).isFalse();
   }
 
-  @Test
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   @Tag("slow")
-  void aNodeWhoseSeedMayBeOutdatedStartsNoGroupEmpty() throws Exception {
-    cluster = TestClusters.cluster(2, 2, 1);
-    restartAllOn("first");
-    awaitReady();
-    change(new Change.Drain(List.of(new NodeId(2))));
-    await("the moves", () -> nodes.get(2).backend().replicas().join().isEmpty());
-    await("the map", () -> map(1).isSettled());
-    nodes.remove(2).close();
-    nodes.remove(1).stop();
-    Path obstacle =
-        Files.createDirectory(disks.resolve("first-home1").resolve(FoundingRecord.NAME + ".new"));
-
-    start(new NodeConfig(new NodeId(1), cluster), "first", "empty");
-    await("n1 to wait", () -> waitsFor(1, "viewq recover --start-empty"));
-    assertThat(recover(1, true)).isEmpty();
-    assertThat(nodes.get(1).backend().administration().recover().join()).isFalse();
-    assertThat(nodes.get(1).backend().emptyStartObstacle().orElse("")).contains(MapSeed.NAME);
-
-    Files.delete(obstacle);
-    await("the operator's word", () -> !recover(1, true).isEmpty());
-  }
-
-  @Test
-  @Tag("slow")
-  void aSeedFromBeforeTheFirstMoveStartsNoGroupEmptyEither() throws Exception {
+  void anOutdatedSeedStartsNoGroupEmpty(boolean isWritable) throws Exception {
     drainBehindAnOutdatedSeed();
-    Files.createDirectory(disks.resolve("first-home1").resolve(FoundingRecord.NAME + ".new"));
-
-    start(new NodeConfig(new NodeId(1), cluster), "first", "empty");
-    await("n1 to wait", () -> waitsFor(1, "viewq recover --start-empty"));
-
-    assertThat(recover(1, true)).isEmpty();
-    assertThat(nodes.get(1).backend().administration().recover().join()).isFalse();
-  }
-
-  @Test
-  @Tag("slow")
-  void aSeedThatAloneCannotBeWrittenStartsNoGroupEmpty() throws Exception {
-    drainBehindAnOutdatedSeed();
-    Path home = withNoRoomForASeedsDraft(disks.resolve("first-home1"));
-
-    start(new NodeConfig(new NodeId(1), cluster), home, disks.resolve("empty1"));
-    await("n1 to wait", () -> waitsFor(1, "viewq recover --start-empty"));
-
-    assertThat(recover(1, true)).isEmpty();
-  }
-
-  /**
-   * Moves a node's directory to so long a path that only its files with short names can be made.
-   * Permissions would not stop root.
-   */
-  private static Path withNoRoomForASeedsDraft(Path home) throws IOException {
-    Path parent = home.resolveSibling("deep");
-    while (parent.toString().length() < 4_050) {
-      parent = parent.resolve("d".repeat(9));
+    if (!isWritable) {
+      Files.createDirectory(disks.resolve("first-home1").resolve(FoundingRecord.NAME + ".new"));
     }
-    return Files.move(home, Files.createDirectories(parent).resolve("h"));
-  }
-
-  @Test
-  @Tag("slow")
-  @ExpectedToFail(
-      value = "nothing shows that the seed is from before the moves",
-      withExceptions = AssertionError.class)
-  void anOutdatedSeedInAWritableDirectoryStartsNoGroupEmpty() throws Exception {
-    drainBehindAnOutdatedSeed();
 
     start(new NodeConfig(new NodeId(1), cluster), "first", "empty");
     await("n1 to wait", () -> waitsFor(1, "viewq recover --start-empty"));
 
     assertThat(recover(1, true)).isEmpty();
+    assertThat(recoverAmong(List.of(0, 1, 2, 3, cluster.directory()))).isEmpty();
   }
 
   @Test
   @Tag("slow")
-  void aSeedFromMidMoveStartsNoGroupEmptyThatIsNotNamed() throws Exception {
+  void aSeedFromMidMoveStartsNoGroupEmptyThatHasMoved() throws Exception {
     cluster = TestClusters.cluster(1, 8, 1);
     start(1, "first");
     await("all to be founded", () -> map(1).groups().stream().allMatch(Placement::founded));
@@ -435,24 +364,28 @@ class NodeTest {
     nodes.remove(1).close();
     nodes.remove(2).close();
     Path home = Files.createDirectories(disks.resolve("second-home1"));
-    new MapSeed(home, cluster.name()).writeIfAllFounded(begun);
+    new MapSeed(home, cluster.name()).write(begun);
 
     start(1, "second");
     await("n1 to wait", () -> waitsFor(1, "viewq recover --start-empty"));
     assertThat(recover(1, true)).isEmpty();
-    await("the directory", () -> nodes.get(1).backend().administration().recover().join());
-    assertThat(recover(1, true)).doesNotContainAnyElementsOf(moving);
-    start(heir, "second", "second");
-    await("the heir to have the map", () -> map(2).version() == map(1).version());
-    assertThat(recover(1, true)).doesNotContainAnyElementsOf(moving);
+    assertThat(recoverAmong(moving)).isEmpty();
 
-    await("the operator's word", () -> !recoverAmong(moving).isEmpty());
+    start(heir, "first", "first");
+    List<Integer> emptied = new ArrayList<>();
+    await(
+        "the groups that stayed to begin again",
+        () -> {
+          emptied.addAll(recover(1, true));
+          return nodes.get(1).backend().isReady();
+        });
+    assertThat(emptied).isNotEmpty().doesNotContainAnyElementsOf(moving);
   }
 
   private List<Integer> recoverAmong(List<Integer> groups) {
     Map<Integer, Mark> ends = groups.stream().collect(toMap(group -> group, _ -> Mark.ORIGIN));
     RecoveryOrder order = new RecoveryOrder(Optional.of(ends), /* mayStartEmpty= */ true);
-    return nodes.get(1).backend().recover(order).join();
+    return nodes.get(1).backend().recover(order).join().groups();
   }
 
   /** Leaves both nodes stopped, and n1 with the seed that it had before its groups moved to n2. */
@@ -465,7 +398,7 @@ class NodeTest {
     await("the moves", () -> map(2).hasMoved() && map(2).isSettled());
     nodes.remove(1).close();
     nodes.remove(2).close();
-    new MapSeed(disks.resolve("first-home1"), cluster.name()).writeIfAllFounded(unmoved);
+    new MapSeed(disks.resolve("first-home1"), cluster.name()).write(unmoved);
   }
 
   private void moveAwayFromTheOnlyFounder(boolean isRemoved) throws Exception {
@@ -661,15 +594,21 @@ class NodeTest {
   }
 
   @Test
-  void anOperatorCanBeginAgainOnEmptyDisks() throws Exception {
-    cluster = TestClusters.cluster(1, 1, 1);
+  void anOperatorCanBeginAgainOnEmptyDisksOnlyWhileSomeDataDirectoryHasTheMap() throws Exception {
+    cluster = TestClusters.cluster(2, 1, 1);
     restartAllOn("first");
     decide(1, enqueue(openSession(1), 1));
-    restartAllOn("second");
+    await("n2 to save the map", () -> Files.exists(disks.resolve("first2/map")));
+    nodes.remove(1).close();
+    nodes.remove(2).close();
+    start(new NodeConfig(new NodeId(1), cluster), "first", "second");
     await("n1 to wait", () -> waitsFor(1, "viewq recover --start-empty"));
+    assertThat(recover(1, true)).isEmpty();
 
+    start(2, "first");
+    await("n1 to save the map", () -> Files.exists(disks.resolve("second1/map")));
     assertThat(recover(1, false)).isEmpty();
-    assertThat(recover(1, true)).containsExactly(0, cluster.directory());
+    await("the operator's word", () -> recover(1, true).contains(0));
 
     assertThat(decide(1, countTasks()).getQueue().getReady()).isZero();
     await("a map", () -> map(1).groups().stream().allMatch(Placement::founded));
@@ -692,7 +631,7 @@ class NodeTest {
     for (int slip = 0; slip < 2; slip++) {
       MappedWitness.delete(new Owner(cluster.name(), new NodeId(1)));
       restartAllOn("wrong");
-      await("n1 to decide", () -> map(1).isPublished() || directoryWaitsFor(1, "not new"));
+      await("n1 to decide", () -> map(1).isPublished() || directoryWaitsFor(1, "--data"));
       assertThat(map(1).isPublished()).isFalse();
       assertThat(send(1, countTasks()).getFailure().getCode()).isEqualTo(ErrorCode.NO_QUORUM);
       nodes.remove(1).close();
@@ -919,7 +858,7 @@ class NodeTest {
 
   private List<Integer> recover(int node, boolean mayStartEmpty) {
     RecoveryOrder order = new RecoveryOrder(Optional.empty(), mayStartEmpty);
-    return nodes.get(node).backend().recover(order).join();
+    return nodes.get(node).backend().recover(order).join().groups();
   }
 
   private String metrics() throws IOException {

@@ -10,8 +10,10 @@ import io.viewq.storage.identity.ProcessLock;
 import io.viewq.storage.identity.RefusedException;
 import io.viewq.storage.store.RocksStores;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.function.IntFunction;
 
 /**
@@ -86,6 +88,18 @@ public final class Staging {
         MappedWitness.delete(config.owner());
       }
       disk.delete(Layout.RESTORING);
+      WholeFile.restored(disk)
+          .write(ByteBuffer.allocate(Long.BYTES).putLong(clock.wallMillis()).array());
+    }
+  }
+
+  /** Returns when {@link #create} made the directory, in milliseconds since 1970, if it did. */
+  public static Optional<Long> createdMillis(Path directory) throws IOException {
+    try (RealDisk disk = new RealDisk(directory)) {
+      return WholeFile.restored(disk)
+          .read()
+          .filter(bytes -> bytes.length == Long.BYTES)
+          .map(bytes -> ByteBuffer.wrap(bytes).getLong());
     }
   }
 }

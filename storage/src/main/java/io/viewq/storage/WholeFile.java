@@ -10,6 +10,7 @@ import java.util.Optional;
 public final class WholeFile {
   static final String MAP = "map";
   static final String ADDRESSES = "addresses";
+  static final String RESTORED = "restored";
   static final String DRAFT_SUFFIX = ".new";
 
   private final Disk disk;
@@ -28,6 +29,11 @@ public final class WholeFile {
   /** Returns the file in which a node notes where its peers' host names led. */
   public static WholeFile addresses(Disk disk) {
     return new WholeFile(disk, ADDRESSES);
+  }
+
+  /** Returns the file that says when a restore made the directory. */
+  static WholeFile restored(Disk disk) {
+    return new WholeFile(disk, RESTORED);
   }
 
   public Optional<byte[]> read() throws IOException {

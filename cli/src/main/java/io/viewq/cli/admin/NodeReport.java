@@ -22,10 +22,9 @@ record NodeReport(NodeAddress address, String problem, List<Replica> replicas, N
    *
    * @param suspected the neighbours that it does not trust just now
    * @param arrivalObstacle why no group may move to it
-   * @param emptyStartObstacle why a recovery starts no group empty on it
    */
-  record Notes(List<String> suspected, String arrivalObstacle, String emptyStartObstacle) {
-    static final Notes NONE = new Notes(List.of(), "", "");
+  record Notes(List<String> suspected, String arrivalObstacle) {
+    static final Notes NONE = new Notes(List.of(), "");
   }
 
   /** One entry of {@code GET /v1/node}. */

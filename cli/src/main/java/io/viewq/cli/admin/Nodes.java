@@ -44,6 +44,9 @@ import tools.jackson.databind.JsonNode;
 final class Nodes implements AutoCloseable {
   static final Duration TIMEOUT = Duration.ofSeconds(2);
 
+  /** The node may first have to ask the directory, and other nodes. */
+  private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(5);
+
   /** A thousand handshakes at once would take this process so long that nodes seemed silent. */
   private static final int AT_ONCE = 32;
 
@@ -55,13 +58,10 @@ final class Nodes implements AutoCloseable {
       String node,
       List<NodeReport.Replica> groups,
       @Nullable List<String> suspected,
-      @Nullable String arrivalObstacle,
-      @Nullable String emptyStartObstacle) {
+      @Nullable String arrivalObstacle) {
     NodeReport.Notes notes() {
       return new NodeReport.Notes(
-          requireNonNullElse(suspected, List.of()),
-          requireNonNullElse(arrivalObstacle, ""),
-          requireNonNullElse(emptyStartObstacle, ""));
+          requireNonNullElse(suspected, List.of()), requireNonNullElse(arrivalObstacle, ""));
     }
   }
 
@@ -80,7 +80,15 @@ final class Nodes implements AutoCloseable {
     record Group(int group, String logEnd) {}
   }
 
-  private record RecoverPage(List<Integer> groups) {}
+  /**
+   * A node's answer to an order to recover.
+   *
+   * @param groups those that it is recovering
+   * @param refusals absent from a node of an earlier release
+   */
+  record RecoverPage(List<Integer> groups, @Nullable List<Refusal> refusals) {
+    record Refusal(int group, String reason) {}
+  }
 
   private final ClusterOptions.Reached reached;
   private final ClusterMap map;
@@ -294,11 +302,8 @@ final class Nodes implements AutoCloseable {
     return answers;
   }
 
-  /**
-   * Vouches at a node for those groups, each from a log that reaches that end. Returns the ones
-   * that it is recovering.
-   */
-  CompletableFuture<List<Integer>> recover(
+  /** Vouches at a node for those groups, each from a log that reaches that end. */
+  CompletableFuture<RecoverPage> recover(
       NodeAddress node, Map<Integer, Mark> leastEnds, boolean mayStartEmpty) {
     List<RecoverBody.Group> groups = new ArrayList<>();
     leastEnds.forEach(
@@ -307,8 +312,9 @@ final class Nodes implements AutoCloseable {
     HttpRequest.Builder post =
         request(node, "/v1/node/recover")
             .header("Content-Type", "application/json")
+            .timeout(RECOVERY_TIMEOUT)
             .POST(BodyPublishers.ofString(body));
-    return fetch(post, RecoverPage.class).thenApply(RecoverPage::groups);
+    return fetch(post, RecoverPage.class);
   }
 
   /** Says in a few words why a node gave no answer. */

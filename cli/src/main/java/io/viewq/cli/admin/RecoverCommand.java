@@ -89,26 +89,28 @@ public final class RecoverCommand implements Callable<Integer> {
       out.println();
       plan.print(out);
       requireHistoryKept(plan);
-      requireHeirsHeard(plan);
+
       out.println(RISK);
       requireConsentToStartEmpty(plan, out);
       confirm(out);
-      Health recovered = new Recovery(nodes, plan, out).run().withoutCutOff();
+      Recovery recovery = new Recovery(nodes, plan, out);
+      Health recovered = recovery.run().withoutCutOff();
       output.print(recovered, words -> HealthText.summary(words, recovered));
       if (recovered.waiting().isEmpty() && plan.isDone(recovered)) {
         return ExitCode.OK.number();
       }
       HealthText.likeGroups(out, recovered.waiting(), recovered.directory());
-      throw new CommandException(ExitCode.UNAVAILABLE, whyUnfinished(plan, recovered));
+      throw new CommandException(
+          ExitCode.UNAVAILABLE, whyUnfinished(plan, recovered, recovery.refusals()));
     }
   }
 
-  private static String whyUnfinished(RecoveryPlan plan, Health now) {
+  private static String whyUnfinished(RecoveryPlan plan, Health now, List<String> refusals) {
     if (plan.isDone(now)) {
       return noMajority(plan, now);
     }
-    List<String> refusals = plan.refusalsToStartEmpty(now);
-    return refusals.isEmpty() ? STUCK : String.join(". ", refusals) + ". Then run this again.";
+
+    return refusals.isEmpty() ? STUCK : String.join(". ", refusals) + ".";
   }
 
   private static String noMajority(RecoveryPlan plan, Health now) {
@@ -130,26 +132,6 @@ public final class RecoverCommand implements Callable<Integer> {
                   plan.describe(steps.stream().map(RecoveryPlan.Step::group).toList()),
                   steps.stream()
                       .map(step -> step.newest().node().name())
-                      .distinct()
-                      .collect(joining(", "))));
-    }
-  }
-
-  /** The nodes leave it to whoever names a group that was moving to ask its new nodes. */
-  private static void requireHeirsHeard(RecoveryPlan plan) {
-    List<RecoveryPlan.Step> steps =
-        plan.steps().stream()
-            .filter(step -> step.group() != plan.directory())
-            .filter(step -> !step.newest().hasData() && !step.silentHeirs().isEmpty())
-            .toList();
-    if (!steps.isEmpty()) {
-      throw new CommandException(
-          ExitCode.UNAVAILABLE,
-          "%s may have moved to %s and be whole there, so nothing was changed. Start those nodes, on empty disks only if theirs are lost, and run this again."
-              .formatted(
-                  plan.describe(steps.stream().map(RecoveryPlan.Step::group).toList()),
-                  steps.stream()
-                      .flatMap(step -> step.silentHeirs().stream())
                       .distinct()
                       .collect(joining(", "))));
     }

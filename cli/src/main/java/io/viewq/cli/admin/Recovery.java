@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
 
 /**
@@ -38,6 +39,9 @@ final class Recovery {
 
   private final Set<Integer> announced = new HashSet<>();
 
+  /** By group, the last reason that a node gave for not beginning it again. */
+  private final Map<Integer, String> refusals = new TreeMap<>();
+
   Recovery(Nodes nodes, RecoveryPlan plan, PrintWriter out) {
     this.nodes = nodes;
     this.plan = plan;
@@ -57,6 +61,31 @@ final class Recovery {
           ExitCode.FAILED,
           "the recovery has begun, but must be run again with another token: " + e.getMessage());
     }
+  }
+
+  /**
+   * Says why the nodes would not begin groups again that still wait. The directory's reason stands
+   * for all, since the others wait for it.
+   */
+  List<String> refusals() {
+    List<Integer> refused =
+        pending.stream()
+            .filter(Step::beginsAgain)
+            .map(Step::group)
+            .filter(refusals::containsKey)
+            .toList();
+    return (refused.contains(plan.directory()) ? List.of(plan.directory()) : refused)
+        .stream()
+            .collect(
+                groupingBy(
+                    group -> String.valueOf(refusals.get(group)), LinkedHashMap::new, toList()))
+            .entrySet()
+            .stream()
+            .map(
+                it ->
+                    "%s cannot begin again: %s"
+                        .formatted(plan.describe(it.getValue()), it.getKey()))
+            .toList();
   }
 
   private Health vouchUntilOver() throws InterruptedException {
@@ -109,7 +138,12 @@ final class Recovery {
   private List<Integer> vouchAt(NodeAddress node, List<Step> steps) {
     Map<Integer, Mark> shown = steps.stream().collect(toMap(Step::group, it -> it.newest().end()));
     try {
-      List<Integer> taken = nodes.recover(node, shown, !plan.withoutData().isEmpty()).join();
+      Nodes.RecoverPage page = nodes.recover(node, shown, !plan.withoutData().isEmpty()).join();
+      List<Integer> taken = page.groups();
+      if (page.refusals() != null) {
+        page.refusals().forEach(refusal -> refusals.put(refusal.group(), refusal.reason()));
+      }
+      refusals.keySet().removeAll(Set.copyOf(taken));
       List<Integer> news = taken.stream().filter(group -> !announced.contains(group)).toList();
       if (announced.addAll(news)) {
         out.println(new NodeId(node.getNumber()) + " is recovering " + plan.describe(news) + ".");

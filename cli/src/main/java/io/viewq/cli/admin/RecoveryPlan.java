@@ -13,7 +13,6 @@ import io.viewq.group.NodeId;
 import io.viewq.group.log.Mark;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.server.api.LogEnds;
-import io.viewq.server.topology.Placement;
 import io.viewq.server.topology.Topology;
 import java.io.PrintWriter;
 import java.util.ArrayList;
@@ -41,10 +40,8 @@ record RecoveryPlan(Health health, List<Step> steps, List<NodeId> displaced) {
    *
    * @param sources the newest log first
    * @param absent its other replicas, and the nodes that it was moving to
-   * @param silentHeirs the nodes that it was moving to and that have not answered, if those that
-   *     have are no majority there
    */
-  record Step(int group, List<Source> sources, List<String> absent, List<String> silentHeirs) {
+  record Step(int group, List<Source> sources, List<String> absent) {
     Source newest() {
       return sources.getFirst();
     }
@@ -61,6 +58,11 @@ record RecoveryPlan(Health health, List<Step> steps, List<NodeId> displaced) {
     boolean prefersBackupToHistory() {
       return isBackup(newest())
           && sources.stream().anyMatch(it -> it.hasData() && !isAsRestored(it));
+    }
+
+    /** Whether it would go on from nothing, or from a backup. */
+    boolean beginsAgain() {
+      return !newest().hasData() || isAsRestored(newest());
     }
 
     private boolean isBackup(Source source) {
@@ -111,9 +113,7 @@ record RecoveryPlan(Health health, List<Step> steps, List<NodeId> displaced) {
             .toList();
     long seated = sources.stream().filter(it -> maySit(it, group, whole, sources)).count();
     return 2 * seated > group.ready().size() + group.notReady().size()
-        ? Optional.of(
-            new Step(
-                group.group(), sources, absent, silentHeirs(whole.group(group.group()), reports)))
+        ? Optional.of(new Step(group.group(), sources, absent))
         : Optional.empty();
   }
 
@@ -135,14 +135,6 @@ record RecoveryPlan(Health health, List<Step> steps, List<NodeId> displaced) {
     return new Source(node, end == null ? Mark.ORIGIN : LogEnds.parse(end));
   }
 
-  private static List<String> silentHeirs(Placement group, List<NodeReport> reports) {
-    List<String> answered =
-        reports.stream().filter(NodeReport::answered).map(NodeReport::name).toList();
-    return group.silentHeirs(node -> answered.contains(node.toString())).stream()
-        .map(NodeId::toString)
-        .toList();
-  }
-
   /** Returns the number of the directory group. */
   int directory() {
     return health.directory().group();
@@ -155,17 +147,6 @@ record RecoveryPlan(Health health, List<Step> steps, List<NodeId> displaced) {
   /** Returns the groups that would start empty. */
   List<Integer> withoutData() {
     return steps.stream().filter(step -> !step.newest().hasData()).map(Step::group).toList();
-  }
-
-  /** Returns what the nodes of the groups that would start empty and still wait say against it. */
-  List<String> refusalsToStartEmpty(Health now) {
-    return steps.stream()
-        .filter(step -> !step.newest().hasData() && !step.servesIn(now))
-        .flatMap(step -> step.sources().stream())
-        .map(source -> source.node().notes().emptyStartObstacle())
-        .filter(why -> !why.isEmpty())
-        .distinct()
-        .toList();
   }
 
   /** Returns the displaced nodes that have a seat in a group that still waits. */

@@ -16,5 +16,6 @@ import picocli.CommandLine.Command;
       MoveCommands.RebalanceCommand.class,
       MapCommands.WaitCommand.class,
       MapCommands.RecoverCommand.class,
+      FoundCommand.class,
     })
 public final class ClusterCommand {}

@@ -136,7 +136,7 @@ abstract class DirectoryCommand implements Callable<Integer> {
     try {
       // Another command, or a node that runs in this very directory, may have got there first.
       if (!seed.isNewerThan(map)) {
-        seed.writeIfAllFounded(map);
+        seed.write(map);
       }
     } catch (IOException e) {
       warnOfOutdated(seed.toString(), e);

@@ -12,7 +12,6 @@ import io.viewq.server.topology.Topology;
 import io.viewq.server.topology.TopologyJson;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
 
@@ -64,9 +63,10 @@ final class MapCommands {
     @Override
     void run(DirectoryClient directory) throws IOException, InterruptedException {
       reached.requireNoTunnel("A recovery must ask each of the directory's nodes");
-      List<String> refusals = new ArrayList<>();
+      String refusal = "";
       for (Member member : keepers(directory.map(0).map())) {
-        if (directory.recoverAt(member.address())) {
+        DirectoryClient.Recovery answer = directory.recoverAt(member.address());
+        if (answer.hasBegun()) {
           noteChange();
           output.progress().println(member.node() + " is recovering the directory.");
           Topology map = newest(directory);
@@ -76,14 +76,13 @@ final class MapCommands {
                   .formatted(map.version()));
           return;
         }
-        directory.emptyStartObstacleAt(member.address()).ifPresent(refusals::add);
+        refusal = answer.refusal().isEmpty() ? refusal : answer.refusal();
       }
       throw new CommandException(
           ExitCode.REFUSED,
-          "the directory is serving, or most of its nodes are not running; 'viewq cluster show' says which"
-              + (refusals.isEmpty()
-                  ? ""
-                  : ". Or no node has its data: " + String.join(". ", refusals)));
+          refusal.isEmpty()
+              ? "the directory is serving, or most of its nodes are not running; 'viewq cluster show' says which"
+              : "the directory cannot begin again: " + refusal);
     }
   }
 
@@ -93,7 +92,7 @@ final class MapCommands {
     return directory.propose(Proposal.of(new Change.Drain(List.of()))).map();
   }
 
-  private static List<Member> keepers(Topology map) {
+  static List<Member> keepers(Topology map) {
     return map.groups().getLast().replicas().stream()
         .flatMap(node -> map.find(node).stream())
         .toList();

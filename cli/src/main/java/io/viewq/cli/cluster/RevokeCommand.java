@@ -10,7 +10,6 @@ import io.viewq.cli.text.Terminal;
 import io.viewq.fleet.cluster.DirectoryClient;
 import io.viewq.server.topology.Change;
 import io.viewq.server.topology.MapPage;
-import io.viewq.server.topology.Placement;
 import io.viewq.server.topology.Proposal;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -94,10 +93,6 @@ public final class RevokeCommand extends DirectoryCommand {
     if (files.isEmpty()) {
       output.warn(
           "the directory from init lacks this revocation. Run 'viewq cluster wait --cluster DIR' before you install a host from it");
-    } else if (!made.map().groups().stream().allMatch(Placement::founded)) {
-      output.warn(
-          "%s lacks this revocation, since a group has yet to serve. Once all do, run 'viewq cluster wait' before you install a host from it"
-              .formatted(files.get()));
     }
     long version = made.map().version();
     Revoked revoked =

@@ -46,6 +46,13 @@ public final class DirectoryClient implements AutoCloseable {
     }
   }
 
+  /**
+   * A node's answer to an order to recover the directory.
+   *
+   * @param refusal why it would not begin the directory again; empty if that was not at issue
+   */
+  public record Recovery(boolean hasBegun, String refusal) {}
+
   private final List<Address> nodes;
   private final Credentials credentials;
   private final Duration patience;
@@ -112,10 +119,20 @@ public final class DirectoryClient implements AutoCloseable {
         : Optional.of(TopologyJson.MAPPER.treeToValue(page, Origin.Founder.class));
   }
 
-  /** Vouches for the directory's disks at a node, and returns whether it was waiting there. */
-  public boolean recoverAt(Address node) throws Refusal, InterruptedException {
+  /** Vouches for the directory's disks at a node. */
+  public Recovery recoverAt(Address node) throws Refusal, InterruptedException {
     return send(post(node, "/v1/node/directory/recover", "{}".getBytes(UTF_8)))
-        .map(page -> page.required("recovering").asBoolean())
+        .map(
+            page ->
+                new Recovery(
+                    page.required("recovering").asBoolean(), page.path("refusal").asString("")))
+        .orElse(new Recovery(/* hasBegun= */ false, ""));
+  }
+
+  /** Tells a node that the cluster has never served, and returns whether it has been founded. */
+  public boolean permitFoundingAt(Address node) throws Refusal, InterruptedException {
+    return send(post(node, "/v1/node/directory/found", "{}".getBytes(UTF_8)))
+        .map(page -> page.required("founded").asBoolean())
         .orElse(false);
   }
 
@@ -132,25 +149,15 @@ public final class DirectoryClient implements AutoCloseable {
 
   /** Returns why no group may move to a node, if it answers and says so. */
   public Optional<String> arrivalObstacleAt(Address node) throws Refusal, InterruptedException {
-    return obstacleAt(node, "arrival_obstacle");
-  }
-
-  /** Returns why a recovery starts no group empty on a node, if it answers and says so. */
-  public Optional<String> emptyStartObstacleAt(Address node) throws Refusal, InterruptedException {
-    return obstacleAt(node, "empty_start_obstacle");
+    return send(credentials.request(node, "/v1/node"))
+        .map(page -> page.get("arrival_obstacle"))
+        .map(JsonNode::asString)
+        .filter(why -> !why.isEmpty());
   }
 
   @Override
   public void close() {
     http.shutdownNow();
-  }
-
-  private Optional<String> obstacleAt(Address node, String field)
-      throws Refusal, InterruptedException {
-    return send(credentials.request(node, "/v1/node"))
-        .map(page -> page.get(field))
-        .map(JsonNode::asString)
-        .filter(why -> !why.isEmpty());
   }
 
   private HttpRequest.Builder post(Address node, String path, byte[] body) {

@@ -12,6 +12,7 @@ import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.ClusterDirectory;
 import io.viewq.server.config.NodeFile;
 import io.viewq.server.config.Protection;
+import io.viewq.server.directory.FoundingPermit;
 import io.viewq.server.directory.MapSeed;
 import io.viewq.server.security.Certificates;
 import io.viewq.server.security.SecureDirectory;
@@ -275,6 +276,7 @@ public final class LocalCluster implements AutoCloseable {
       while (!inspector.isReady(node.address())) {
         // It may be waiting for another node, so the failure of any ends the wait.
         requireRunning();
+        permitFoundingIfLocal();
         if (Instant.now().isAfter(deadline)) {
           String what = "was not ready after " + limit.toSeconds() + " s";
           throw own.contains(node)
@@ -282,6 +284,22 @@ public final class LocalCluster implements AutoCloseable {
               : new FleetException(node.name() + " " + what);
         }
         Thread.sleep(POLL);
+      }
+    }
+  }
+
+  /**
+   * A cluster on loopback cannot live on anywhere else, and all its nodes are started here. So
+   * nobody has to vouch for files that are too old to found it.
+   */
+  private void permitFoundingIfLocal() throws IOException, InterruptedException {
+    ClusterConfig config = config();
+    Duration age = Duration.between(Instant.ofEpochSecond(config.createdSecond()), Instant.now());
+    if (config.protection() == Protection.LOOPBACK
+        && !config.isRestored()
+        && age.compareTo(FoundingPermit.LIFETIME) >= 0) {
+      try (DirectoryClient client = new DirectoryClient(addresses(), credentials, POLL)) {
+        var _ = client.permitFoundingAt(addresses().getFirst());
       }
     }
   }

@@ -186,7 +186,7 @@ public final class FlushRules {
       return Optional.of(new Wait(lineup, "the replica whose log the recovery is to go on from"));
     }
     Seating seating = new Seating(present, lineup.majority());
-    return log.holdsData() || consent.mayStartEmpty()
+    return consent.covers(log)
         ? Optional.of(new Cut(Cause.RECOVERED, holder, log, lineup, present, seating))
         : Optional.empty();
   }
@@ -201,11 +201,12 @@ public final class FlushRules {
   }
 
   /**
-   * Whether logs without operations may be taken for those of a new group. A first view, or a seed,
-   * shows that some host has had word of that already.
+   * Whether logs without operations may be taken for those of a new group. A first view shows that
+   * some host has had word of that already. A backup does not, since it can be restored again.
    */
   private boolean mayBeNew(LogOutline adopted) {
-    return !isKnownFounded() && (adopted.lastView() != null || foundingAwaits.isEmpty());
+    boolean hasFirstView = adopted.lastView() != null && !adopted.isAsRestored();
+    return !isKnownFounded() && (hasFirstView || foundingAwaits.isEmpty());
   }
 
   /** One host is enough: it may be the only one that saw the group begin to move away. */

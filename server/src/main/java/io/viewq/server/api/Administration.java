@@ -21,6 +21,8 @@ public interface Administration {
   /** Returns this node's replica of the directory, if it has one. */
   CompletableFuture<Optional<Backend.ReplicaState>> replica();
 
-  /** Vouches for the directory's disks if it is waiting here, and returns whether it was. */
-  CompletableFuture<Boolean> recover();
+  /**
+   * Takes an operator's word that the cluster has never served. Any sign that it has still wins.
+   */
+  void permitFounding();
 }

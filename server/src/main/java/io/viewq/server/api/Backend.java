@@ -77,11 +77,6 @@ public interface Backend {
     return Optional.empty();
   }
 
-  /** Says why a recovery starts no group empty on this node, and what to do about it. */
-  default Optional<String> emptyStartObstacle() {
-    return Optional.empty();
-  }
-
   /** Whether a load balancer should send requests here: some of them can be served. */
   default boolean isServing() {
     return isReady();
@@ -90,11 +85,8 @@ public interface Backend {
   /** Whether every replica here is ready, and the node is not shutting down. */
   boolean isReady();
 
-  /**
-   * Vouches for the disks of groups that are waiting here. Returns those of the order that this
-   * node is recovering, the directory among them.
-   */
-  CompletableFuture<List<Integer>> recover(RecoveryOrder order);
+  /** Vouches for the disks of groups that are waiting here, within a few seconds. */
+  CompletableFuture<RecoveryResult> recover(RecoveryOrder order);
 
   /**
    * Freezes this node's replica of a group, with all that was acknowledged before this call. It

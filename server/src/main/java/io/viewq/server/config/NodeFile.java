@@ -24,6 +24,12 @@ public final class NodeFile {
    */
   private static final int EARLIER_VERSION = 1;
 
+  private static final String RESTORED_SETTING =
+      """
+      # The groups begin from a backup. One that no node has restored waits.
+      restored = true
+      """;
+
   /** Read first, since a file of another version may have any other fields. */
   @JsonIgnoreProperties(ignoreUnknown = true)
   record Header(int version) {}
@@ -141,7 +147,7 @@ public final class NodeFile {
   private static String originSetting(Origin origin) {
     return switch (origin) {
       case Origin.Founding(List<String> racks, boolean restored, long created, _) ->
-          racksSetting(racks) + (restored ? restoredSetting(created) : "");
+          racksSetting(racks) + createdSetting(created) + (restored ? RESTORED_SETTING : "");
       case Origin.Added(List<NodeId> names, Optional<Origin.Founder> founder) ->
           "# Their numbers. This node was added later, and asks them for the cluster's map.\nnumbers = %s\n"
                   .formatted(names.stream().map(NodeId::number).toList())
@@ -149,11 +155,10 @@ public final class NodeFile {
     };
   }
 
-  private static String restoredSetting(long created) {
+  private static String createdSetting(long created) {
     return """
-    # The groups begin from a backup. One that no node has restored waits.
-    restored = true
-    # In seconds since 1970. It dates the tokens of held tasks, so all nodes need the same.
+    # When init wrote this, in seconds since 1970. All nodes need the same. A day later, the nodes
+    # begin a cluster only on the word of 'viewq cluster found'.
     created = %s
     """
         .formatted(created);

@@ -1,6 +1,7 @@
 package io.viewq.server.config;
 
 import io.viewq.group.NodeId;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -14,15 +15,17 @@ public sealed interface Origin {
    *
    * @param racks of each of them; empty if the cluster has none
    * @param restored whether the groups begin from a backup, so that none may begin empty
-   * @param createdSecond when a cluster was made for a restore, which dates its tokens; else 0
+   * @param createdSecond when the files were written, since 1970; 0 if they do not say
    * @param mayHaveServed whether an earlier release made the cluster, whose nodes may then have
    *     founded its groups and kept no record of that
    */
   record Founding(List<String> racks, boolean restored, long createdSecond, boolean mayHaveServed)
       implements Origin {
 
+    /** Describes a cluster that is made now. */
     public Founding(List<String> racks) {
-      this(racks, /* restored= */ false, 0, /* mayHaveServed= */ false);
+      this(
+          racks, /* restored= */ false, Instant.now().getEpochSecond(), /* mayHaveServed= */ false);
     }
 
     public Founding {

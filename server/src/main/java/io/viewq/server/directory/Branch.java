@@ -8,6 +8,7 @@ import io.viewq.server.topology.Proposal;
 import io.viewq.server.topology.Verdict;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,22 @@ final class Branch implements Link.Listener {
     /** Returns the verdict, which is completed on this thread. */
     CompletableFuture<Verdict> pass(Proposal proposal, int hops);
 
+    /** See {@link MapCache#isFromData}. */
+    boolean isMapFromData();
+
+    /**
+     * Notes that the map of that version comes from the other end's data directory, or a peer's.
+     */
+    void foundInData(long version);
+
+    FoundingPermit permit();
+
+    /** Returns the data groups of which this node has anything. It is completed on this thread. */
+    CompletableFuture<List<Integer>> held();
+
+    /** Passes on the answer to {@link #askHeld}. */
+    void heardHeld(long id, NodeId peer, BitSet groups);
+
     void closed(Branch branch);
   }
 
@@ -47,6 +64,8 @@ final class Branch implements Link.Listener {
   private final Map<Long, CompletableFuture<Verdict>> asked = new HashMap<>();
   private long theirVersion = UNKNOWN;
   private long lastId;
+  private long toldPermitMillis;
+  private boolean hasToldOfData;
   private boolean isCompared;
   private boolean isClosed;
 
@@ -83,6 +102,26 @@ final class Branch implements Link.Listener {
       theirVersion = newest.version();
       new DirectoryFrame.Gives(newest.version(), newest.map()).sendOn(link);
     }
+    if (!hasToldOfData
+        && end.isMapFromData()
+        && theirVersion != UNKNOWN
+        && theirVersion >= newest.version()) {
+      hasToldOfData = true;
+      new DirectoryFrame.FromData(newest.version()).sendOn(link);
+    }
+  }
+
+  /** Passes this node's permit on, unless that has been done. */
+  void sharePermit() {
+    FoundingPermit permit = end.permit();
+    if (permit.isValid() && permit.grantedMillis() != toldPermitMillis) {
+      toldPermitMillis = permit.grantedMillis();
+      new DirectoryFrame.Permits(toldPermitMillis).sendOn(link);
+    }
+  }
+
+  void askHeld(long id) {
+    new DirectoryFrame.AsksHeld(id).sendOn(link);
   }
 
   /** Renews the word of a map that this link is bringing. */
@@ -129,6 +168,12 @@ final class Branch implements Link.Listener {
                 .thenAccept(verdict -> new DirectoryFrame.Answers(id, verdict).sendOn(link));
       }
       case DirectoryFrame.Awaits(long version, int rounds) -> end.announced(version, rounds);
+      case DirectoryFrame.FromData(long version) -> end.foundInData(version);
+      case DirectoryFrame.Permits(long grantedMillis) -> end.permit().take(grantedMillis);
+      case DirectoryFrame.AsksHeld(long id) -> {
+        var _ = end.held().thenAccept(groups -> tellHeld(id, groups));
+      }
+      case DirectoryFrame.Holds(long id, BitSet groups) -> end.heardHeld(id, peer(), groups);
       case DirectoryFrame.Answers(long id, Verdict verdict) ->
           Optional.ofNullable(asked.get(id)).ifPresent(waiting -> waiting.complete(verdict));
     }
@@ -144,6 +189,12 @@ final class Branch implements Link.Listener {
     isClosed = true;
     end.closed(this);
     List.copyOf(asked.values()).forEach(verdict -> verdict.complete(new Verdict.Unavailable()));
+  }
+
+  private void tellHeld(long id, List<Integer> groups) {
+    BitSet held = new BitSet();
+    groups.forEach(held::set);
+    new DirectoryFrame.Holds(id, held).sendOn(link);
   }
 
   private void take(Register.Content map) {

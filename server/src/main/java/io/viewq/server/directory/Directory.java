@@ -20,13 +20,16 @@ import io.viewq.storage.NodeStorage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,7 +41,7 @@ import org.slf4j.LoggerFactory;
  * that. Any thread may use the public methods.
  */
 public final class Directory implements MapSource, AutoCloseable {
-  private static final int TICK_MILLIS = 50;
+  static final int TICK_MILLIS = 50;
   private static final int REPORT_MILLIS = 500;
   private static final int PATIENCE_MILLIS = Steward.PATIENCE_MILLIS;
 
@@ -51,9 +54,6 @@ public final class Directory implements MapSource, AutoCloseable {
   /** An era lasts at least a second, in which far fewer versions can be made. */
   private static final long VERSIONS_PER_ERA = 1_000;
 
-  /** How long after the roll call a {@link Sentry} has to show that the cluster is not new. */
-  private static final int TICKS_FOR_SENTRIES = 1_000 / TICK_MILLIS;
-
   private static final Logger LOG = LoggerFactory.getLogger(Directory.class);
 
   private final NodeId self;
@@ -65,25 +65,26 @@ public final class Directory implements MapSource, AutoCloseable {
   private final IoLoop loop;
   private final Uplink uplink;
   private final Visitor visitor;
-  private final RollCall rollCall;
+  private final FoundingPermit permit;
+  private final FoundingGuard founding;
+  private final Inquiries inquiries;
   private final AwaitedMap awaited = new AwaitedMap();
   private final Branch.End end = new ThisEnd();
   private final Set<Branch> branches = new LinkedHashSet<>();
   private final Set<Change> reporting = new HashSet<>();
   private final List<Consumer<Topology>> watchers = new ArrayList<>();
   private @Nullable Office office;
+  private Supplier<CompletableFuture<List<Integer>>> groupsWithData = CompletableFuture::new;
   private Tree tree;
   private int proposals;
   private boolean isRevokingAgain;
-  private volatile int ticksSinceRollCall;
-  private volatile boolean wasCalledByAddedNode;
-  private volatile boolean leavesFoundingToOthers;
   private volatile boolean isInTouch;
   private volatile boolean isReady;
 
   public Directory(
       Identity identity,
       MapCache cache,
+      FoundingPermit permit,
       NodeStorage storage,
       Clock clock,
       Consumer<Throwable> failed) {
@@ -97,7 +98,9 @@ public final class Directory implements MapSource, AutoCloseable {
     this.uplink = new Uplink(identity, loop, clock, this::open);
     this.tree = Tree.of(cache.get(), cluster.directory());
     this.visitor = new Visitor(identity, loop, this::open);
-    this.rollCall = new RollCall(self, cache.get());
+    this.permit = permit;
+    this.founding = new FoundingGuard(identity.config(), cache, permit);
+    this.inquiries = new Inquiries(self, clock, cache.get());
     loop.every(Visitor.PERIOD_MILLIS, () -> visitor.visitAbsent(tree.childrenOf(self), branches));
     if (cluster.origin() instanceof Origin.Added added && added.founder().isPresent()) {
       Sentry sentry = new Sentry(identity, loop, added.founder().get(), this::open);
@@ -121,8 +124,15 @@ public final class Directory implements MapSource, AutoCloseable {
     loop.every(periodMillis, chore);
   }
 
-  /** {@code saved} is told of a newer map once the node cannot start again with an older one. */
-  public void start(Consumer<Topology> saved) {
+  /**
+   * Begins its work.
+   *
+   * @param saved is told of a newer map once the node cannot start again with an older one
+   * @param groupsWithData tells of which groups this node has anything, for others' recoveries
+   */
+  public void start(
+      Consumer<Topology> saved, Supplier<CompletableFuture<List<Integer>>> groupsWithData) {
+    this.groupsWithData = groupsWithData;
     loop.every(TICK_MILLIS, () -> tick(saved));
     loop.every(REPORT_MILLIS, this::reportStart);
     loop.every(REPORT_MILLIS, this::revokeAgain);
@@ -143,16 +153,6 @@ public final class Directory implements MapSource, AutoCloseable {
   @Override
   public Topology firstMap() {
     return Topology.of(cluster);
-  }
-
-  @Override
-  public boolean mayHaveSeenMoves() {
-    return cache.mayHaveSeenMoves();
-  }
-
-  @Override
-  public boolean keepsSeedCurrent() {
-    return cache.keepsSeedCurrent();
   }
 
   @Override
@@ -177,36 +177,32 @@ public final class Directory implements MapSource, AutoCloseable {
 
   @Override
   public boolean forbidsFounding(int group) {
-    return wasCalledByAddedNode && group == cluster.directory();
-  }
-
-  /** Has this node begin no founding, since it may be on a wrong path. Call it before the start. */
-  public void leaveFoundingToOthers() {
-    leavesFoundingToOthers = true;
+    return founding.forbids(group);
   }
 
   @Override
-  public Optional<String> foundingAwaits(int group, Topology followed) {
-    if (leavesFoundingToOthers) {
-      return Optional.of(
-          "a node that has its data, in case an earlier release's cluster is not new:"
-              + " check each node's --data and its mount; or, only if it has never served, run"
-              + " 'viewq restore' on one of the group's nodes");
-    }
-    boolean isDirectory = group == cluster.directory();
-    if (!isDirectory && cluster.isRestored()) {
-      return Optional.of(
-          "'viewq restore' on one of its nodes, since the cluster begins from a backup");
-    }
-    if (followed.isPublished() || (isDirectory && isClusterNew())) {
-      return Optional.empty();
-    }
-    List<NodeId> absent = rollCall.absent();
-    return Optional.of(
-        absent.isEmpty()
-            ? "the directory's word that the group is new, which may need every node to be up"
-            : "%s to start, so that the directory can tell whether the cluster is new"
-                .formatted(absent));
+  public Optional<String> foundingAwaits(int group, Topology followed, boolean hasData) {
+    return founding.awaits(group, followed, hasData);
+  }
+
+  /** Takes an operator's word that the cluster has never served. */
+  public void permitFounding() {
+    permit.renew();
+  }
+
+  /** See {@link MapCache#isFromData}. */
+  public boolean isMapFromData() {
+    return cache.isFromData();
+  }
+
+  /**
+   * Holds an {@link Inquiry}, and returns within a few seconds why any of those groups may not
+   * begin again here.
+   */
+  public CompletableFuture<Map<Integer, String>> obstaclesToBeginning(List<Integer> groups) {
+    CompletableFuture<Map<Integer, String>> obstacles = new CompletableFuture<>();
+    loop.execute(() -> inquiries.begin(groups, this::pass, obstacles));
+    return obstacles;
   }
 
   /** Calls on those of a group's replicas to which there is no link, for their maps. */
@@ -223,7 +219,7 @@ public final class Directory implements MapSource, AutoCloseable {
     CompletableFuture<Verdict> verdict = new CompletableFuture<>();
     loop.execute(
         () -> {
-          var _ = end.pass(proposal, 0).thenAccept(verdict::complete);
+          var _ = pass(proposal).thenAccept(verdict::complete);
         });
     return verdict;
   }
@@ -233,7 +229,7 @@ public final class Directory implements MapSource, AutoCloseable {
     loop.execute(
         () -> {
           if (reporting.add(report)) {
-            var _ = end.pass(Proposal.of(report), 0).thenRun(() -> reporting.remove(report));
+            var _ = pass(Proposal.of(report)).thenRun(() -> reporting.remove(report));
           }
         });
   }
@@ -263,24 +259,12 @@ public final class Directory implements MapSource, AutoCloseable {
     loop.close();
   }
 
-  /** A node is ticked off only once its map has been taken, so the map must be read second. */
-  private boolean isClusterNew() {
-    return ticksSinceRollCall >= TICKS_FOR_SENTRIES
-        && !wasCalledByAddedNode
-        && !map().isPublished();
+  private CompletableFuture<Verdict> pass(Proposal proposal) {
+    return end.pass(proposal, 0);
   }
 
   private Branch open(Connection connection) {
-    if (!map().isPublished()
-        && !map().groups().isEmpty()
-        && map().find(connection.peer()).isEmpty()
-        && !wasCalledByAddedNode) {
-      wasCalledByAddedNode = true;
-      LOG.warn(
-          "{} has called, which was added to this cluster after this node's files were written. So"
-              + " the cluster is not new, and this node will not found it again",
-          connection.peer());
-    }
+    founding.linkedTo(connection.peer());
     Branch branch = new Branch(connection, end);
     branches.add(branch);
     return branch;
@@ -290,21 +274,22 @@ public final class Directory implements MapSource, AutoCloseable {
     pauses.tick();
     uplink.tick(tree);
     if (!map().isPublished()) {
-      visitor.visitAbsent(rollCall.absent(), branches);
-      if (rollCall.absent().isEmpty()) {
-        ticksSinceRollCall = Math.min(ticksSinceRollCall + 1, TICKS_FOR_SENTRIES);
-      }
+      visitor.visitAbsent(founding.absent(), branches);
+      branches.forEach(Branch::sharePermit);
     }
+    founding.tick(this::pass);
     if (office != null) {
       office.step();
     }
     if (cache.save()) {
       saved.accept(map());
+      inquiries.follow(map());
       // Not sooner, so that a node that is removed has been told.
       List.copyOf(branches).stream()
           .filter(branch -> map().find(branch.peer()).isEmpty())
           .forEach(Branch::close);
     }
+    inquiries.tick(branches, heirs -> visitor.visitAbsent(heirs, branches));
   }
 
   private void tellOfAwaitedMap() {
@@ -333,7 +318,7 @@ public final class Directory implements MapSource, AutoCloseable {
     if (!lost.isEmpty() && !isRevokingAgain) {
       isRevokingAgain = true;
       var _ =
-          end.pass(Proposal.of(new Change.Revoke(lost)), 0)
+          pass(Proposal.of(new Change.Revoke(lost)))
               .thenAccept(
                   verdict -> {
                     isRevokingAgain = false;
@@ -361,7 +346,7 @@ public final class Directory implements MapSource, AutoCloseable {
     @Override
     public void heard(NodeId peer) {
       isInTouch = true;
-      rollCall.heard(peer);
+      founding.heard(peer);
       if (office != null && office.canvass != null) {
         office.canvass.heard(peer);
       }
@@ -397,6 +382,34 @@ public final class Directory implements MapSource, AutoCloseable {
     }
 
     @Override
+    public boolean isMapFromData() {
+      return cache.isFromData();
+    }
+
+    @Override
+    public void foundInData(long version) {
+      if (!cache.isFromData()) {
+        cache.foundInData(version);
+        branches.forEach(Branch::update);
+      }
+    }
+
+    @Override
+    public FoundingPermit permit() {
+      return permit;
+    }
+
+    @Override
+    public CompletableFuture<List<Integer>> held() {
+      return groupsWithData.get().thenApplyAsync(groups -> groups, loop);
+    }
+
+    @Override
+    public void heardHeld(long id, NodeId peer, BitSet groups) {
+      inquiries.heardHeld(id, peer, groups);
+    }
+
+    @Override
     public void closed(Branch branch) {
       branches.remove(branch);
       uplink.closed(branch);
@@ -427,7 +440,7 @@ public final class Directory implements MapSource, AutoCloseable {
       if (map().version() < firstVersionOfEra && !hasNewestMap()) {
         return;
       }
-      if (isServing && isClusterNew()) {
+      if (isServing && founding.isClusterNew()) {
         steward.publishFirst(map());
       }
       steward.step(map());
@@ -472,6 +485,7 @@ public final class Directory implements MapSource, AutoCloseable {
           () -> {
             try {
               end.learn(content);
+              end.foundInData(content.version());
             } catch (IOException e) {
               throw new UncheckedIOException("cannot read the map that the directory holds", e);
             }

@@ -9,6 +9,7 @@ import io.viewq.server.topology.TopologyJson;
 import io.viewq.server.topology.Verdict;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 
 /** What a directory link carries: a one-byte kind, a number, and the rest. */
 sealed interface DirectoryFrame {
@@ -26,6 +27,20 @@ sealed interface DirectoryFrame {
   /** Passes on word of an {@link AwaitedMap}, which the sender does not have. */
   record Awaits(long version, int rounds) implements DirectoryFrame {}
 
+  /**
+   * Says that a map of this version, which the receiver has by now, comes from some node's data
+   * directory. See {@link MapCache#isFromData}.
+   */
+  record FromData(long version) implements DirectoryFrame {}
+
+  /** Passes on a {@link FoundingPermit} that was granted at that time, since 1970. */
+  record Permits(long grantedMillis) implements DirectoryFrame {}
+
+  /** Asks of which groups the receiver has any data. */
+  record AsksHeld(long id) implements DirectoryFrame {}
+
+  record Holds(long id, BitSet groups) implements DirectoryFrame {}
+
   default void sendOn(Link link) {
     Encoder out = new Encoder(64);
     ByteBuffer frame =
@@ -37,6 +52,11 @@ sealed interface DirectoryFrame {
               case Answers(long id, Verdict verdict) ->
                   out.number(4).number(id).bytes(TopologyJson.pack(verdict));
               case Awaits(long version, int rounds) -> out.number(5).number(version).number(rounds);
+              case FromData(long version) -> out.number(6).number(version);
+              case Permits(long grantedMillis) -> out.number(7).number(grantedMillis);
+              case AsksHeld(long id) -> out.number(8).number(id);
+              case Holds(long id, BitSet groups) ->
+                  out.number(9).number(id).bytes(groups.toByteArray());
             })
             .toBuffer();
     link.send(frame.remaining()).writeBytes(frame);
@@ -56,6 +76,10 @@ sealed interface DirectoryFrame {
                     TopologyJson.unpack(in.bytes(), Proposal.class));
             case 4 -> new Answers(in.natural(), TopologyJson.unpack(in.bytes(), Verdict.class));
             case 5 -> new Awaits(in.natural(), in.upTo(AwaitedMap.ROUNDS));
+            case 6 -> new FromData(in.natural());
+            case 7 -> new Permits(in.natural());
+            case 8 -> new AsksHeld(in.natural());
+            case 9 -> new Holds(in.natural(), BitSet.valueOf(in.bytes()));
             default -> throw new BadFrameException("it sent a frame of an unknown kind");
           });
     } catch (IllegalArgumentException | IOException e) {

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,13 +34,13 @@ public final class MapCache implements Supplier<Topology> {
   /** What an older map had revoked and the newest has not, since a recovery lost it. */
   private final Set<String> lostRevocations = new HashSet<>();
 
-  private volatile Topology seeded;
-  private Topology onDisk;
+  private Topology seeded;
   private volatile Topology map;
   private Register.Content packed;
   private long savedVersion;
   private boolean hasComplained;
-  private volatile boolean hasSeedFailed;
+  private boolean hasSeedFailed;
+  private volatile boolean isFromData;
 
   /** Begins with the newest of the copy, the seed, and what the configuration implies. */
   public MapCache(NodeConfig node, MapSeed seed, WholeFile file) throws IOException {
@@ -50,17 +49,16 @@ public final class MapCache implements Supplier<Topology> {
     this.file = file;
     Topology implied = Topology.of(node.cluster());
     this.seeded = seed.read().filter(this::isRecentEnough).orElse(implied);
-    Topology copy = read(file).orElse(seeded);
+    Optional<Topology> saved = read(file);
+    Topology copy = saved.orElse(seeded);
     this.map = copy.version() > seeded.version() ? copy : seeded;
-    this.onDisk = map;
+
     requireSettingsOf(node.cluster());
     keepRevocationsOf(copy);
     keepRevocationsOf(seeded);
     this.packed = new Register.Content(map.version(), TopologyJson.pack(map));
-    this.savedVersion = isSeedBehind() ? 0 : map.version();
-    if (seeded.isPublished()) {
-      writeSeed(seeded); // To learn whether that is possible.
-    }
+    this.savedVersion = saved.map(Topology::version).orElse(map.isPublished() ? 0 : map.version());
+    this.isFromData = saved.isPresent();
   }
 
   @Override
@@ -69,16 +67,27 @@ public final class MapCache implements Supplier<Topology> {
   }
 
   /**
-   * Whether groups may have moved with this node's help. A published seed lets them even while it
-   * cannot be renewed, so it may show no move though there were some. For any thread.
+   * Whether the map is as new as one in a data directory, here or at a node that this one has met.
+   * Any other comes from files that may have been copied at any time. Such a map is never saved
+   * here, and the directory never begins again from it. For any thread.
    */
-  boolean mayHaveSeenMoves() {
-    return seeded.isPublished() || map.hasMoved();
+  boolean isFromData() {
+    return isFromData;
   }
 
-  /** Whether the last try to write the seed succeeded, if one was needed. For any thread. */
-  boolean keepsSeedCurrent() {
-    return !hasSeedFailed;
+  /**
+   * Notes that the data directory holds a group's own history, and so vouches for the map though it
+   * may have none. An earlier release let restored groups serve without one. Call it at the start.
+   */
+  public void noteHistory() {
+    foundInData(map.version());
+  }
+
+  /** Notes that some data directory has the map of that version. */
+  void foundInData(long version) {
+    if (version > 0 && version <= map.version()) {
+      isFromData = true;
+    }
   }
 
   Register.Content packed() {
@@ -116,24 +125,21 @@ public final class MapCache implements Supplier<Topology> {
    * since the node serves as well with the map that it saved before.
    */
   boolean save() {
-    if (savedVersion == map.version() || mustKeepOlderMaps()) {
+    if (savedVersion == map.version() || !isFromData || mustKeepOlderMaps()) {
       return false;
     }
     renewSeed();
     try {
-      if (seedCallsAnOldGroupNew() || seedKeepsAnOnlyCopyHere()) {
-        complain(
-            "%s must be written first; allow that, or copy it from another node and restart"
-                .formatted(seed));
-        saveRevocationsAlone();
-        return false;
-      }
       file.write(packed.map());
     } catch (IOException e) {
-      complain("cannot save the cluster's map (%s)".formatted(e));
+      if (!hasComplained) {
+        LOG.warn(
+            "no replica can move here or away: cannot save the cluster's map ({})", e.toString());
+      }
+      hasComplained = true;
       return false;
     }
-    onDisk = map;
+
     savedVersion = map.version();
     hasComplained = false;
     return true;
@@ -165,15 +171,6 @@ public final class MapCache implements Supplier<Topology> {
   /** They may be the only record of the lost revocations. */
   private boolean mustKeepOlderMaps() {
     return !lostRevocations.isEmpty() && map.find(self).isPresent();
-  }
-
-  /** What holds the moves up must not have a restart forget a revocation. */
-  private void saveRevocationsAlone() throws IOException {
-    if (!onDisk.revoked().equals(map.revoked())) {
-      Topology amended = onDisk.withRevoked(map.revoked());
-      file.write(TopologyJson.pack(amended));
-      onDisk = amended;
-    }
   }
 
   private void keepRevocationsOf(Topology older) {
@@ -225,42 +222,14 @@ public final class MapCache implements Supplier<Topology> {
   }
 
   /**
-   * Whether the seed would mislead the node if that lost its data. It could take a group that has
-   * moved for a new one, a recovery could begin the group again where it no longer is, or a revoked
-   * token could order that. A cluster that has never been changed needs no seed.
+   * Whether the seed would mislead the node if that lost its data: it might look for the cluster
+   * among nodes that have left, or take a revoked token. A cluster that has never been changed
+   * needs no seed.
    */
   private boolean isSeedBehind() {
     return !seeded.revoked().equals(map.revoked())
-        || (mayHaveSeenMoves()
+        || ((seeded.isPublished() || map.hasMoved())
             && !(seeded.groups().equals(map.groups()) && seeded.nodes().equals(map.nodes())));
-  }
-
-  /** Whether the seed would let the node found a group again, which no operator need ask for. */
-  private boolean seedCallsAnOldGroupNew() {
-    return IntStream.range(0, seeded.groups().size())
-        .filter(group -> !seeded.group(group).founded())
-        .mapToObj(map::group)
-        .anyMatch(group -> group.hasSetOut() || (group.founded() && seeded.isPublished()));
-  }
-
-  /**
-   * Whether the seed would hide that a group of one is leaving this node. With no other replica to
-   * ask, a recovery would begin it here again, so it must not leave until the seed says so.
-   */
-  private boolean seedKeepsAnOnlyCopyHere() {
-    return IntStream.range(0, seeded.groups().size())
-        .filter(group -> seeded.replicasOf(group).equals(List.of(self)))
-        .anyMatch(
-            group ->
-                map.group(group).hasSetOut()
-                    && !map.group(group).assignment().equals(seeded.group(group).assignment()));
-  }
-
-  private void complain(String obstacle) {
-    if (!hasComplained) {
-      LOG.warn("no replica can move here or away: {}", obstacle);
-    }
-    hasComplained = true;
   }
 
   private static Optional<Topology> read(WholeFile file) throws IOException {

@@ -1,7 +1,6 @@
 package io.viewq.server.directory;
 
 import io.viewq.server.config.ConfigException;
-import io.viewq.server.topology.Placement;
 import io.viewq.server.topology.Topology;
 import io.viewq.server.topology.TopologyJson;
 import io.viewq.storage.disk.RealDisk;
@@ -14,10 +13,9 @@ import java.util.Optional;
 import java.util.UUID;
 
 /**
- * A map that is kept beside {@code node.toml} once the cluster has been changed. That file alone
- * describes a new cluster, so a node that lost its data would help to found groups that now live
- * elsewhere. It is also all that tells a recovery from empty disks where the groups belong, and
- * which tokens are revoked.
+ * A map that is kept beside {@code node.toml} once the cluster has been changed. It tells a node
+ * that has lost its data where to find the cluster, that this is not new, and which tokens are
+ * revoked. It may be a copy of any age, so it never lets a group begin.
  */
 public final class MapSeed {
   public static final String NAME = "cluster.map";
@@ -38,16 +36,6 @@ public final class MapSeed {
     return home;
   }
 
-  /**
-   * Replaces the seed in a directory from which hosts are installed, unless a group has yet to be
-   * founded. Nobody would renew that seed, so it would permit the founding for ever.
-   */
-  public void writeIfAllFounded(Topology map) throws IOException {
-    if (map.groups().stream().allMatch(Placement::founded)) {
-      write(map);
-    }
-  }
-
   /** Whether there is a seed that can be read, and it is of a later version. */
   public boolean isNewerThan(Topology map) {
     try {
@@ -58,7 +46,7 @@ public final class MapSeed {
   }
 
   /** Replaces the seed, atomically and durably. A node and an operator may do so at once. */
-  void write(Topology map) throws IOException {
+  public void write(Topology map) throws IOException {
     String draft = NAME + "." + UUID.randomUUID();
     try (RealDisk disk = new RealDisk(home)) {
       try {

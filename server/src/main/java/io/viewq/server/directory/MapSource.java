@@ -25,18 +25,13 @@ public interface MapSource {
   boolean forbidsFounding(int group);
 
   /**
-   * Says what the group must wait for if all its replicas are empty, or nothing if it may then be
-   * founded. Only a published map can show whether it has been.
+   * Says what this node waits for before it founds the group, on empty disks or from a backup, or
+   * nothing if it may.
    *
    * @param followed the map that this node's replicas have been told
+   * @param hasData whether the replica here holds anything, which before the founding is a backup
    */
-  Optional<String> foundingAwaits(int group, Topology followed);
-
-  /** See {@link MapCache#mayHaveSeenMoves}. */
-  boolean mayHaveSeenMoves();
-
-  /** See {@link MapCache#keepsSeedCurrent}. */
-  boolean keepsSeedCurrent();
+  Optional<String> foundingAwaits(int group, Topology followed, boolean hasData);
 
   /** Returns the application for a replica of the directory group that starts on this node. */
   Register seat(Register.Seat seat);

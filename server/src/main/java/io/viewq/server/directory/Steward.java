@@ -124,7 +124,8 @@ final class Steward {
       Topology edited = editor.apply(map, each.proposal());
       if (edited.equals(map) || each.proposal().dryRun()) {
         boolean isReport = each.proposal().change() instanceof Change.Report;
-        each.verdict().complete(isReport ? new Verdict.Noted() : new Verdict.Accepted(edited));
+        each.verdict()
+            .complete(isReport ? new Verdict.Noted(map.version()) : new Verdict.Accepted(edited));
       }
     } catch (ConfigException e) {
       each.verdict().complete(new Verdict.Refused(String.valueOf(e.getMessage())));

@@ -8,7 +8,6 @@ import io.viewq.group.detector.StallWatch;
 import io.viewq.group.flush.Consent;
 import io.viewq.group.replica.Replica;
 import io.viewq.server.api.Backend.ReplicaState;
-import io.viewq.server.api.RecoveryOrder;
 import io.viewq.server.loop.Scheduler;
 import io.viewq.server.loop.Workers;
 import io.viewq.server.topology.Topology;
@@ -20,17 +19,15 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * All of a node's groups. It owns no thread, socket, file, clock or random source: its {@link
  * Surroundings} have them. Any thread may call it.
  */
 public final class Host {
-  private static final Logger LOG = LoggerFactory.getLogger(Host.class);
 
   private static final int SAMPLE_MILLIS = 100;
   private static final int COUNT_STRANDED_MILLIS = 1_000;
@@ -162,28 +159,16 @@ public final class Host {
     return ask(() -> tenants.directory().map(HostedDirectory::state).map(this::asPartOfNode));
   }
 
-  /** Calls {@link Replica#recover} in the directory, and returns whether it took effect. */
-  public CompletableFuture<Boolean> recoverDirectory() {
-    return ask(
-        () ->
-            tenants
-                .directory()
-                .filter(hosted -> hosted.replica().touch().recover(allowed(Consent.TO_ANY_LOG)))
-                .isPresent());
-  }
-
-  /** Does so in the groups that the order is for, and returns those that are recovering. */
-  public CompletableFuture<List<Integer>> recover(RecoveryOrder given) {
+  /**
+   * Calls {@link Replica#recover} in the groups that have a consent, the directory among them, and
+   * returns those that are recovering.
+   */
+  public CompletableFuture<List<Integer>> recover(IntFunction<Optional<Consent>> consents) {
     return ask(
         () -> {
-          RecoveryOrder order = sparingMovedGroups(given);
           List<Integer> recovering = new ArrayList<>();
           for (ReplicaHost replica : ordering.replicas()) {
-            if (order
-                .consentFor(replica.group())
-                .map(this::allowed)
-                .filter(replica.touch()::recover)
-                .isPresent()) {
+            if (consents.apply(replica.group()).filter(replica.touch()::recover).isPresent()) {
               recovering.add(replica.group());
             }
           }
@@ -228,45 +213,6 @@ public final class Host {
               "an apply thread", APPLY_STALL_SECONDS, apply::progress, apply::isBusy));
     }
     return watches;
-  }
-
-  /**
-   * A map that came back with an empty disk may show a move as it began, long after its end. Only
-   * the group's new nodes know whether they have it, so whoever gives it up must ask them and name
-   * it. Until then nothing starts empty: a directory that did would outrank the map that they have.
-   */
-  private RecoveryOrder sparingMovedGroups(RecoveryOrder order) {
-    if (!order.mayStartEmpty() || order.leastEnds().isPresent()) {
-      return order;
-    }
-    List<Integer> moved =
-        ordering.replicas().stream()
-            .filter(host -> host.group() != node.cluster().directory())
-            .filter(host -> host.peek().logEnd().isEmpty())
-            .filter(
-                host ->
-                    node.directory()
-                        .map()
-                        .group(host.group())
-                        .mayBeElsewhereThan(host.peek().rosterStatus().lineup()))
-            .map(ReplicaHost::group)
-            .toList();
-    if (moved.isEmpty()) {
-      return order;
-    }
-    LOG.warn(
-        "nothing is started empty, since the groups {} were moving and may be whole on their new nodes. Run 'viewq recover --start-empty', which asks those",
-        moved);
-    return new RecoveryOrder(order.leastEnds(), /* mayStartEmpty= */ false);
-  }
-
-  private Consent allowed(Consent given) {
-    Optional<String> obstacle = node.emptyStartObstacle();
-    if (!given.mayStartEmpty() || obstacle.isEmpty()) {
-      return given;
-    }
-    LOG.warn(obstacle.get());
-    return new Consent(given.leastEnd(), /* mayStartEmpty= */ false);
   }
 
   private <T> CompletableFuture<T> ask(Supplier<T> question) {

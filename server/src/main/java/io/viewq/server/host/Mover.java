@@ -162,9 +162,12 @@ final class Mover {
     if (map.showsFounded(host.group()) || node.founded().forbidsFounding(host.group())) {
       host.peek().forbidFounding();
     }
+    boolean hasData = host.peek().logEnd().isPresent();
     host.peek()
         .deferFounding(
-            node.founded().obstacle().or(() -> node.directory().foundingAwaits(host.group(), map)));
+            node.founded()
+                .obstacle()
+                .or(() -> node.directory().foundingAwaits(host.group(), map, hasData)));
   }
 
   private void link(Set<NodeId> peers) {

@@ -5,7 +5,6 @@ import io.viewq.group.NodeId;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.NodeConfig;
 import io.viewq.server.directory.FoundedGroups;
-import io.viewq.server.directory.MapSeed;
 import io.viewq.server.directory.MapSource;
 import io.viewq.server.peer.Peers;
 import io.viewq.storage.Admissions;
@@ -68,20 +67,6 @@ public record Surroundings(
     Admissions admissions = storage.directory().admissions();
     return admissions.isSubstitute()
         || (!admissions.hasAny() && !directory.firstMap().groupsOf(self()).isEmpty());
-  }
-
-  /**
-   * Says why a recovery may start no group empty on this node, if it may not. A node that cannot
-   * renew its seed may have started from an outdated one, and would begin a group whose data has
-   * since moved to other nodes. For any thread.
-   */
-  public Optional<String> emptyStartObstacle() {
-    return directory.mayHaveSeenMoves()
-            && (founded.obstacle().isPresent() || !directory.keepsSeedCurrent())
-        ? Optional.of(
-            "%s starts no group empty, since groups may have moved away while it could not write its %s. Copy that file from a node that has kept it current, let the node write it and the directory that it is in, and restart the node"
-                .formatted(self(), MapSeed.NAME))
-        : Optional.empty();
   }
 
   SharedLog log() {

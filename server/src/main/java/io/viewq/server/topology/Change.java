@@ -46,6 +46,10 @@ public sealed interface Change {
   /** What only nodes may say. */
   sealed interface Report extends Change {}
 
+  /** Changes nothing. Its verdict tells which version of the map is the newest. */
+  @JsonTypeName("ask")
+  record Ask() implements Report {}
+
   /** A node that was added is running. */
   @JsonTypeName("started")
   record Started(NodeId node) implements Report {}

@@ -48,6 +48,7 @@ public final class Editor {
           case Change.Replace(var node, var address) -> replace(map, node, address);
           case Change.Rebalance() -> replan(map, Double.POSITIVE_INFINITY);
           case Change.Revoke(var tokens) -> revoke(map, tokens);
+          case Change.Ask() -> map;
           case Change.Started(var node) -> start(map, node);
           case Change.Moved(int group, Lineup lineup) -> record(map, group, lineup);
           case Change.Stalled(int group, long wish) -> callOff(map, group, wish);

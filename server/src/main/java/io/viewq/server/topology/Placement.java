@@ -5,6 +5,7 @@ import io.viewq.group.Lineup;
 import io.viewq.group.NodeId;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Where one group is, and where it is going.
@@ -58,20 +59,29 @@ public record Placement(Assignment assignment, List<NodeId> target, boolean foun
     return assignment.isSettled() && movesLeft() > 0;
   }
 
-  /**
-   * Returns the nodes of the target that are silent, unless the others are a majority there. A map
-   * that came back with an empty disk may show a move as it began, long after its end. Were the old
-   * nodes to start the group empty, they would outrank the intact copies on these.
-   */
-  public List<NodeId> silentHeirs(Predicate<NodeId> hasAnswered) {
-    List<NodeId> silent = target.stream().filter(hasAnswered.negate()).toList();
-    return Majority.spare(target.size() - silent.size(), target.size()) < 0 ? silent : List.of();
+  /** Returns the nodes of the rosters that the group is moving to. It may be there by now. */
+  public List<NodeId> heirs() {
+    return futureRosters().flatMap(List::stream).distinct().toList();
   }
 
-  /** Whether it is going, or has gone, to other nodes than a replica's lineup has. */
-  public boolean mayBeElsewhereThan(Lineup lineup) {
-    return assignment.lineup().generation() > lineup.generation()
-        || !replicas().containsAll(target);
+  /**
+   * Returns the silent nodes of a roster that the group is moving to, unless the others are a
+   * majority there. The map may show a move as it began, long after its end. Were the old nodes to
+   * begin the group again, they would outrank the intact copies on these.
+   */
+  public List<NodeId> silentHeirs(Predicate<NodeId> hasAnswered) {
+    return futureRosters()
+        .filter(
+            roster ->
+                Majority.spare((int) roster.stream().filter(hasAnswered).count(), roster.size())
+                    < 0)
+        .flatMap(roster -> roster.stream().filter(hasAnswered.negate()))
+        .distinct()
+        .toList();
+  }
+
+  private Stream<List<NodeId>> futureRosters() {
+    return Stream.of(wish(), target).filter(roster -> !replicas().containsAll(roster));
   }
 
   /** Whether it has ever been asked to take a step. */

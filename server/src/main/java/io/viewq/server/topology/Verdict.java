@@ -10,9 +10,12 @@ public sealed interface Verdict {
   @JsonTypeName("accepted")
   record Accepted(Topology map) implements Verdict {}
 
-  /** A node's report is in the map. Hundreds may come at once, so none gets a copy of that. */
+  /**
+   * A node's report is in the map of this version, which was the newest at some time after the
+   * report was sent. Hundreds may come at once, so none gets a copy of that.
+   */
   @JsonTypeName("noted")
-  record Noted() implements Verdict {}
+  record Noted(long version) implements Verdict {}
 
   /** The change is mistaken or unsafe. */
   @JsonTypeName("refused")

@@ -13,6 +13,7 @@ import io.viewq.protocol.wire.NodeAddress;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -94,9 +95,9 @@ final class FakeBackend implements Backend {
   }
 
   @Override
-  public CompletableFuture<List<Integer>> recover(RecoveryOrder order) {
+  public CompletableFuture<RecoveryResult> recover(RecoveryOrder order) {
     lastOrder = order;
-    return CompletableFuture.completedFuture(List.of(3, 5));
+    return CompletableFuture.completedFuture(new RecoveryResult(List.of(3, 5), Map.of(4, "why")));
   }
 
   @Override

@@ -77,7 +77,7 @@ class NodePagesTest {
             {"node":"n1","groups":[
               {"group":0,"role":"joining","view":null,"delivered":0,"digest":"0000000000000000",
                "ready":false,"waiting_for":"start-up"}, {%s}],
-             "suspected":[],"arrival_obstacle":"","empty_start_obstacle":""}"""
+             "suspected":[],"arrival_obstacle":""}"""
                 .formatted(follower));
     assertThat(client.get("/v1/node/groups/4").body())
         .isEqualToIgnoringWhitespace(
@@ -103,7 +103,8 @@ class NodePagesTest {
     assertThat(client.send(head("POST /v1/node/recover?group=3")).receive().status())
         .isEqualTo(400);
     assertThat(client.send(head("POST /v1/node/recover")).receive().body())
-        .isEqualTo("{\"node\":\"n1\",\"groups\":[3,5]}\n");
+        .isEqualTo(
+            "{\"node\":\"n1\",\"groups\":[3,5],\"refusals\":[{\"group\":4,\"reason\":\"why\"}]}\n");
     assertThat(node.backend.lastOrder.consentFor(3)).contains(Consent.TO_NEWEST_LOG);
   }
 

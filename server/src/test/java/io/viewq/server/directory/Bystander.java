@@ -15,6 +15,7 @@ import io.viewq.storage.disk.RealDisk;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -38,7 +39,14 @@ final class Bystander implements AutoCloseable {
     MapCache cache =
         new MapCache(config, new MapSeed(home, config.cluster().name()), WholeFile.map(disk));
     Identity identity = new Identity(config, name.number(), null, cache);
-    directory = new Directory(identity, cache, null, new SystemClock(), failed);
+    directory =
+        new Directory(
+            identity,
+            cache,
+            new FoundingPermit(identity.config().cluster(), Optional.empty(), new SystemClock()),
+            null,
+            new SystemClock(),
+            failed);
     directory.every(REPORT_MILLIS, () -> groups.forEach(this::report));
     directory.every(REPORT_MILLIS, () -> silence.join());
     IoLoop loop = directory.acceptor().loop();
@@ -46,7 +54,7 @@ final class Bystander implements AutoCloseable {
     port =
         PeerPort.open(
             identity, use -> use == Purpose.DIRECTORY ? directory.acceptor() : hangUp, failed);
-    directory.start(_ -> {});
+    directory.start(_ -> {}, CompletableFuture::new);
   }
 
   /** Stops its thread, with its connections open, until the future is complete. */

@@ -57,25 +57,33 @@ class MapCacheTest {
   }
 
   @Test
-  void aSeedNeverGoesOnCallingAFoundedGroupNew(@TempDir Path disk, @TempDir Path home)
+  void aSeedDoesNotBecomeADataDirectorysMapByItself(@TempDir Path disk, @TempDir Path home)
       throws IOException {
-    Topology early = founding(1, Topology.of(cluster));
-    Topology whole = founding(0, early);
+    Topology copied = founding(0, Topology.of(cluster));
+    Topology newer = founding(1, copied);
     MapSeed seed = new MapSeed(home, cluster.name());
-    seed.writeIfAllFounded(early);
-    assertThat(seed.read()).isEmpty();
-
-    seed.write(early);
+    seed.write(copied);
     NodeConfig node = new NodeConfig(new NodeId(1), cluster);
+
     withCache(
         node,
         seed,
         disk,
         cache -> {
-          cache.offer(packed(whole));
-          cache.save();
+          cache.offer(packed(newer)); // As from another node's seed.
+          cache.foundInData(newer.version() + 1);
+          assertThat(cache.save()).isFalse();
         });
-    assertThat(seed.read()).contains(whole);
+    withCache(
+        node,
+        seed,
+        disk,
+        cache -> {
+          assertThat(cache.isFromData()).isFalse();
+          cache.foundInData(copied.version());
+          assertThat(cache.save()).isTrue();
+        });
+    withCache(node, seed, disk, cache -> assertThat(cache.isFromData()).isTrue());
   }
 
   @Test
@@ -88,7 +96,7 @@ class MapCacheTest {
         seed,
         disk,
         cache -> {
-          cache.offer(packed(published));
+          receive(cache, published);
           cache.save();
         });
 
@@ -121,7 +129,7 @@ class MapCacheTest {
         disk,
         cache -> {
           Path obstacle = Files.createDirectories(disk.resolve("map.new/in-the-way"));
-          cache.offer(packed(founding(0, Topology.of(cluster))));
+          receive(cache, founding(0, Topology.of(cluster)));
           assertThat(cache.save()).isFalse();
 
           Files.delete(obstacle);
@@ -149,7 +157,7 @@ class MapCacheTest {
         seed,
         disk,
         cache -> {
-          cache.offer(packed(settled));
+          receive(cache, settled);
           cache.save();
         });
 
@@ -169,9 +177,9 @@ class MapCacheTest {
         seed,
         disk,
         cache -> {
-          cache.offer(packed(map.withVersion(5).withRevoked(revoked)));
+          receive(cache, map.withVersion(5).withRevoked(revoked));
           cache.save();
-          cache.offer(packed(map.withVersion(6)));
+          receive(cache, map.withVersion(6));
           assertThat(cache.save()).isFalse();
         });
     withCache(
@@ -179,9 +187,9 @@ class MapCacheTest {
         seed,
         disk,
         cache -> {
-          cache.offer(packed(map.withVersion(7)));
+          receive(cache, map.withVersion(7));
           assertThat(cache.lostRevocations()).isEqualTo(revoked);
-          cache.offer(packed(map.withVersion(8).withRevoked(revoked)));
+          receive(cache, map.withVersion(8).withRevoked(revoked));
           assertThat(cache.lostRevocations()).isEmpty();
           assertThat(cache.save()).isTrue();
         });
@@ -205,7 +213,7 @@ class MapCacheTest {
         disks.resolve("lost"),
         cache -> {
           for (Topology version : List.of(begun, halfway)) {
-            cache.offer(packed(version));
+            receive(cache, version);
             cache.save();
           }
         });
@@ -215,7 +223,7 @@ class MapCacheTest {
   }
 
   @Test
-  void aSeedThatShowsAllFoundingsHoldsUpNoMoveAndIsRenewedOnceItCanBe(
+  void aSeedThatCannotBeWrittenHoldsUpNoMoveAndIsRenewedOnceItCanBe(
       @TempDir Path disk, @TempDir Path root) throws IOException {
     Path home = Files.createDirectory(root.resolve("home"));
     MapSeed seed = new MapSeed(home, cluster.name());
@@ -229,64 +237,12 @@ class MapCacheTest {
         disk,
         cache -> {
           Path away = makeUnwritable(home);
-          cache.offer(packed(moving));
+          receive(cache, moving);
           assertThat(cache.save()).isTrue();
 
           Files.delete(home);
           Files.move(away, home);
           cache.renewSeed();
-          assertThat(seed.read()).contains(moving);
-        });
-  }
-
-  @Test
-  void aSeedThatWouldAllowAFoundingHoldsUpMovesButNoRevocation(
-      @TempDir Path disk, @TempDir Path root) throws IOException {
-    Path home = Files.createDirectory(root.resolve("home"));
-    NodeConfig node = new NodeConfig(new NodeId(1), cluster);
-    MapSeed seed = new MapSeed(home, cluster.name());
-    Topology before = founding(0, founding(1, Topology.of(cluster)));
-    List<String> revoked = List.of("0123456789abcdef");
-
-    withCache(
-        node,
-        seed,
-        disk,
-        cache -> {
-          cache.offer(packed(before));
-          cache.save();
-          makeUnwritable(home);
-          cache.offer(packed(moving(before).withRevoked(revoked)));
-          assertThat(cache.save()).isFalse();
-          Files.delete(home);
-        });
-
-    withCache(
-        node, seed, disk, cache -> assertThat(cache.get()).isEqualTo(before.withRevoked(revoked)));
-  }
-
-  @Test
-  void anOnlyCopyLeavesOnlyOnceTheSeedSaysSo(@TempDir Path disk, @TempDir Path root)
-      throws IOException {
-    cluster = TestClusters.cluster(1, 1, 1);
-    Path home = Files.createDirectory(root.resolve("home"));
-    MapSeed seed = new MapSeed(home, cluster.name());
-    Topology before = founding(0, founding(1, Topology.of(cluster)));
-    Topology moving = moving(before);
-    seed.write(before);
-
-    withCache(
-        new NodeConfig(new NodeId(1), cluster),
-        seed,
-        disk,
-        cache -> {
-          Path away = makeUnwritable(home);
-          cache.offer(packed(moving));
-          assertThat(cache.save()).isFalse();
-
-          Files.delete(home);
-          Files.move(away, home);
-          assertThat(cache.save()).isTrue();
           assertThat(seed.read()).contains(moving);
         });
   }
@@ -324,5 +280,11 @@ class MapCacheTest {
 
   private static Register.Content packed(Topology map) {
     return new Register.Content(map.version(), TopologyJson.pack(map));
+  }
+
+  /** Gives the cache a map as a node of the running cluster would. */
+  private static void receive(MapCache cache, Topology map) throws IOException {
+    cache.offer(packed(map));
+    cache.foundInData(map.version());
   }
 }

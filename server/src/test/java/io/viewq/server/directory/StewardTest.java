@@ -99,7 +99,7 @@ class StewardTest implements Group, Register.Seat, Register.Listener {
     first.barrierPassed(1);
     step();
 
-    assertThat(verdict.join()).isEqualTo(new Verdict.Noted());
+    assertThat(verdict.join()).isInstanceOf(Verdict.Noted.class);
   }
 
   @Test

@@ -6,8 +6,10 @@ import static java.util.stream.Collectors.joining;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.group.NodeId;
+import io.viewq.group.log.Mark;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.server.api.Backend;
+import io.viewq.server.api.RecoveryOrder;
 import io.viewq.server.config.ConfigException;
 import io.viewq.server.config.Origin;
 import io.viewq.server.topology.Change;
@@ -17,6 +19,7 @@ import io.viewq.server.topology.Topology;
 import io.viewq.server.topology.TopologyJson;
 import io.viewq.server.topology.Verdict;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -77,16 +80,29 @@ final class DirectoryPages {
   }
 
   CompletableFuture<Response> recover() {
+    int directory = backend.administration().map().settings().groups();
+    RecoveryOrder order =
+        new RecoveryOrder(Optional.of(Map.of(directory, Mark.ORIGIN)), /* mayStartEmpty= */ true);
     return NodePages.inTime(
-        backend.administration().recover(),
-        isDone -> Response.ok(json -> json.put("recovering", isDone)));
+        backend.recover(order),
+        result ->
+            Response.ok(
+                json ->
+                    json.put("recovering", result.groups().contains(directory))
+                        .put("refusal", result.refusals().getOrDefault(directory, ""))));
+  }
+
+  CompletableFuture<Response> found() {
+    backend.administration().permitFounding();
+    boolean isFounded = backend.administration().map().map().isPublished();
+    return CompletableFuture.completedFuture(Response.ok(json -> json.put("founded", isFounded)));
   }
 
   private Response responseTo(Verdict verdict) {
     return switch (verdict) {
       case Verdict.Accepted(Topology map) ->
           page(new MapPage(backend.administration().map().settings(), map));
-      case Verdict.Noted() -> throw new IllegalStateException("only a node makes reports");
+      case Verdict.Noted _ -> throw new IllegalStateException("only a node makes reports");
       case Verdict.Refused(String reason) -> Errors.changeRefused(reason);
       case Verdict.Unavailable() ->
           Errors.of(

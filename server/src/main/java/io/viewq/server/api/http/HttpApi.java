@@ -166,6 +166,7 @@ public final class HttpApi {
 
       case "v1/node/directory" -> monitoring(grant, name, directory::replica);
       case "v1/node/directory/recover" -> action(grant, Permission.ADMINISTER, directory::recover);
+      case "v1/node/directory/found" -> action(grant, Permission.ADMINISTER, directory::found);
       case "v1/cluster/map" -> monitoring(grant, name, directory::map);
       case "v1/cluster/founder" -> monitoring(grant, name, directory::founder);
       case "v1/cluster/changes" -> {

@@ -118,8 +118,7 @@ final class NodePages {
                     ownName(json)
                         .objects("groups", replicas, NodePages::replica)
                         .strings("suspected", backend.suspected())
-                        .put("arrival_obstacle", backend.arrivalObstacle().orElse(""))
-                        .put("empty_start_obstacle", backend.emptyStartObstacle().orElse(""))));
+                        .put("arrival_obstacle", backend.arrivalObstacle().orElse(""))));
   }
 
   CompletableFuture<Response> checkup() {
@@ -170,7 +169,16 @@ final class NodePages {
     return new Route.Pending(
         inTime(
             backend.recover(RecoveryBody.read(received.body())),
-            groups -> Response.ok(json -> ownName(json).numbers("groups", groups))));
+            result ->
+                Response.ok(
+                    json ->
+                        ownName(json)
+                            .numbers("groups", result.groups())
+                            .objects(
+                                "refusals",
+                                List.copyOf(result.refusals().entrySet()),
+                                (out, it) ->
+                                    out.put("group", it.getKey()).put("reason", it.getValue())))));
   }
 
   /** Renders on the common pool, so that a long page delays neither messages nor clients. */

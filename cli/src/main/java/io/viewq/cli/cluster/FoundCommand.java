@@ -1,0 +1,62 @@
+package io.viewq.cli.cluster;
+
+import io.viewq.cli.CommandException;
+import io.viewq.cli.ExitCode;
+import io.viewq.cli.text.Terminal;
+import io.viewq.fleet.cluster.DirectoryClient;
+import io.viewq.server.topology.Member;
+import io.viewq.server.topology.Topology;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import picocli.CommandLine.Command;
+
+/** {@code viewq cluster found}. */
+@Command(
+    name = "found",
+    description = {
+      "Lets running nodes begin a new cluster though their files are over a day old.",
+      "Use it only for a cluster that has never served."
+    })
+final class FoundCommand extends DirectoryCommand {
+  private static final Duration PATIENCE = Duration.ofSeconds(15);
+  private static final Duration POLL = Duration.ofMillis(250);
+
+  @Override
+  void run(DirectoryClient directory) throws IOException, InterruptedException {
+    Topology map = directory.map(0).map();
+    if (map.isPublished()) {
+      conclude(map, "The cluster has been founded already, so nothing was changed.");
+      return;
+    }
+    List<Member> founders = MapCommands.keepers(map);
+    Instant deadline = Instant.now().plus(PATIENCE);
+    while (!permitAtAll(directory, founders)) {
+      if (Instant.now().isAfter(deadline)) {
+        for (Member founder : founders) {
+          String role = directory.roleAt(founder.address());
+          output.progress().println(founder.node() + ": " + Terminal.escape(role));
+        }
+        throw new CommandException(
+            ExitCode.UNAVAILABLE,
+            "the cluster has not begun, for the reasons above. Nodes that run keep the word for a day, and begin once nothing else stands in the way");
+      }
+      Thread.sleep(POLL);
+    }
+    conclude(
+        directory.map(map.version() + 1).map(),
+        "The cluster has been founded. 'viewq status' shows when its groups serve.");
+  }
+
+  /** Returns whether any of them says that the cluster has been founded. */
+  private static boolean permitAtAll(DirectoryClient directory, List<Member> founders)
+      throws IOException, InterruptedException {
+    for (Member founder : founders) {
+      if (directory.permitFoundingAt(founder.address())) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

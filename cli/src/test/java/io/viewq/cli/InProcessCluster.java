@@ -1,0 +1,183 @@
+package io.viewq.cli;
+
+import static io.viewq.cli.CommandTest.run;
+import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.cli.CommandTest.Outcome;
+import io.viewq.cli.text.Json;
+import io.viewq.fleet.cluster.Directories;
+import io.viewq.fleet.link.Credentials;
+import io.viewq.server.Node;
+import io.viewq.server.config.Address;
+import io.viewq.server.config.MemoryPlan;
+import io.viewq.server.config.NodeConfig;
+import io.viewq.server.config.NodeFile;
+import io.viewq.server.config.Sizing;
+import io.viewq.server.directory.MapSeed;
+import io.viewq.server.topology.Topology;
+import io.viewq.storage.identity.MappedWitness;
+import io.viewq.storage.identity.Owner;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+
+/** A secure cluster whose nodes run in this process, each from its own host's copy of its files. */
+final class InProcessCluster implements AutoCloseable {
+  private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+  private final Map<Integer, Node> nodes = new TreeMap<>();
+  private final Set<Owner> owners = new HashSet<>();
+  private final String subnet =
+      "127.%d.%d.".formatted(1 + new SecureRandom().nextInt(250), new SecureRandom().nextInt(250));
+  private final Path root;
+
+  InProcessCluster(Path root) {
+    this.root = root;
+  }
+
+  /** Runs {@code viewq init}, and installs each host. */
+  void init(int count, String... options) throws IOException {
+    String addresses =
+        IntStream.rangeClosed(1, count).mapToObj(this::address).collect(joining(","));
+    Stream<String> init = Stream.of("init", files().toString(), "--secure", "--nodes=" + addresses);
+    succeed(run(Stream.concat(init, Stream.of(options)).toArray(String[]::new)));
+    for (int number = 1; number <= count; number++) {
+      install(number, files());
+    }
+  }
+
+  /** Leaves the host with nothing but a copy of its files from that cluster's directory. */
+  void install(int number, Path from) throws IOException {
+    if (Files.exists(home(number))) {
+      MappedWitness.delete(ownerOf(NodeFile.read(home(number))));
+      Directories.delete(home(number));
+    }
+    copy(from.resolve("n" + number), home(number));
+  }
+
+  /** Returns a copy of the operator's files as they are now. */
+  Path archive(String name) throws IOException {
+    copy(files(), root.resolve(name));
+    return root.resolve(name);
+  }
+
+  void start(int... numbers) throws IOException {
+    for (int number : numbers) {
+      Path home = home(number);
+      NodeConfig config = NodeFile.read(home);
+      owners.add(ownerOf(config));
+      MapSeed seed = new MapSeed(home, config.cluster().name());
+      Sizing small = new Sizing(1, 1, 1, new MemoryPlan(32 << 20));
+      nodes.put(number, Node.start(config, seed, data(number), small, failures::add));
+    }
+  }
+
+  void crash(int... numbers) {
+    IntStream.of(numbers).forEach(number -> nodes.remove(number).close());
+  }
+
+  void awaitReady() throws Exception {
+    await(() -> nodes.keySet().stream().allMatch(this::isReady));
+  }
+
+  boolean isReady(int number) {
+    return nodes.get(number).backend().isReady();
+  }
+
+  Topology mapAt(int number) {
+    return nodes.get(number).backend().administration().map().map();
+  }
+
+  /** Runs a command with {@code --cluster}. */
+  Outcome viewq(String line) {
+    return run((line + " --cluster=" + files()).split(" ", -1));
+  }
+
+  JsonNode get(int number, String path) throws Exception {
+    return send(operator().request(Address.parse(address(number)), path));
+  }
+
+  JsonNode post(int number, String path, String body) throws Exception {
+    return send(
+        operator()
+            .request(Address.parse(address(number)), path)
+            .POST(HttpRequest.BodyPublishers.ofString(body)));
+  }
+
+  Credentials operator() throws IOException {
+    return Credentials.ofOperator(files());
+  }
+
+  String address(int number) {
+    return subnet + number + ":17400";
+  }
+
+  /** Returns the directory that {@code viewq init} wrote, which the operator keeps. */
+  Path files() {
+    return root.resolve("files");
+  }
+
+  Path home(int number) {
+    return root.resolve("host" + number);
+  }
+
+  Path data(int number) {
+    return home(number).resolve("data");
+  }
+
+  static Outcome succeed(Outcome outcome) {
+    assertThat(outcome.exitCode()).as("%s", outcome).isZero();
+    return outcome;
+  }
+
+  /** The test's own time limit ends it. */
+  static void await(Callable<Boolean> condition) throws Exception {
+    while (!condition.call()) {
+      Thread.sleep(20);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    nodes.values().forEach(Node::close);
+    nodes.clear();
+    for (Owner owner : owners) {
+      MappedWitness.delete(owner);
+    }
+    assertThat(failures).isEmpty();
+  }
+
+  private JsonNode send(HttpRequest.Builder request) throws Exception {
+    try (HttpClient http = operator().httpClient()) {
+      return Json.MAPPER.readTree(
+          http.send(request.build(), HttpResponse.BodyHandlers.ofString()).body());
+    }
+  }
+
+  private static Owner ownerOf(NodeConfig node) {
+    return new Owner(node.cluster().name(), node.self());
+  }
+
+  private static void copy(Path from, Path to) throws IOException {
+    try (Stream<Path> paths = Files.walk(from)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, to.resolve(from.relativize(path).toString()), COPY_ATTRIBUTES);
+      }
+    }
+  }
+}
