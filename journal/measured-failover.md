@@ -164,3 +164,16 @@ The million's time includes each batch's wait to be enqueued, from which its del
 Counted from its own time, [no batch was seen 40 ms late](delays-that-seemed-late.md). The rebuild
 takes five minutes in all, and about 40 GB of disk. Its cores were shared and had no time to spare, and the donor died with 31 of the
 64 groups left, so for half of it those groups had only three voters.
+
+## The clients beside each other
+
+The longest wait of any claim when the zone's sequencer fails, in ms, as the median and the worst of ten trials:
+
+| client | its process is frozen | its process is killed |
+|---|---|---|
+| The Java client | 282; 450 | 215; 478 |
+| This client | 306; 568 | 228; 430 |
+| The recipe's own code | 357; 675 | 243; 514 |
+
+`acceptance/waits.py` measures this. Each client has five devices, one starting at each of five nodes, which claim every
+20 ms without TLS. All ran on 12 AMD EPYC cores that other work kept busy, so compare the rows with each other only.

@@ -177,7 +177,7 @@ The bystander's time includes the building of the shape. Waking one of the 30,00
 them all took 0.9 s. A million tasks with scattered priorities took 26 s to enqueue, against 6 s in order.
 
 A command of the command line spends its time in starting the JVM: 0.7 to 1.0 s, or 0.4 to 0.6 s after
-[`viewq warm-up`](../docs/cli.md#start-up). With the cache and TLS it is 0.6 to 0.9 s.
+[`viewq warm-up`](../docs/cli.md). With the cache and TLS it is 0.6 to 0.9 s.
 
 ## Bulk load
 
