@@ -16,10 +16,11 @@ Ignoring such words was the other way. But a replica whose clock had drifted or 
 
 **Test.** `LeaseGraceScenariosTest.afterAnOutageThatTheOldSequencersLateMessagesHideFromAMajority`, and the seed in `SeedsTest`.
 
-## Still open in the simulator
+## Messages that outlived two reboots
 
 Seed 5026558 has two power cuts in a row, and the old sequencer's messages arrive after each, up to 9 s late. Most likely the first such word also moves a replica's anchor, so that it cannot tell
 how late the second is. The outage of 9 s is then recorded as 3.5 s, and a lease gets no grace. In seeds 6025630, 6053984 and 6086549 too, a dead sequencer's messages reach nodes that started after its death, and a lease gets no grace.
 
-It needs messages that outlive both their sender and their receiver, which TCP does not allow, so nothing was changed. Refusing to move an anchor back would also keep a wall clock's jump from being mended.
-`LeaseGraceScenariosTest.afterAnOutageThatLateMessagesHideAcrossTwoReboots` is expected to fail. It was the seed at first, but that passed as soon as one simulated delay went from 40 to 41 µs.
+It needs messages that outlive both their sender and their receiver, which TCP does not allow, so the protocol was not changed. Refusing to move an anchor back would also keep a wall clock's jump from being mended.
+The simulator's messages now [end with their connections](simulated-host.md#connections). `LeaseGraceScenariosTest.afterTwoRebootsWithMessagesStillOnTheirWay` tells the story, and fails again if its packets are
+released with `release`, which ignores connections. It was the seed at first, but that passed as soon as one simulated delay went from 40 to 41 µs.

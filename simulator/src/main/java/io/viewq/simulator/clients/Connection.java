@@ -20,6 +20,7 @@ public final class Connection implements Caller {
   private final Attempt attempt;
   private final Consumer<Answered> listener;
   private long arrivalMillis;
+  private long unreadMillis;
   private boolean answered;
   private boolean closed;
 
@@ -35,7 +36,11 @@ public final class Connection implements Caller {
     arrivalMillis = scheduler.nowMillis();
     Node node = clients.cluster.node(attempt.node());
     clients.world.report(new Arrived(attempt));
-    node.submit(attempt.operation().group(), request, this);
+    node.onClientThread(
+        () -> {
+          unreadMillis = scheduler.nowMillis() - arrivalMillis;
+          node.submit(attempt.operation().group(), request, this);
+        });
     scheduler.afterMillis(
         request.request().getWrite().getWaitMs() + ANSWER_MILLIS,
         () -> {
@@ -70,7 +75,7 @@ public final class Connection implements Caller {
 
   @Override
   public long waitedMillis() {
-    return clients.world.scheduler().nowMillis() - arrivalMillis;
+    return unreadMillis;
   }
 
   public void close() {

@@ -1,9 +1,9 @@
 package io.viewq.simulator.cluster;
 
-import io.viewq.group.Assignment;
 import io.viewq.group.NodeId;
 import io.viewq.group.Status;
 import io.viewq.group.View;
+import io.viewq.server.config.ClusterConfig;
 import io.viewq.simulator.core.World;
 import io.viewq.simulator.observe.Narrator;
 import io.viewq.simulator.observe.ReplicaId;
@@ -15,7 +15,7 @@ import java.util.function.Predicate;
 /** The nodes of one run and the network between them. */
 public final class Cluster {
   final World world;
-  final List<Assignment> foundingAssignments;
+  final ClusterConfig config;
   private final Setup setup;
   private final Network network;
   private final Registry registry;
@@ -25,9 +25,9 @@ public final class Cluster {
   public Cluster(World world, Setup setup) {
     this.world = world;
     this.setup = setup;
-    foundingAssignments = setup.foundingAssignments();
+    config = setup.config();
     network = new Network(this);
-    registry = new Registry(setup, world);
+    registry = new Registry(setup, config, world);
     nodes = setup.nodes().stream().map(id -> new Node(this, id)).toList();
   }
 

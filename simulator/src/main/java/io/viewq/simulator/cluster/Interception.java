@@ -2,13 +2,16 @@ package io.viewq.simulator.cluster;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Keeps matching packets off the network until it is lifted. */
 public final class Interception implements Network.Interceptor {
+  private record Held(Packet packet, Runnable deliverInItsConnection) {}
+
   private final Network network;
   private final Predicate<Packet> matches;
-  private final List<Packet> taken = new ArrayList<>();
+  private final List<Held> taken = new ArrayList<>();
 
   /** Begins at once. */
   public Interception(Network network, Predicate<Packet> matches) {
@@ -19,7 +22,7 @@ public final class Interception implements Network.Interceptor {
 
   @Override
   public boolean take(Packet packet) {
-    return matches.test(packet) && taken.add(packet);
+    return matches.test(packet) && taken.add(new Held(packet, network.holdInItsConnection(packet)));
   }
 
   /** Returns whether it has caught anything. */
@@ -32,10 +35,23 @@ public final class Interception implements Network.Interceptor {
     network.stopIntercepting(this);
   }
 
-  /** Lifts it, and delivers what it caught, in order and through any partition. */
+  /**
+   * Lifts it, and delivers what it caught, in order and through any partition. That reaches
+   * whichever process runs now, even if both ends have restarted, which no real connection would
+   * allow.
+   */
   public void release() {
+    release(held -> network.deliver(held.packet));
+  }
+
+  /** Like {@link #release()}, but each packet is lost if its connection has ended meanwhile. */
+  public void releaseIntoConnections() {
+    release(held -> held.deliverInItsConnection.run());
+  }
+
+  private void release(Consumer<Held> deliver) {
     lift();
-    taken.forEach(network::deliver);
+    taken.forEach(deliver);
     taken.clear();
   }
 }

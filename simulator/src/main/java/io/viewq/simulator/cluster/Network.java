@@ -6,21 +6,26 @@ import io.viewq.group.message.Flow;
 import io.viewq.group.message.Message;
 import io.viewq.group.message.Standing;
 import io.viewq.group.message.Transport;
+import io.viewq.simulator.cluster.SimulatedPeers.Connection;
 import io.viewq.simulator.core.Dice;
 import io.viewq.simulator.core.Scheduler;
 import io.viewq.simulator.core.Trace;
 import io.viewq.simulator.observe.Observation.Acknowledged;
 import io.viewq.simulator.observe.Observation.Promised;
 import io.viewq.simulator.observe.ReplicaId;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The links between nodes. In fair weather each is first in, first out, like a connection. */
+/**
+ * The links between nodes, and the connections that processes open on them. In fair weather a
+ * connection is first in, first out. In any, it ends with either process: see {@link
+ * SimulatedPeers}.
+ */
 public final class Network {
   private static final int LINK_BUFFER_BYTES = 32 << 10;
   private static final int REORDER_MICROS = 30_000;
@@ -131,9 +136,9 @@ public final class Network {
 
   public void mend(NodeId from, NodeId to) {
     Link link = link(from, to);
-    // A transport may lose messages without noticing, so the replica is not always told.
-    if (link.cuts > 0 && --link.cuts == 0 && dice.chance(0.7)) {
-      reconnect(from, to);
+    // A transport may lose messages without noticing, so the connection is not always replaced.
+    if (link.cuts > 0 && --link.cuts == 0 && (dice.chance(0.7) || !areConnected(from, to))) {
+      dial(from, to);
     }
   }
 
@@ -169,26 +174,42 @@ public final class Network {
   /** Hands a packet to whichever process runs at its destination now. */
   public void deliver(Packet packet) {
     printer.print(packet, " (released)");
-    arrive(packet, packet.message().encode());
+    SimulatedPeers receiver = cluster.node(packet.to()).peers();
+    if (receiver != null) {
+      receiver.receiveRegardless(packet.from(), packet.group(), packet.message().encode());
+    }
   }
 
-  Transport transport(ReplicaId sender) {
+  /** Returns what later delivers a packet that is being sent, if its connection lasts so long. */
+  Runnable holdInItsConnection(Packet packet) {
+    Runnable arrive =
+        arrivalOf(cluster.node(packet.from()).peers(), packet, packet.message().encode());
+    return () -> {
+      printer.print(packet, " (released into its connection)");
+      if (arrive != null) {
+        arrive.run();
+      }
+    };
+  }
+
+  Transport transport(SimulatedPeers end, ReplicaId sender) {
     return new Transport() {
       @Override
       public void send(NodeId to, Message message) {
         reportWord(sender, message);
-        Network.this.send(new Packet(sender.node(), to, sender.group(), message));
+        Network.this.send(end, new Packet(sender.node(), to, sender.group(), message));
       }
 
       @Override
       public boolean hasRoom(NodeId to) {
-        return link(sender.node(), to).bytesInFlight < LINK_BUFFER_BYTES;
+        return end.connectionTo(to) != null
+            && link(sender.node(), to).bytesInFlight < LINK_BUFFER_BYTES;
       }
 
       @Override
       public Flow flowTo(NodeId peer) {
         Link in = link(peer, sender.node());
-        if (in.isStuck) {
+        if (in.isStuck || end.connectionTo(peer) == null) {
           return Flow.STUCK;
         }
         return isLateEitherWay(peer) || awaitsFarEcho() ? Flow.BEHIND : Flow.CLEAR;
@@ -248,15 +269,14 @@ public final class Network {
 
   void send(NodeId from, NodeId to, Heartbeat heartbeat) {
     link(from, to).heartbeats++;
-    if (isOpen(from, to) && !dice.chance(weather.lossRate())) {
+    SimulatedPeers receiver = cluster.node(to).peers();
+    if (receiver != null && link(from, to).cuts == 0 && !dice.chance(weather.lossRate())) {
       byte[] bytes = heartbeat.encode();
-      Consumer<NodeProcess> receive =
-          it -> it.receive(from, Heartbeat.decode(ByteBuffer.wrap(bytes)));
-      scheduler.afterMicros(latencyMicros(), () -> cluster.node(to).withProcess(receive));
+      scheduler.afterMicros(latencyMicros(), () -> receiver.receive(from, bytes));
     }
   }
 
-  private void send(Packet packet) {
+  private void send(SimulatedPeers sender, Packet packet) {
     byte[] bytes = packet.message().encode();
     trace.mix(Arrays.hashCode(bytes));
     Link link = link(packet.from(), packet.to());
@@ -264,22 +284,24 @@ public final class Network {
     if (bytes.length > link.mostBytes && !link.isStuck) {
       stick(packet.from(), packet.to());
     }
+    Runnable arrive = arrivalOf(sender, packet, bytes);
     if (isIntercepted(packet)
+        || arrive == null
         || link.isStuck
-        || !isOpen(packet.from(), packet.to())
+        || link.cuts > 0
         || dice.chance(weather.lossRate())) {
       printer.print(packet, " (lost)");
       return;
     }
     if (dice.chance(weather.strayRate())) {
-      carryLate(packet, bytes, strayMicros());
+      carryLate(packet, arrive, strayMicros());
     } else if (dice.chance(weather.reorderRate())) {
-      carryLate(packet, bytes, latencyMicros() + dice.spread(100, REORDER_MICROS));
+      carryLate(packet, arrive, latencyMicros() + dice.spread(100, REORDER_MICROS));
     } else {
-      carryInOrder(link, packet, bytes);
+      carryInOrder(link, packet, bytes.length, arrive);
     }
     if (dice.chance(weather.duplicateRate())) {
-      carryLate(packet, bytes, strayMicros());
+      carryLate(packet, arrive, strayMicros());
     }
   }
 
@@ -289,15 +311,18 @@ public final class Network {
         STUCK_MICROS,
         () -> {
           link(from, to).isStuck = false;
-          reconnect(from, to);
-          reconnect(to, from);
+          dial(from, to);
         });
   }
 
-  private boolean isOpen(NodeId from, NodeId to) {
-    return link(from, to).cuts == 0
-        && cluster.node(from).linksTo(to)
-        && cluster.node(to).linksTo(from);
+  /** Returns what hands a packet to the process at the other end, or null without a connection. */
+  private static @Nullable Runnable arrivalOf(
+      @Nullable SimulatedPeers sender, Packet packet, byte[] bytes) {
+    Connection connection = sender == null ? null : sender.connectionTo(packet.to());
+    if (sender == null || connection == null) {
+      return null;
+    }
+    return () -> connection.endOpposite(sender).receive(sender, packet.group(), bytes);
   }
 
   private boolean isIntercepted(Packet packet) {
@@ -309,54 +334,90 @@ public final class Network {
     return false;
   }
 
-  private void carryInOrder(Link link, Packet packet, byte[] bytes) {
+  private void carryInOrder(Link link, Packet packet, int bytes, Runnable arrive) {
     printer.print(packet, "");
     int generation = link.generation;
-    link.bytesInFlight += bytes.length;
-    long wireMicros =
-        link.bytesPerSecond == 0 ? 0 : 1_000_000L * bytes.length / link.bytesPerSecond;
+    link.bytesInFlight += bytes;
+    long wireMicros = link.bytesPerSecond == 0 ? 0 : 1_000_000L * bytes / link.bytesPerSecond;
     link.idleMicros = Math.max(link.idleMicros, scheduler.nowMicros()) + wireMicros;
     link.lastArrivalMicros = Math.max(link.lastArrivalMicros, link.idleMicros + latencyMicros());
     scheduler.afterMicros(
         link.lastArrivalMicros - scheduler.nowMicros(),
         () -> {
-          link.bytesInFlight -= bytes.length;
+          boolean wasFull = link.bytesInFlight >= LINK_BUFFER_BYTES;
+          link.bytesInFlight -= bytes;
           if (link.generation == generation) {
-            arrive(packet, bytes);
+            arrive.run();
+          }
+          if (wasFull && link.bytesInFlight < LINK_BUFFER_BYTES) {
+            cluster.node(packet.from()).withProcess(it -> it.peers.hasRoomAgain(packet.to()));
           }
         });
   }
 
-  private void carryLate(Packet packet, byte[] bytes, long micros) {
+  private void carryLate(Packet packet, Runnable arrive, long micros) {
     scheduler.afterMicros(
         micros,
         () -> {
           printer.print(packet, " (arrives, " + micros / Scheduler.MICROS_PER_MILLI + " ms late)");
-          arrive(packet, bytes);
+          arrive.run();
         });
   }
 
-  private void arrive(Packet packet, byte[] bytes) {
-    cluster
-        .node(packet.to())
-        .withProcess(
-            it ->
-                it.receive(packet.from(), packet.group(), Message.decode(ByteBuffer.wrap(bytes))));
+  /**
+   * Opens a connection, in place of any other, if both processes want one and no cut is between.
+   */
+  void dial(NodeId from, NodeId to) {
+    SimulatedPeers one = cluster.node(from).peers();
+    SimulatedPeers other = cluster.node(to).peers();
+    if (one != null && other != null && one.wants(to) && other.wants(from)) {
+      afterHandshake(
+          from,
+          to,
+          () -> {
+            if (one.process.isAlive() && other.process.isAlive()) {
+              Connection connection = new Connection(one, other);
+              one.adopt(connection);
+              other.adopt(connection);
+            }
+          });
+    }
   }
 
-  /** Opens the connections of a process that has just started. */
-  void connect(NodeId node) {
+  /**
+   * Closes one end of a connection. The other hears of that behind the data, or notices silence.
+   */
+  void hangUp(SimulatedPeers end, Connection connection) {
+    SimulatedPeers other = connection.endOpposite(end);
+    Link link = link(end.self, other.self);
+    long behindDataMicros =
+        Math.max(link.lastArrivalMicros - scheduler.nowMicros(), latencyMicros());
+    scheduler.afterMicros(
+        link.cuts > 0 ? STUCK_MICROS : behindDataMicros, () -> other.closed(connection));
+  }
+
+  /**
+   * Closes the connections of a process that has ended.
+   *
+   * @param isSilent whether its machine went with it. If not, peers also find its port closed
+   */
+  void ended(SimulatedPeers end, boolean isSilent) {
     forPeersOf(
-        node,
-        peer -> {
-          reconnect(node, peer);
-          reconnect(peer, node);
-        });
+        end.self, peer -> cluster.node(peer).withProcess(it -> tellOfEnd(it, end, isSilent)));
   }
 
-  /** Tells those who can reach a machine that nothing listens there. */
-  void refuse(NodeId node) {
-    forPeersOf(node, peer -> afterHandshake(peer, node, process -> process.refused(node)));
+  private void tellOfEnd(SimulatedProcess survivor, SimulatedPeers end, boolean isSilent) {
+    SimulatedPeers peers = survivor.peers;
+    if (!isSilent && peers.wants(end.self)) {
+      afterHandshake(peers.self, end.self, () -> peers.refused(end.self));
+    }
+    for (Connection connection : peers.connectionsWith(end)) {
+      if (isSilent) {
+        scheduler.afterMicros(STUCK_MICROS, () -> peers.closed(connection));
+      } else {
+        hangUp(end, connection);
+      }
+    }
   }
 
   void loseInFlightFrom(NodeId node) {
@@ -364,15 +425,16 @@ public final class Network {
     forPeersOf(node, peer -> link(node, peer).generation++);
   }
 
-  private void reconnect(NodeId from, NodeId to) {
-    if (cluster.node(to).isRunning()) {
-      afterHandshake(from, to, process -> process.reconnected(to));
-    }
+  private boolean areConnected(NodeId one, NodeId other) {
+    SimulatedPeers first = cluster.node(one).peers();
+    SimulatedPeers second = cluster.node(other).peers();
+    Connection connection = first == null ? null : first.connectionTo(other);
+    return connection != null && second != null && connection.equals(second.connectionTo(one));
   }
 
-  private void afterHandshake(NodeId from, NodeId to, Consumer<NodeProcess> outcome) {
+  private void afterHandshake(NodeId from, NodeId to, Runnable outcome) {
     if (link(from, to).cuts == 0 && link(to, from).cuts == 0) {
-      scheduler.afterMicros(3 * latencyMicros(), () -> cluster.node(from).withProcess(outcome));
+      scheduler.afterMicros(3 * latencyMicros(), outcome);
     }
   }
 

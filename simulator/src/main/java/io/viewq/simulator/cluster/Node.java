@@ -11,6 +11,7 @@ import io.viewq.group.Status;
 import io.viewq.group.View;
 import io.viewq.group.flush.Consent;
 import io.viewq.group.log.Mark;
+import io.viewq.server.topology.Topology;
 import io.viewq.simulator.core.Dice;
 import io.viewq.simulator.core.World;
 import io.viewq.simulator.disk.SimulatedDisk;
@@ -34,8 +35,7 @@ import org.jspecify.annotations.Nullable;
 /** One machine, with all that outlives a process, and the faults that can befall it. */
 public final class Node {
   /** All that a node had stored at one moment. */
-  public record Image(
-      SimulatedDisk.Image files, List<MemoryStore> stores, List<Assignment> assignments) {}
+  public record Image(SimulatedDisk.Image files, List<MemoryStore> stores, Topology map) {}
 
   /** An image that includes the memory, of which only the witness outlives a process. */
   public record Machine(Image image, Testimony witnessed) {}
@@ -50,7 +50,7 @@ public final class Node {
   private final NodeId id;
 
   /** What the node has heard from the registry. It is on the disk, and shares that disk's fate. */
-  private List<Assignment> assignments;
+  private Topology map;
 
   /** The groups that the node has on record as founded, beside its configuration. */
   private final Set<Integer> founded = new HashSet<>();
@@ -58,7 +58,7 @@ public final class Node {
   /** What is on the data path that the node is not using, if it has ever used two. */
   private @Nullable Image otherPath;
 
-  private @Nullable NodeProcess process;
+  private @Nullable SimulatedProcess process;
   private Runnable onExit = () -> {};
   private Runnable onDiskCrash = this::crash;
   private long runningSinceMillis;
@@ -79,7 +79,7 @@ public final class Node {
     clock = new NodeClock(world.scheduler(), dice);
     disk = new SimulatedDisk(dice.fork().generator());
     stores = new Stores(cluster.setup().groups());
-    assignments = cluster.foundingAssignments;
+    map = cluster.registry().firstMap();
   }
 
   public NodeId id() {
@@ -92,7 +92,7 @@ public final class Node {
 
   /** Returns what the replica last told its application. */
   public Status status(int group) {
-    return host(group).map(GroupHost::status).orElse(Status.STARTING);
+    return observed(group).map(ObservedReplica::status).orElse(Status.STARTING);
   }
 
   /** Returns the running replica's last delivered view. */
@@ -102,17 +102,17 @@ public final class Node {
 
   /** Returns what the running replica says of its group's roster. */
   public Optional<RosterStatus> rosterStatus(int group) {
-    return host(group).map(GroupHost::rosterStatus);
+    return observed(group).map(it -> it.replica().rosterStatus());
   }
 
   /** Whether the running process has a replica of the group, or stores anything of one. */
   public boolean holds(int group) {
-    return process != null && process.tenancy.holds(group);
+    return process != null && (observed(group).isPresent() || process.storage.holds(group));
   }
 
   /** Returns what the node last heard from the registry. */
   public Assignment assignment(int group) {
-    return assignments.get(group);
+    return map.group(group).assignment();
   }
 
   public SimulatedDisk disk() {
@@ -121,17 +121,17 @@ public final class Node {
 
   /** Returns how far the running replica has delivered. */
   public Checkpoint delivered(int group) {
-    return host(group).map(GroupHost::delivered).orElse(Checkpoint.ORIGIN);
+    return observed(group).map(ObservedReplica::delivered).orElse(Checkpoint.ORIGIN);
   }
 
   /** Gives the operator's word, as {@code viewq recover} does, and returns whether it was taken. */
   public boolean recover(int group, Consent consent) {
-    return host(group).map(host -> host.replica().recover(consent)).orElse(false);
+    return observed(group).map(it -> it.replica().recover(consent)).orElse(false);
   }
 
   /** Returns where the replica's log ends, as {@code viewq recover} is told. */
   public Optional<Mark> logEnd(int group) {
-    return host(group).flatMap(host -> host.replica().logEnd());
+    return observed(group).flatMap(it -> it.replica().logEnd());
   }
 
   /** Sets whether there is room for a copy of what a recovery outranks. */
@@ -141,7 +141,7 @@ public final class Node {
 
   /** Has a replica give up its data if it may, which for its group is like a wiped disk. */
   public boolean withdraw(int group) {
-    boolean withdrew = !paused && host(group).filter(it -> it.replica().withdraw()).isPresent();
+    boolean withdrew = !paused && observed(group).filter(it -> it.replica().withdraw()).isPresent();
     if (withdrew) {
       world.trace().fault(id, "withdrawal");
       world.report(new DiskHarmed(id));
@@ -151,7 +151,7 @@ public final class Node {
 
   /** Tells the running process that the group is on record as founded. */
   public void forbidFounding(int group) {
-    host(group).orElseThrow().replica().forbidFounding();
+    observed(group).orElseThrow().replica().forbidFounding();
   }
 
   public boolean hasSeenFounded(int group) {
@@ -167,16 +167,21 @@ public final class Node {
     onExit = listener;
   }
 
-  /** Takes a client's request, which is lost unless a replica of the group runs here. */
+  /** Has the process read a client's request when it next can. It is lost if there is none. */
+  public void onClientThread(Runnable read) {
+    withProcess(running -> running.clients.execute(read));
+  }
+
+  /** Takes a request that has been read, which is lost unless a replica of the group runs here. */
   public void submit(int group, ValidRequest request, Caller caller) {
-    host(group).ifPresent(host -> host.submit(request, caller));
+    withProcess(running -> running.submit(group, request, caller));
   }
 
   /** Whether one replica has run, and never been paused, since that simulated time. */
   public boolean hasRunSince(int group, long millis) {
     return !paused
         && runningSinceMillis < millis
-        && host(group).filter(host -> host.startedMillis() < millis).isPresent();
+        && observed(group).filter(it -> it.startedMillis() < millis).isPresent();
   }
 
   /** Starts the process, unless it is running. */
@@ -185,26 +190,23 @@ public final class Node {
       return;
     }
     try {
-      process = new NodeProcess(this);
+      process = new SimulatedProcess(this);
     } catch (IOException | SimulatedDisk.Crash cause) {
       fail(cause);
       onExit.run();
       return;
     }
     runningSinceMillis = world.scheduler().nowMillis();
-    cluster.network().connect(id);
   }
 
   /** Kills the process. The page cache and the witness stay, and peers find its port closed. */
   public void crash() {
-    if (stop("crash")) {
-      cluster.network().refuse(id);
-    }
+    stop("crash", /* isSilent= */ false);
   }
 
   /** Cuts the power. Unsynced writes and the witness are lost, and peers hear only silence. */
   public void reboot() {
-    stop("reboot");
+    stop("reboot", /* isSilent= */ true);
     disk.losePower();
     witness.reboot();
     clock.reboot();
@@ -213,7 +215,7 @@ public final class Node {
 
   /** Hands the node's work over and then exits, as on SIGTERM. */
   public void retire(int graceMillis) {
-    NodeProcess retiring = process;
+    SimulatedProcess retiring = process;
     if (retiring != null) {
       world.trace().fault(id, "retire");
       retiring.retire();
@@ -269,7 +271,7 @@ public final class Node {
 
   public Image image() {
     world.trace().print(id, () -> "has its disk copied");
-    return new Image(disk.image(), stores.image(), assignments);
+    return new Image(disk.image(), stores.image(), map);
   }
 
   public Machine machine() {
@@ -307,7 +309,7 @@ public final class Node {
   private void empty() {
     disk.wipe();
     stores.putBack(List.of());
-    assignments = cluster.foundingAssignments;
+    map = cluster.registry().firstMap();
     swapped = true;
   }
 
@@ -321,7 +323,7 @@ public final class Node {
   private void putBack(Image image) {
     disk.restore(image.files);
     stores.putBack(image.stores);
-    assignments = image.assignments;
+    map = image.map;
   }
 
   /** Kills the process and damages its disk. */
@@ -365,20 +367,29 @@ public final class Node {
 
   /** Takes the registry's word on each group, however old it is by now. */
   public void learn(List<Assignment> news) {
-    assignments =
-        IntStream.range(0, news.size()).mapToObj(it -> assignment(it).merge(news.get(it))).toList();
+    List<Assignment> known = IntStream.range(0, news.size()).mapToObj(this::assignment).toList();
+    List<Assignment> merged =
+        IntStream.range(0, news.size()).mapToObj(it -> known.get(it).merge(news.get(it))).toList();
+    if (!merged.equals(known)) {
+      map = Registry.mapAfter(map, merged);
+      withProcess(running -> running.host.follow(map));
+    }
   }
 
-  /** A node that is down refuses nobody: what is sent to it may reach its next process. */
-  boolean linksTo(NodeId other) {
-    return process == null || process.tenancy.isNeighbour(other);
+  Topology map() {
+    return map;
   }
 
-  private Optional<GroupHost> host(int group) {
-    return process == null ? Optional.empty() : process.tenancy.host(group);
+  /** Returns the running process's ends of its connections. */
+  @Nullable SimulatedPeers peers() {
+    return process == null ? null : process.peers;
   }
 
-  void withProcess(Consumer<NodeProcess> action) {
+  private Optional<ObservedReplica> observed(int group) {
+    return process == null ? Optional.empty() : process.replicas.of(group);
+  }
+
+  void withProcess(Consumer<SimulatedProcess> action) {
     if (process != null) {
       action.accept(process);
     }
@@ -418,13 +429,13 @@ public final class Node {
     } else {
       world.trace().print(id, () -> "has no " + fault);
     }
-    withProcess(NodeProcess::wake);
+    withProcess(SimulatedProcess::wake);
   }
 
-  private boolean stop(String fault) {
-    NodeProcess stopping = process;
+  private void stop(String fault, boolean isSilent) {
+    SimulatedProcess stopping = process;
     if (stopping == null) {
-      return false;
+      return;
     }
     world.trace().fault(id, fault);
     process = null;
@@ -433,7 +444,7 @@ public final class Node {
     if (dice.chance(0.5)) {
       cluster.network().loseInFlightFrom(id);
     }
+    cluster.network().ended(stopping.peers, isSilent);
     onExit.run();
-    return true;
   }
 }

@@ -3,10 +3,15 @@ package io.viewq.simulator.cluster;
 import io.viewq.group.Assignment;
 import io.viewq.group.Lineup;
 import io.viewq.group.NodeId;
+import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.topology.Member;
+import io.viewq.server.topology.Placement;
+import io.viewq.server.topology.Topology;
 import io.viewq.simulator.core.World;
 import io.viewq.simulator.observe.Observation.Wished;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The hosts' record of where each group lives and should. It stands in for the directory: it never
@@ -16,9 +21,16 @@ public final class Registry {
   private final World world;
   private final List<Assignment> assignments;
 
-  Registry(Setup setup, World world) {
+  private final Topology firstMap;
+
+  Registry(Setup setup, ClusterConfig config, World world) {
     this.world = world;
     assignments = new ArrayList<>(setup.foundingAssignments());
+    List<Member> members =
+        setup.nodes().stream()
+            .map(node -> new Member(node, config.addressOf(node), "", Member.State.ACTIVE))
+            .toList();
+    firstMap = mapOf(1, members, assignments);
   }
 
   public Assignment of(int group) {
@@ -38,5 +50,25 @@ public final class Registry {
 
   List<Assignment> all() {
     return List.copyOf(assignments);
+  }
+
+  Topology firstMap() {
+    return firstMap;
+  }
+
+  /** Returns the map that follows another, and has these assignments. */
+  static Topology mapAfter(Topology last, List<Assignment> assignments) {
+    return mapOf(last.version() + 1, last.nodes(), assignments);
+  }
+
+  /** A map's last group is the directory. It is put on a node that does not exist. */
+  private static Topology mapOf(long version, List<Member> nodes, List<Assignment> assignments) {
+    Assignment directory = Assignment.founding(List.of(new NodeId(nodes.size() + 1)));
+    List<Placement> groups =
+        Stream.concat(assignments.stream(), Stream.of(directory))
+            .map(it -> new Placement(it, it.wish().replicas(), /* founded= */ false))
+            .toList();
+    List<NodeId> ring = nodes.stream().map(Member::node).toList();
+    return new Topology(version, nodes, nodes.size(), ring, groups, List.of());
   }
 }

@@ -5,8 +5,12 @@ import io.viewq.group.Assignment;
 import io.viewq.group.NodeId;
 import io.viewq.group.Tuning;
 import io.viewq.protocol.Zones;
+import io.viewq.server.config.Address;
+import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.config.Protection;
 import io.viewq.simulator.core.Dice;
 import io.viewq.storage.log.LogLimits;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -16,7 +20,7 @@ import java.util.stream.Stream;
  *
  * @param size of each group, which is founded on the first that many nodes
  * @param spares further nodes, to which groups may move
- * @param cacheBytes for each dispatcher
+ * @param cacheBytes for each node's dispatchers together
  * @param saveMillis how often a node makes its stores durable
  * @param linkMicros the usual latency of the network, one way
  * @param syncMicros the usual latency of a disk
@@ -35,6 +39,11 @@ public record Setup(
     int linkMicros,
     int syncMicros,
     List<List<NodeId>> placement) {
+
+  private static final long CLUSTER_ID = 0x5EED;
+
+  /** The checkers count on no run outlasting this, and one waits for a session to expire. */
+  private static final Duration KEEP_FINISHED = Duration.ofDays(2);
 
   /** A cluster without spare nodes. */
   public Setup(
@@ -131,6 +140,18 @@ public record Setup(
 
   public List<NodeId> nodes() {
     return IntStream.rangeClosed(1, size + spares).mapToObj(NodeId::new).toList();
+  }
+
+  /** Returns the settings that all nodes share. Nothing dials their addresses. */
+  ClusterConfig config() {
+    return new ClusterConfig(
+        CLUSTER_ID,
+        nodes().stream().map(node -> new Address(node.toString(), 7400)).toList(),
+        groups,
+        size,
+        Duration.ofMillis(retryWindowMillis),
+        KEEP_FINISHED,
+        Protection.INSECURE);
   }
 
   boolean isPlaced() {

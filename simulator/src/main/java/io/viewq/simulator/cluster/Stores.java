@@ -7,6 +7,7 @@ import io.viewq.storage.disk.DamageException;
 import io.viewq.storage.store.LogStarts;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A node's stores, each with the last durable state to which a crash takes it back. */
@@ -40,6 +41,10 @@ final class Stores implements SavedState {
     return of(group).checkpoint().index();
   }
 
+  List<Integer> savedGroups() {
+    return IntStream.range(0, groups).filter(group -> savedIndex(group) > 0).boxed().toList();
+  }
+
   @Override
   public void close() {
     live.clear();
@@ -51,10 +56,12 @@ final class Stores implements SavedState {
 
   /** Begins to make a store durable as it is now, and returns the step that finishes that. */
   Runnable beginFlush(int group) {
-    MemoryStore frozen = of(group).copy();
+    MemoryStore store = of(group);
+    MemoryStore frozen = store.copy();
     return () -> {
-      // A snapshot may have been installed meanwhile.
-      if (!Mark.of(durable.get(group).checkpoint()).isAfter(Mark.of(frozen.checkpoint()))) {
+      // The store may have been erased meanwhile, or a snapshot installed.
+      if (store.equals(of(group))
+          && !Mark.of(durable.get(group).checkpoint()).isAfter(Mark.of(frozen.checkpoint()))) {
         durable.set(group, frozen);
       }
     };

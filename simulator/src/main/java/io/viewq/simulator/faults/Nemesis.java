@@ -167,11 +167,11 @@ public final class Nemesis {
         new Interception(
             cluster.network(),
             packet -> packet.to().equals(slow.id()) && packet.message() instanceof Message.Wedge);
-    campaign.after(longestMillis, wedges::release);
+    campaign.after(longestMillis, wedges::releaseIntoConnections);
     ambushes.atNextPromise(
         promiser -> {
           campaign.after(dice.spread(1, 50), () -> forget(cluster.node(promiser)));
-          campaign.after(dice.spread(10, 900), wedges::release);
+          campaign.after(dice.spread(10, 900), wedges::releaseIntoConnections);
         });
     inject(dice.pick(List.of(Fault.POWER_CUT, Fault.ISOLATION)), cluster.sequencer(0).orElse(slow));
   }
@@ -209,7 +209,7 @@ public final class Nemesis {
                 end.apply(packet).equals(node) && types.contains(packet.message().getClass()));
     world.trace().fault(node, "censorship");
     afterAWhile(held::lift);
-    afterAWhile(held::release);
+    afterAWhile(held::releaseIntoConnections);
   }
 
   private void storm() {

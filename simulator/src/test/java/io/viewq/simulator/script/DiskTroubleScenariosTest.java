@@ -10,6 +10,7 @@ import io.viewq.group.NodeId;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.TaskState;
+import io.viewq.protocol.wire.Write;
 import io.viewq.simulator.clients.Call;
 import io.viewq.simulator.clients.Queues;
 import io.viewq.simulator.observe.Operation;
@@ -62,15 +63,20 @@ final class DiskTroubleScenariosTest extends DeviceStory {
 
   @Test
   void threeFullDisksAcknowledgeNothingThatTheyCannotHold() {
+    Write.Builder complete = Verbs.complete(hold("huge", LONG_LEASE));
+    complete.setComplete(
+        complete.getComplete().toBuilder().setResult(Verbs.task("huge", HUGE_BYTES).getPayload()));
     assertEnqueuesAreRefusedButCompletionsGoOn(A, B, C);
+    Operation enqueue = manager.prepare(Verbs.enqueue(Queues.PICK, Verbs.task("refused")));
+    assertThat(story.send(enqueue, D).awaitError()).isEqualTo(ErrorCode.DISK_FULL);
 
-    Call huge = manager.write(D, Verbs.enqueue(Queues.PUT, Verbs.task("huge", HUGE_BYTES)));
+    Call huge = robot.write(D, complete);
     story.runFor(Duration.ofSeconds(10));
     assertThat(story.syncedIndex(D)).isGreaterThan(story.syncedIndex(C));
     assertThat(huge.isDecided()).isFalse();
 
     Stream.of(A, B, C).forEach(node -> story.node(node).setDiskFull(false));
-    assertThat(story.await(huge).hasEnqueued()).isTrue();
+    assertThat(story.await(huge).hasCompleted()).isTrue();
     story.awaitView(ALL);
     assertAnEnqueueIsTakenBy(C);
     story.finish();

@@ -69,6 +69,6 @@ final class DivergenceScenariosTest extends DeviceStory {
         }
       }
     }
-    node.rollBack(new Node.Image(image.files(), List.of(changed), image.assignments()));
+    node.rollBack(new Node.Image(image.files(), List.of(changed), image.map()));
   }
 }

@@ -16,7 +16,6 @@ import java.time.Duration;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A lease would run out during an outage, or soon after it. */
 final class LeaseGraceScenariosTest extends DeviceStory {
@@ -112,12 +111,12 @@ final class LeaseGraceScenariosTest extends DeviceStory {
     story.finish();
   }
 
-  /** The first late word moves each replica's anchor, so the second does not look late. */
-  @ExpectedToFail(
-      value = "the simulator's messages, unlike TCP's, outlive the reboots of both ends",
-      withExceptions = AssertionError.class)
+  /**
+   * If these messages arrived, the first would move each replica's anchor, so that the second did
+   * not look late. But they end with their connections.
+   */
   @Test
-  void afterAnOutageThatLateMessagesHideAcrossTwoReboots() {
+  void afterTwoRebootsWithMessagesStillOnTheirWay() {
     Interception first = story.intercept(packets().from(A).of(Message.Append.class));
     story.runFor(Duration.ofMillis(100));
     first.lift();
@@ -128,11 +127,11 @@ final class LeaseGraceScenariosTest extends DeviceStory {
     story.runFor(Duration.ofSeconds(9));
     Interception apart = story.intercept(packets().of(Message.Probe.class));
     story.start(B, C, D, E);
-    first.release();
+    first.releaseIntoConnections();
     story.runFor(Duration.ofMillis(100));
     story.reboot(B, C, D, E);
     story.start(B, C, D, E);
-    second.release();
+    second.releaseIntoConnections();
     story.runFor(Duration.ofMillis(100));
     apart.lift();
     story.start(A);

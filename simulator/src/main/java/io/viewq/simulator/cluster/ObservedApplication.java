@@ -24,16 +24,17 @@ import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Reports a replica's calls as it makes them, and carries them to its dispatcher's lane. */
-final class ApplicationBridge implements Application {
-  private final NodeProcess process;
+/** Reports a replica's calls as it makes them, and gives its state transfers the disk's delays. */
+final class ObservedApplication implements Application {
+  private final SimulatedProcess process;
   private final World world;
   private final ReplicaId id;
   private final Application target;
   private Status status = Status.STARTING;
   private Checkpoint delivered;
 
-  ApplicationBridge(NodeProcess process, ReplicaId id, Application target, Checkpoint saved) {
+  ObservedApplication(
+      SimulatedProcess process, ReplicaId id, Application target, Checkpoint saved) {
     this.process = process;
     this.world = process.node.world;
     this.id = id;
@@ -56,7 +57,7 @@ final class ApplicationBridge implements Application {
     world.report(new Delivered(id, labelled.sender(), labels, delivered));
     List<ByteBuffer> messages = labelled.messages().stream().map(Labels::strip).toList();
     Delivery delivery = new Delivery(labelled.sender(), labelled.local(), messages, delivered);
-    process.applying.execute(() -> target.deliver(delivery));
+    target.deliver(delivery);
   }
 
   @Override
@@ -68,37 +69,37 @@ final class ApplicationBridge implements Application {
   public void viewChanged(View view, Checkpoint after) {
     delivered = after;
     world.report(new ViewDelivered(id, view, after));
-    process.applying.execute(() -> target.viewChanged(view, after));
+    target.viewChanged(view, after);
   }
 
   @Override
   public void barrierPassed(long barrier) {
     world.report(new BarrierPassed(id, barrier));
-    process.applying.execute(() -> target.barrierPassed(barrier));
+    target.barrierPassed(barrier);
   }
 
   @Override
   public void statusChanged(Status changed) {
     status = changed;
     world.report(new StatusChanged(id, changed));
-    process.applying.execute(() -> target.statusChanged(changed));
+    target.statusChanged(changed);
   }
 
   @Override
   public CompletableFuture<Snapshot> snapshot() {
     world.trace().reach("snapshot taken");
-    return callOn(process.applying, () -> target.snapshot().thenApply(SlowSnapshot::new));
+    return mustSucceed(process.ordering, target.snapshot().thenApply(SlowSnapshot::new));
   }
 
   @Override
   public CompletableFuture<Restore> restore(Checkpoint checkpoint) {
-    return callOn(
-        process.applying,
-        () -> target.restore(checkpoint).thenApply(it -> new SlowRestore(it, checkpoint)));
+    return mustSucceed(
+        process.ordering,
+        target.restore(checkpoint).thenApply(it -> new SlowRestore(it, checkpoint)));
   }
 
   /** Nothing here makes a future fail, so one that does ends the run and is not swallowed. */
-  private <T> CompletableFuture<T> callOn(Lane lane, Supplier<CompletableFuture<T>> call) {
+  private static <T> CompletableFuture<T> mustSucceed(Lane lane, CompletableFuture<T> step) {
     CompletableFuture<T> result = new CompletableFuture<>();
     BiConsumer<T, @Nullable Throwable> finish =
         (value, failure) ->
@@ -109,11 +110,14 @@ final class ApplicationBridge implements Application {
                   }
                   result.complete(value);
                 });
-    lane.execute(
-        () -> {
-          var _ = call.get().whenComplete(finish);
-        });
+    var _ = step.whenComplete(finish);
     return result;
+  }
+
+  private <T> CompletableFuture<T> onDisk(Supplier<CompletableFuture<T>> call) {
+    Lane lane = process.storing;
+    return mustSucceed(
+        lane, CompletableFuture.completedFuture(call).thenComposeAsync(Supplier::get, lane));
   }
 
   private final class SlowSnapshot implements Snapshot {
@@ -130,7 +134,7 @@ final class ApplicationBridge implements Application {
 
     @Override
     public CompletableFuture<Optional<byte[]>> next() {
-      return callOn(process.storing, snapshot::next);
+      return onDisk(snapshot::next);
     }
 
     @Override
@@ -150,15 +154,14 @@ final class ApplicationBridge implements Application {
 
     @Override
     public CompletableFuture<Void> write(byte[] chunk) {
-      return callOn(process.storing, () -> restore.write(chunk));
+      return onDisk(() -> restore.write(chunk));
     }
 
     @Override
     public CompletableFuture<Void> commit() {
       delivered = checkpoint;
       world.report(new Installing(id, checkpoint));
-      CompletableFuture<Void> committed =
-          callOn(process.storing, () -> restore.commit().thenRun(this::makeDurable));
+      CompletableFuture<Void> committed = onDisk(() -> restore.commit().thenRun(this::makeDurable));
       // The replica may give up multicasts until it has heard of this, which it does first.
       CompletableFuture<Void> heard = new CompletableFuture<>();
       var _ =

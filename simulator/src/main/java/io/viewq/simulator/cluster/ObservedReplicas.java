@@ -1,0 +1,55 @@
+package io.viewq.simulator.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import io.viewq.group.Application;
+import io.viewq.group.Checkpoint;
+import io.viewq.group.Group;
+import io.viewq.group.GroupConfig;
+import io.viewq.group.local.Environment;
+import io.viewq.group.replica.Replica;
+import io.viewq.server.host.ReplicaTap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** The replicas that a process's host runs, as it starts and stops them. */
+final class ObservedReplicas implements ReplicaTap {
+  private final SimulatedProcess process;
+  private final Map<Integer, ObservedReplica> running = new TreeMap<>();
+
+  ObservedReplicas(SimulatedProcess process) {
+    this.process = process;
+  }
+
+  Optional<ObservedReplica> of(int group) {
+    return Optional.ofNullable(running.get(group));
+  }
+
+  @Override
+  public Replica start(
+      int group,
+      GroupConfig config,
+      Environment environment,
+      Application application,
+      Checkpoint saved) {
+    ObservedReplica started =
+        new ObservedReplica(process, group, config, environment, application, saved);
+    running.put(group, started);
+    return started.replica();
+  }
+
+  @Override
+  public Group inputOf(int group, Replica replica) {
+    return requireNonNull(running.get(group));
+  }
+
+  @Override
+  public void evicted(int group) {
+    requireNonNull(running.remove(group)).evicted();
+  }
+
+  void stop() {
+    running.values().forEach(ObservedReplica::stopped);
+  }
+}

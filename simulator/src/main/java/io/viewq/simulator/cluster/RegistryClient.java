@@ -1,0 +1,93 @@
+package io.viewq.simulator.cluster;
+
+import io.viewq.group.Assignment;
+import io.viewq.server.directory.MapSource;
+import io.viewq.server.directory.Register;
+import io.viewq.server.topology.Change;
+import io.viewq.server.topology.Topology;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A process's dealings with the {@link Registry}, whose news comes late and out of order. It never
+ * delays or forbids a founding, so that only the groups' own rules prevent a second one.
+ */
+final class RegistryClient implements MapSource {
+  private static final int POLL_MILLIS = 100;
+
+  private final SimulatedProcess process;
+  private final Node node;
+  private final Registry registry;
+
+  RegistryClient(SimulatedProcess process) {
+    this.process = process;
+    this.node = process.node;
+    this.registry = node.cluster.registry();
+  }
+
+  void start() {
+    if (!node.cluster.setup().isPlaced()) {
+      process.newCpuLane().every(POLL_MILLIS, this::poll);
+    }
+  }
+
+  private void poll() {
+    if (node.reachesRegistry()) {
+      List<Assignment> news = registry.all();
+      Runnable hear = () -> process.ifAlive(() -> node.learn(news));
+      node.world.scheduler().afterMillis(node.dice.spread(1, 5 * POLL_MILLIS), hear);
+    }
+  }
+
+  @Override
+  public Topology map() {
+    return node.map();
+  }
+
+  @Override
+  public Topology firstMap() {
+    return registry.firstMap();
+  }
+
+  @Override
+  public boolean isInTouch() {
+    return true;
+  }
+
+  @Override
+  public void report(Change.Report report) {
+    if (node.reachesRegistry() && report instanceof Change.Moved moved) {
+      registry.record(moved.group(), moved.lineup());
+    }
+  }
+
+  @Override
+  public boolean forbidsFounding(int group) {
+    return false;
+  }
+
+  @Override
+  public Optional<String> foundingAwaits(int group, Topology followed) {
+    return Optional.empty();
+  }
+
+  @Override
+  public boolean mayHaveSeenMoves() {
+    return false;
+  }
+
+  @Override
+  public boolean keepsSeedCurrent() {
+    return true;
+  }
+
+  @Override
+  public Register seat(Register.Seat seat) {
+    throw new IllegalStateException("no simulated node has a seat in the directory");
+  }
+
+  @Override
+  public void unseat(Runnable then) {
+    throw new IllegalStateException("no simulated node has a seat in the directory");
+  }
+}

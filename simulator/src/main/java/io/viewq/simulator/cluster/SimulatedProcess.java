@@ -1,0 +1,152 @@
+package io.viewq.simulator.cluster;
+
+import io.viewq.dispatch.Caller;
+import io.viewq.dispatch.DispatchConfig;
+import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.group.EntryMemory;
+import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.config.MemoryPlan;
+import io.viewq.server.config.NodeConfig;
+import io.viewq.server.host.Host;
+import io.viewq.server.host.HostThreads;
+import io.viewq.server.host.HostTuning;
+import io.viewq.server.host.HostedGroup;
+import io.viewq.server.host.Surroundings;
+import io.viewq.server.relay.Refusals;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One run of the server on a node: the real {@link Host}, in simulated surroundings. */
+final class SimulatedProcess {
+  private static final int USUAL_CPU_MICROS = 40;
+  private static final MemoryPlan MEMORY = new MemoryPlan(4L << 30);
+
+  final Node node;
+  final Lane ordering;
+  final Lane detecting;
+  final Lane storing;
+  final Lane clients;
+  final SimulatedStorage storage;
+  final SimulatedPeers peers;
+  final ObservedReplicas replicas;
+  final Host host;
+  private final List<Lane> lanes = new ArrayList<>();
+  private boolean alive;
+  private boolean retiring;
+
+  SimulatedProcess(Node node) throws IOException {
+    this.node = node;
+    ordering = newCpuLane();
+    detecting = newCpuLane();
+    clients = newCpuLane();
+    storing = newDiskLane();
+    int applyMicros = node.dice.chance(0.1) ? node.dice.spread(100, 10_000) : USUAL_CPU_MICROS;
+    SimulatedWorkers appliers = new SimulatedWorkers(newLane(Lane.Kind.CPU, applyMicros));
+    storage = new SimulatedStorage(this);
+    peers = new SimulatedPeers(this);
+    replicas = new ObservedReplicas(this);
+    RegistryClient maps = new RegistryClient(this);
+    host =
+        new Host(
+            new Surroundings(
+                new NodeConfig(node.id(), node.cluster.config),
+                drawTuning(),
+                new HostThreads(ordering, detecting, appliers, newCpuLane()),
+                peers,
+                storage,
+                maps,
+                new SimulatedFoundings(this),
+                node.clock,
+                () -> node.dice.fork().generator(),
+                node.dice.generator().nextLong(),
+                replicas,
+                node::fail));
+    maps.start();
+    alive = true;
+    wake();
+  }
+
+  private HostTuning drawTuning() {
+    Setup setup = node.cluster.setup();
+    // Half of the pools are small enough for groups to take turns, and to read entries again.
+    long poolBytes = node.dice.chance(0.5) ? setup.tuning().windowBytes() : 64 << 20;
+    return new HostTuning(
+        MEMORY,
+        new EntryMemory(poolBytes, poolBytes, poolBytes),
+        setup.cacheBytes(),
+        setup.tuning(),
+        this::drawDispatch,
+        /* transferSlots= */ 1,
+        setup.saveMillis());
+  }
+
+  private DispatchConfig drawDispatch(int group, long cacheBytes) {
+    ClusterConfig cluster = node.cluster.config;
+    return new DispatchConfig(
+        cluster.id(),
+        group,
+        cluster.retryWindow().toMillis(),
+        cluster.keepFinished().toMillis(),
+        node.cluster.setup().entryLimits(),
+        cacheBytes,
+        // Its entries are small, so it would otherwise never crash with rows spilled.
+        /* overrunBytes= */ node.dice.chance(0.5) ? 0 : DispatchConfig.OVERRUN_BYTES,
+        /* hashSalt= */ node.dice.generator().nextLong());
+  }
+
+  Lane newCpuLane() {
+    return newLane(Lane.Kind.CPU, USUAL_CPU_MICROS);
+  }
+
+  Lane newDiskLane() {
+    return newLane(Lane.Kind.DISK, node.cluster.setup().syncMicros());
+  }
+
+  private Lane newLane(Lane.Kind kind, int usualMicros) {
+    Lane lane = new Lane(this, kind, usualMicros);
+    lanes.add(lane);
+    return lane;
+  }
+
+  /** For the clients' lane. The request is lost unless a replica of the group runs here. */
+  void submit(int group, ValidRequest request, Caller caller) {
+    HostedGroup hosted = host.group(group);
+    if (hosted != null && !hosted.offer(request, caller)) {
+      caller.reply(Refusals.OVERLOADED);
+    }
+  }
+
+  boolean isAlive() {
+    return alive;
+  }
+
+  boolean mayRun(Lane.Kind kind) {
+    return alive && !node.isBlocked(kind);
+  }
+
+  void ifAlive(Runnable action) {
+    if (alive) {
+      action.run();
+    }
+  }
+
+  void wake() {
+    lanes.forEach(Lane::resume);
+  }
+
+  void stop() {
+    alive = false;
+    storage.stop();
+    replicas.stop();
+  }
+
+  boolean isRetiring() {
+    return retiring;
+  }
+
+  void retire() {
+    retiring = true;
+    var _ = host.retire();
+  }
+}

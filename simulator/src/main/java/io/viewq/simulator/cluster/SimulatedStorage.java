@@ -1,0 +1,173 @@
+package io.viewq.simulator.cluster;
+
+import io.viewq.dispatch.DiskRoom;
+import io.viewq.dispatch.store.Store;
+import io.viewq.simulator.observe.Observation.Erased;
+import io.viewq.simulator.observe.ReplicaId;
+import io.viewq.storage.DataDirectory;
+import io.viewq.storage.DiskSpace;
+import io.viewq.storage.NodeDisk;
+import io.viewq.storage.OutrankedCopies;
+import io.viewq.storage.disk.DiskFullException;
+import io.viewq.storage.identity.Owner;
+import io.viewq.storage.log.LogHost;
+import java.io.IOException;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+
+/** The real log on a simulated disk, and stores in memory. The disk is either full or roomy. */
+final class SimulatedStorage implements NodeDisk, DiskSpace {
+  private static final long ROOM_BYTES = 1L << 40;
+
+  private final Node node;
+  private final Lane storing;
+  private final DataDirectory directory;
+
+  /** The groups whose stores this process has used, and so may have to flush. */
+  private final SortedSet<Integer> inUse = new TreeSet<>();
+
+  SimulatedStorage(SimulatedProcess process) throws IOException {
+    node = process.node;
+    storing = process.storing;
+    LogHost host =
+        new LogHost(
+            process.ordering,
+            process.newDiskLane(),
+            process.newDiskLane(),
+            process.newDiskLane(),
+            node.clock,
+            node::fail);
+    directory =
+        DataDirectory.open(
+            new DataDirectory.Setup(
+                new Owner("simulated", node.id()),
+                node.disk,
+                node.witness,
+                node.stores,
+                node.dice.fork().generator(),
+                node.cluster.setup().logLimits(),
+                host));
+    node.world.trace().reach("start: " + directory.standing());
+    node.world.trace().print(node.id(), () -> directory.standing() + ": " + directory.reason());
+    node.directoryOpened();
+  }
+
+  @Override
+  public DataDirectory directory() {
+    return directory;
+  }
+
+  @Override
+  public Store store(int group) {
+    inUse.add(group);
+    return node.stores.of(group);
+  }
+
+  @Override
+  public SortedSet<Integer> recoveredGroups() {
+    SortedSet<Integer> groups = directory.log().groups();
+    groups.addAll(node.stores.savedGroups());
+    return groups;
+  }
+
+  boolean holds(int group) {
+    return directory.log().groups().contains(group) || node.stores.savedIndex(group) > 0;
+  }
+
+  @Override
+  public CompletableFuture<Void> drop(int group) {
+    CompletableFuture<Void> dropped = new CompletableFuture<>();
+    directory.log().drop(group, () -> eraseStore(group, dropped));
+    return dropped;
+  }
+
+  private void eraseStore(int group, CompletableFuture<Void> done) {
+    node.world.report(new Erased(new ReplicaId(node.id(), group)));
+    storing.execute(
+        () -> {
+          node.stores.erase(group);
+          done.complete(null);
+        });
+  }
+
+  @Override
+  public CompletableFuture<Void> flushStores() {
+    CompletableFuture<Void> flushed = new CompletableFuture<>();
+    inUse.forEach(group -> storing.execute(node.stores.beginFlush(group)));
+    storing.execute(() -> flushed.complete(null));
+    return flushed;
+  }
+
+  /** No copy is kept, since nothing would read it. */
+  @Override
+  public CompletableFuture<String> setAside(
+      int group, OutrankedCopies.Filler state, List<byte[]> undelivered) {
+    CompletableFuture<String> copied = new CompletableFuture<>();
+    storing.execute(
+        () -> {
+          if (node.canSetAside) {
+            copied.complete("the simulated disk");
+          } else {
+            copied.completeExceptionally(new DiskFullException("the copy"));
+          }
+        });
+    return copied;
+  }
+
+  @Override
+  public long diskProgress() {
+    return directory.log().syncs();
+  }
+
+  @Override
+  public boolean isDiskLow() {
+    return node.isDiskFull();
+  }
+
+  @Override
+  public DiskSpace space() {
+    return this;
+  }
+
+  @Override
+  public long storedBytes(int group) {
+    return 0;
+  }
+
+  @Override
+  public boolean isStateInTheWay(int group) {
+    return false;
+  }
+
+  @Override
+  public long roomBytes() {
+    return ROOM_BYTES;
+  }
+
+  @Override
+  public int shortage() {
+    return 0;
+  }
+
+  @Override
+  public boolean isStoreLarge() {
+    return false;
+  }
+
+  @Override
+  public DiskRoom roomOf(int group, int otherShortage) {
+    return DiskRoom.UNLIMITED;
+  }
+
+  void stop() {
+    for (int group : inUse) {
+      // A real store also flushes when it likes, so it can be ahead of what the replica was told.
+      if (node.dice.chance(0.3)) {
+        node.stores.beginFlush(group).run();
+      }
+    }
+    node.stores.close();
+  }
+}
