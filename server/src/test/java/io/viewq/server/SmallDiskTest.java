@@ -1,6 +1,7 @@
 package io.viewq.server;
 
 import static io.viewq.server.TestClusters.await;
+import static java.lang.Integer.parseInt;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -27,7 +28,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
-import java.util.SplittableRandom;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -40,16 +45,29 @@ class SmallDiskTest {
 
   /** Runs the nodes where that file system is mounted. Fails by throwing. */
   static final class Child {
-    private static final int ZONES = 16;
     private static final int TASK_BYTES = 75_000;
-    private static final int TASKS_IN_ZONE = 3 * DISK_BYTES / 2 / ZONES / TASK_BYTES;
 
+    private interface Step {
+      void take(int zone, int task) throws Exception;
+    }
+
+    private final int groups;
+    private final int zones;
+    private final int producers;
+    private final int tasksInZone;
     private final List<Node> nodes = new ArrayList<>();
     private final List<String> sessions = new ArrayList<>();
-    private final SplittableRandom random = new SplittableRandom(1);
+    private final Random random = new Random(1);
+
+    private Child(int groups, int zones, int producers) {
+      this.groups = groups;
+      this.zones = zones;
+      this.producers = producers;
+      tasksInZone = 3 * DISK_BYTES / 2 / zones / TASK_BYTES;
+    }
 
     public static void main(String[] args) throws Exception {
-      new Child().run(Path.of(args[0]));
+      new Child(parseInt(args[1]), parseInt(args[2]), parseInt(args[3])).run(Path.of(args[0]));
       Runtime.getRuntime().halt(0);
     }
 
@@ -60,7 +78,7 @@ class SmallDiskTest {
 
     private void run(Path root) throws Exception {
       Thread.currentThread().setUncaughtExceptionHandler((_, failure) -> halt(failure));
-      ClusterConfig cluster = TestClusters.cluster(3, 8, 3);
+      ClusterConfig cluster = TestClusters.cluster(3, groups, 3);
       for (String disk : List.of("first", "second", "small")) {
         // So little memory that the groups' windows together are more than may wait for the disk.
         MemoryPlan memory = new MemoryPlan(disk.equals("small") ? 64 << 20 : 256 << 20);
@@ -73,7 +91,7 @@ class SmallDiskTest {
                 Child::halt));
       }
       await("ready", () -> nodes.stream().allMatch(node -> node.backend().isReady()));
-      for (int zone = 0; zone < ZONES; zone++) {
+      for (int zone = 0; zone < zones; zone++) {
         OpenSession open = OpenSession.newBuilder().setWorker("w").setKey("k").build();
         sessions.add(
             decide(zone, Request.newBuilder().setOpenSession(open))
@@ -81,21 +99,38 @@ class SmallDiskTest {
                 .getSession());
       }
 
-      for (int task = 1; task <= TASKS_IN_ZONE; task++) {
-        for (int zone = 0; zone < ZONES; zone++) {
-          write(zone, task, Write.newBuilder().setEnqueue(enqueue("t" + task)));
-        }
-      }
+      inEachZone(
+          (zone, task) -> write(zone, task, Write.newBuilder().setEnqueue(enqueue("t" + task))));
       assertThat(nodes.getLast().backend().isReady()).isFalse();
-      for (int task = 1; task <= TASKS_IN_ZONE; task++) {
-        for (int zone = 0; zone < ZONES; zone++) {
-          Cancel cancel = Cancel.newBuilder().setTask("t" + task).build();
-          write(zone, TASKS_IN_ZONE + task, Write.newBuilder().setCancel(cancel));
-        }
-      }
+      inEachZone(
+          (zone, task) -> {
+            Cancel cancel = Cancel.newBuilder().setTask("t" + task).build();
+            write(zone, tasksInZone + task, Write.newBuilder().setCancel(cancel));
+          });
       while (!nodes.getLast().backend().isReady()) {
         Thread.sleep(100);
       }
+    }
+
+    private void inEachZone(Step step) throws Exception {
+      try (ExecutorService pool = Executors.newFixedThreadPool(producers)) {
+        for (int task = 1; task <= tasksInZone; task++) {
+          List<Callable<Void>> round = new ArrayList<>();
+          for (int zone = 0; zone < zones; zone++) {
+            round.add(asCall(step, zone, task));
+          }
+          for (Future<Void> taken : pool.invokeAll(round)) {
+            taken.get();
+          }
+        }
+      }
+    }
+
+    private static Callable<Void> asCall(Step step, int zone, int task) {
+      return () -> {
+        step.take(zone, task);
+        return null;
+      };
     }
 
     private Enqueue enqueue(String id) {
@@ -160,7 +195,13 @@ class SmallDiskTest {
 
   @Test
   void aNodeThatManyBusyGroupsHaveOutgrownGivesSomeUpAndRejoins() throws Exception {
-    runWithSmallDisk(Child.class);
+    runWithSmallDisk(Child.class, "8", "16", "1");
+  }
+
+  /** Each group is then a small part of the disk, and together they fill it within a second. */
+  @Test
+  void soDoesOneThatAllItsGroupsOutgrowAtOnce() throws Exception {
+    runWithSmallDisk(Child.class, "64", "96", "96");
   }
 
   @Test
@@ -168,18 +209,21 @@ class SmallDiskTest {
     runWithSmallDisk(FillingChild.class);
   }
 
-  private void runWithSmallDisk(Class<?> program) throws Exception {
+  private void runWithSmallDisk(Class<?> program, String... arguments) throws Exception {
     Files.createDirectory(root.resolve("small"));
     assumeTrue(startWithSmallDisk("true").waitFor() == 0, "cannot mount a file system");
-    Process child =
-        startWithSmallDisk(
-            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-            "--enable-native-access=ALL-UNNAMED",
-            "-Xmx1g",
-            "-cp",
-            System.getProperty("java.class.path"),
-            program.getName(),
-            root.toString());
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "--enable-native-access=ALL-UNNAMED",
+                "-Xmx1g",
+                "-cp",
+                System.getProperty("java.class.path"),
+                program.getName(),
+                root.toString()));
+    command.addAll(List.of(arguments));
+    Process child = startWithSmallDisk(command.toArray(String[]::new));
     try {
       boolean hasEnded = child.waitFor(5, TimeUnit.MINUTES);
       String output = Files.readString(root.resolve("output"));

@@ -7,6 +7,9 @@ public interface DiskSpace {
   /** Returns the free space, less what has been taken on and is still to be written. */
   long roomBytes();
 
+  /** Returns how much more room the disk needs in order not to be low, or 0. */
+  long lackingBytes();
+
   /** See {@link Reserve#shortageAt}. */
   int shortage();
 

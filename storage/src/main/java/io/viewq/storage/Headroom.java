@@ -13,6 +13,9 @@ import java.nio.ByteBuffer;
  *
  * <p>A start needs that space only until the old files are gone. So it is taken back at once,
  * before whatever has filled the disk takes it, and serves for the next start too.
+ *
+ * <p>Dropping a group also takes space before it frees any, and gets this file's if there is no
+ * other.
  */
 final class Headroom implements Closeable {
   private static final String FILE = Layout.STORE + "/headroom";
@@ -82,6 +85,14 @@ final class Headroom implements Closeable {
       try (DiskFile file = disk.open(FILE)) {
         file.truncate(Math.max(0, file.size() - bytes));
       }
+    }
+  }
+
+  /** Frees all of the file if the disk is full. {@link #keep} takes it back when there is room. */
+  void lendToDrop() throws IOException {
+    if (disk.freeBytes() < START_BYTES) {
+      free(MOST_BYTES);
+      isFull = false;
     }
   }
 

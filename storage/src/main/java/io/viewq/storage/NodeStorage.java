@@ -184,7 +184,9 @@ public final class NodeStorage implements NodeDisk, AutoCloseable {
   public CompletableFuture<Void> drop(int group) {
     CompletableFuture<Void> journalDropped = new CompletableFuture<>();
     directory.log().drop(group, () -> journalDropped.complete(null));
-    return journalDropped.thenCompose(_ -> state.stores().erase(group));
+    CompletableFuture<Void> dropped = journalDropped.thenCompose(_ -> state.stores().erase(group));
+    space.makeWayFor(dropped);
+    return dropped;
   }
 
   @Override

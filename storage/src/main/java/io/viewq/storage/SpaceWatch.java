@@ -11,6 +11,8 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
@@ -59,6 +61,7 @@ public final class SpaceWatch implements DiskSpace, Closeable {
   private final Reserve reserve;
   private final Headroom headroom;
   private final AtomicLong inFlightBytes = new AtomicLong();
+  private final AtomicInteger dropsUnderWay = new AtomicInteger();
   private long roundsRationed;
   private volatile Measurement last;
   private volatile boolean low;
@@ -83,7 +86,11 @@ public final class SpaceWatch implements DiskSpace, Closeable {
         LockSupport.parkNanos(INTERVAL.toNanos());
         last = measure();
         judge();
-        headroom.keep();
+        if (dropsUnderWay.get() > 0) {
+          headroom.lendToDrop();
+        } else {
+          headroom.keep();
+        }
       }
     } catch (IOException e) {
       throw new UncheckedIOException("cannot measure the free space in " + disk, e);
@@ -93,7 +100,7 @@ public final class SpaceWatch implements DiskSpace, Closeable {
   /** Bytes are looked for in the order in which they move, so none is missed on its way. */
   private Measurement measure() throws IOException {
     long writtenBytes = writtenBytes();
-    long unsavedBytes = log.bytesSinceCheckpoint();
+    long unsavedBytes = log.bytesOwedToStore();
     StoreUsage store = stores.usage();
     long freeBytes = disk.freeBytes();
     long roomBytes = freeBytes - unsavedBytes - store.unflushedBytes();
@@ -110,11 +117,25 @@ public final class SpaceWatch implements DiskSpace, Closeable {
     return log.bytesWritten() + stores.bytesTaken();
   }
 
+  /** It takes more to end a shortage than to begin one, so that the answer does not flicker. */
+  private long lowBytes() {
+    StoreUsage store = last.store();
+    return reserve.lowBytes(store.tasks(), store.taskBytes()) + (low ? reserve.bytes() / 4 : 0);
+  }
+
+  @Override
+  public long lackingBytes() {
+    return Math.max(0, lowBytes() - roomBytes());
+  }
+
+  /** Sees to it that a full disk does not hold that drop of a group up. */
+  void makeWayFor(CompletableFuture<Void> drop) {
+    dropsUnderWay.incrementAndGet();
+    var _ = drop.whenComplete((_, _) -> dropsUnderWay.decrementAndGet());
+  }
+
   private void judge() {
-    // It takes more to end a shortage than to begin one, so that the answer does not flicker.
-    long lowBytes =
-        reserve.lowBytes(last.store().tasks(), last.store().taskBytes())
-            + (low ? reserve.bytes() / 4 : 0);
+    long lowBytes = lowBytes();
     boolean nowLow = last.roomBytes() < lowBytes;
     if (nowLow != low) {
       LOG.warn(

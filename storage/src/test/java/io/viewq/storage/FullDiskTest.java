@@ -17,6 +17,7 @@ import io.viewq.storage.disk.DiskFullException;
 import io.viewq.storage.identity.MappedWitness;
 import io.viewq.storage.identity.Owner;
 import io.viewq.storage.identity.Standing;
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -154,6 +155,36 @@ class FullDiskTest {
 
     private static byte[] key(int row) {
       return ByteBuffer.allocate(Integer.BYTES).putInt(row).array();
+    }
+  }
+
+  /** Drops a group when no byte is free. Fails by throwing. */
+  static final class Dropping {
+    private Dropping() {}
+
+    public static void main(String[] args) throws Exception {
+      Path data = Path.of(args[0], "data");
+      try (RealNode node = new RealNode(data, new Owner(args[1], new NodeId(1)))) {
+        node.journal(0).append(1, new byte[1]);
+        node.sync();
+        node.storage
+            .store(0)
+            .write(
+                RealNode.checkpointAt(1), rows -> rows.put(Table.ROWS, new byte[1], new byte[1]));
+        node.storage.flushStores().join();
+        File headroom = data.resolve("store/headroom").toFile();
+        node.runUntil(() -> headroom.length() >= 2 << 20 && Restarted.segments(data) == 2);
+        Path ballast = Path.of(args[0], "ballast");
+        assertThatThrownBy(() -> Files.write(ballast, new byte[DISK_BYTES]))
+            .isInstanceOf(IOException.class);
+
+        CompletableFuture<Void> dropped = node.storage.drop(0);
+        node.runUntil(dropped::isDone);
+        dropped.join();
+
+        Files.delete(ballast);
+        node.runUntil(() -> headroom.length() >= 2 << 20);
+      }
     }
   }
 
@@ -371,6 +402,11 @@ class FullDiskTest {
   @Test
   void writesAndSnapshotsStopInTimeDeletedRowsComeBackAndAFullDiskStarts() throws Exception {
     runOnSmallDisk(Outgrown.class);
+  }
+
+  @Test
+  void aGroupIsDroppedFromAFullDisk() throws Exception {
+    runOnSmallDisk(Dropping.class);
   }
 
   @Test

@@ -35,6 +35,7 @@ final class Allegiance {
   private Phase phase = new Unattached("the replicas restarted");
   private boolean retiring;
   private boolean isTryingDisk;
+  private boolean postponesCopy;
 
   Allegiance(Local local, Search search, SnapshotReceiver receiver) {
     this.local = local;
@@ -142,7 +143,9 @@ final class Allegiance {
   }
 
   void onNeedsSnapshot(Message.NeedsSnapshot needs) {
-    if (needs.epoch().equals(local.state().promised()) && !(phase instanceof Sequencing)) {
+    if (needs.epoch().equals(local.state().promised())
+        && !(phase instanceof Sequencing)
+        && !isCopyPostponed()) {
       if (phase instanceof Flushing) {
         giveUp(local.self() + " was too far behind to take over");
       }
@@ -150,6 +153,21 @@ final class Allegiance {
           needs.donors(),
           phase instanceof Following(Follower follower) ? follower.sequencerStable() : 0);
     }
+  }
+
+  void postponeCopy(boolean postpone) {
+    postponesCopy = postpone;
+    if (isCopyPostponed()) {
+      receiver.postpone();
+    }
+  }
+
+  /** An outdated replica does not wait, since its own state may be what fills the disk. */
+  private boolean isCopyPostponed() {
+    return postponesCopy
+        && !local.log().outline().holdsData()
+        && phase instanceof Following(Follower follower)
+        && follower.isSpared();
   }
 
   /** Goes on from a snapshot of that epoch, which has replaced the log. */

@@ -385,11 +385,19 @@ public final class Replica implements Group {
 
   /**
    * Sets whether a sequencer orders no messages and a follower passes over the entries that it is
-   * sent, for a host that has stopped its journal. A follower still hears its sequencer, whose word
-   * it needs in order to {@link #withdraw}.
+   * sent, for a host whose disk is nearly full. A follower still hears its sequencer, whose word it
+   * needs in order to {@link #withdraw}.
    */
   public void refuseEntries(boolean refuse) {
     local.log().setRefusesEntries(refuse);
+  }
+
+  /**
+   * Sets whether a replica that has no data copies none, for as long as its group can spare it. A
+   * copy that is under way is then given up.
+   */
+  public void postponeCopy(boolean postpone) {
+    allegiance.postponeCopy(postpone);
   }
 
   /**

@@ -201,6 +201,13 @@ public final class SnapshotReceiver {
     }
   }
 
+  /** Ends the transfer under way as one that did not fit, unless it is too late for that. */
+  public void postpone() {
+    if (transfer != null && !isCommitting()) {
+      failed(transfer);
+    }
+  }
+
   private void ask(Transfer current, long chunk) {
     current.sinceRequest.restart();
     local.send(current.donor, new ChunkRequest(current.id, chunk));

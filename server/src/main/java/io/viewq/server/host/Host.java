@@ -74,7 +74,7 @@ public final class Host {
     loop.every(DiskGuard.PERIOD_MILLIS, new DiskGuard(node, suspicions(), groups)::check);
     loop.every(
         LogGuard.PERIOD_MILLIS, new LogGuard(node.log()::isCrowded, suspicions(), groups)::check);
-    loop.every(OverflowGuard.PERIOD_MILLIS, new OverflowGuard(node, suspicions(), groups)::check);
+    loop.every(OverflowGuard.PERIOD_MILLIS, new OverflowGuard(node, ordering, groups)::check);
     loop.every(WaitLog.PERIOD_MILLIS, new WaitLog(groups)::check);
     loop.every(Dispatcher.TICK_MILLIS, tenants::tickDispatchers);
     loop.every(SAMPLE_MILLIS, () -> groups.forEach(HostedGroup::sample));
@@ -204,6 +204,7 @@ public final class Host {
     watches.add(
         DetectorThread.watch(
             "the log's disk", 1, storage::diskProgress, () -> log.oldestWaitMillis() > 0));
+    watches.add(DetectorThread.watch("the paused log", 1, () -> 0, ordering::isRefusingEntries));
     // It always has work, since it ticks.
     watches.add(
         DetectorThread.watch("the ordering thread", 1, ordering.loop()::progress, () -> true));

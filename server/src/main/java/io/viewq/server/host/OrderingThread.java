@@ -19,8 +19,10 @@ import java.util.function.Consumer;
  * replicas that had events, commits the log once and flushes each link once, for all groups.
  */
 final class OrderingThread {
-  /** A paused log may gather this part of the disk's room. */
-  private static final int GATHERED_SHARE = 16;
+  /** What waits for the log must fit on the disk, twice over and beside what the store writes. */
+  private static final int UNSYNCED_SHARE_OF_ROOM = 16;
+
+  private static final long LEAST_UNSYNCED_BYTES = 1 << 20;
 
   private final Scheduler loop;
   private final Peers.Data links;
@@ -29,7 +31,7 @@ final class OrderingThread {
   private final TransferSlots transferSlots;
   private final List<ReplicaHost> replicas = new ArrayList<>();
   private final GroupTable<ReplicaHost> byGroup = new GroupTable<>();
-  private boolean isRefusingEntries;
+  private volatile boolean isRefusingEntries;
 
   OrderingThread(Surroundings node) {
     MemoryPlan plan = node.tuning().memory();
@@ -43,22 +45,24 @@ final class OrderingThread {
           node.log().commit();
           // Each group may be sent a window beyond what it has synced, and all of those together
           // would fill the heap of a node whose disk is slower than the others'.
-          // A log that is paused never drains, and only the sequencers' word lets the node give up
-          // a replica and so end the pause. The links are then read, and the entries passed over.
-          long pendingBytes = node.log().pendingBytes();
-          links.setReading(pendingBytes < plan.unsyncedBytes() || node.log().isPaused());
-          setRefusingEntries(
-              node.log().isPaused() && pendingBytes > mostBytesWhilePaused(node, plan));
+          // Replicas that refuse entries gather none, and need their sequencers' word to withdraw.
+          links.setReading(
+              isRefusingEntries || node.log().pendingBytes() < mostUnsyncedBytes(node, plan));
         });
     loop.every(Replica.TICK_MILLIS, () -> replicas.forEach(host -> host.touch().tick()));
   }
 
-  /** What has gathered is written before a group can be dropped, so it must fit on the disk. */
-  private static long mostBytesWhilePaused(Surroundings node, MemoryPlan plan) {
-    return Math.clamp(node.storage().space().roomBytes() / GATHERED_SHARE, 0, plan.unsyncedBytes());
+  private static long mostUnsyncedBytes(Surroundings node, MemoryPlan plan) {
+    long fittingBytes = node.storage().space().roomBytes() / UNSYNCED_SHARE_OF_ROOM;
+    return Math.min(plan.unsyncedBytes(), Math.max(LEAST_UNSYNCED_BYTES, fittingBytes));
   }
 
-  private void setRefusingEntries(boolean refuse) {
+  /** For any thread. */
+  boolean isRefusingEntries() {
+    return isRefusingEntries;
+  }
+
+  void setRefusingEntries(boolean refuse) {
     if (refuse != isRefusingEntries) {
       isRefusingEntries = refuse;
       replicas.forEach(host -> host.peek().refuseEntries(refuse));

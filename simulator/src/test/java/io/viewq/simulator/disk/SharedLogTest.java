@@ -248,26 +248,6 @@ class SharedLogTest {
   }
 
   @Test
-  void aPausedLogWritesOnlyToDropAGroup() {
-    AtomicBoolean synced = new AtomicBoolean();
-    AtomicBoolean dropped = new AtomicBoolean();
-    machine.log().setPaused(true);
-    journal(BUSY).append(1, new byte[1]);
-    journal(BUSY).sync(() -> synced.set(true));
-    machine.steps(100);
-    assertThat(synced).isFalse();
-
-    machine.log().drop(BUSY, () -> dropped.set(true));
-    machine.steps(100);
-    assertThat(dropped).isTrue();
-
-    long syncs = machine.log().syncs();
-    journal(BUSY).append(1, new byte[1]);
-    machine.steps(100);
-    assertThat(machine.log().syncs()).isEqualTo(syncs);
-  }
-
-  @Test
   void aFailedSyncIsReportedAndNeverAcknowledged() {
     machine.settle();
     AtomicBoolean synced = new AtomicBoolean();

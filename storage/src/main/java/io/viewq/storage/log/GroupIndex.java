@@ -128,6 +128,17 @@ final class GroupIndex {
     return left >= 0;
   }
 
+  /** Estimates the size of the entries after that index. */
+  long bytesAfter(long index) {
+    long bytes = 0;
+    for (int i = spans.size() - 1; i >= 0 && spans.get(i).lastIndex() > index; i--) {
+      Span span = spans.get(i);
+      long entries = span.lastIndex() - span.firstIndex() + 1;
+      bytes += span.payloadBytes() * Math.min(entries, span.lastIndex() - index) / entries;
+    }
+    return bytes;
+  }
+
   /** Returns the position of the first span that ends at that index or later. */
   private int find(long index) {
     int low = 0;

@@ -118,6 +118,11 @@ final class GroupJournal implements Journal {
     this.wantedIndex = wantedIndex;
   }
 
+  /** Estimates the size of the synced entries that the store has yet to save. */
+  long unsavedBytes() {
+    return synced.bytesAfter(savedIndex);
+  }
+
   /** Discards everything. Nothing more may be written, so nothing is carried forward either. */
   void drop() {
     lastEntryMark = queue.add(LogRecord.drop(synced.group()));

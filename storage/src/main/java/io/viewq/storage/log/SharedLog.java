@@ -43,13 +43,9 @@ public final class SharedLog {
   private boolean writing;
   private boolean callingBack;
   private long choresMillis = Long.MIN_VALUE;
-  private boolean paused;
 
   /** The number of a batch that is to be written even if there is no record for it. */
   private long demandedBatch;
-
-  /** The mark of the last record that drops a group, which not even a pause holds back. */
-  private long dropMark;
 
   /** The mark up to which records have been handed to the writer. */
   private long handedMark;
@@ -63,6 +59,7 @@ public final class SharedLog {
   private volatile long syncs;
   private volatile long bytesWritten;
   private volatile long checkpointBegunAtBytes;
+  private volatile long unsavedBytes;
   private volatile boolean outOfSpace;
   private volatile boolean diskLow;
   private volatile boolean crowded;
@@ -105,7 +102,6 @@ public final class SharedLog {
     if (journal != null) {
       journal.drop();
     }
-    dropMark = queue.mark();
     queue.await(
         () -> {
           journals.remove(group);
@@ -120,13 +116,13 @@ public final class SharedLog {
   public void commit() {
     long nowMillis = host.clock().monotonicMillis();
     boolean choresDue = nowMillis >= choresMillis;
-    boolean isDemanded = !writing && syncs < demandedBatch && !paused;
+    boolean isDemanded = !writing && syncs < demandedBatch;
     if (queue.mark() > handedMark || isDemanded) {
       gatheringSinceMillis = Math.min(gatheringSinceMillis, nowMillis);
       waitingSinceMillis = Math.min(waitingSinceMillis, nowMillis);
     }
     pendingBytes = queue.sizeBytes();
-    boolean mayWrite = (!outOfSpace || choresDue) && !(paused && queue.isSynced(dropMark));
+    boolean mayWrite = !outOfSpace || choresDue;
     if (!writing && (queue.sizeBytes() > 0 || isDemanded) && mayWrite) {
       chain.placeFor(BatchHeader.batchBytes(queue.sizeBytes())).ifPresent(this::startBatch);
     }
@@ -147,6 +143,11 @@ public final class SharedLog {
       crowded = reprieve.isOverdrawn(nowMillis) && trimmer.isOldestWanted();
       chain.maintain();
       sizeBytes = chain.sizeBytes();
+      // Counting takes long in a large log, and matters only where space is short.
+      unsavedBytes =
+          isSpaceShort()
+              ? journals.values().stream().mapToLong(GroupJournal::unsavedBytes).sum()
+              : 0;
     }
   }
 
@@ -230,8 +231,15 @@ public final class SharedLog {
     checkpointBegunAtBytes = bytesWritten;
   }
 
-  /** Returns how much has been logged that the store has not begun to save. For any thread. */
-  public long bytesSinceCheckpoint() {
+  /**
+   * Returns how much has been logged that the store has not begun to save. A checkpoint covers only
+   * what has been applied, so where applying lags this is more than came since. For any thread.
+   */
+  public long bytesOwedToStore() {
+    return Math.max(bytesSinceCheckpoint(), unsavedBytes - limits.checkpointBytes());
+  }
+
+  private long bytesSinceCheckpoint() {
     long begunAtBytes = checkpointBegunAtBytes;
     return bytesWritten - begunAtBytes;
   }
@@ -244,15 +252,6 @@ public final class SharedLog {
   /** Stops the node on proof that the log has lost batches, as damage would. For any thread. */
   public void foundOld(String why) {
     host.failed().accept(new DamageException(why));
-  }
-
-  /** Sets whether writes wait, as they would on a full disk. */
-  public void setPaused(boolean paused) {
-    this.paused = paused;
-  }
-
-  public boolean isPaused() {
-    return paused;
   }
 
   /** Sets whether the log should give back all the space that it can. For any thread. */
