@@ -21,7 +21,9 @@ import io.viewq.server.directory.MapSource;
 import io.viewq.server.loop.Alarms;
 import io.viewq.server.loop.Scheduler;
 import io.viewq.server.loop.Workers;
+import io.viewq.server.peer.BadFrameException;
 import io.viewq.server.peer.Peers;
+import io.viewq.server.peer.RelayLinks;
 import io.viewq.storage.DiskSpace;
 import io.viewq.storage.NodeDisk;
 import java.net.InetAddress;
@@ -32,6 +34,7 @@ import org.junit.jupiter.api.Test;
 
 final class ArchitectureTest {
   private static final String HOST = "io.viewq.server.host..";
+  private static final String RELAY = "io.viewq.server.relay..";
 
   private static final JavaClasses CLASSES =
       new ClassFileImporter()
@@ -102,7 +105,7 @@ final class ArchitectureTest {
     noClasses()
         .that()
         .resideInAnyPackage(
-            "io.viewq.group..", "io.viewq.dispatch..", "io.viewq.server.topology..", HOST)
+            "io.viewq.group..", "io.viewq.dispatch..", "io.viewq.server.topology..", HOST, RELAY)
         .should()
         .dependOnClassesThat()
         .haveNameMatching(
@@ -121,12 +124,17 @@ final class ArchitectureTest {
         .check(CLASSES);
   }
 
-  /** The simulator has its own threads, links, disk and map, so the host must not name a node's. */
+  /** The simulator has its own threads, links, disk and map, so these must not name a node's. */
   @Test
-  void theHostReachesTheWorldOnlyThroughItsInterfaces() {
+  void theHostAndTheRelayReachTheWorldOnlyThroughInterfaces() {
     DescribedPredicate<JavaClass> real =
         resideInAnyPackage("io.netty..", "org.rocksdb..")
-            .or(resideInAPackage("io.viewq.server.peer..").and(not(belongToAnyOf(Peers.class))));
+            .or(
+                resideInAPackage("io.viewq.server.peer..")
+                    .and(
+                        not(
+                            belongToAnyOf(
+                                Peers.class, RelayLinks.class, BadFrameException.class))));
     for (Class<?> seam :
         List.of(
             Scheduler.class,
@@ -138,6 +146,11 @@ final class ArchitectureTest {
             FoundedGroups.class)) {
       real = real.or(implement(seam));
     }
-    noClasses().that().resideInAPackage(HOST).should().dependOnClassesThat(real).check(CLASSES);
+    noClasses()
+        .that()
+        .resideInAnyPackage(HOST, RELAY)
+        .should()
+        .dependOnClassesThat(real)
+        .check(CLASSES);
   }
 }

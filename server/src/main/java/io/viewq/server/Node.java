@@ -22,6 +22,7 @@ import io.viewq.server.directory.MapCache;
 import io.viewq.server.directory.MapSeed;
 import io.viewq.server.host.Host;
 import io.viewq.server.host.HostTuning;
+import io.viewq.server.host.HostedReplicas;
 import io.viewq.server.host.ReplicaTap;
 import io.viewq.server.host.Surroundings;
 import io.viewq.server.loop.IoLoop;
@@ -30,6 +31,7 @@ import io.viewq.server.peer.Identity;
 import io.viewq.server.peer.PeerPort;
 import io.viewq.server.peer.Purpose;
 import io.viewq.server.peer.SavedAddresses;
+import io.viewq.server.peer.SocketRelayLinks;
 import io.viewq.server.relay.Router;
 import io.viewq.server.security.LoadingSecurity;
 import io.viewq.server.security.NodeSecurity;
@@ -69,6 +71,7 @@ public final class Node implements AutoCloseable {
   private final Directory directory;
   private final HostRuntime runtime;
   private final Host host;
+  private final SocketRelayLinks relayLinks;
   private final Router router;
   private final Backend backend;
   private final ClientPorts clientPorts;
@@ -173,8 +176,12 @@ public final class Node implements AutoCloseable {
             ReplicaTap.NONE,
             failed);
     host = new Host(surroundings);
-    router = new Router(identity, new HostedReplicas(host), sizing.memory(), clock, failed);
-    closers.push(router::close);
+    IoLoop relay = new IoLoop("relay", failed);
+    closers.push(relay::close);
+    relayLinks = new SocketRelayLinks(identity, relay);
+    router =
+        new Router(
+            config, cache, new HostedReplicas(host), sizing.memory(), clock, relay, relayLinks);
     host.passWaitsTo(router::submit);
     BooleanSupplier takesTokens = security == null ? () -> true : security.tokens()::isCurrent;
     RelayCheck relaying =
@@ -198,7 +205,7 @@ public final class Node implements AutoCloseable {
     clientPorts = ClientPorts.open(listenHost, address.port(), backend, metrics, loops, secured);
 
     runtime.start();
-    router.start();
+    relay.start();
     directory.start(host::follow, this::groupsWithData);
     LOG.info(
         "{} serves {} on {}, the native protocol on port {} and its peers on port {}",
@@ -324,7 +331,7 @@ public final class Node implements AutoCloseable {
       case DATA -> runtime.peers().dataAcceptor();
       case HEARTBEAT -> runtime.peers().heartbeatAcceptor();
       case LIFELINE -> runtime.peers().lifelineAcceptor();
-      case RELAY -> router.acceptor();
+      case RELAY -> relayLinks.acceptor();
       case DIRECTORY -> directory.acceptor();
     };
   }

@@ -6,11 +6,12 @@ import io.viewq.protocol.Requests;
 import io.viewq.protocol.Zones;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
-import io.viewq.server.loop.IoLoop;
 import io.viewq.server.loop.Pauses;
 import io.viewq.server.loop.ReplyBacklog;
+import io.viewq.server.loop.Scheduler;
 import io.viewq.server.peer.BadFrameException;
-import io.viewq.server.peer.Link;
+import io.viewq.server.peer.RelayLinks;
+import io.viewq.server.peer.RelayLinks.End;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -18,8 +19,8 @@ import java.util.Map;
 import java.util.Queue;
 
 /** Serves the requests that one other node passes to this one. It never passes them further. */
-final class Guest implements Link.Listener {
-  private final IoLoop loop;
+final class Guest implements RelayLinks.Listener {
+  private final Scheduler loop;
   private final Replicas replicas;
   private final int groups;
   private final ReplyBacklog backlog;
@@ -35,7 +36,7 @@ final class Guest implements Link.Listener {
   private volatile boolean hasLeft;
 
   Guest(
-      IoLoop loop,
+      Scheduler loop,
       Replicas replicas,
       int groups,
       ReplyBacklog backlog,
@@ -50,7 +51,7 @@ final class Guest implements Link.Listener {
   }
 
   @Override
-  public void received(Link link, ByteBuffer frame) {
+  public void received(End link, ByteBuffer frame) {
     switch (RelayFrame.decode(frame)) {
       case RelayFrame.Ask ask -> serve(link, ask);
       case RelayFrame.Cancel(long id) -> {
@@ -70,13 +71,13 @@ final class Guest implements Link.Listener {
   }
 
   @Override
-  public void closed(Link link) {
+  public void closed(End link) {
     hasLeft = true;
     hasRoomAgain(link);
   }
 
   @Override
-  public void hasRoomAgain(Link link) {
+  public void hasRoomAgain(End link) {
     while (!unsent.isEmpty() && (hasLeft || link.hasRoom())) {
       RelayFrame.Answer answer = unsent.remove();
       backlog.remove(answer.reply());
@@ -86,7 +87,7 @@ final class Guest implements Link.Listener {
     }
   }
 
-  private void send(Link link, RelayFrame.Answer answer) {
+  private void send(End link, RelayFrame.Answer answer) {
     if (ReplyBacklog.isLarge(answer.reply())) {
       unsent.add(answer);
       hasRoomAgain(link);
@@ -95,7 +96,7 @@ final class Guest implements Link.Listener {
     }
   }
 
-  private void serve(Link link, RelayFrame.Ask ask) {
+  private void serve(End link, RelayFrame.Ask ask) {
     Request request = ask.request().request();
     int group = Zones.groupOf(request, groups);
     if (!(ask.insists() ? replicas.holds(group) : replicas.serves(group))) {
@@ -123,7 +124,7 @@ final class Guest implements Link.Listener {
   }
 
   private final class RemoteCaller implements Caller {
-    private final Link link;
+    private final End link;
     private final long id;
 
     /** The request itself is not kept: once it is answered, no share counts it. */
@@ -133,7 +134,7 @@ final class Guest implements Link.Listener {
     private final boolean waits;
     volatile boolean isCancelled;
 
-    RemoteCaller(Link link, long id, Request request, int group, boolean waits) {
+    RemoteCaller(End link, long id, Request request, int group, boolean waits) {
       this.substitute = ReplyBacklog.substituteFor(request);
       this.link = link;
       this.id = id;

@@ -1,20 +1,19 @@
 package io.viewq.server.relay;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.netty.buffer.ByteBuf;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Group;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.server.peer.BadFrameException;
-import io.viewq.server.peer.Link;
+import io.viewq.server.peer.RelayLinks.End;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 
 /** What a relay link carries: a one-byte kind, an id that the asking node chose, and the rest. */
 sealed interface RelayFrame {
-  int HEADER_BYTES = 1 + Long.BYTES;
+  int LONGEST_HEAD_BYTES = 2 + 3 * Long.BYTES;
   long UNSTAMPED = Long.MIN_VALUE;
 
   /**
@@ -44,25 +43,24 @@ sealed interface RelayFrame {
 
   long id();
 
-  default void sendOn(Link link) {
+  default void sendOn(End link) {
     switch (this) {
-      case Ask(_, boolean insists, long waitedMillis, long stampMillis, ValidRequest request) -> {
-        byte[] body = request.request().toByteArray();
-        begin(link, 1, 1 + 2 * Long.BYTES + body.length)
-            .writeBoolean(insists)
-            .writeLong(waitedMillis)
-            .writeLong(stampMillis)
-            .writeBytes(body);
-      }
-      case Cancel _ -> begin(link, 2, 0);
+      case Ask(_, boolean insists, long waitedMillis, long stampMillis, ValidRequest request) ->
+          link.send(
+              head(1)
+                  .put((byte) (insists ? 1 : 0))
+                  .putLong(waitedMillis)
+                  .putLong(stampMillis)
+                  .flip(),
+              request.request().toByteArray());
+      case Cancel _ -> link.send(head(2).flip(), new byte[0]);
       case Answer(_, int sequencer, Reply reply) -> {
-        int room = link.maxFrameBytes() - HEADER_BYTES - Integer.BYTES;
-        byte[] body =
-            (reply.getSerializedSize() <= room ? reply : Refusals.REPLY_TOO_LARGE).toByteArray();
-        begin(link, 3, Integer.BYTES + body.length).writeInt(sequencer).writeBytes(body);
+        ByteBuffer head = head(3).putInt(sequencer).flip();
+        boolean fits = reply.getSerializedSize() <= link.maxFrameBytes() - head.remaining();
+        link.send(head, (fits ? reply : Refusals.REPLY_TOO_LARGE).toByteArray());
       }
-      case Decline _ -> begin(link, 4, 0);
-      case Stamp(_, long millis) -> begin(link, 5, Long.BYTES).writeLong(millis);
+      case Decline _ -> link.send(head(4).flip(), new byte[0]);
+      case Stamp(_, long millis) -> link.send(head(5).putLong(millis).flip(), new byte[0]);
     }
   }
 
@@ -106,7 +104,7 @@ sealed interface RelayFrame {
     }
   }
 
-  private ByteBuf begin(Link link, int kind, int restBytes) {
-    return link.send(HEADER_BYTES + restBytes).writeByte(kind).writeLong(id());
+  private ByteBuffer head(int kind) {
+    return ByteBuffer.allocate(LONGEST_HEAD_BYTES).put((byte) kind).putLong(id());
   }
 }

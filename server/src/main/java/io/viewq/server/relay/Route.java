@@ -4,9 +4,8 @@ import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Clock;
 import io.viewq.group.NodeId;
 import io.viewq.server.peer.BadFrameException;
-import io.viewq.server.peer.Connection;
-import io.viewq.server.peer.Dialer;
-import io.viewq.server.peer.Link;
+import io.viewq.server.peer.RelayLinks;
+import io.viewq.server.peer.RelayLinks.End;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,7 +13,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The errands that are with one other node, and the link to it, which is opened on demand. */
-final class Route implements Dialer.Outcome, Link.Listener {
+final class Route implements RelayLinks.Dialler {
   /** A peer that is down is dialled for so long after it was last wanted, and then forgotten. */
   private static final int WATCH_MILLIS = 5_000;
 
@@ -31,12 +30,12 @@ final class Route implements Dialer.Outcome, Link.Listener {
   }
 
   private final NodeId peer;
-  private final Dialer dialer;
+  private final RelayLinks links;
   private final Clock clock;
   private final Owner owner;
   // All of them have been sent if there is a link, and none if there is not.
   private final Map<Long, Errand> errands = new LinkedHashMap<>();
-  private @Nullable Link link;
+  private @Nullable End link;
   private boolean isDialling;
   private long lastId;
   private long usedMillis;
@@ -45,9 +44,9 @@ final class Route implements Dialer.Outcome, Link.Listener {
   // While this is set, errands go elsewhere at once, and redials find out when to clear it.
   private boolean isDown;
 
-  Route(NodeId peer, Dialer dialer, Clock clock, Owner owner) {
+  Route(NodeId peer, RelayLinks links, Clock clock, Owner owner) {
     this.peer = peer;
-    this.dialer = dialer;
+    this.links = links;
     this.clock = clock;
     this.owner = owner;
     this.sweptMillis = clock.monotonicMillis();
@@ -102,22 +101,22 @@ final class Route implements Dialer.Outcome, Link.Listener {
   }
 
   @Override
-  public void connected(Connection connection) {
+  public void connected(End opened) {
     isDialling = false;
     isDown = false;
-    Link opened = connection.open(this);
+
     link = opened;
     errands.forEach((id, errand) -> send(opened, id, errand, RelayFrame.UNSTAMPED));
   }
 
   @Override
-  public void failed(boolean refused) {
+  public void failed() {
     isDialling = false;
     giveUp().forEach(owner::tryNext);
   }
 
   @Override
-  public void received(Link from, ByteBuffer bytes) {
+  public void received(End from, ByteBuffer bytes) {
     RelayFrame frame = RelayFrame.decode(bytes);
     if (frame instanceof RelayFrame.Ask || frame instanceof RelayFrame.Cancel) {
       throw new BadFrameException("it made a request on a link for answers");
@@ -142,7 +141,7 @@ final class Route implements Dialer.Outcome, Link.Listener {
   }
 
   @Override
-  public void closed(Link ended) {
+  public void closed(End ended) {
     link = null;
     for (Errand errand : giveUp()) {
       if (errand.copyLost()) {
@@ -156,11 +155,11 @@ final class Route implements Dialer.Outcome, Link.Listener {
   private void dial() {
     if (!isDialling) {
       isDialling = true;
-      dialer.dial(peer, this);
+      links.dial(peer, this);
     }
   }
 
-  private void sendAgain(Link to, Errand errand, RelayFrame.Stamp stamp) {
+  private void sendAgain(End to, Errand errand, RelayFrame.Stamp stamp) {
     if (errand.isGone()) {
       errand.end();
     } else {
@@ -169,7 +168,7 @@ final class Route implements Dialer.Outcome, Link.Listener {
     }
   }
 
-  private void send(Link to, long id, Errand errand, long stampMillis) {
+  private void send(End to, long id, Errand errand, long stampMillis) {
     ValidRequest request = errand.request(clock.monotonicMillis());
     new RelayFrame.Ask(id, errand.insists(), errand.waitedMillis(), stampMillis, request)
         .sendOn(to);

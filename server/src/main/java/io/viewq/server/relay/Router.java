@@ -9,14 +9,12 @@ import io.viewq.group.Clock;
 import io.viewq.group.NodeId;
 import io.viewq.protocol.Zones;
 import io.viewq.server.config.MemoryPlan;
+import io.viewq.server.config.NodeConfig;
 import io.viewq.server.loop.Budget;
-import io.viewq.server.loop.IoLoop;
 import io.viewq.server.loop.Pauses;
 import io.viewq.server.loop.ReplyBacklog;
-import io.viewq.server.peer.Dialer;
-import io.viewq.server.peer.Identity;
-import io.viewq.server.peer.PeerPort;
-import io.viewq.server.peer.Purpose;
+import io.viewq.server.loop.Scheduler;
+import io.viewq.server.peer.RelayLinks;
 import io.viewq.server.topology.Topology;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,7 +25,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * hop, to a node whose replica is. Passing on has its own thread and links, so that clients'
  * traffic never delays the ordering of messages. Any thread may use the public methods.
  */
-public final class Router implements AutoCloseable {
+public final class Router {
   /** A claim whose caller has left stops waiting within this time, and a trip. */
   private static final int SWEEP_MILLIS = 20;
 
@@ -52,8 +49,8 @@ public final class Router implements AutoCloseable {
   private final Replicas replicas;
   private final Clock clock;
   private final Pauses pauses;
-  private final IoLoop loop;
-  private final Dialer dialer;
+  private final Scheduler loop;
+  private final RelayLinks links;
   private final Budget budget;
 
   /** Apart from the budget, or they would keep out the very enqueue that would end their wait. */
@@ -70,36 +67,34 @@ public final class Router implements AutoCloseable {
 
   private final Route.Owner owner = new RouteOwner();
 
+  /**
+   * Makes a router whose thread has not started.
+   *
+   * @param map the newest that this node knows
+   */
   public Router(
-      Identity identity,
+      NodeConfig config,
+      Supplier<Topology> map,
       Replicas replicas,
       MemoryPlan memory,
       Clock clock,
-      Consumer<Throwable> failed) {
-    this.self = identity.self();
-    this.groups = identity.config().cluster().groups();
-    this.map = identity.map();
+      Scheduler loop,
+      RelayLinks links) {
+    this.self = config.self();
+    this.groups = config.cluster().groups();
+    this.map = map;
     this.replicas = replicas;
     this.budget = new Budget(memory.relayedBytes());
     this.waitingRoom = new WaitingRoom(Integer.MAX_VALUE, memory.relayedBytes());
     this.backlog = new ReplyBacklog(memory.relayedBytes());
     this.clock = clock;
     this.pauses = new Pauses(clock);
-    this.loop = new IoLoop("relay", failed);
-    this.dialer = new Dialer(identity, Purpose.RELAY, loop);
+    this.loop = loop;
+    this.links = links;
     this.sequencersSeen = new AtomicIntegerArray(groups);
     loop.every(SWEEP_MILLIS, this::sweep);
     loop.every(SWEEP_MILLIS, pauses::tick);
-  }
-
-  public void start() {
-    loop.start();
-  }
-
-  public PeerPort.Acceptor acceptor() {
-    return new PeerPort.Acceptor(
-        loop,
-        connection -> connection.open(new Guest(loop, replicas, groups, backlog, pauses, clock)));
+    links.acceptWith(() -> new Guest(loop, replicas, groups, backlog, pauses, clock));
   }
 
   /** See {@link io.viewq.server.api.Backend#submit}. */
@@ -124,11 +119,6 @@ public final class Router implements AutoCloseable {
   /** Counts the requests for which another node was sought. */
   public long passedOn() {
     return passedOn.sum();
-  }
-
-  @Override
-  public void close() {
-    loop.close();
   }
 
   private void passOn(int group, ValidRequest request, Caller caller) {
@@ -243,7 +233,7 @@ public final class Router implements AutoCloseable {
   }
 
   private Route routeTo(NodeId node) {
-    return routes.computeIfAbsent(node, _ -> new Route(node, dialer, clock, owner));
+    return routes.computeIfAbsent(node, _ -> new Route(node, links, clock, owner));
   }
 
   private void sweep() {

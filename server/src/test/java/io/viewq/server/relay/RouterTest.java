@@ -30,8 +30,10 @@ import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.MemoryPlan;
 import io.viewq.server.config.NodeConfig;
 import io.viewq.server.config.Protection;
+import io.viewq.server.loop.IoLoop;
 import io.viewq.server.peer.Identity;
 import io.viewq.server.peer.PeerPort;
+import io.viewq.server.peer.SocketRelayLinks;
 import io.viewq.server.topology.Placement;
 import io.viewq.server.topology.Topology;
 import java.io.IOException;
@@ -73,6 +75,7 @@ class RouterTest {
     final int number;
     final AtomicLong pausedMillis = new AtomicLong();
     final AtomicReference<Topology> map;
+    final IoLoop loop = new IoLoop("relay", failures::add);
     final Router router;
     final PeerPort port;
     final Set<NodeId> suspected = ConcurrentHashMap.newKeySet();
@@ -90,9 +93,10 @@ class RouterTest {
       this.map = present;
       this.number = number;
       Clock clock = Clock.following(() -> new SystemClock().monotonicMillis() + pausedMillis.get());
-      router = new Router(identity, this, memory, clock, failures::add);
-      port = PeerPort.open(identity, _ -> router.acceptor(), failures::add);
-      router.start();
+      SocketRelayLinks links = new SocketRelayLinks(identity, loop);
+      router = new Router(identity.config(), present::get, this, memory, clock, loop, links);
+      port = PeerPort.open(identity, _ -> links.acceptor(), failures::add);
+      loop.start();
     }
 
     RecordingCaller ask(Request.Builder request) {
@@ -111,7 +115,7 @@ class RouterTest {
 
     void close() {
       port.close();
-      router.close();
+      loop.close();
     }
 
     @Override

@@ -1,15 +1,13 @@
-package io.viewq.server;
+package io.viewq.server.host;
 
 import io.viewq.dispatch.Caller;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.NodeId;
-import io.viewq.server.host.Host;
-import io.viewq.server.host.HostedGroup;
 import io.viewq.server.relay.Refusals;
 import io.viewq.server.relay.Replicas;
 
 /** Shows a host's groups to the router. */
-record HostedReplicas(Host host) implements Replicas {
+public record HostedReplicas(Host host) implements Replicas {
   /** A replica counts as serving through a lapse this short: most likely all are in a flush. */
   private static final int LAPSE_MILLIS = 300;
 

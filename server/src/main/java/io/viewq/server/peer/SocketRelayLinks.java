@@ -1,0 +1,97 @@
+package io.viewq.server.peer;
+
+import static java.util.Objects.requireNonNull;
+
+import io.viewq.group.NodeId;
+import io.viewq.server.loop.IoLoop;
+import java.nio.ByteBuffer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A node's relay connections, on one loop. */
+public final class SocketRelayLinks implements RelayLinks {
+  private final IoLoop loop;
+  private final Dialer dialer;
+  private @Nullable Supplier<Listener> listeners;
+
+  public SocketRelayLinks(Identity identity, IoLoop loop) {
+    this.loop = loop;
+    this.dialer = new Dialer(identity, Purpose.RELAY, loop);
+  }
+
+  @Override
+  public void dial(NodeId peer, Dialler dialler) {
+    dialer.dial(
+        peer,
+        new Dialer.Outcome() {
+          @Override
+          public void connected(Connection connection) {
+            dialler.connected(new SocketEnd(connection.open(new Events(dialler))));
+          }
+
+          @Override
+          public void failed(boolean refused) {
+            dialler.failed();
+          }
+        });
+  }
+
+  @Override
+  public void acceptWith(Supplier<Listener> given) {
+    listeners = given;
+  }
+
+  public PeerPort.Acceptor acceptor() {
+    Supplier<Listener> given = requireNonNull(listeners, "nobody accepts relay links");
+    return new PeerPort.Acceptor(loop, connection -> connection.open(new Events(given.get())));
+  }
+
+  private record SocketEnd(Link link) implements End {
+    @Override
+    public void send(ByteBuffer head, byte[] body) {
+      link.send(head.remaining() + body.length).writeBytes(head).writeBytes(body);
+    }
+
+    @Override
+    public int maxFrameBytes() {
+      return link.maxFrameBytes();
+    }
+
+    @Override
+    public boolean hasRoom() {
+      return link.hasRoom();
+    }
+
+    @Override
+    public boolean isAmidFrame() {
+      return link.isAmidFrame();
+    }
+
+    @Override
+    public void abort() {
+      link.abort();
+    }
+  }
+
+  private record Events(Listener listener) implements Link.Listener {
+    @Override
+    public void received(Link link, ByteBuffer frame) {
+      listener.received(new SocketEnd(link), frame);
+    }
+
+    @Override
+    public void hasRoomAgain(Link link) {
+      listener.hasRoomAgain(new SocketEnd(link));
+    }
+
+    @Override
+    public boolean mayRest() {
+      return listener.mayRest();
+    }
+
+    @Override
+    public void closed(Link link) {
+      listener.closed(new SocketEnd(link));
+    }
+  }
+}
