@@ -67,18 +67,8 @@ final class RegistryClient implements MapSource {
   }
 
   @Override
-  public Optional<String> foundingAwaits(int group, Topology followed) {
+  public Optional<String> foundingAwaits(int group, Topology followed, boolean hasData) {
     return Optional.empty();
-  }
-
-  @Override
-  public boolean mayHaveSeenMoves() {
-    return false;
-  }
-
-  @Override
-  public boolean keepsSeedCurrent() {
-    return true;
   }
 
   @Override

@@ -147,6 +147,11 @@ final class SimulatedStorage implements NodeDisk, DiskSpace {
   }
 
   @Override
+  public long lackingBytes() {
+    return 0;
+  }
+
+  @Override
   public int shortage() {
     return 0;
   }
