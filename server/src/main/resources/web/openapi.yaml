@@ -40,6 +40,13 @@ paths:
             Any text. The same worker and key get the same session again, so draw a new random key
             for each opening, and keep it only for that opening's retries.
           schema: { type: string }
+        - name: Viewq-Replaces
+          in: header
+          description: |
+            The worker's `generation`, or 0 if it has no session. If it has another, the answer is
+            `generation_mismatch`: send the opening again under the same key, with the `generation`
+            in the error. An opening that was given up can then end no later session.
+          schema: { type: integer, minimum: 0 }
       requestBody:
         content:
           application/json:
@@ -487,6 +494,9 @@ paths:
             application/json:
               schema:
                 allOf: [$ref: "#/components/schemas/Ordered", $ref: "#/components/schemas/Holdings"]
+                required: [generation]
+                properties:
+                  generation: { $ref: "#/components/schemas/Generation" }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/zones/{zone}/locks/{lock}:
@@ -1069,6 +1079,7 @@ components:
         | 404 | `task_not_found` | The final result. Nothing changed. |
         | 409 | `stale_token`, `task_unavailable` | The final result. Nothing changed. |
         | 409 | `operation_aborted` | It was resolved as aborted. |
+        | 409 | `generation_mismatch` | The opening changed nothing. Send it again, and replace `generation`. |
         | 409 | `change_refused` | A change of the cluster is mistaken or unsafe. Nothing changed. |
         | 400 | `invalid_request` | This copy was not applied, though an earlier one may have been. The ID is not used up. |
         | 401 | `unauthenticated` | The same. |
@@ -1077,6 +1088,7 @@ components:
         | 405 | `method_not_allowed` | The same. |
         | 408 | `request_timeout` | The same: the request arrived too slowly. |
         | 413 | `too_large` | The same. |
+        | 415 | `unsupported_encoding` | The same: the body is compressed. |
         | 421 | `wrong_cluster` | The same: `Viewq-Cluster` names another cluster. |
         | 422 | `operation_mismatch` | The ID belongs to a different operation. This copy was not applied. |
         | 410 | `session_superseded` | Not applied, and it never will be. |
@@ -1189,6 +1201,10 @@ components:
         token: { $ref: "#/components/schemas/Token" }
         lease_ms: { $ref: "#/components/schemas/Count", description: "In `held`, what remains." }
         lock: { type: string }
+    Generation:
+      type: integer
+      minimum: 0
+      description: The number in the name of the worker's newest session; 0 if none is alive.
     Holdings:
       type: object
       required: [worker, held]
@@ -1256,6 +1272,7 @@ components:
             message: { type: string, description: The cause and what to do. }
             state: { $ref: "#/components/schemas/State" }
             holder: { type: string }
+            generation: { $ref: "#/components/schemas/Generation" }
         position: { $ref: "#/components/schemas/Count" }
         replayed: { const: true }
 

@@ -10,6 +10,8 @@ import io.netty.channel.DefaultChannelPipeline;
 import io.viewq.group.Clock;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.OpenSession;
+import io.viewq.protocol.wire.Request;
 import io.viewq.server.api.FakeBackend.Call;
 import io.viewq.server.api.connection.PortLimits;
 import java.io.IOException;
@@ -23,11 +25,15 @@ import java.util.logging.LogRecord;
 import java.util.logging.Logger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What gathered in the sockets of a node that stood still is old, however late it is read. */
 class AwakeningTest {
   private static final long PAUSE_MILLIS = 60_000;
+  private static final long SHORT_PAUSE_MILLIS = 190;
+  private static final long KERNEL_TICK_MILLIS = 10;
   private static final long STEP_MILLIS = 200;
   private static final int STEPS = 10;
   private static final int NEWCOMERS = 100;
@@ -100,9 +106,6 @@ class AwakeningTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the pause is forgotten while the request waits for its turn",
-      withExceptions = AssertionError.class)
   void aRequestThatIsPipelinedBehindASlowOneIsAsOldAsThePause() throws Exception {
     HttpSocket kept = node.http();
     node.settle();
@@ -119,6 +122,77 @@ class AwakeningTest {
     first.reply(Replies.failure(ErrorCode.NO_QUORUM, "").toBuilder());
 
     assertThat(nextWait()).isEqualTo(PAUSE_MILLIS);
+  }
+
+  @Test
+  void soIsOneThatWasLeftInTheSocketMeanwhile() throws Exception {
+    HttpSocket kept = node.http().send(READ + READ);
+    Call first = node.backend.nextCall();
+    kept.send(READ);
+    Thread.sleep(SHORT_PAUSE_MILLIS);
+
+    first.reply(Replies.failure(ErrorCode.NO_QUORUM, "").toBuilder());
+    node.backend.nextCall().reply(Replies.failure(ErrorCode.NO_QUORUM, "").toBuilder());
+
+    assertThat(nextWait()).isGreaterThanOrEqualTo(SHORT_PAUSE_MILLIS - KERNEL_TICK_MILLIS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 600", "400, 200", "30000, 0"})
+  void aPipelinedRequestAgesWhileItWaitsButNotByAClaimsWait(int waitMillis, long ageMillis)
+      throws Exception {
+    String claim = "{\"queues\":[\"pick\"],\"wait_ms\":%d}".formatted(waitMillis);
+    node.http().send(HttpSocket.write("claim", claim) + READ);
+    Call first = node.backend.nextCall();
+    for (int i = 0; i < 3; i++) {
+      pass(STEP_MILLIS);
+    }
+
+    first.reply(Replies.failure(ErrorCode.NO_QUORUM, "").toBuilder());
+
+    assertThat(nextWait()).isEqualTo(ageMillis);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBareOpeningIsAsOldAsAPauseThatIsTooShortToBeNoticed(boolean isNative) throws Exception {
+    var _ = openInAShortPause(isNative, /* hangsUp= */ false);
+
+    assertThat(nextWait()).isGreaterThanOrEqualTo(SHORT_PAUSE_MILLIS - KERNEL_TICK_MILLIS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void aBareOpeningsCallerIsGoneFromTheStartIfItHasHungUp(boolean isNative, boolean hangsUp)
+      throws Exception {
+    assertThat(openInAShortPause(isNative, hangsUp).get()).isEqualTo(hangsUp);
+  }
+
+  /** Returns whether the caller is gone as it is submitted, before the loop can read on. */
+  private CompletableFuture<Boolean> openInAShortPause(boolean isNative, boolean hangsUp)
+      throws Exception {
+    CompletableFuture<Boolean> isGone = new CompletableFuture<>();
+    node.backend.beforeSubmit = caller -> isGone.complete(caller.isGone());
+    NativeSocket binary = node.greeted();
+    HttpSocket http = node.http();
+    node.settle();
+    CompletableFuture<Void> loopGoesOn = holdLoop();
+    try {
+      if (isNative) {
+        OpenSession.Builder open = OpenSession.newBuilder().setWorker("robot");
+        binary.send(Request.newBuilder().setZone("z").setOpenSession(open));
+      } else {
+        http.send(HttpSocket.write("sessions", "{\"worker\":\"robot\"}"));
+      }
+      if (hangsUp) {
+        binary.close();
+        http.close();
+      }
+      Thread.sleep(SHORT_PAUSE_MILLIS);
+    } finally {
+      loopGoesOn.complete(null);
+    }
+    return isGone;
   }
 
   @Test

@@ -18,6 +18,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 
 /** Hands each request to the test, which replies from its own thread. */
 final class FakeBackend implements Backend {
@@ -42,6 +43,8 @@ final class FakeBackend implements Backend {
   volatile RecoveryOrder lastOrder;
   volatile int mostRequestBytes = Integer.MAX_VALUE;
 
+  volatile Consumer<Caller> beforeSubmit = _ -> {};
+
   /** Runs on the connection's thread after each request, and so holds up its replies. */
   volatile Runnable afterSubmit = () -> {};
 
@@ -59,6 +62,7 @@ final class FakeBackend implements Backend {
 
   @Override
   public void submit(ValidRequest request, Caller caller) {
+    beforeSubmit.accept(caller);
     calls.add(new Call(request.request(), caller));
     afterSubmit.run();
   }

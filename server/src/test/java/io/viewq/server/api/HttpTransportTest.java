@@ -6,14 +6,20 @@ import static io.viewq.server.api.TestPorts.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.protocol.Limits;
+import io.viewq.protocol.Replies;
 import io.viewq.protocol.wire.Claims;
+import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.server.api.FakeBackend.Call;
 import io.viewq.server.api.HttpSocket.Answer;
+import java.time.Instant;
+import java.time.format.DateTimeFormatter;
+import java.time.temporal.ChronoUnit;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class HttpTransportTest {
@@ -168,6 +174,65 @@ class HttpTransportTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"/LONG, a, 413", "/live, LONG, 413", "/live HTTP/1.1 x, a, 400"})
+  void norHasItsRefusalIfItCannotBeRead(String target, String value, int status) throws Exception {
+    String request = head("HEAD " + target, "X: " + value).replace("LONG", "a".repeat(20_000));
+    HttpSocket client = node.http().send(request);
+
+    assertThat(client.receiveHead().status()).isEqualTo(status);
+    assertThat(client.isAtEnd()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/live", "/nowhere", "/v1/zones/z/claim"})
+  void anAnswerHasItsDate(String path) throws Exception {
+    Instant before = Instant.now().truncatedTo(ChronoUnit.SECONDS);
+
+    String date = node.http().get(path).headers().get("Date");
+
+    assertThat(date).matches("\\w{3}, \\d\\d \\w{3} \\d{4} \\d\\d:\\d\\d:\\d\\d GMT");
+    assertThat(DateTimeFormatter.RFC_1123_DATE_TIME.parse(date, Instant::from))
+        .isBetween(before, Instant.now());
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"OVERLOADED", "NO_QUORUM", "DISK_FULL"})
+  void aRefusalThatAsksForARetryHasNoneSoThatAProxyShows(ErrorCode code) throws Exception {
+    HttpSocket client = node.http().send(write("claim", CLAIM));
+
+    node.backend.nextCall().reply(Replies.failure(code, "").toBuilder());
+
+    assertThat(client.receive().headers()).doesNotContainKey("Date");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"gzip", "BR", "identity, deflate"})
+  void aCompressedBodyIsRefusedAsSuch(String coding) throws Exception {
+    String request = head(POST_CLAIM, "Content-Encoding: " + coding, "Content-Length: 2") + "{}";
+
+    Answer answer = node.http().send(request).receive();
+
+    assertThat(answer.error()).isEqualTo("415 unsupported_encoding");
+    assertThat(answer.headers()).containsEntry("Accept-Encoding", "identity");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"identity", "UTF-8"})
+  void aPlainOneIsNot(String coding) throws Exception {
+    String header = "Content-Encoding: " + coding;
+    node.http().send(write("claim", CLAIM).replace("Content-Type", header + "\r\nContent-Type"));
+
+    assertThat(node.backend.nextCall().request().getWrite().hasClaim()).isTrue();
+  }
+
+  @Test
+  void aSemicolonInAQueryIsPartOfItsValue() throws Exception {
+    node.http().send(head("GET /v1/tasks?name=a;limit=1"));
+
+    assertThat(node.backend.nextCall().request().getSearch().getName()).isEqualTo("a;limit=1");
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"", "GET /live HTTP/1.1\r\n\r\n"})
   void aWaitingClaimsCallerIsGoneWithItsConnection(String pipelined) throws Exception {
     HttpSocket client = node.http();
@@ -188,6 +253,9 @@ class HttpTransportTest {
     "[::1]:PORT,,200",
     "localhost:PORT,http://localhost:PORT,200",
     "upstream,,200",
+    "viewq_nodes,,200",
+    "[fe80::1%eth0]:1,,200",
+    "'',,200",
     "queue.example:1,,200",
     "127.0.0.1:PORT,https://evil.example,403",
     "127.0.0.1:PORT,http://127.0.0.1:1,403",
@@ -210,9 +278,14 @@ class HttpTransportTest {
       strings = {
         "GET /live HTTP/1.1\r\n\r\n",
         "GET /live HTTP/1.1\r\nHost: a\r\nhost: a\r\n\r\n",
-        "GET /live HTTP/1.0\r\nHost: a\r\nHost: b\r\n\r\n"
+        "GET /live HTTP/1.0\r\nHost: a\r\nHost: b\r\n\r\n",
+        "GET /live HTTP/1.1\r\nHost: a b\r\n\r\n",
+        "GET /live HTTP/1.1\r\nHost: user@a\r\n\r\n",
+        "GET /live HTTP/1.1\r\nHost: a/b\r\n\r\n",
+        "GET /live HTTP/1.1\r\nHost: a:b\r\n\r\n",
+        "GET /live HTTP/1.1\r\nHost: [::1\r\n\r\n"
       })
-  void aMissingOrRepeatedHostIsRefused(String request) throws Exception {
+  void aMissingRepeatedOrInvalidHostIsRefused(String request) throws Exception {
     Answer answer = node.http().send(request).receive();
 
     assertThat(answer.error()).isEqualTo("400 invalid_request");

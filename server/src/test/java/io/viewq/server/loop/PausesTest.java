@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.group.Clock;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PausesTest {
   private long nowMillis = -5_000_000;
@@ -42,17 +41,6 @@ class PausesTest {
       pause(300);
       assertThat(pauses.waitedMillis()).isLessThan(3_000);
     }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "An opening that waited so briefly passes for new, and can end a newer session.",
-      withExceptions = AssertionError.class)
-  void aPauseThatIsLongerThanAClientsPatienceCounts() {
-    run(50);
-    pause(190);
-
-    assertThat(pauses.waitedMillis()).isEqualTo(190);
   }
 
   private void pause(long millis) {

@@ -249,7 +249,7 @@ public final class NativeConnection extends Connection {
   }
 
   private void serve(Request request) {
-    Exchange exchange = new Exchange(this, request);
+    Exchange exchange = new Exchange(this, request, arrivedMillis());
     Write write = request.getWrite();
     carriesHolders |= Intake.isHolders(request) || write.hasClaim() || write.hasClaimTask();
     if (isThrottled(exchange)) {

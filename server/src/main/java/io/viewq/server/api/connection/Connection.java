@@ -67,6 +67,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
   private final Seats.Seat seat;
   private final @Nullable TlsRecords records;
   private final Outbox outbox;
+  private final InputDate inputDate;
   private ByteBuf input = Unpooled.EMPTY_BUFFER;
   private Phase phase = Phase.SERVING;
   private long countedBytes;
@@ -76,12 +77,6 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
 
   /** How many of the {@link #sweepsAwaitingInput} found that more had come. */
   private int sweepsWithInput;
-
-  /** The {@link Unread#pauseCount} when the socket was last read. */
-  private long readAtPauseCount;
-
-  /** The same, once nothing of that is left. An HTTP request is left until it is answered. */
-  private long emptiedAtPauseCount;
 
   private boolean hasNewInput;
   private boolean hasNewReplies;
@@ -100,6 +95,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     this.seat = Seats.of(channel);
     this.records = channel.pipeline().get(TlsRecords.class);
     this.outbox = new Outbox(channel, this::readerProgressed);
+    this.inputDate = new InputDate(channel, loop.unread(), loop.clock());
   }
 
   /** Whether another request may be in flight. */
@@ -151,6 +147,16 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     return gate;
   }
 
+  /** Returns when the request that is being taken arrived, by the monotonic clock. */
+  protected final long arrivedMillis() {
+    return inputDate.arrivedMillis();
+  }
+
+  /** See {@link InputDate#excuseWait}. */
+  protected final void excuseWait(long beganMillis, long waitMillis) {
+    inputDate.excuseWait(beganMillis, waitMillis);
+  }
+
   /** Returns a buffer with an array and room for so many bytes, to be sent with its batch. */
   protected final ByteBuf output(int bytes) {
     return outbox.reserve(bytes);
@@ -188,6 +194,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public final void channelRead(ChannelHandlerContext context, Object message) {
+    inputDate.noteRead();
     input =
         ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(context.alloc(), input, (ByteBuf) message);
     takeRequests();
@@ -196,7 +203,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
   @Override
   public final void channelReadComplete(ChannelHandlerContext context) {
     hasNewInput = true; // Also if it was only a part of a TLS record.
-    readAtPauseCount = loop.unread().pauseCount();
+    inputDate.noteEndOfRead();
     proceed();
   }
 
@@ -215,9 +222,8 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     fail(cause);
   }
 
-  /** Returns for how long a request that is taken now may have waited for the process to run. */
-  final long waitedMillis() {
-    return loop.unread().waitedMillis(emptiedAtPauseCount);
+  final InputDate inputDate() {
+    return inputDate;
   }
 
   final boolean keepsHoldersWaiting() {
@@ -271,7 +277,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
         () -> {
           takeRequests();
           if (!hasPartialRequest()) {
-            emptiedAtPauseCount = readAtPauseCount;
+            inputDate.noteEmptied();
           }
           noteStranger();
           outbox.send();
@@ -353,7 +359,11 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     } else {
       discardInput();
     }
-    channel.config().setAutoRead(!(input.isReadable() && isFull()));
+    boolean isBackedUp = input.isReadable() && isFull();
+    channel.config().setAutoRead(!isBackedUp);
+    if (isBackedUp) {
+      inputDate.noteLeftUnread();
+    }
     if (keepsHoldersWaiting()) {
       loop.progress().leftUnread(this);
     }

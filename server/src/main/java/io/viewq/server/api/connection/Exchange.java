@@ -29,12 +29,18 @@ public final class Exchange implements Caller {
   /** Whether the connection has answered by itself, so that the real reply is dropped. */
   boolean isCutShort;
 
-  public Exchange(Connection connection, Request request) {
+  /** Takes when the request arrived, by the monotonic clock. */
+  public Exchange(Connection connection, Request request, long arrivedMillis) {
     this.connection = connection;
     this.request = request;
     this.verb = Verb.of(request);
     this.tokenId = connection.gate().tokenId();
-    this.waitedMillis = connection.waitedMillis();
+    InputDate input = connection.inputDate();
+    // A pause too short to be noticed is long enough for a client to give up and open another.
+    boolean isBare = Requests.isBareOpening(request);
+    this.waitedMillis =
+        Math.max(input.waitedMillis(arrivedMillis), isBare ? input.silentMillis() : 0);
+    this.abandoned = isBare && input.hasHungUp();
   }
 
   @Override

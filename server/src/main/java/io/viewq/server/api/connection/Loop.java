@@ -46,6 +46,7 @@ public final class Loop {
   private final PortMetrics metrics;
   private final Arrivals arrivals;
   private final BulkyRequests bulky;
+  private final Clock clock;
   private final Unread unread;
   private final ReadProgress progress;
   private final Set<Connection> connections = new HashSet<>();
@@ -78,6 +79,7 @@ public final class Loop {
     this.metrics = metrics;
     this.arrivals = new Arrivals(thread);
     this.bulky = new BulkyRequests(System::nanoTime, this::afterPass);
+    this.clock = clock;
     this.unread = new Unread(clock);
     long periodNanos = limits.patience().toNanos() / SWEEPS_OF_PATIENCE;
     this.sweeps = thread.scheduleWithFixedDelay(this::sweep, periodNanos, periodNanos, NANOSECONDS);
@@ -111,6 +113,10 @@ public final class Loop {
 
   ReplyBacklog backlog() {
     return backlog;
+  }
+
+  Clock clock() {
+    return clock;
   }
 
   Unread unread() {

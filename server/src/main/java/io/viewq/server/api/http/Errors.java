@@ -34,6 +34,14 @@ final class Errors {
         "The rest of the request did not arrive in time. Send it again.");
   }
 
+  static Response unsupportedEncoding() {
+    return of(
+            HttpResponseStatus.UNSUPPORTED_MEDIA_TYPE,
+            "unsupported_encoding",
+            "The body is compressed. Send it as plain JSON, without Content-Encoding.")
+        .with("Accept-Encoding", "identity");
+  }
+
   static Response changeRefused(String reason) {
     return of(HttpResponseStatus.CONFLICT, "change_refused", reason);
   }

@@ -1,6 +1,7 @@
 package io.viewq.server.api.http;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpVersion;
@@ -21,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The table of paths. One instance serves all of a node's connections. */
@@ -33,6 +35,14 @@ public final class HttpApi {
 
   private static final String BEARER = "Bearer ";
   private static final AsciiString CLUSTER_HEADER = AsciiString.cached("viewq-cluster");
+
+  /** A name or an IP in brackets, and perhaps a port (RFC 3986, 3.2.2). */
+  private static final Pattern HOST =
+      Pattern.compile("(\\[[\\w.~%:-]+]|[\\w.~%!$&'()*+,;=-]*)(:[0-9]*)?");
+
+  /** Other values are passed over, since some clients name their charset in this header. */
+  private static final List<String> COMPRESSIONS =
+      List.of("gzip", "x-gzip", "deflate", "br", "zstd", "compress", "x-compress");
 
   private final String clusterId;
   private final BrowserGuard guard;
@@ -83,6 +93,9 @@ public final class HttpApi {
                   + ", or GET tasks/ID, queues, queues/QUEUE, queues/QUEUE/tasks, locks/LOCK,"
                   + " operations/SESSION:SEQ or workers/WORKER."));
     }
+    if (isCompressed(received)) {
+      return new Route.Done(Errors.unsupportedEncoding());
+    }
     if (received.body().length > BulkyRequests.SMALL_BYTES
         && isBelow(ZONES, target.path())
         && !bulky.admit(envelopeOf(received, target.path()))) {
@@ -106,11 +119,27 @@ public final class HttpApi {
 
   /** A proxy might go by another {@code Host} than the guard does (RFC 9112, 3.2). */
   private static void checkHost(HttpRequest request) throws InvalidRequestException {
-    int hosts = request.headers().getAll(HttpHeaderNames.HOST).size();
+    List<String> named = request.headers().getAll(HttpHeaderNames.HOST);
+    int hosts = named.size();
     if (hosts > 1 || (hosts == 0 && !request.protocolVersion().equals(HttpVersion.HTTP_1_0))) {
       throw InvalidRequestException.invalid(
           "The request has %d Host headers. Send exactly one.".formatted(hosts));
     }
+    if (hosts == 1 && !HOST.matcher(named.getFirst()).matches()) {
+      throw InvalidRequestException.invalid(
+          "The Host header is not valid. Send only a name or an IP, and perhaps a port.");
+    }
+  }
+
+  private static boolean isCompressed(Received received) {
+    HttpHeaders headers = received.head().headers();
+    return received.body().length > 0
+        && headers.contains(HttpHeaderNames.CONTENT_ENCODING)
+        && COMPRESSIONS.stream()
+            .anyMatch(
+                coding ->
+                    headers.containsValue(
+                        HttpHeaderNames.CONTENT_ENCODING, coding, /* ignoreCase= */ true));
   }
 
   /** Finds the paths that need no token, since load balancers and new browsers have none. */

@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 /** One HTTP connection. It serves one request at a time, so pipelined ones keep their order. */
 public final class HttpConnection extends Connection {
   private static final byte[] CONTINUE = "HTTP/1.1 100 Continue\r\n\r\n".getBytes(US_ASCII);
+  private static final ByteBuf HEAD = Unpooled.wrappedBuffer("HEAD ".getBytes(US_ASCII));
 
   /** By default nginx gives up on a request after 60 s, and then takes its node for dead. */
   private static final int LONGEST_WAIT_MILLIS = 55_000;
@@ -54,6 +55,10 @@ public final class HttpConnection extends Connection {
   private @Nullable HttpRequest current;
 
   private int currentHeadBytes;
+  private long currentArrivedMillis;
+
+  /** Whether the latest request is a HEAD. That is known also of one that cannot be parsed. */
+  private boolean isHead;
 
   /** That request, if it is a claim that may wait. */
   private @Nullable Exchange waiting;
@@ -102,6 +107,11 @@ public final class HttpConnection extends Connection {
       }
       reader = newReader();
     }
+    if (reader.heldBytes() == 0) { // The first line stays in the input until it is whole.
+      isHead =
+          input.readableBytes() >= HEAD.readableBytes()
+              && ByteBufUtil.equals(input, input.readerIndex(), HEAD, 0, HEAD.readableBytes());
+    }
     try {
       Received received = reader.read(input);
       if (received != null) {
@@ -128,6 +138,9 @@ public final class HttpConnection extends Connection {
 
   @Override
   protected void answer(Exchange exchange, Reply reply) {
+    if (exchange.waits()) {
+      excuseWait(currentArrivedMillis, exchange.request().getWrite().getWaitMs());
+    }
     respond(ReplyJson.responseTo(reply));
   }
 
@@ -171,6 +184,7 @@ public final class HttpConnection extends Connection {
 
   private void serve(Received received) {
     current = received.head();
+    currentArrivedMillis = arrivedMillis();
     if (received.isDiscarded()) {
       loop().metrics().refused(Port.HTTP, ErrorCode.OVERLOADED);
       noteRefusal(current);
@@ -208,7 +222,7 @@ public final class HttpConnection extends Connection {
 
   private void submit(Request request) throws InvalidRequestException {
     ValidRequest valid = gate().permit(ValidRequest.of(request).waitingAtMost(LONGEST_WAIT_MILLIS));
-    Exchange exchange = new Exchange(this, request);
+    Exchange exchange = new Exchange(this, request, currentArrivedMillis);
     waiting = exchange.waits() ? exchange : null;
     backend.submit(valid, loop().intake().watch(request, exchange));
   }
@@ -244,7 +258,6 @@ public final class HttpConnection extends Connection {
     if (request != null && !HttpUtil.isKeepAlive(request)) {
       finish();
     }
-    boolean isHead = request != null && request.method().equals(HttpMethod.HEAD);
     Response stamped = api.stamped(response, backend.mapVersion());
     byte[] head =
         (request == null ? stamped : OperationId.echo(request, stamped)).head(isServing());

@@ -30,15 +30,19 @@ public final class ReplyJson {
   static Response responseTo(Reply reply) {
     HttpResponseStatus status = statusOf(reply);
     Response response = Response.json(status, json -> reply(json, reply));
-    if (status.equals(HttpResponseStatus.TOO_MANY_REQUESTS)
-        || status.equals(HttpResponseStatus.SERVICE_UNAVAILABLE)
-        || status.equals(HttpResponseStatus.INSUFFICIENT_STORAGE)) {
+    if (asksToRetryAfter(status)) {
       long seconds = Math.ceilDiv(reply.getFailure().getRetryAfterMs(), MILLIS_PER_SECOND);
       return response.with("Retry-After", Long.toString(Math.max(1, seconds)));
     }
     return status.equals(HttpResponseStatus.UNAUTHORIZED)
         ? response.with("WWW-Authenticate", "Bearer")
         : response;
+  }
+
+  static boolean asksToRetryAfter(HttpResponseStatus status) {
+    return status.equals(HttpResponseStatus.TOO_MANY_REQUESTS)
+        || status.equals(HttpResponseStatus.SERVICE_UNAVAILABLE)
+        || status.equals(HttpResponseStatus.INSUFFICIENT_STORAGE);
   }
 
   private static HttpResponseStatus statusOf(Reply reply) {

@@ -40,6 +40,7 @@ record Response(HttpResponseStatus status, String headers, byte[] body) {
             + " "
             + status.reasonPhrase()
             + "\r\n"
+            + DateHeader.lineFor(status)
             + headers
             + "Content-Length: "
             + body.length

@@ -23,7 +23,8 @@ record Target(List<String> path, Map<String, String> query) {
   /** Takes the target as Netty gives it: with one character for each byte. */
   static Target parse(String uri) throws InvalidRequestException {
     String local = uri.startsWith("/") ? uri : SCHEME_AND_HOST.matcher(uri).replaceFirst("");
-    QueryStringDecoder decoder = new QueryStringDecoder(local, ISO_8859_1);
+    QueryStringDecoder decoder =
+        QueryStringDecoder.builder().charset(ISO_8859_1).semicolonIsNormalChar(true).build(local);
     try {
       return new Target(segments(decoder.rawPath()), parameters(decoder));
     } catch (IllegalArgumentException e) {
