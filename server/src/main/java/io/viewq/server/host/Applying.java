@@ -1,6 +1,8 @@
 package io.viewq.server.host;
 
 import io.viewq.dispatch.RequestMemory;
+import io.viewq.dispatch.holders.HolderWaits;
+import io.viewq.group.Clock;
 import io.viewq.server.config.MemoryPlan;
 import io.viewq.server.loop.Alarms;
 import io.viewq.server.loop.Budget;
@@ -13,8 +15,13 @@ import io.viewq.server.loop.Workers;
  * @param admitted bounds those that the dispatchers have under way
  * @param deadlines has a thread that no disk can block; see {@link WatchedRequest}
  */
-record Applying(Workers workers, Budget waiting, RequestMemory admitted, Alarms deadlines) {
-  Applying(HostThreads threads, MemoryPlan memory, int groups) {
+record Applying(
+    Workers workers,
+    Budget waiting,
+    RequestMemory admitted,
+    Alarms deadlines,
+    HolderWaits holders) {
+  Applying(HostThreads threads, MemoryPlan memory, int groups, Clock clock) {
     this(
         threads.appliers(),
         new Budget(memory.arrivalBytes()),
@@ -22,6 +29,7 @@ record Applying(Workers workers, Budget waiting, RequestMemory admitted, Alarms 
             memory.requestBytes(),
             memory.assuredRequestBytes() / groups,
             memory.largeInFlightBytes()),
-        threads.deadlines());
+        threads.deadlines(),
+        new HolderWaits(clock, groups));
   }
 }

@@ -31,8 +31,8 @@ final class DetectorThread {
   private volatile long lastStuckMillis = Long.MIN_VALUE;
 
   DetectorThread(
-      Surroundings node, OrderingThread ordering, List<StallWatch> watches, BulkPace bulkPace) {
-    this.bulkPace = bulkPace;
+      Surroundings node, OrderingThread ordering, List<StallWatch> watches, Applying applying) {
+    this.bulkPace = applying.admitted().bulkPace();
     this.node = node;
     this.ordering = ordering;
     this.watches = watches;
@@ -43,6 +43,7 @@ final class DetectorThread {
     this.detector =
         new FailureDetector(
             node.self(), atStart, node.log()::syncs, List.of(), node.clock(), new Output());
+    detector.setWaitReports(applying.holders());
     loop.every(FailureDetector.TICK_MILLIS, this::tick);
   }
 

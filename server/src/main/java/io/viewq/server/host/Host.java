@@ -2,6 +2,7 @@ package io.viewq.server.host;
 
 import io.viewq.dispatch.Caller;
 import io.viewq.dispatch.Dispatcher;
+import io.viewq.dispatch.holders.HolderWaits;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Status;
 import io.viewq.group.detector.StallWatch;
@@ -55,15 +56,12 @@ public final class Host {
     this.node = node;
     Scheduler loop = node.threads().ordering();
     ordering = new OrderingThread(node);
-    applying = new Applying(node.threads(), node.tuning().memory(), node.cluster().groups());
+    applying =
+        new Applying(node.threads(), node.tuning().memory(), node.cluster().groups(), node.clock());
     tenants = new Tenants(node, ordering, applying);
     groups = tenants.groups();
     detector =
-        new DetectorThread(
-            node,
-            ordering,
-            stallWatches(node.storage(), node.log()),
-            applying.admitted().bulkPace());
+        new DetectorThread(node, ordering, stallWatches(node.storage(), node.log()), applying);
     checkup = new Checkup(loop, node.storage(), node.clock(), detector::lastStuckMillis);
     mover = new Mover(node, ordering, detector, tenants);
     loop.every(Mover.PERIOD_MILLIS, mover::check);
@@ -109,6 +107,10 @@ public final class Host {
   public void passWaitsTo(BiConsumer<ValidRequest, Caller> router) {
     ordering.loop().execute(() -> tenants.setRouter(router));
     ordering.loop().every(Mover.PERIOD_MILLIS, tenants::passWaitsOn);
+  }
+
+  public HolderWaits holderWaits() {
+    return applying.holders();
   }
 
   public Suspicions suspicions() {
