@@ -408,7 +408,18 @@ tests:
         values: 0x9 1x30
       - series: 'viewq_group_dead_tasks{job="viewq", instance="n2", group="0"}'
         values: 7x40
+      - series: 'viewq_group_requeue_delay_seconds{job="viewq", instance="n1", group="0"}'
+        values: 15x9 61x30
+      - series: 'viewq_group_requeue_delay_seconds{job="viewq", instance="n2", group="0"}'
+        values: 600x40
     alert_rule_test:
+      - { alertname: ViewqRequeuesDelayed, eval_time: 9m }
+      - alertname: ViewqRequeuesDelayed
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: { job: viewq, group: "0", severity: warning }
+            exp_annotations:
+              summary: "Group 0 requeues no task, since a node refuses or delays holders."
       - { alertname: ViewqTasksOverdue, eval_time: 20m }
       - alertname: ViewqTasksOverdue
         eval_time: 30m

@@ -161,6 +161,13 @@ groups:
         annotations:
           summary: "{{ $value }} task(s) are overdue, and keep their locks."
 
+      - alert: ViewqRequeuesDelayed
+        expr: |
+          max by (job, group) (viewq_group_requeue_delay_seconds and viewq_group_ready == 1) > 60
+        labels: { severity: warning }
+        annotations:
+          summary: "Group {{ $labels.group }} requeues no task, since a node refuses or delays holders."
+
       - alert: ViewqTasksDead
         expr: |
           sum by (job) (max by (job, group) (viewq_group_dead_tasks and viewq_group_ready == 1)) > 0

@@ -1,6 +1,7 @@
 package io.viewq.server;
 
 import io.viewq.dispatch.Caller;
+import io.viewq.dispatch.holders.HolderWaits;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.NodeId;
 import io.viewq.group.Snapshot;
@@ -68,6 +69,11 @@ final class NodeBackend implements Backend {
     } else {
       router.submit(request, caller);
     }
+  }
+
+  @Override
+  public HolderWaits holderWaits() {
+    return host.holderWaits();
   }
 
   @Override

@@ -104,6 +104,10 @@ final class NodeMetrics {
         "Tasks that have used up their attempts.",
         group -> group.stranded().dead());
     perGroup(
+        "viewq_group_requeue_delay_seconds",
+        "For how long the oldest requeue has been kept back, since its holder may be waiting.",
+        group -> group.requeueDelayMillis() / 1e3);
+    perGroup(
         "viewq_group_position",
         "Messages and views delivered.",
         group -> group.delivered().position());

@@ -59,7 +59,7 @@ public final class HolderWaits implements WaitReports {
   private final Map<NodeId, Report> reports = new ConcurrentHashMap<>();
 
   /** From nodes that pass requests on to this one, which need not be the sequencer's neighbours. */
-  private final Map<NodeId, Report> relayed = new ConcurrentHashMap<>();
+  private final Map<Object, Report> relayed = new ConcurrentHashMap<>();
 
   public HolderWaits(Clock clock, int groups) {
     this.clock = clock;
@@ -111,12 +111,15 @@ public final class HolderWaits implements WaitReports {
     reports.put(node, new Report(waits, nowMillis, process, heldUntilMillis));
   }
 
-  /** Takes what {@link #ofClients} gave on a node that passes requests on to this one. */
-  public void heardOverRelay(NodeId node, Waits waits) {
+  /**
+   * Takes what {@link #ofClients} gave on a node that passes requests on to this one. The last
+   * report of a link that has broken counts as that of a silent node does.
+   */
+  public void heardOverRelay(Object link, Waits waits) {
     if (isNotable(waits)) {
-      relayed.put(node, new Report(waits, clock.monotonicMillis(), 0, Long.MIN_VALUE));
+      relayed.put(link, new Report(waits, clock.monotonicMillis(), 0, Long.MIN_VALUE));
     } else {
-      relayed.remove(node);
+      relayed.remove(link);
     }
   }
 

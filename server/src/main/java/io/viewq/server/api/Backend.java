@@ -1,6 +1,7 @@
 package io.viewq.server.api;
 
 import io.viewq.dispatch.Caller;
+import io.viewq.dispatch.holders.HolderWaits;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.NodeId;
@@ -9,6 +10,7 @@ import io.viewq.group.Status;
 import io.viewq.group.View;
 import io.viewq.group.log.Mark;
 import io.viewq.protocol.wire.ClusterMap;
+import io.viewq.server.SystemClock;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -43,6 +45,11 @@ public interface Backend {
    */
   default boolean mayAdmit(int requestBytes) {
     return true;
+  }
+
+  /** Returns where the ports report the holders' commands that they have yet to answer. */
+  default HolderWaits holderWaits() {
+    return new HolderWaits(new SystemClock(), 1);
   }
 
   /** Returns the nodes and the placement of groups, with the sequencers known here. */

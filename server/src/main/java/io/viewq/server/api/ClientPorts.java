@@ -13,7 +13,6 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import io.viewq.dispatch.holders.HolderWaits;
 import io.viewq.group.Clock;
 import io.viewq.protocol.Framing;
 import io.viewq.server.SystemClock;
@@ -76,7 +75,7 @@ public final class ClientPorts implements AutoCloseable {
     this.surveyor =
         new Surveyor(backend, registry, secured == null ? null : secured.security().tls());
     this.connections =
-        new Connections(acceptor, loops, limits, registry, new HolderWaits(clock, 1), clock);
+        new Connections(acceptor, loops, limits, registry, backend.holderWaits(), clock);
     this.handshakes =
         secured == null
             ? null

@@ -39,6 +39,7 @@ public final class HostedGroup {
 
   private volatile Checkpoint delivered = Checkpoint.ORIGIN;
   private volatile Stranded stranded = Stranded.NONE;
+  private volatile long requeueDelayMillis;
 
   HostedGroup(
       DispatchConfig config,
@@ -63,6 +64,7 @@ public final class HostedGroup {
             clock,
             task -> execute(_ -> task.run()),
             applying.admitted());
+    dispatcher.setRequeueLag(() -> applying.holders().requeueLagMillis(group));
     this.toDispatcher =
         new ToDispatcher(dispatcher, strand, thread.loop().output(), views, flushes, standing);
     this.replica = new ReplicaHost(group, assignment, node, thread, toDispatcher);
@@ -88,6 +90,11 @@ public final class HostedGroup {
   /** Returns the overdue and dead tasks as of a second ago. */
   public Stranded stranded() {
     return stranded;
+  }
+
+  /** Returns {@link Dispatcher#requeueDelayMillis} as of a second ago. */
+  public long requeueDelayMillis() {
+    return requeueDelayMillis;
   }
 
   /** Returns how long the last flush took here, from the loss of the sequencer to the new view. */
@@ -148,7 +155,11 @@ public final class HostedGroup {
 
   /** Has the next turn copy its counts to where {@link #stranded} finds them. */
   void countStranded() {
-    strand.addEvent(() -> stranded = dispatcher.stranded());
+    strand.addEvent(
+        () -> {
+          stranded = dispatcher.stranded();
+          requeueDelayMillis = dispatcher.requeueDelayMillis();
+        });
   }
 
   /** Gives the dispatcher an event, later. For any thread. */

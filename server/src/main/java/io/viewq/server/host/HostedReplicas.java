@@ -1,6 +1,7 @@
 package io.viewq.server.host;
 
 import io.viewq.dispatch.Caller;
+import io.viewq.dispatch.holders.HolderWaits;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.NodeId;
 import io.viewq.server.relay.Refusals;
@@ -35,6 +36,11 @@ public record HostedReplicas(Host host) implements Replicas {
   @Override
   public boolean suspects(NodeId node) {
     return host.suspicions().hasFailed(node);
+  }
+
+  @Override
+  public HolderWaits holderWaits() {
+    return host.holderWaits();
   }
 
   @Override

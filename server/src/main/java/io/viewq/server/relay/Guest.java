@@ -2,6 +2,7 @@ package io.viewq.server.relay;
 
 import io.viewq.dispatch.Caller;
 import io.viewq.group.Clock;
+import io.viewq.group.detector.Waits;
 import io.viewq.protocol.Requests;
 import io.viewq.protocol.Zones;
 import io.viewq.protocol.wire.Reply;
@@ -60,6 +61,7 @@ final class Guest implements RelayLinks.Listener {
           caller.isCancelled = true;
         }
       }
+      case RelayFrame.Waiting(Waits waits) -> replicas.holderWaits().heardOverRelay(this, waits);
       case RelayFrame.Answer _, RelayFrame.Decline _, RelayFrame.Stamp _ ->
           throw new BadFrameException("it answered a request that was never made");
     }

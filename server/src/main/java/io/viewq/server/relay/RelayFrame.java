@@ -4,6 +4,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Group;
+import io.viewq.group.detector.Waits;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.server.peer.BadFrameException;
@@ -41,6 +42,14 @@ sealed interface RelayFrame {
   /** Says that the request was given to no replica, so that another node may be tried. */
   record Decline(long id) implements RelayFrame {}
 
+  /** Says for how long the asking node's clients have waited. It concerns no one request. */
+  record Waiting(Waits waits) implements RelayFrame {
+    @Override
+    public long id() {
+      return 0;
+    }
+  }
+
   long id();
 
   default void sendOn(End link) {
@@ -61,6 +70,8 @@ sealed interface RelayFrame {
       }
       case Decline _ -> link.send(head(4).flip(), new byte[0]);
       case Stamp(_, long millis) -> link.send(head(5).putLong(millis).flip(), new byte[0]);
+      case Waiting(Waits waits) ->
+          link.send(head(6).flip(), waits.writeTo(ByteBuffer.allocate(waits.bytes())).array());
     }
   }
 
@@ -80,6 +91,7 @@ sealed interface RelayFrame {
         case 3 -> new Answer(id, frame.getInt(), Reply.parseFrom(frame));
         case 4 -> new Decline(id);
         case 5 -> new Stamp(id, frame.getLong());
+        case 6 -> new Waiting(Waits.readFrom(frame));
         default -> throw new BadFrameException("it sent a frame of the unknown kind " + kind);
       };
     } catch (BufferUnderflowException | InvalidProtocolBufferException e) {

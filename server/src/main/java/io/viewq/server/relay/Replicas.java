@@ -1,6 +1,7 @@
 package io.viewq.server.relay;
 
 import io.viewq.dispatch.Caller;
+import io.viewq.dispatch.holders.HolderWaits;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.NodeId;
 
@@ -16,6 +17,8 @@ public interface Replicas {
 
   /** Whether the node is a neighbour that is known not to be working. */
   boolean suspects(NodeId node);
+
+  HolderWaits holderWaits();
 
   /** Gives a request to the replica of a group that this node holds, serving or not. */
   void submit(int group, ValidRequest request, Caller caller);

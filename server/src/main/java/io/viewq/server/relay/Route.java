@@ -1,8 +1,10 @@
 package io.viewq.server.relay;
 
+import io.viewq.dispatch.holders.HolderWaits;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Clock;
 import io.viewq.group.NodeId;
+import io.viewq.group.detector.Waits;
 import io.viewq.server.peer.BadFrameException;
 import io.viewq.server.peer.RelayLinks;
 import io.viewq.server.peer.RelayLinks.End;
@@ -37,6 +39,7 @@ final class Route implements RelayLinks.Dialler {
   private final Map<Long, Errand> errands = new LinkedHashMap<>();
   private @Nullable End link;
   private boolean isDialling;
+  private boolean hasToldOfWaits;
   private long lastId;
   private long usedMillis;
   private long failedMillis;
@@ -76,6 +79,25 @@ final class Route implements RelayLinks.Dialler {
       errand.reply(Refusals.OVERLOADED);
     }
     return true;
+  }
+
+  /** Opens the link for the sake of {@link #tell}, unless the peer is known to be out of reach. */
+  boolean open() {
+    usedMillis = clock.monotonicMillis();
+    if (link == null && !isDown) {
+      dial();
+    }
+    return !isDown;
+  }
+
+  /** Tells the peer of waits that are notable, and once more when they are over. */
+  void tell(Waits waits) {
+    boolean isNotable = HolderWaits.isNotable(waits);
+    // On a link without room the peer keeps the last report, whose waits go on growing.
+    if (link != null && (isNotable != hasToldOfWaits || (isNotable && link.hasRoom()))) {
+      new RelayFrame.Waiting(waits).sendOn(link);
+      hasToldOfWaits = isNotable;
+    }
   }
 
   /**
@@ -118,7 +140,9 @@ final class Route implements RelayLinks.Dialler {
   @Override
   public void received(End from, ByteBuffer bytes) {
     RelayFrame frame = RelayFrame.decode(bytes);
-    if (frame instanceof RelayFrame.Ask || frame instanceof RelayFrame.Cancel) {
+    if (frame instanceof RelayFrame.Ask
+        || frame instanceof RelayFrame.Cancel
+        || frame instanceof RelayFrame.Waiting) {
       throw new BadFrameException("it made a request on a link for answers");
     }
     Errand errand = errands.remove(frame.id());

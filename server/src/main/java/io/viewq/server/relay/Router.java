@@ -7,6 +7,7 @@ import io.viewq.dispatch.WaitingRoom;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Clock;
 import io.viewq.group.NodeId;
+import io.viewq.group.detector.Waits;
 import io.viewq.protocol.Zones;
 import io.viewq.server.config.MemoryPlan;
 import io.viewq.server.config.NodeConfig;
@@ -185,17 +186,21 @@ public final class Router {
   }
 
   private void offerToReplicas(Errand errand) {
-    List<NodeId> candidates = new ArrayList<>(map.get().replicasOf(errand.group()));
+    errand.offerTo(candidatesFor(errand.group()));
+    advance(errand);
+  }
+
+  private List<NodeId> candidatesFor(int group) {
+    List<NodeId> candidates = new ArrayList<>(map.get().replicasOf(group));
     candidates.remove(self);
-    NodeId sequencer = new NodeId(sequencersSeen.get(errand.group()));
+    NodeId sequencer = new NodeId(sequencersSeen.get(group));
     if (candidates.remove(sequencer)) {
       candidates.addFirst(sequencer);
     }
     if (routes.size() > FEW_ROUTES) {
       candidates.sort(comparing(node -> !isLinkedTo(node)));
     }
-    errand.offerTo(candidates);
-    advance(errand);
+    return candidates;
   }
 
   /**
@@ -237,9 +242,25 @@ public final class Router {
   }
 
   private void sweep() {
+    tellOfWaits();
     routes.values().removeIf(route -> route.sweep(replicas.suspects(route.peer())));
     returnedHere.removeIf(this::endIfOver);
     awaitingMap.entrySet().removeIf(entry -> resumeIfDue(entry.getKey(), entry.getValue()));
+  }
+
+  /** The sequencer of a group that has no replica here may get no heartbeats from this node. */
+  private void tellOfWaits() {
+    Waits waits = replicas.holderWaits().ofClients();
+    for (int group : waits.groupMillis().keySet()) {
+      if (!replicas.holds(group) && group < map.get().groups().size()) {
+        for (NodeId node : candidatesFor(group)) {
+          if (!replicas.suspects(node) && routeTo(node).open()) {
+            break;
+          }
+        }
+      }
+    }
+    routes.values().forEach(route -> route.tell(waits));
   }
 
   /** The replica here keeps its own deadline, but knows nothing of the time spent elsewhere. */

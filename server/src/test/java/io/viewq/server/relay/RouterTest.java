@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.viewq.dispatch.Caller;
+import io.viewq.dispatch.holders.HolderWaits;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Assignment;
 import io.viewq.group.Clock;
 import io.viewq.group.NodeId;
+import io.viewq.group.detector.Waits;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.Enqueue;
@@ -79,6 +81,7 @@ class RouterTest {
     final Router router;
     final PeerPort port;
     final Set<NodeId> suspected = ConcurrentHashMap.newKeySet();
+    final HolderWaits holders = new HolderWaits(new SystemClock(), 1);
     volatile boolean isServing = true;
     volatile boolean isArriving;
 
@@ -134,6 +137,11 @@ class RouterTest {
     }
 
     @Override
+    public HolderWaits holderWaits() {
+      return holders;
+    }
+
+    @Override
     public boolean suspects(NodeId node) {
       return suspected.contains(node);
     }
@@ -182,6 +190,17 @@ class RouterTest {
     node(asked).ask(claim(0));
 
     assertThat(arrivalAt(asked == 1 ? 1 : 3).caller.waitedMillis()).isGreaterThanOrEqualTo(20_000);
+  }
+
+  @Test
+  void anOutsiderThatRefusesAHolderTellsAReplicaThoughItHasPassedNothingOn() throws Exception {
+    node(4).holders.refused("wh");
+
+    while (node(1).holders.own().millisOf(0) != Waits.UNBOUNDED_MILLIS) {
+      assertThat(node(4).holders.own().millisOf(0)).as("time to tell").isPositive();
+      Thread.sleep(5);
+    }
+    assertThat(node(1).holders.ofClients()).isEqualTo(Waits.NONE);
   }
 
   @Test
