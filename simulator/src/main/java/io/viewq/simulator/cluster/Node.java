@@ -65,6 +65,7 @@ public final class Node {
   private boolean paused;
   private boolean stalled;
   private boolean full;
+  private Crowding crowding = Crowding.NONE;
   private boolean unreliable;
   private boolean swapped;
   private boolean cutFromRegistry;
@@ -247,6 +248,13 @@ public final class Node {
     diskDelayMicros = delay.toNanos() / 1_000;
   }
 
+  public void setCrowding(Crowding crowding) {
+    this.crowding = crowding;
+    if (crowding == Crowding.NEARLY_FULL) {
+      world.report(new DiskHarmed(id)); // The node may now give its replicas up.
+    }
+  }
+
   public void setDiskFull(boolean fill) {
     full = fill;
     disk.setFull(fill);
@@ -397,6 +405,10 @@ public final class Node {
 
   boolean isBlocked(Lane.Kind kind) {
     return paused || (stalled && kind == Lane.Kind.DISK);
+  }
+
+  Crowding crowding() {
+    return crowding;
   }
 
   boolean isDiskFull() {

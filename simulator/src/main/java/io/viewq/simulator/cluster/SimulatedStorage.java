@@ -17,7 +17,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
-/** The real log on a simulated disk, and stores in memory. The disk is either full or roomy. */
+/** The real log on a simulated disk, and stores in memory. Its room is not measured, but set. */
 final class SimulatedStorage implements NodeDisk, DiskSpace {
   private static final long ROOM_BYTES = 1L << 40;
 
@@ -123,7 +123,7 @@ final class SimulatedStorage implements NodeDisk, DiskSpace {
 
   @Override
   public boolean isDiskLow() {
-    return node.isDiskFull();
+    return node.isDiskFull() || isStoreLarge();
   }
 
   @Override
@@ -148,17 +148,17 @@ final class SimulatedStorage implements NodeDisk, DiskSpace {
 
   @Override
   public long lackingBytes() {
-    return 0;
+    return isStoreLarge() ? 1 : 0;
   }
 
   @Override
   public int shortage() {
-    return 0;
+    return node.crowding().shortage;
   }
 
   @Override
   public boolean isStoreLarge() {
-    return false;
+    return node.crowding() != Crowding.NONE;
   }
 
   @Override
