@@ -4,6 +4,7 @@ Each entry records one design decision or one bug: the problem, the options that
 An entry describes the code as it was when the entry was written. The [manual](../README.md#documentation) describes the present.
 
 Start with [the flush](flush-and-primary-partition.md), [operation IDs](operation-ids.md) and [storage](storage.md).
+When you add an entry, list it here.
 
 ## Design decisions
 
@@ -43,6 +44,7 @@ Start with [the flush](flush-and-primary-partition.md), [operation IDs](operatio
 - [Restarts](restarts.md)
 - [Finding what is held under a name](search-by-name.md)
 - [Pages of held tasks follow their tokens](listing-of-moving-leases.md)
+- [Requeues wait for the holders that asked in time](holders-that-wait.md)
 
 ### Speed and overload
 
@@ -67,6 +69,7 @@ Start with [the flush](flush-and-primary-partition.md), [operation IDs](operatio
 - [Backup and restore](backup.md)
 - [TLS and tokens](tls-and-tokens.md)
 - [Guards against operators' mistakes](operators-mistakes.md)
+- [Old files counted as permission to begin](old-files-found-nothing.md)
 
 ### Tools
 
@@ -135,7 +138,7 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 - [Two nodes that were replaced at their own addresses left groups beyond recovery](replaced-in-place-beyond-recovery.md)
 - [A recovery preferred a restored backup to a group's live history](restore-over-a-group-that-has-served.md)
 - [A restored secure cluster refused every request, while `status` said that all groups serve](restored-cluster-without-a-map.md)
-- [After a restore, new tokens could be smaller than old ones, and old ones could work](tokens-after-a-restore.md)
+- [Tokens after a restore](tokens-after-a-restore.md)
 
 ### Leases, sessions and time
 
@@ -145,6 +148,7 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 - [A deferred holder loses its lease](deferred-holder-loses-its-lease.md)
 - [A million delays seemed to end late](delays-that-seemed-late.md)
 - [Finished ids outlast downtime](finished-ids-outlast-downtime.md)
+- [Idle groups wrote each second](idle-groups-wrote-each-second.md)
 - [A dead sequencer's late messages hid an outage](late-word-hides-an-outage.md)
 - [A switch to requeue can take a waiting holder's task](lease-at-a-switch-to-requeue.md)
 - [A lease ended in an outage, without its grace](lease-ends-in-an-outage.md)
@@ -203,12 +207,14 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 - [Cancels kept claims off a full disk](cancels-starved-claims.md)
 - [Large claims used up a small disk's reserve](claims-outran-the-merges.md)
 - [A cold start never ended beside a slow disk](cold-start-beside-a-slow-disk.md)
+- [A file system without limits counted as full](file-systems-without-limits.md)
 - [A node with a low disk could not be replaced under load](low-disk-could-not-be-replaced.md)
 - [A disk without inodes, and a stop that never ended](out-of-inodes.md)
 - [Lapsed leases used up a small disk's reserve](requeues-outran-the-merges.md)
 - [A drain stops if another program takes the reserve](reserve-taken.md)
 - [Expired results stayed on a quiet disk](results-left-on-disk.md)
 - [A node whose disk was too small hung for good](small-disk-deadlock.md)
+- [A node whose disk was too small gave up too little, too late](small-disk-gave-up-too-little.md)
 - [A disk that was too small slowed the others' enqueues](small-disk-slowed-the-others.md)
 - [A node did not start on a full disk](start-on-a-full-disk.md)
 - [After an upgrade on tiny full disks, the cluster does not serve](upgrade-on-a-tiny-full-disk.md)
