@@ -33,9 +33,10 @@ class OpenApiTest(unittest.TestCase):
         self.zone = self._testMethodName
         self.session = self.call("openSession", {"worker": "robot"}, key="boot")["session"]
 
-    def call(self, name: str, /, body: Json | None = None, key: str = "", **given: object) -> Any:
+    def call(self, name: str, /, body: Json | None = None, key: str = "", **given: Any) -> Any:
         """Makes a request by its operationId, and has the contract judge the exchange."""
         operation = self.contract.operations[name]
+        headers = {"Viewq-Replaces": given.pop("replaces")} if "replaces" in given else {}
         given = {"zone": self.zone, **given} if "{zone}" in operation.path else given
         path = re.sub(r"{(\w+)}", lambda at: quote(str(given.pop(at[1], 0))), operation.path)
         needs_id = any(p["in"] == "header" and p.get("required") for p in operation.parameters)
@@ -45,7 +46,7 @@ class OpenApiTest(unittest.TestCase):
                 operation.method,
                 f"{path}?{urlencode(given)}",
                 None if body is None else json.dumps(body),
-                {"Idempotency-Key": key} if key else {},
+                headers | ({"Idempotency-Key": key} if key else {}),
             )
             response = connection.getresponse()
             self.assertEqual(response.getheader("Idempotency-Key", ""), key)
@@ -107,6 +108,12 @@ class OpenApiTest(unittest.TestCase):
             self.call("getOperation", operation=key)
         self.call("resolve", {})
         self.call("openSession", {"worker": "robot"}, key="boot")
+        self.call("openSession", {"worker": "spare"}, key="first", replaces=0)
+        refusal = self.call("openSession", {"worker": "spare"}, key="second", replaces=0)["error"]
+        newest = self.call("getWorker", worker="spare")["generation"]
+        self.assertEqual((refusal["code"], refusal["generation"]), ("generation_mismatch", newest))
+        opened = self.call("openSession", {"worker": "spare"}, key="second", replaces=newest)
+        self.assertNotIn("replayed", opened)
 
     def tour_a_lost_task(self) -> None:
         self.call("enqueue", {"queue": "lost", "tasks": [{"id": "lost", "payload": None}]})

@@ -27,6 +27,8 @@ When you add an entry, list it here.
 - [Operation IDs and remembered results](operation-ids.md)
 - [When a client may say "not applied"](unknown-outcomes.md)
 - [A late copy of a request undid what its client had done since](late-copies.md)
+- [An opening names the session that it replaces](openings-in-order.md)
+- [What a refusal proves behind a proxy, and which answers have a date](refusals-behind-proxies.md)
 - [What the windows and the result log buy](backlogs-and-results.md)
 - [Changing what a verb does](changing-a-verb.md)
 
@@ -298,6 +300,7 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 - [A signal handler overtook an operation whose ID was being saved](python-handler-in-before-send.md)
 - [Large requests never ended in Python and the recipe](python-large-transfers.md)
 - [Python and the recipe passed on tasks that had been taken away](python-late-answers.md)
+- [Python refused good authorities, and `close` left a claim alive](python-trust-and-close.md)
 - [The Python client hung although nodes served](python-loses-the-nodes.md)
 - [Python called the release of a ready task invalid](python-release-of-a-ready-task.md)
 - [Python released a task that had changed since its read](python-released-a-changed-task.md)

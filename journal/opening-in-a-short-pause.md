@@ -1,6 +1,6 @@
 # An opening that waits out a short pause can end a newer session
 
-Found by a model checking clients' records. It is open.
+Found by a model checking clients' records. It was open when this was written; [generations](openings-in-order.md) have closed it.
 
 **How it shows.** A follower stands still for 190 ms. An HTTP device gives up its opening there after 100 ms, and opens another elsewhere with a new key. In 10 of 80 tries the first then ended the second. No task is lost or run twice.
 

@@ -1,6 +1,6 @@
 # An opening that follows another at once is refused if it is held up
 
-Found by a model testing moves of groups of one. It stays open.
+Found by a model testing moves of groups of one. It stayed open until [generations](openings-in-order.md), and remains only for openings that name none.
 
 **How it showed.** Workers opened a session every 30 ms while their groups moved. Of 14,094 openings, 14 got 503 or 504, saying that another had been opened meanwhile.
 In two later runs, at load averages over 100, it was 0 of 9,812 and 4 of 7,979. Those four had each taken 370 to 510 ms.
