@@ -23,11 +23,14 @@ import java.util.Set;
 final class CatchUpChecker extends Checker {
   private record Voter(ReplicaId replica, Incarnation incarnation) {}
 
+  private final boolean isRelayed;
   private final Set<Voter> discredited = new HashSet<>();
   private final Map<Voter, Long> headAtBirth = new HashMap<>();
 
-  CatchUpChecker(History history) {
+  /** {@code isRelayed} says that any replica may be behind a node's answer. */
+  CatchUpChecker(History history, boolean isRelayed) {
     super(history);
+    this.isRelayed = isRelayed;
   }
 
   @Override
@@ -43,8 +46,9 @@ final class CatchUpChecker extends Checker {
       case StatusChanged(var replica, var status) when status.ready() -> checkVoter(replica);
       case Answered(var attempt, var reply) -> {
         var replica = new ReplicaId(attempt.node(), attempt.operation().group());
+        Checkpoint reached = isRelayed ? history.head(replica.group()) : history.reachedBy(replica);
         require(
-            reply.getPosition() <= history.reachedBy(replica).position(),
+            reply.getPosition() <= reached.position(),
             "a replica answered from a position that it had not reached",
             attempt,
             reply);

@@ -21,9 +21,10 @@ final class Lane implements Scheduler, Alarms {
   private static final double HICCUP_RATE = 0.002;
   private static final int HICCUP_FACTOR = 10;
 
-  /** Whether a stalled disk stops a lane. */
+  /** What stops a lane, beside a pause: nothing, a blocked store or a stalled disk. */
   enum Kind {
     CPU,
+    APPLY,
     DISK
   }
 

@@ -270,7 +270,7 @@ public final class Network {
   void send(NodeId from, NodeId to, Heartbeat heartbeat) {
     link(from, to).heartbeats++;
     SimulatedPeers receiver = cluster.node(to).peers();
-    if (receiver != null && link(from, to).cuts == 0 && !dice.chance(weather.lossRate())) {
+    if (receiver != null && passes(from, to)) {
       byte[] bytes = heartbeat.encode();
       scheduler.afterMicros(latencyMicros(), () -> receiver.receive(from, bytes));
     }
@@ -288,8 +288,7 @@ public final class Network {
     if (isIntercepted(packet)
         || arrive == null
         || link.isStuck
-        || link.cuts > 0
-        || dice.chance(weather.lossRate())) {
+        || !passes(packet.from(), packet.to())) {
       printer.print(packet, " (lost)");
       return;
     }
@@ -425,6 +424,15 @@ public final class Network {
     forPeersOf(node, peer -> link(node, peer).generation++);
   }
 
+  boolean isCut(NodeId from, NodeId to) {
+    return link(from, to).cuts > 0;
+  }
+
+  /** Draws whether one packet gets across. */
+  boolean passes(NodeId from, NodeId to) {
+    return !isCut(from, to) && !dice.chance(weather.lossRate());
+  }
+
   private boolean areConnected(NodeId one, NodeId other) {
     SimulatedPeers first = cluster.node(one).peers();
     SimulatedPeers second = cluster.node(other).peers();
@@ -433,7 +441,7 @@ public final class Network {
   }
 
   private void afterHandshake(NodeId from, NodeId to, Runnable outcome) {
-    if (link(from, to).cuts == 0 && link(to, from).cuts == 0) {
+    if (!isCut(from, to) && !isCut(to, from)) {
       scheduler.afterMicros(3 * latencyMicros(), outcome);
     }
   }
@@ -446,7 +454,7 @@ public final class Network {
     return links[from.number() - 1][to.number() - 1];
   }
 
-  private long latencyMicros() {
+  long latencyMicros() {
     int usualMicros = cluster.setup().linkMicros();
     return distanceMicros + dice.between(usualMicros / 2, 2 * usualMicros);
   }

@@ -64,6 +64,7 @@ public final class Node {
   private long runningSinceMillis;
   private boolean paused;
   private boolean stalled;
+  private boolean applyBlocked;
   private boolean full;
   private Crowding crowding = Crowding.NONE;
   private boolean unreliable;
@@ -173,16 +174,26 @@ public final class Node {
     withProcess(running -> running.clients.execute(read));
   }
 
-  /** Takes a request that has been read, which is lost unless a replica of the group runs here. */
+  /** Counts the requests for which the running process has sought another node. */
+  public long passedOn() {
+    return process == null ? 0 : process.passedOn();
+  }
+
+  /**
+   * Takes a request that has been read. Unless the cluster {@linkplain Setup#isRelayed relays}, it
+   * goes to the replica here, and is lost if there is none.
+   */
   public void submit(int group, ValidRequest request, Caller caller) {
     withProcess(running -> running.submit(group, request, caller));
   }
 
-  /** Whether one replica has run, and never been paused, since that simulated time. */
+  /** Whether what must answer for the group has run, and never been paused, since that time. */
   public boolean hasRunSince(int group, long millis) {
     return !paused
         && runningSinceMillis < millis
-        && observed(group).filter(it -> it.startedMillis() < millis).isPresent();
+        && (cluster.setup().isRelayed()
+            ? isRunning()
+            : observed(group).filter(it -> it.startedMillis() < millis).isPresent());
   }
 
   /** Starts the process, unless it is running. */
@@ -241,6 +252,12 @@ public final class Node {
   public void setDiskStalled(boolean stall) {
     stalled = stall;
     announce(stall, "stalled disk");
+  }
+
+  /** Holds up the apply thread, as a store does that waits for its disk. */
+  public void setApplyBlocked(boolean block) {
+    applyBlocked = block;
+    announce(block, "blocked apply thread");
   }
 
   /** Makes each operation on the disk take that much longer. */
@@ -352,6 +369,7 @@ public final class Node {
     setFailingSyncs(false);
     setDiskFull(false);
     setDiskStalled(false);
+    setApplyBlocked(false);
     slowDiskBy(Duration.ZERO);
     setPaused(false);
     setCutFromRegistry(false);
@@ -404,7 +422,9 @@ public final class Node {
   }
 
   boolean isBlocked(Lane.Kind kind) {
-    return paused || (stalled && kind == Lane.Kind.DISK);
+    return paused
+        || (stalled && kind == Lane.Kind.DISK)
+        || (applyBlocked && kind == Lane.Kind.APPLY);
   }
 
   Crowding crowding() {
@@ -452,7 +472,7 @@ public final class Node {
     world.trace().fault(id, fault);
     process = null;
     paused = false;
-    stopping.stop();
+    stopping.stop(isSilent);
     if (dice.chance(0.5)) {
       cluster.network().loseInFlightFrom(id);
     }

@@ -27,6 +27,10 @@ final class NodeClock implements Clock {
     monotonicOffsetMicros = dice.spread(1_000, Integer.MAX_VALUE) - scheduler.nowMicros();
   }
 
+  long boots() {
+    return boots;
+  }
+
   void jumpWall(long millis) {
     wallOffsetMillis += millis;
   }

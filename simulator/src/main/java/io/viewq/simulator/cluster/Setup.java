@@ -25,6 +25,8 @@ import java.util.stream.Stream;
  * @param linkMicros the usual latency of the network, one way
  * @param syncMicros the usual latency of a disk
  * @param placement if not empty, the nodes of each group instead, from which it never moves
+ * @param isRelayed whether requests go through each node's router, as on a real node. If not, each
+ *     goes to the replica on its node even while that is not serving, which is harder on replicas
  */
 public record Setup(
     int size,
@@ -38,7 +40,8 @@ public record Setup(
     int saveMillis,
     int linkMicros,
     int syncMicros,
-    List<List<NodeId>> placement) {
+    List<List<NodeId>> placement,
+    boolean isRelayed) {
 
   private static final long CLUSTER_ID = 0x5EED;
 
@@ -68,7 +71,8 @@ public record Setup(
         saveMillis,
         linkMicros,
         syncMicros,
-        List.of());
+        List.of(),
+        /* isRelayed= */ false);
   }
 
   /** Returns one group on quick, even hardware, with a log that a few hundred writes outgrow. */
@@ -102,23 +106,29 @@ public record Setup(
         dice.spread(200, 10_000),
         dice.spread(50, 5_000),
         dice.spread(100, 10_000),
-        List.of());
+        List.of(),
+        /* isRelayed= */ dice.chance(0.5));
   }
 
   public Setup with(Tuning changed) {
-    return with(spares, changed, placement);
+    return with(spares, changed, placement, isRelayed);
   }
 
   public Setup withSpares(int count) {
-    return with(count, tuning, placement);
+    return with(count, tuning, placement, isRelayed);
+  }
+
+  public Setup relayed() {
+    return with(spares, tuning, placement, /* relayed= */ true);
   }
 
   /** Returns a cluster of that many nodes, with a group on each list of replicas. */
   public Setup placing(int nodes, List<List<NodeId>> replicas) {
-    return with(nodes - size, tuning, replicas);
+    return with(nodes - size, tuning, replicas, isRelayed);
   }
 
-  private Setup with(int newSpares, Tuning newTuning, List<List<NodeId>> newPlacement) {
+  private Setup with(
+      int newSpares, Tuning newTuning, List<List<NodeId>> newPlacement, boolean relayed) {
     return new Setup(
         size,
         newSpares,
@@ -131,7 +141,8 @@ public record Setup(
         saveMillis,
         linkMicros,
         syncMicros,
-        newPlacement);
+        newPlacement,
+        relayed);
   }
 
   public int majority() {

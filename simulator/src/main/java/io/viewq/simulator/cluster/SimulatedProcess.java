@@ -10,14 +10,18 @@ import io.viewq.server.config.NodeConfig;
 import io.viewq.server.host.Host;
 import io.viewq.server.host.HostThreads;
 import io.viewq.server.host.HostTuning;
-import io.viewq.server.host.HostedGroup;
+import io.viewq.server.host.HostedReplicas;
 import io.viewq.server.host.Surroundings;
-import io.viewq.server.relay.Refusals;
+import io.viewq.server.relay.Router;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** One run of the server on a node: the real {@link Host}, in simulated surroundings. */
+/**
+ * One run of the server on a node: the real {@link Host} and {@link Router}, in simulated
+ * surroundings.
+ */
 final class SimulatedProcess {
   private static final int USUAL_CPU_MICROS = 40;
   private static final MemoryPlan MEMORY = new MemoryPlan(4L << 30);
@@ -31,6 +35,8 @@ final class SimulatedProcess {
   final SimulatedPeers peers;
   final ObservedReplicas replicas;
   final Host host;
+  final SimulatedRelayLinks relayLinks;
+  private final @Nullable Router router;
   private final List<Lane> lanes = new ArrayList<>();
   private boolean alive;
   private boolean retiring;
@@ -42,15 +48,16 @@ final class SimulatedProcess {
     clients = newCpuLane();
     storing = newDiskLane();
     int applyMicros = node.dice.chance(0.1) ? node.dice.spread(100, 10_000) : USUAL_CPU_MICROS;
-    SimulatedWorkers appliers = new SimulatedWorkers(newLane(Lane.Kind.CPU, applyMicros));
+    SimulatedWorkers appliers = new SimulatedWorkers(newLane(Lane.Kind.APPLY, applyMicros));
     storage = new SimulatedStorage(this);
     peers = new SimulatedPeers(this);
     replicas = new ObservedReplicas(this);
     RegistryClient maps = new RegistryClient(this);
+    NodeConfig config = new NodeConfig(node.id(), node.cluster.config);
     host =
         new Host(
             new Surroundings(
-                new NodeConfig(node.id(), node.cluster.config),
+                config,
                 drawTuning(),
                 new HostThreads(ordering, detecting, appliers, newCpuLane()),
                 peers,
@@ -62,9 +69,25 @@ final class SimulatedProcess {
                 node.dice.generator().nextLong(),
                 replicas,
                 node::fail));
+    relayLinks = new SimulatedRelayLinks(node, newCpuLane());
+    router = node.cluster.setup().isRelayed() ? startRouter(config) : null;
     maps.start();
     alive = true;
     wake();
+  }
+
+  private Router startRouter(NodeConfig config) {
+    Router started =
+        new Router(
+            config,
+            node::map,
+            new HostedReplicas(host),
+            MEMORY,
+            node.clock,
+            relayLinks.lane,
+            relayLinks);
+    host.passWaitsTo(started::submit);
+    return started;
   }
 
   private HostTuning drawTuning() {
@@ -109,12 +132,18 @@ final class SimulatedProcess {
     return lane;
   }
 
-  /** For the clients' lane. The request is lost unless a replica of the group runs here. */
+  /** For the clients' lane. See {@link Node#submit}. */
   void submit(int group, ValidRequest request, Caller caller) {
-    HostedGroup hosted = host.group(group);
-    if (hosted != null && !hosted.offer(request, caller)) {
-      caller.reply(Refusals.OVERLOADED);
+    HostedReplicas own = new HostedReplicas(host);
+    if (router != null) {
+      router.submit(request, caller);
+    } else if (own.holds(group)) {
+      own.submit(group, request, caller);
     }
+  }
+
+  long passedOn() {
+    return router == null ? 0 : router.passedOn();
   }
 
   boolean isAlive() {
@@ -135,8 +164,9 @@ final class SimulatedProcess {
     lanes.forEach(Lane::resume);
   }
 
-  void stop() {
+  void stop(boolean isSilent) {
     alive = false;
+    relayLinks.stop(isSilent);
     storage.stop();
     replicas.stop();
   }

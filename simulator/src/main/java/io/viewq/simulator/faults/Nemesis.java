@@ -138,6 +138,7 @@ public final class Nemesis {
       case CENSORSHIP -> censor(node.id());
       case STORM -> storm();
       case STALLED_DISK -> forAWhile(node::setDiskStalled);
+      case BLOCKED_APPLY -> forAWhile(node::setApplyBlocked);
       case FULL_DISK -> forAWhile(node::setDiskFull);
       case FAILING_SYNCS -> forAWhile(node::setFailingSyncs);
       case WIPED_DISK -> tamper(node, budget.spendOnLoss(node.id()), node::wipe);

@@ -89,7 +89,7 @@ final class GroupCheckersTest {
 
   @Test
   void aReplicaThatIsReadyOnTheAdmissionOfAnEarlierTenure() {
-    Forgery run = new Forgery(CatchUpChecker::new);
+    Forgery run = new Forgery(history -> new CatchUpChecker(history, /* isRelayed= */ false));
     run.see(new Tenured(B, 7));
     run.assertBreaks("its admission", () -> run.see(new StatusChanged(B, READY)));
   }
@@ -122,7 +122,7 @@ final class GroupCheckersTest {
 
   @Test
   void anIncarnationThatOutlivesItsProof() {
-    Forgery run = new Forgery(CatchUpChecker::new);
+    Forgery run = new Forgery(history -> new CatchUpChecker(history, /* isRelayed= */ false));
     Started restart = new Started(B, 4, Forgery.SEATED, Checkpoint.ORIGIN);
     run.see(restart);
     run.see(new ProofLost(B.node()));
@@ -131,7 +131,7 @@ final class GroupCheckersTest {
 
   @Test
   void aBlankReplicaThatIsReadyUnadmitted() {
-    Forgery run = new Forgery(CatchUpChecker::new);
+    Forgery run = new Forgery(history -> new CatchUpChecker(history, /* isRelayed= */ false));
     run.see(new StatusChanged(B, READY));
     run.see(new Started(B, 4, new Incarnation(2, 2), Checkpoint.ORIGIN));
     run.deliverView(B, 1, A, B, C);
