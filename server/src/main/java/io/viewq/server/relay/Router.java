@@ -177,6 +177,8 @@ public final class Router {
   private boolean resumeIfDue(Errand errand, long dueMillis) {
     if (errand.isGone()) {
       errand.end();
+    } else if (errand.isOverdue(clock.monotonicMillis())) {
+      errand.reply(Refusals.NO_QUORUM);
     } else if (!isChangingHands(errand.group()) || clock.monotonicMillis() >= dueMillis) {
       offerToReplicas(errand);
     } else {
