@@ -1,0 +1,52 @@
+# The simulator runs the host and the relay
+
+**Problem.** The simulator ran the replica, the dispatcher and the log, but a copy of everything around them: about 570 lines that started, steered, saved and dropped replicas. `server/host` (3,200 lines) and
+`server/relay` (1,060) ran only on real clusters, where no failure can be replayed. Moves of zones and sites will live there. The copy had also drifted: it knew nothing of links going down, of other nodes' full
+disks or crowded logs, of gathered deliveries, or of the deadline for a blocked apply thread.
+
+## Options
+
+| option | verdict |
+|---|---|
+| Write a second, deterministic node | Not tried. Two nodes would drift as the copy did. |
+| Simulate under Netty and RocksDB, with a fake channel and file system | Not tried. It would test the most, but both bring threads and native code, and each frame would cost microseconds. |
+| Give the host interfaces for what it uses, and implement them twice | Chosen. The host changed by about 300 lines and no decision in it moved. |
+
+Each interface lies beside its real implementation (`Scheduler` in `loop`, `Peers` in `peer`, `NodeDisk` in `storage`, `MapSource` in `directory`), so a node needs no adapters and no package cycle arises.
+Four were planned. The host also needed `Workers` and `Alarms`, whose contracts differ from a loop's, and `FoundedGroups`; the relay needed `RelayLinks`.
+
+- **`Peers` carries messages, not bytes.** Scenarios pick packets by their type, and the measures of a link's quality need real sockets. So `Mesh`, `Link` and their framing stay unsimulated.
+  `RelayLinks` carries bytes, since nothing intercepts them, and so the relay's codec runs too.
+- **`ReplicaTap` is the one hook.** The checkers must see calls at the replica's edge, and label its multicasts. A real node's tap adds no call.
+- **`HostTuning` holds what seeds shrink:** pools, the cache, transfer slots and the checkpoint interval. One heap size could not do, since pools of a few hundred bytes would leave no room for any request.
+- **The stand-in directory never forbids or delays a founding.** A real one does. That would hide a break in the groups' own rule, which the planted bug `founded-twice` tests.
+
+## Connections
+
+The host trusts a peer only while its data link is open, so the simulator needed connections. That also ended its one known false alarm: messages that
+[outlived two reboots](late-word-hides-an-outage.md#messages-that-outlived-two-reboots).
+
+"A message dies with either process" would be kinder than TCP. What a dead sender has sent still arrives, until the receiver closes its end. So the rule is at the receiver:
+
+| event | the receiver's end closes |
+|---|---|
+| The receiver's process ends | At once. Nothing reaches its next process |
+| The sender crashes, or hangs up | Behind the data in flight |
+| The sender loses power, or its goodbye meets a cut | After 2 s of silence |
+| The sender's next process connects | Then |
+
+Two things stay harsher than TCP on purpose, because `Transport` promises no more. Between two live processes, messages are still lost, repeated, reordered and up to 12 s late, even across a new connection.
+And a scenario's `release` still reaches whichever process runs, so no scenario got weaker. Seeds use `releaseIntoConnections`. `ConnectionScenariosTest` pins both sides of the rule.
+
+## Relayed and direct seeds
+
+A router keeps most requests away from a replica that is not serving, which is where several planted bugs show. So only half of the seeds relay. In those, every running node owes an answer within 5 s,
+whether or not it has a replica. `CatchUpChecker` cannot tell there which replica answered, and compares the answer with the group's head instead.
+
+## What it found
+
+I expected the real host to fail many seeds at first. It failed none of the first 200, and one scenario of 413. That one had relied on the copy: it sent an enqueue while three of five disks were full,
+which a real node refuses. It now checks the refusal, and orders a large completion instead.
+
+The relay failed one of its first 200 seeds. A request for a group of one that is changing hands waits up to 2 s for the next map, and that wait ignored the request's own deadline.
+After two slow dials it was answered at 6 s, against the promised 5. The wait now ends with the deadline.
