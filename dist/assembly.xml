@@ -24,6 +24,7 @@
       <outputDirectory>libexec</outputDirectory>
       <includes>
         <include>find-jdk.sh</include>
+        <include>java-options.sh</include>
         <include>launch.sh</include>
       </includes>
     </fileSet>

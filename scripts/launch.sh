@@ -3,10 +3,12 @@
 
 # shellcheck source=scripts/find-jdk.sh
 source "${BASH_SOURCE[0]%/*}/find-jdk.sh"
+# shellcheck source=scripts/java-options.sh
+source "${BASH_SOURCE[0]%/*}/java-options.sh"
 
 # launch LAUNCHER LIB ARGUMENT...: becomes the JVM that runs the jars in LIB.
 launch() {
-  local launcher=$1 lib=$2 home options tuning
+  local launcher=$1 lib=$2 home given overrides words quoted tuning
   shift 2
   if [[ $lib == *:* ]]; then
     echo "viewq: Java cannot run from a path that has a colon. Move viewq out of $lib." >&2
@@ -17,8 +19,8 @@ launch() {
   export LC_ALL=C.UTF-8
   unset LANGUAGE
   home=$(find_jdk java)
-  # Before bash 5.1, a here-string would need room in the temporary directory.
-  read -ra options < <(printf '%s\n' "${VIEWQ_JAVA_OPTS:-}")
+  read_options "${1:-}" || return
+  settle_options
 
   local cache=$lib/viewq.aot
   local lasting=(-XX:+UseCompactObjectHeaders -Dio.netty.leakDetection.level=disabled)
@@ -37,14 +39,18 @@ launch() {
     bench | demo | faults) tuning=("${lasting[@]}" -XX:MaxGCPauseMillis=15) ;;
     # A driver's pauses would count as its devices' waits.
     drive) tuning=("${lasting[@]}" "${steady[@]}" -XX:+UseZGC -XX:ErgoHeapSizeLimit=3g -XX:+PerfDisableSharedMem) ;;
-    backup | restore) tuning=(-XX:+UseParallelGC -XX:-UsePerfData -Xmx384m -Dviewq.log=warn) ;;
+    # Unlike -Xmx, this limit yields to a larger -Xms in the environment.
+    backup | restore) tuning=(-XX:+UseParallelGC -XX:-UsePerfData -XX:MaxRAMPercentage=75
+      -XX:ErgoHeapSizeLimit=384m -Dviewq.log=warn) ;;
     # The young generation fills whatever it is given. As a share, it fits any -Xmx.
     import) tuning=(-XX:+UseParallelGC -XX:-UsePerfData -XX:ErgoHeapSizeLimit=4g -XX:NewRatio=4) ;;
     warm-up) tuning=("${brief[@]}" -XX:AOTCacheOutput="$cache.new") ;;
     *)
       tuning=("${brief[@]}")
       # The JVM passes over a cache that another JDK made. That is not worth a complaint.
-      if is_newer "$cache" "$lib"/*.jar; then tuning+=(-XX:AOTCache="$cache" -Xlog:disable); fi
+      if is_newer "$cache" "$lib"/*.jar && ! is_given "$SHARING_OPTIONS"; then
+        tuning+=(-XX:AOTCache="$cache" -Xlog:disable)
+      fi
       ;;
   esac
   # A scenario's own devices meet the failover too, and its pauses would count as their waits.
@@ -53,9 +59,11 @@ launch() {
   fi
   # ZGC takes most of a second for each GiB of initial heap, so the node claims that as it runs. A
   # size in the JVM's own variables comes earlier on its command line, and would clash with this one.
-  if [[ ${1:-} == node && "${JDK_JAVA_OPTIONS:-} ${JAVA_TOOL_OPTIONS:-}" != *-Xms* ]]; then
+  if [[ ${1:-} == node ]] && ! is_given '^-Xms|^-XX:(Initial|Min)HeapSize='; then
     tuning+=(-XX:InitialHeapSize=32m)
   fi
+  # G1 aims at pauses of 200 ms, the very length that makes a node suspect.
+  if [[ ${1:-} == node ]] && is_given '^-XX:(\+UseG1|-UseZ)GC$'; then tuning+=(-XX:MaxGCPauseMillis=15); fi
   # The store's cache is filled and emptied by many threads. With an arena for each, which is
   # glibc's default, what one has freed is of no use to the others, and it takes twice its size.
   if [[ ${1:-} == node ]]; then export MALLOC_ARENA_MAX=${MALLOC_ARENA_MAX:-4}; fi
@@ -75,9 +83,10 @@ launch() {
 
   # The JVM writes its warnings to standard output unless told otherwise, and that is for results.
   local warnings=(-XX:+DisplayVMOutputToStderr -Xlog:all=off:stdout -Xlog:all=warning:stderr)
+  split_options "${VIEWQ_JAVA_OPTS:-}"
   local java=("$home/bin/java" "${warnings[@]}" --enable-native-access=ALL-UNNAMED
-    --sun-misc-unsafe-memory-access=allow -Djava.library.path="$lib/native" "${tuning[@]}" "${options[@]}"
-    -Dpicocli.disable.closures=true -Dviewq.launcher="$launcher" -Dviewq.typed="$0"
+    --sun-misc-unsafe-memory-access=allow -Djava.library.path="$lib/native" "${tuning[@]}" "${words[@]}"
+    "${overrides[@]}" -Dpicocli.disable.closures=true -Dviewq.launcher="$launcher" -Dviewq.typed="$0"
     -cp "${path#:}" io.viewq.cli.Viewq "$@")
   if [[ $* == warm-up ]]; then
     warm_up "$cache" "${java[@]}"

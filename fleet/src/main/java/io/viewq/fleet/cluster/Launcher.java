@@ -15,6 +15,8 @@ import java.util.stream.Stream;
 
 /** The command line that starts {@code viewq} in a new process, which must be the JVM's own. */
 public record Launcher(List<String> command, Map<String, String> environment) {
+  private static final String JAVA_OPTIONS = "JDK_JAVA_OPTIONS";
+
   /** Returns the script that started this process, or else this JVM with its class path. */
   public static Launcher current() {
     String script = System.getProperty("viewq.launcher");
@@ -44,7 +46,9 @@ public record Launcher(List<String> command, Map<String, String> environment) {
   /** Returns a launcher that also gives the JVM these options. */
   public Launcher withJavaOptions(String options) {
     Map<String, String> changed = new HashMap<>(environment);
-    changed.merge("JDK_JAVA_OPTIONS", options, (earlier, added) -> earlier + " " + added);
+    String earlier =
+        changed.getOrDefault(JAVA_OPTIONS, System.getenv().getOrDefault(JAVA_OPTIONS, ""));
+    changed.put(JAVA_OPTIONS, (earlier + " " + options).strip());
     return new Launcher(command, changed);
   }
 

@@ -121,7 +121,11 @@ public final class Credentials {
   }
 
   public HttpClient httpClient() {
-    HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+    // A host's -Dhttp.proxyHost is meant for the internet. The native port is dialled directly too.
+    HttpClient.Builder builder =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY);
     return (authority == null ? builder : builder.sslContext(authority.trust())).build();
   }
 
