@@ -50,7 +50,7 @@ class Cluster:
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
         self.directory = Path(self._scratch.name) / "site"
         self.ca = self.directory / "ca.pem" if "--secure" in options else None
-        first = _free_ports(size * _PORTS_PER_NODE)
+        first = free_ports(size * _PORTS_PER_NODE)
         self.addresses = {
             f"n{index + 1}": f"127.0.0.1:{first + index * _PORTS_PER_NODE}" for index in range(size)
         }
@@ -125,7 +125,7 @@ class Cluster:
             return False
 
 
-def _free_ports(count: int) -> int:
+def free_ports(count: int) -> int:
     """Returns the first of a run, below the range that outgoing connections take theirs from."""
     while True:
         first = random.randrange(10_000, 30_000)

@@ -3,11 +3,11 @@
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { writeFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { launch, openTab, sees } from "./browser.js";
+import { find, launch, openTab, sees } from "./browser.js";
 import { Cluster } from "./cluster.js";
 import { openRelease, press } from "./supervising.js";
 
@@ -29,21 +29,21 @@ after(async () => {
   await Promise.all([browser.close(), cluster.close()]);
 });
 
+/** Sets it up as the manual says. */
 function startNginx() {
+  const manual = readFileSync(join(import.meta.dirname, "../../../docs/proxy.md"), "utf8");
+  const [plain = "", forTls] = manual.match(/(?<=```nginx\n)[^`]+/g) ?? [];
   const stores = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"];
+  const ownFiles = `access_log off; ${stores.map((it) => `${it}_temp_path ${it};`).join(" ")}`;
+  const http = plain
+    .slice(0, plain.indexOf("stream {\n"))
+    .replace("http {", `http { ${ownFiles}`)
+    .replace("listen 127.0.0.1:8080;", `listen ${new URL(origin).host}; ${forTls}`)
+    .replace("site/ca.pem", "ca.pem")
+    .replace("127.0.0.1:7400", new URL(cluster.url(1)).host)
+    .replaceAll("http://", "https://");
   const file = join(cluster.directory, "nginx.conf");
-  writeFileSync(
-    file,
-    `daemon off; master_process off; pid nginx.pid; events {}
-    http {
-      access_log off;
-      ${stores.map((store) => `${store}_temp_path ${store};`).join(" ")}
-      server {
-        listen ${new URL(origin).host};
-        location /viewq/ { proxy_pass ${cluster.url(1)}; proxy_set_header Host $http_host; }
-      }
-    }`,
-  );
+  writeFileSync(file, `daemon off; master_process off; pid nginx.pid; events {} ${http}`);
   return spawn("nginx", ["-p", cluster.directory, "-c", file, "-e", "nginx.log"]);
 }
 
@@ -69,6 +69,18 @@ test("under a proxy's prefix, a supervisor outlasts its 502 and releases a task"
 
   await sees(page, "#notices", "was released");
   assert.equal(cluster.run("task", "proxied", "order-1").state, "ready");
+});
+
+test("under a proxy's prefix, names with a slash are found and released", async (t) => {
+  cluster.strand("dock/1", "PO/2027/0042", "robot-12/arm", "A/17");
+  const page = await signIn(t);
+
+  await find(page, "PO/2027/0042", "dock/1");
+  await sees(page, "#found tr", "robot-12/arm");
+  await openRelease(page, "PO/2027/0042");
+  await press(page, "Release");
+
+  await sees(page, "#notices", "was released");
 });
 
 const PAGE = { contentType: "text/html", body: "<h1>Guest Wi-Fi</h1>" };
