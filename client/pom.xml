@@ -51,7 +51,7 @@
                 <artifactItem>
                   <groupId>com.google.protobuf</groupId>
                   <artifactId>protobuf-java</artifactId>
-                  <version>3.11.4</version>
+                  <version>3.12.4</version>
                 </artifactItem>
                 <artifactItem>
                   <groupId>com.google.protobuf</groupId>

@@ -34,7 +34,7 @@
         <artifactId>protobuf-maven-plugin</artifactId>
         <version>3.10.3</version>
         <configuration>
-          <!-- A program's own version of the runtime replaces ours. This one's code fits all from 3.11 on. -->
+          <!-- A program's own version of the runtime replaces ours. This one's code fits all from 3.12 on. -->
           <protocVersion>3.25.5</protocVersion>
           <liteOnly>true</liteOnly>
         </configuration>

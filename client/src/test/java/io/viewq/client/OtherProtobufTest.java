@@ -35,7 +35,7 @@ class OtherProtobufTest {
 
   @ParameterizedTest
   @CsvSource({
-    "protobuf-java-3.11.4.jar, getAllFields().size()",
+    "protobuf-java-3.12.4.jar, getAllFields().size()",
     "protobuf-java-3.25.5.jar, getAllFields().size()",
     "protobuf-javalite-3.25.5.jar, getSeconds()"
   })
