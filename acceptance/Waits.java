@@ -11,8 +11,8 @@ final class Waits {
 
   public static void main(String[] nodes) {
     for (String line = IO.readln(); line != null; line = IO.readln()) {
-      long fromNanos = System.nanoTime() + Long.parseLong(line.split(" ")[0]) * 1_000_000;
-      long untilNanos = System.nanoTime() + Long.parseLong(line.split(" ")[1]) * 1_000_000;
+      long fromNanos = System.nanoTime() + Long.parseLong(line.split(" ", -1)[0]) * 1_000_000;
+      long untilNanos = System.nanoTime() + Long.parseLong(line.split(" ", -1)[1]) * 1_000_000;
       LongAccumulator longestNanos = new LongAccumulator(Math::max, 0);
       try (ExecutorService devices = Executors.newCachedThreadPool()) {
         for (String node : nodes) {

@@ -100,7 +100,8 @@ public final class Robot {
     String pick = task.getAttempt() + " " + task.getId();
     if (!pick.equals(picked)) {
       if (session.held().contains(task) && countResumption(task) > MAX_RESUMPTIONS) {
-        Requeue.Builder requeue = Requeue.newBuilder().setTask(task.getId()).setToken(task.getToken());
+        Requeue.Builder requeue =
+            Requeue.newBuilder().setTask(task.getId()).setToken(task.getToken());
         session.requeue(requeue.setReason("it keeps crashing the robot").build()).run();
         System.out.printf("gave up '%s'%n", task.getId());
         return List.of();

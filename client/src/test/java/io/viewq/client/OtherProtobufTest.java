@@ -28,7 +28,7 @@ class OtherProtobufTest {
         try {
           TaskState.UNRECOGNIZED.getNumber();
         } catch (IllegalArgumentException e) {
-          IO.print(" " + Timestamp.newBuilder().setSeconds(1).build().%s);
+          IO.print(" " + Timestamp.newBuilder().setSeconds(1).build().THEIR_CALL);
         }
       }
       """;
@@ -41,7 +41,8 @@ class OtherProtobufTest {
   })
   void bothTheirMessagesAndOursWork(String jar, String theirCall, @TempDir Path directory)
       throws Exception {
-    Path program = Files.writeString(directory.resolve("Main.java"), PROGRAM.formatted(theirCall));
+    Path program =
+        Files.writeString(directory.resolve("Main.java"), PROGRAM.replace("THEIR_CALL", theirCall));
     String theirs = Path.of("target/runtimes", jar).toRealPath().toString();
     String ours = locationOf(MessageLite.class);
 
