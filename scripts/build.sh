@@ -29,8 +29,9 @@ build() {
   echo "viewq: building; the first time takes a minute or two" >&2
   rm -rf "${target:?}/lib"
   touch "$target/built.started"
+  # Two threads that fetch the same jar can leave an empty one in Maven's repository.
   MAVEN_OPTS="${MAVEN_OPTS:-} --sun-misc-unsafe-memory-access=allow -Djansi.noreset=true" \
     JAVA_HOME=$jdk mvn --quiet --batch-mode --file "$root/pom.xml" --projects "$module" --also-make \
-    -Dquick -Dmaven.test.skip package </dev/null >&2
+    --threads 1 -Dquick -Dmaven.test.skip package </dev/null >&2
   mv "$target/built.started" "$target/built"
 }
