@@ -79,6 +79,8 @@ When you add an entry, list it here.
 - [An import that does not guess](import-refuses-to-guess.md)
 - [How the dashboard sees the whole cluster](dashboard-survey.md)
 - [Commands behind a tunnel](commands-behind-a-tunnel.md)
+- [JVM options that a host sets](host-java-options.md)
+- [The Java client beside another protobuf runtime](other-protobuf.md)
 
 ### Testing
 
