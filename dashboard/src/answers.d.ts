@@ -14,7 +14,14 @@ interface Overview {
   nodes: NodeHealth[];
   groups: GroupHealth[];
   directory: GroupHealth;
+  sites?: Site[];
   events: ViewEvent[];
+}
+
+interface Site {
+  site: string;
+  nodes: string[];
+  groups: number[];
 }
 
 interface Rates {

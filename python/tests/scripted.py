@@ -81,7 +81,7 @@ class Script:
             if seen.verb == "live":
                 return SILENT if seen.port in self.silent_ports else Step()
             fixed = self.fixed.get(seen.port) or self.fixed.get(seen.ip)
-            if seen.verb == "z":
+            if seen.verb in ("z", "cluster"):
                 return fixed or self.placement
             self.seen.append(seen)
             if fixed:

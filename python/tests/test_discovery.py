@@ -38,6 +38,21 @@ class DiscoveryTest(ScriptedTest):
 
         self.assertEqual(session.cancel("a").state, "ready")
 
+    def test_a_client_of_several_zones_falls_back_only_on_its_own_site(self) -> None:
+        nodes = [
+            {"node": f"n{number}", "host": "127.0.0.1", "port": port}
+            for number, port in enumerate(self.ports, 1)
+        ]
+        sites = [{"nodes": ["n2"]}, {"nodes": ["n1", "n3"]}]
+        page = {"node": "n1", "nodes": nodes, "sites": sites}
+        self.script.placement = of_map("c:1", Step(body=page))
+        self.client.zone("y")
+
+        self.open("c:1")
+
+        eventually(lambda: self.knows(2))
+        self.assertFalse(self.knows(1))
+
     def test_a_busy_client_follows_a_cluster_that_moves(self) -> None:
         self.place_zone("c:1", self.ports[0], self.ports[1])
         session = self.open("c:1")

@@ -3,7 +3,8 @@
 import contextlib
 import math
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
+from typing import Any
 
 from viewq import background
 from viewq.answer import NO_MAP, Answer, MapVersion
@@ -55,12 +56,24 @@ class Discovery:
         assert page.body is not None
         if page.map.cluster_id == self._known.cluster_id and page.map < self._known:
             return  # That node lags.
-        addresses = [_address_of(node["host"], node["port"]) for node in page.body["nodes"]]
-        self._nodes.learn(addresses, page.map.cluster_id)
+        addresses = _addresses_of(page.body["nodes"])
+        self._nodes.learn(addresses, page.map.cluster_id, _addresses_of(_nearby(page.body)))
         if is_of_zone:
             self._nodes.favour(addresses)
         # The map may have changed between the page's body and its header.
         self._known = min(page.map, seen) if seen.cluster_id == page.map.cluster_id else page.map
+
+
+def _nearby(page: Mapping[str, Any]) -> list[Mapping[str, Any]]:
+    """Returns the nodes of the site that answered, since the others may be out of reach."""
+    for site in page.get("sites", []):
+        if page["node"] in site["nodes"]:
+            return [node for node in page["nodes"] if node["node"] in site["nodes"]]
+    return []
+
+
+def _addresses_of(nodes: list[Mapping[str, Any]]) -> list[str]:
+    return [_address_of(node["host"], node["port"]) for node in nodes]
 
 
 def _address_of(host: str, port: int) -> str:

@@ -63,9 +63,9 @@ class Nodes:
         """Whether it is known to be one node's own address, and not a balancer's."""
         return place.address in self._members
 
-    def learn(self, members: Sequence[str], cluster_id: str) -> None:
-        """Keeps a few of the cluster's other nodes, for when the given ones are gone."""
-        others = [address for address in members if address not in self._given]
+    def learn(self, members: Sequence[str], cluster_id: str, nearby: Sequence[str] = ()) -> None:
+        """Keeps a few members, nearby ones if any are named, for when the given nodes are gone."""
+        others = [address for address in nearby or members if address not in self._given]
         random.shuffle(others)
         others.sort(key=lambda address: address not in self._known)
         self._members = set(members)

@@ -1,29 +1,41 @@
 import { badge, el, note, show, table } from "./dom.js";
 import { number } from "./format.js";
-import { conditionOfGroup, RANK } from "./health.js";
+import { conditionOfGroup, RANK, siteOfGroup } from "./health.js";
 
 const MAX_ROOMY_CELLS = 128;
 
 /** @type {number | undefined} */
 let chosen;
 
-/** @param {GroupHealth[]} groups */
-export function showGroups(groups) {
+/** @param {GroupHealth[]} groups @param {Site[]} sites */
+export function showGroups(groups, sites) {
   const choose = (/** @type {number} */ group) => {
     chosen = group === chosen ? undefined : group;
-    showGroups(groups);
+    showGroups(groups, sites);
   };
-  show("groups", [groups, chosen], () => [
-    el(
-      "div",
-      { className: groups.length > MAX_ROOMY_CELLS ? "cells dense" : "cells" },
-      ...groups.map((group) => cell(group, choose)),
-    ),
+  const className = groups.length > MAX_ROOMY_CELLS ? "cells dense" : "cells";
+  show("groups", [groups, sites, chosen], () => [
+    ...bySite(groups, sites).flatMap(({ site, members }) => [
+      sites.length > 0 && note("quiet", site ?? "Shared by all sites"),
+      el("div", { className }, ...members.map((group) => cell(group, choose))),
+    ]),
     legend(groups),
   ]);
   // An outage explains itself without a click.
-  const group = groups[chosen ?? groups.findIndex(({ state }) => state === "waiting")];
-  show("group", [group], () => (group ? details(group) : []));
+  const group = groups.find((it) =>
+    chosen === undefined ? it.state === "waiting" : it.group === chosen,
+  );
+  const site = group && siteOfGroup(group, sites);
+  show("group", [group, site], () => (group ? details(group, site) : []));
+}
+
+/** @param {GroupHealth[]} groups @param {Site[]} sites */
+function bySite(groups, sites) {
+  const owners = groups.map((group) => siteOfGroup(group, sites));
+  return [...sites.map(({ site }) => site), undefined].map((site) => ({
+    site,
+    members: groups.filter((_, index) => owners[index] === site),
+  }));
 }
 
 /** @param {GroupHealth} group @param {(group: number) => void} choose */
@@ -56,8 +68,8 @@ function legend(groups) {
   );
 }
 
-/** @param {GroupHealth} group */
-function details(group) {
+/** @param {GroupHealth} group @param {string | undefined} site */
+function details(group, site) {
   const replicas = [
     ...group.ready.map((node) => ({
       node,
@@ -72,6 +84,7 @@ function details(group) {
     note(
       "quiet",
       el("b", {}, `Group ${group.group}`),
+      site && ` of ${site}`,
       group.view > 0 && `, view ${group.view}`,
       `: ${conditionOfGroup(group).text}`,
     ),

@@ -21,6 +21,11 @@ export function conditionOfGroup(group) {
   };
 }
 
+/** A shared group has none. @param {GroupHealth} group @param {Site[]} sites */
+export function siteOfGroup({ group }, sites) {
+  return sites.find(({ groups }) => groups.includes(group))?.site;
+}
+
 /** @param {NodeHealth} node @returns {Condition} */
 export function conditionOfNode({ state, problem, vitals }) {
   if (problem) {

@@ -84,6 +84,6 @@ function showCluster(overview) {
   showVerdict(verdictOn(overview));
   showRates(overview);
   showNodes(overview);
-  showGroups(overview.groups);
+  showGroups(overview.groups, overview.sites ?? []);
   showTimeline(overview.events);
 }

@@ -5,12 +5,20 @@ import { conditionOfNode, RANK } from "./health.js";
 /** Beyond this a map shows them all, and the table the most troubled or those that are asked for. */
 const MAX_ROWS = 12;
 
-/** @typedef {{replicas: number, ready: number, sequences: number}} Share */
+/** @typedef {{site: string, replicas: number, ready: number, sequences: number}} Share */
 /** @typedef {NodeHealth & Share & import("./health.js").Condition} Row */
 
 /** @type {import("./dom.js").Column<Row>[]} */
 const COLUMNS = [
-  { title: "Node", cell: (row) => [el("b", {}, row.node), " ", el("small", {}, row.address)] },
+  {
+    title: "Node",
+    cell: ({ node, site, address }) => [
+      el("b", {}, node),
+      site && ` ${site}`,
+      " ",
+      el("small", {}, address),
+    ],
+  },
   { title: "State", cell: (row) => badge(row.tone, row.text) },
   { title: "Replicas", isNumber: true, cell: (row) => `${row.ready}/${row.replicas}` },
   { title: "Sequences", isNumber: true, cell: (row) => number(row.sequences) },
@@ -24,8 +32,8 @@ const COLUMNS = [
 ];
 
 /** @param {Overview} overview */
-export function showNodes({ nodes, groups }) {
-  const rows = rowsOf(nodes, groups);
+export function showNodes({ nodes, groups, sites = [] }) {
+  const rows = rowsOf(nodes, groups, sites);
   const filter = inputById("node-filter");
   const isLarge = rows.length > MAX_ROWS;
   filter.hidden = !isLarge;
@@ -37,12 +45,20 @@ export function showNodes({ nodes, groups }) {
   ]);
 }
 
-/** @param {NodeHealth[]} nodes @param {GroupHealth[]} groups @returns {Row[]} */
-function rowsOf(nodes, groups) {
+/** @param {NodeHealth[]} nodes @param {GroupHealth[]} groups @param {Site[]} sites @returns {Row[]} */
+function rowsOf(nodes, groups, sites) {
+  const siteOf = new Map(sites.flatMap((it) => it.nodes.map((node) => [node, it.site])));
   const rows = new Map(
     nodes.map((node) => [
       node.node,
-      { ...node, ...conditionOfNode(node), replicas: 0, ready: 0, sequences: 0 },
+      {
+        ...node,
+        ...conditionOfNode(node),
+        site: siteOf.get(node.node) ?? "",
+        replicas: 0,
+        ready: 0,
+        sequences: 0,
+      },
     ]),
   );
   for (const group of groups) {
@@ -65,7 +81,7 @@ function showTable(rows, wanted) {
     named.length > 0
       ? named
       : rows.filter((row) =>
-          [row.node, row.address, row.text].some((text) => folded(text).includes(wanted)),
+          [row.node, row.site, row.address, row.text].some((text) => folded(text).includes(wanted)),
         );
   const listed =
     matching.length > MAX_ROWS

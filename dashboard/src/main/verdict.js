@@ -2,16 +2,17 @@
 
 import { el, show } from "./dom.js";
 import { counted, number } from "./format.js";
-import { conditionOfGroup, conditionOfNode, RANK } from "./health.js";
+import { conditionOfGroup, conditionOfNode, RANK, siteOfGroup } from "./health.js";
 
 /** @typedef {{tone: import("./dom.js").Tone, headline: string, detail: string}} Verdict */
 
-const MAX_NODES_NAMED = 5;
+const MAX_NAMED = 5;
 
 /** @param {Overview} overview @returns {Verdict} */
-export function verdictOn({ groups, directory, nodes }) {
+export function verdictOn({ groups, directory, nodes, sites = [] }) {
   const ofNodes = troublesOf(nodes);
   const troubles = [
+    ...troubleOfSites(groups, sites),
     ...(ofNodes.length > 0 ? ofNodes : troubleOfLinks(groups)),
     ...troubleOfDirectory(directory),
   ];
@@ -31,6 +32,28 @@ export function verdictOn({ groups, directory, nodes }) {
       ...doubt,
     ].join(" "),
   };
+}
+
+/** Says which sites an outage spares. @param {GroupHealth[]} groups @param {Site[]} sites */
+function troubleOfSites(groups, sites) {
+  if (sites.length === 0 || !groups.some(({ state }) => state === "waiting")) {
+    return [];
+  }
+  const namesOf = (/** @type {GroupHealth[]} */ some) =>
+    new Set(some.flatMap((group) => siteOfGroup(group, sites) ?? []));
+  const stopped = namesOf(groups.filter(({ state }) => state === "waiting"));
+  const doubtful = namesOf(groups.filter(({ state }) => state !== "serving"));
+  const whole = sites.map(({ site }) => site).filter((site) => !doubtful.has(site));
+  return [
+    ...(whole.length > 0 ? [`Serving all their zones: ${listed(whole)}.`] : []),
+    ...(stopped.size > 0 ? [`Not serving, or cut off from here: ${listed([...stopped])}.`] : []),
+  ];
+}
+
+/** @param {string[]} names */
+function listed(names) {
+  const rest = names.length > MAX_NAMED ? ` and ${number(names.length - MAX_NAMED)} more` : "";
+  return `${names.slice(0, MAX_NAMED).join(", ")}${rest}`;
 }
 
 /** Says why a group is weak though every node is well. @param {GroupHealth[]} groups */
@@ -58,9 +81,7 @@ function troublesOf(nodes) {
     .sort((a, b) => RANK[a.tone] - RANK[b.tone]);
   return [...new Set(troubled.map(({ text }) => text))].map((trouble) => {
     const names = troubled.filter(({ text }) => text === trouble).map(({ name }) => name);
-    const rest =
-      names.length > MAX_NODES_NAMED ? ` and ${number(names.length - MAX_NODES_NAMED)} more` : "";
-    return `${names.slice(0, MAX_NODES_NAMED).join(", ")}${rest}: ${trouble}.`;
+    return `${listed(names)}: ${trouble}.`;
   });
 }
 
