@@ -6,6 +6,7 @@ import io.viewq.dispatch.tasks.Instruction.Hold;
 import io.viewq.dispatch.tasks.Instructions;
 import io.viewq.dispatch.tasks.LogVersion;
 import io.viewq.dispatch.tasks.Novelty;
+import io.viewq.dispatch.tasks.WallClock;
 import io.viewq.group.Invariant;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
@@ -36,12 +37,13 @@ record LogMessage(Kind kind, long tag, Terms terms, long fingerprint, Request re
   }
 
   static byte[] encode(Ordered.Timer timer) {
-    return begin(TIMER, timer.tag())
-        .unsigned(timer.leasesDueByMillis())
-        .unsigned(timer.graceEndMillis())
-        .unsigned(timer.mostRequeues())
-        .unsigned(timer.requeuesDueByMillis())
-        .finish();
+    RowWriter out =
+        begin(TIMER, timer.tag())
+            .unsigned(timer.leasesDueByMillis())
+            .unsigned(timer.graceEndMillis())
+            .unsigned(timer.mostRequeues())
+            .unsigned(timer.requeuesDueByMillis());
+    return writeWallOffset(timer.wallOffsetMillis(), out).finish();
   }
 
   private static RowWriter begin(int form, long tag) {
@@ -132,9 +134,16 @@ record LogMessage(Kind kind, long tag, Terms terms, long fingerprint, Request re
                   in.unsigned(),
                   in.unsigned(),
                   in.unsignedInt(),
-                  version.isAtLeast(LogVersion.V6) ? in.unsigned() : Long.MAX_VALUE)
+                  version.isAtLeast(LogVersion.V6) ? in.unsigned() : Long.MAX_VALUE,
+                  readWallOffset(version, in))
               : new Ordered.Timer(
-                  version, tag, Long.MAX_VALUE, 0, Integer.MAX_VALUE, Long.MAX_VALUE);
+                  version,
+                  tag,
+                  Long.MAX_VALUE,
+                  0,
+                  Integer.MAX_VALUE,
+                  Long.MAX_VALUE,
+                  WallClock.NO_OFFSET);
       case LEASE_NOTICE ->
           version == LogVersion.V5
               ? new Ordered.LeaseNotice(version, tag, in.text(), new Hold(in.text(), in.unsigned()))
@@ -151,14 +160,21 @@ record LogMessage(Kind kind, long tag, Terms terms, long fingerprint, Request re
   }
 
   private RowWriter writeTerms(RowWriter out) {
-    return out.unsigned(terms.askedMillis())
-        .unsigned(terms.expiresMillis())
-        .unsigned(terms.follows());
+    out.unsigned(terms.askedMillis()).unsigned(terms.expiresMillis()).unsigned(terms.follows());
+    return writeWallOffset(terms.wallOffsetMillis(), out);
   }
 
   private static Terms readTerms(LogVersion version, RowReader in) {
     return version.isAtLeast(LogVersion.V5)
-        ? new Terms(in.unsigned(), in.unsigned(), in.unsigned())
+        ? new Terms(in.unsigned(), in.unsigned(), in.unsigned(), readWallOffset(version, in))
         : Terms.NONE;
+  }
+
+  private static RowWriter writeWallOffset(long millis, RowWriter out) {
+    return millis == WallClock.NO_OFFSET ? out.flag(false) : out.flag(true).signed(millis);
+  }
+
+  private static long readWallOffset(LogVersion version, RowReader in) {
+    return version.isAtLeast(LogVersion.V6) && in.flag() ? in.signed() : WallClock.NO_OFFSET;
   }
 }

@@ -2,6 +2,7 @@ package io.viewq.dispatch;
 
 import io.viewq.dispatch.tasks.Instruction;
 import io.viewq.dispatch.tasks.LogVersion;
+import io.viewq.dispatch.tasks.WallClock;
 import io.viewq.protocol.wire.Request;
 
 /** A {@link LogMessage} as it is read once it has its place in the order. */
@@ -9,6 +10,15 @@ sealed interface Ordered {
   LogVersion version();
 
   long tag();
+
+  /** Returns the sender's wall clock minus group time, or {@link WallClock#NO_OFFSET}. */
+  default long wallOffsetMillis() {
+    return switch (this) {
+      case Operation operation -> operation.terms().wallOffsetMillis();
+      case AboutSession about -> about.terms().wallOffsetMillis();
+      default -> WallClock.NO_OFFSET;
+    };
+  }
 
   /** A write. */
   record Operation(
@@ -44,7 +54,8 @@ sealed interface Ordered {
       long leasesDueByMillis,
       long graceEndMillis,
       int mostRequeues,
-      long requeuesDueByMillis)
+      long requeuesDueByMillis,
+      long wallOffsetMillis)
       implements Ordered {}
 
   /** Keeps the lease of a holder whose command the disks had no room for. Only in version 5. */

@@ -19,11 +19,12 @@ public final class Revival {
   /** Takes a store that holds the backup's rows to the checkpoint of a {@link Seed}. */
   public static void revive(Store store, Checkpoint seed, long keepFinishedMillis) {
     store.write(seed, SessionTable::dropAll);
-    // It adds nothing to the hash indexes, so its salt is never stored.
+    // It adds nothing to the hash indexes, so its salt is never stored, and it drops no event.
     TaskBoard board =
         new TaskBoard(
             store,
             keepFinishedMillis,
+            DispatchConfig.KEEP_EVENTS_MILLIS,
             EntryLimits.DEFAULT,
             CACHE_BYTES,
             DispatchConfig.OVERRUN_BYTES,

@@ -439,7 +439,11 @@ final class Service {
     long offsetMillis = state.elapsedAt(groupMillis()) - nowMillis;
     long askedMillis = Math.max(0, call.askedMillis() + offsetMillis);
     long expiresMillis = Math.max(0, call.expiryMillis(nowMillis) + offsetMillis);
-    flights.send(kind, call, new Terms(askedMillis, expiresMillis, pipelines.send(call)));
+    flights.send(
+        kind,
+        call,
+        new Terms(
+            askedMillis, expiresMillis, pipelines.send(call), timekeeper.wallOffsetIfNeeded()));
   }
 
   /**

@@ -14,6 +14,7 @@ import io.viewq.dispatch.tasks.Result;
 import io.viewq.dispatch.tasks.StoredResult;
 import io.viewq.dispatch.tasks.Stranded;
 import io.viewq.dispatch.tasks.TaskBoard;
+import io.viewq.dispatch.tasks.WallClock;
 import io.viewq.dispatch.tasks.Wording;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Checkpoint;
@@ -94,7 +95,7 @@ final class StateMachine {
   }
 
   ResultDigest resultDigest() {
-    return new ResultDigest(checkpoint.position(), sessions.digest());
+    return new ResultDigest(checkpoint.position(), sessions.digest() ^ board.eventDigest());
   }
 
   /** Moves on to a checkpoint. The messages up to it must be applied before the next write-back. */
@@ -103,10 +104,17 @@ final class StateMachine {
     Invariant.check(next.elapsedMillis() >= checkpoint.elapsedMillis(), "group time went back");
     checkpoint = next;
     board.noteDowntime(next.elapsedMillis() - next.timeMillis());
+    board.noteEra(config.clusterId(), eraAt(next));
     board.beginEntry();
   }
 
   Outcome apply(Ordered message, long position) {
+    board.notePosition(position);
+    // The sequencer's word counts. Another's only serves until then, so that every event has a
+    // time.
+    if (message instanceof Ordered.Timer || wallOffsetMillis() == WallClock.NO_OFFSET) {
+      board.wallClock().set(message.wallOffsetMillis(), checkpoint.timeMillis());
+    }
     return switch (message) {
       case Ordered.Operation operation -> write(operation, position);
       case Ordered.AboutSession about when hasExpired(about.terms()) -> new Outcome.Expired();
@@ -157,7 +165,10 @@ final class StateMachine {
       reply.setWorker(countedDown(reply.getWorker(), nowMillis).setGeneration(generation));
     }
     ErrorCode code = reply.getFailure().getCode();
-    boolean isResult = code != ErrorCode.INVALID_REQUEST && code != ErrorCode.TOO_LARGE;
+    boolean isResult =
+        code != ErrorCode.INVALID_REQUEST
+            && code != ErrorCode.TOO_LARGE
+            && code != ErrorCode.EVENTS_EXPIRED;
     return Wording.explained(reply.setPosition(isResult ? checkpoint.position() : 0).build());
   }
 
@@ -272,6 +283,11 @@ final class StateMachine {
         : Novelty.UNKNOWN;
   }
 
+  /** See {@link WallClock#offsetMillis}. */
+  long wallOffsetMillis() {
+    return board.wallClock().offsetMillis();
+  }
+
   Stranded stranded() {
     return board.stranded();
   }
@@ -342,6 +358,7 @@ final class StateMachine {
         new TaskBoard(
             store,
             config.keepFinishedMillis(),
+            config.keepEventsMillis(),
             config.entryLimits(),
             cacheBytes - sessionsShare(),
             config.overrunBytes(),
@@ -574,7 +591,11 @@ final class StateMachine {
    * out again, one device would get another's results, or complete its task.
    */
   static long numbersPassedOverAt(Checkpoint checkpoint) {
-    return NUMBERS_PER_ERA * checkpoint.view().map(view -> view.epoch().era()).orElse(0L);
+    return NUMBERS_PER_ERA * eraAt(checkpoint);
+  }
+
+  private static long eraAt(Checkpoint checkpoint) {
+    return checkpoint.views().isEmpty() ? 0 : checkpoint.views().getLast().view().epoch().era();
   }
 
   private Verdict check(String zone, String session, long seq) {

@@ -1,5 +1,7 @@
 package io.viewq.dispatch;
 
+import io.viewq.dispatch.tasks.WallClock;
+
 /**
  * What a request's sender knew of its age and its turn. It is logged with the request, since a copy
  * can be ordered any time later, when its client has long given it up and done something else.
@@ -8,8 +10,9 @@ package io.viewq.dispatch;
  * @param askedMillis the earliest time at which the request may have reached the cluster
  * @param expiresMillis the copy does nothing if it is ordered later than this
  * @param follows if not 0, the copy is deferred while that SEQ of its session is undecided
+ * @param wallOffsetMillis its wall clock minus group time, if it saw no {@link WallClock} set
  */
-record Terms(long askedMillis, long expiresMillis, long follows) {
+record Terms(long askedMillis, long expiresMillis, long follows, long wallOffsetMillis) {
   /** Those of the messages that earlier releases logged. */
-  static final Terms NONE = new Terms(0, Long.MAX_VALUE, 0);
+  static final Terms NONE = new Terms(0, Long.MAX_VALUE, 0, WallClock.NO_OFFSET);
 }

@@ -1,6 +1,7 @@
 package io.viewq.dispatch;
 
 import io.viewq.dispatch.tasks.LogVersion;
+import io.viewq.dispatch.tasks.WallClock;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Clock;
 import java.util.function.LongSupplier;
@@ -30,6 +31,11 @@ final class Timekeeper {
 
   /** A wait for slow disks that is longer than this ends with a view of its own. */
   private static final long LONGEST_WAIT_MILLIS = 20_000;
+
+  /**
+   * The group's times may be this far from the sequencer's wall clock, before a message sets them.
+   */
+  static final long WALL_DRIFT_MILLIS = 50;
 
   private final StateMachine state;
   private final Standing standing;
@@ -99,7 +105,25 @@ final class Timekeeper {
         /* leasesDueByMillis= */ state.checkpoint().timeMillis(),
         graceEndMillis,
         disk.mostRequeues(),
-        requeuesDueByMillis());
+        requeuesDueByMillis(),
+        hasWallClockDrifted() ? wallOffsetMillis() : wallOffsetIfNeeded());
+  }
+
+  /** Returns what any replica's message says of its wall clock: nothing, once the group has one. */
+  long wallOffsetIfNeeded() {
+    return state.wallOffsetMillis() == WallClock.NO_OFFSET
+        ? wallOffsetMillis()
+        : WallClock.NO_OFFSET;
+  }
+
+  private boolean hasWallClockDrifted() {
+    long setMillis = state.wallOffsetMillis();
+    return setMillis != WallClock.NO_OFFSET
+        && Math.abs(wallOffsetMillis() - setMillis) > WALL_DRIFT_MILLIS;
+  }
+
+  private long wallOffsetMillis() {
+    return clock.wallMillis() - standing.groupMillis();
   }
 
   private long requeuesDueByMillis() {
@@ -119,6 +143,7 @@ final class Timekeeper {
   private boolean isDueBy(long groupMillis) {
     return state.nextTimerMillis() <= groupMillis
         || isRequeueDueBy(groupMillis)
+        || hasWallClockDrifted()
         || spansABeat(groupMillis - state.checkpoint().timeMillis());
   }
 

@@ -35,6 +35,7 @@ public final class Upgrade {
     return new TaskBoard(
         store,
         config.keepFinishedMillis(),
+        config.keepEventsMillis(),
         config.entryLimits(),
         config.cacheBytes(),
         config.overrunBytes(),

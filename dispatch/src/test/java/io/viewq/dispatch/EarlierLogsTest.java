@@ -70,6 +70,11 @@ class EarlierLogsTest {
   }
 
   @Test
+  void andEachOfTheThirdThoughItsTasksWouldNowHaveTimesAndEvents() throws IOException {
+    assertThat(replay("0.2.0", OF_FIRST_RELEASE)).hasSize(19);
+  }
+
+  @Test
   void anEnqueueThatIsRetriedAfterTheUpgradeGetsItsOriginalResult() throws Exception {
     List<Line> log = replay("0.1.0", OF_FIRST_RELEASE);
     Request retry =

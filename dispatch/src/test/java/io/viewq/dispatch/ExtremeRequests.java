@@ -9,6 +9,7 @@ import io.viewq.protocol.wire.Complete;
 import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.Extend;
+import io.viewq.protocol.wire.GetHistory;
 import io.viewq.protocol.wire.GetLock;
 import io.viewq.protocol.wire.GetQueue;
 import io.viewq.protocol.wire.GetTask;
@@ -17,6 +18,7 @@ import io.viewq.protocol.wire.ListQueues;
 import io.viewq.protocol.wire.ListTasks;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.OpenSession;
+import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Release;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
@@ -113,7 +115,7 @@ final class ExtremeRequests {
 
   private Request read() {
     Request.Builder read = Request.newBuilder().setZone(any(ZONES));
-    return (switch (random.nextInt(8)) {
+    return (switch (random.nextInt(10)) {
           case 0 -> read.setGetTask(GetTask.newBuilder().setTask(holdIn(read.getZone()).task()));
           case 1 -> read.setGetQueue(GetQueue.newBuilder().setQueue(name()));
           case 2 -> read.setListQueues(ListQueues.getDefaultInstance());
@@ -133,6 +135,8 @@ final class ExtremeRequests {
                           .setSought(Sought.NAMED_TASKS)
                           .setName(name())
                           .setLimit(count()));
+          case 7 -> read.setGetHistory(GetHistory.newBuilder().setTask(name()));
+          case 8 -> read.setReadEvents(ReadEvents.newBuilder().setLimit(10 * count()));
           default -> read.setListTasks(listing());
         })
         .build();

@@ -51,6 +51,9 @@ final class FakeGroup implements Clock {
   private long position;
   private long groupMillis;
 
+  /** What all replicas' wall clocks showed when the group began. */
+  long wallOriginMillis = 1_800_000_000_000L;
+
   final Node a;
   final Node b = new Node(2, 64 << 20, plenty());
   final Node c = new Node(3, 0, plenty());
@@ -77,7 +80,8 @@ final class FakeGroup implements Clock {
 
   @Override
   public long wallMillis() {
-    throw new AssertionError("a dispatcher must not read the wall clock");
+    long downtimeMillis = views.isEmpty() ? 0 : views.getLast().view().downtimeMillis();
+    return wallOriginMillis + groupMillis + downtimeMillis;
   }
 
   /** Has requeues wait for holders from now on, as they do on real nodes. */

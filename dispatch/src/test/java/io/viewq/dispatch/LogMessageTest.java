@@ -19,10 +19,10 @@ class LogMessageTest {
   @Test
   void keepsItsFormat() {
     Request claim = new Device("s").claim();
-    Terms terms = new Terms(4, 5, 6);
+    Terms terms = new Terms(4, 5, 6, -7);
     String hex =
         "060203"
-            + "040506"
+            + "040506010d"
             + "feffffffffffffff"
             + "08667265657a6572"
             + "01"
@@ -63,7 +63,7 @@ class LogMessageTest {
 
   @Test
   void refusesAnotherVersion() {
-    byte[] bytes = LogMessage.encode(new Ordered.Timer(LogVersion.CURRENT, 1, 0, 0, 1, 0));
+    byte[] bytes = LogMessage.encode(new Ordered.Timer(LogVersion.CURRENT, 1, 0, 0, 1, 0, 8));
     bytes[0] = 7;
 
     assertThatIllegalArgumentException()

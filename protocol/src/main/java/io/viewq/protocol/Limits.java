@@ -7,6 +7,9 @@ public final class Limits {
   public static final int REQUEST_BYTES = 4 << 20;
   public static final int TASKS_PER_REQUEST = 1_000;
   public static final int DEFAULT_PAGE_SIZE = 100;
+  public static final int EVENTS_PER_PAGE = 10_000;
+  public static final int DEFAULT_EVENTS_PER_PAGE = 1_000;
+  public static final int HISTORY_EVENTS = 100;
   public static final int QUEUES_PER_CLAIM = 32;
   public static final int WAIT_MILLIS = 60_000;
   public static final int JSON_DEPTH = 64;

@@ -52,7 +52,7 @@ final class ReplyText {
       case WORKER -> worker(reply.getWorker());
       case LOCK -> lock(reply.getLock());
       case FOUND -> FoundText.print(out, reply.getFound());
-      case SESSION_OPENED, CLUSTER, KIND_NOT_SET ->
+      case HISTORY, EVENTS, SESSION_OPENED, CLUSTER, KIND_NOT_SET ->
           throw new IllegalArgumentException("no command prints " + reply.getKindCase().name());
     }
     if (reply.getRevokedCount() > 0) {

@@ -13,6 +13,11 @@ final class Deadlines {
     return startMillis + durationMillis + 1;
   }
 
+  /** Returns the deadline as users see it, without the stamp that {@link #after} adds. */
+  static long endAt(long deadlineMillis, WallClock clock) {
+    return clock.at(deadlineMillis - 1);
+  }
+
   static long remainingMillis(long deadlineMillis, long nowMillis) {
     return Math.max(0, deadlineMillis - 1 - nowMillis);
   }

@@ -117,6 +117,7 @@ final class Filing {
       return;
     }
     task.holder = null;
+    task.hasOverdueEvent = false;
     if (task.lock != null) {
       tables.locks().named(task.zone, task.lock).free(task.ticket);
       tables.live().reinstate(task);

@@ -1,6 +1,7 @@
 package io.viewq.dispatch.tasks;
 
 import com.google.protobuf.ByteString;
+import io.viewq.dispatch.events.EventLog;
 import io.viewq.dispatch.store.Changes;
 import io.viewq.dispatch.store.EncodedRows;
 import io.viewq.dispatch.store.Key;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * finished, and large results, which a refusal or a repeated id should not have to read. Those rows
  * are keyed first by generation, a span of time, so that one range deletion drops them.
  *
+ * <p>A task's space also stays for as long as its events do, since its history begins at its
+ * record, and a large result is not stored again with its event.
+ *
  * <p>Callers give group time, which stands still while the group is down. All stored times are on a
  * clock that adds the downtime since the first operation of {@link LogVersion#V5}. Until then the
  * two agree, so older entries keep their meaning and older tasks their deadlines.
@@ -33,13 +37,15 @@ final class FinishedTasks {
   private final Archive archive;
   private final Rows<byte[]> rows;
   private final Ledger ledger;
+  private final EventLog events;
   private final long generationMillis;
   private boolean dropUnwritten;
 
-  FinishedTasks(RowCache cache, Ledger ledger, long hashSalt) {
+  FinishedTasks(RowCache cache, Ledger ledger, EventLog events, long hashSalt) {
     this.archive = new Archive(cache, ledger, hashSalt);
     this.rows = cache.rows(Table.FINISHED, new EncodedRows());
     this.ledger = ledger;
+    this.events = events;
     this.generationMillis = ledger.keepFinishedMillis / GENERATIONS_PER_WINDOW + 1;
   }
 
@@ -53,7 +59,7 @@ final class FinishedTasks {
 
   /** Remembers a task that has reached its last state. */
   void add(Task task, @Nullable ByteString result, long groupMillis) {
-    long nowMillis = clockAt(groupMillis);
+    long nowMillis = ledger.keepingClockAt(groupMillis);
     long generation = nowMillis / generationMillis;
     if (isEmpty()) {
       ledger.oldestGeneration = generation;
@@ -61,12 +67,30 @@ final class FinishedTasks {
     ledger.newestGeneration = generation;
     long deadlineMillis = Deadlines.after(nowMillis, ledger.keepFinishedMillis);
     FinishedTask finished = new FinishedTask(deadlineMillis, task, result, false);
-    if (result != null && result.size() > LiveTasks.INLINE_PAYLOAD_BYTES) {
+    if (result != null && isLarge(result)) {
       finished = new FinishedTask(deadlineMillis, task, null, true);
       rows.pack(keyOfResult(finished), result.toByteArray());
     }
     archive.add(finished);
-    archive.advanceTo(nowMillis);
+    archive.advanceTo(droppingMillis(nowMillis));
+  }
+
+  /** Returns where {@link #add} would put the result apart at that time, or else 0. */
+  long placeOfLarge(@Nullable ByteString result, long groupMillis) {
+    return result != null && isLarge(result)
+        ? 1 + ledger.keepingClockAt(groupMillis) / generationMillis
+        : 0;
+  }
+
+  /** Reads the result of an event that is still kept. */
+  ByteString largeResult(String zone, String id, long place) {
+    return readResult(Keys.resultOf(Keys.finished(place - 1, Keys.task(zone, id))));
+  }
+
+  /** Returns the last event of a task, also of one that is forgotten but for that, or else 0. */
+  long lastEventOf(Key task) {
+    FinishedTask finished = archive.find(task, 0);
+    return finished == null ? 0 : finished.task().lastEvent;
   }
 
   /** Leaves out a large result. */
@@ -85,7 +109,7 @@ final class FinishedTasks {
    * Whether it is sure that none is remembered. One that has only just been forgotten may count.
    */
   boolean lacksAll(List<Key> tasks, long groupMillis) {
-    long nowMillis = clockAt(groupMillis);
+    long nowMillis = ledger.keepingClockAt(groupMillis);
     for (long generation = ledger.newestFormerGeneration;
         generation >= oldestKept(nowMillis);
         generation--) {
@@ -108,22 +132,39 @@ final class FinishedTasks {
     return describe(finished, needsResult);
   }
 
-  /** Returns a group time. */
+  /** Returns the group time at which {@link #dropExpired} will have work. */
   long nextDropMillis() {
-    return isEmpty()
-        ? Long.MAX_VALUE
-        : (ledger.oldestGeneration + 1) * generationMillis
-            + ledger.keepFinishedMillis
-            - ledger.countedDowntimeMillis;
+    long millis = generationDropMillis();
+    if (droppingMillis(millis) < millis) {
+      millis = Long.MAX_VALUE; // Its events go first.
+    }
+    millis = Math.min(millis, events.nextDropMillis());
+    return millis == Long.MAX_VALUE ? millis : millis - ledger.countedDowntimeMillis;
   }
 
+  /** Drops events too. */
   void dropExpired(long groupMillis) {
-    long nowMillis = clockAt(groupMillis);
-    archive.advanceTo(nowMillis);
-    if (nextDropMillis() <= groupMillis) {
-      ledger.oldestGeneration = oldestNeeded(nowMillis);
+    events.dropExpired(ledger.keepingClockAt(groupMillis));
+    long millis = droppingMillis(ledger.keepingClockAt(groupMillis));
+    archive.advanceTo(millis);
+    if (generationDropMillis() <= millis) {
+      ledger.oldestGeneration = oldestNeeded(millis);
       dropUnwritten = true;
     }
+  }
+
+  private long generationDropMillis() {
+    return isEmpty()
+        ? Long.MAX_VALUE
+        : (ledger.oldestGeneration + 1) * generationMillis + ledger.keepFinishedMillis;
+  }
+
+  /** Stands in for the present, so that no task is dropped that finished with a kept event. */
+  private long droppingMillis(long nowMillis) {
+    long keptSinceMillis = events.oldestMillis();
+    return keptSinceMillis == Long.MAX_VALUE
+        ? nowMillis
+        : Math.min(nowMillis, keptSinceMillis + ledger.keepFinishedMillis);
   }
 
   /** Must come before each write-back of the cache. */
@@ -143,10 +184,6 @@ final class FinishedTasks {
     }
   }
 
-  private long clockAt(long groupMillis) {
-    return groupMillis + ledger.countedDowntimeMillis;
-  }
-
   private boolean isEmpty() {
     return ledger.oldestGeneration > ledger.newestGeneration;
   }
@@ -160,7 +197,7 @@ final class FinishedTasks {
   }
 
   private @Nullable FinishedTask lookUp(Key task, long sinceTicket, long groupMillis) {
-    long nowMillis = clockAt(groupMillis);
+    long nowMillis = ledger.keepingClockAt(groupMillis);
     FinishedTask found = archive.find(task, sinceTicket);
     found = found != null ? found : newestFormer(task, nowMillis);
     return found != null && nowMillis < found.deadlineMillis() ? found : null;
@@ -180,10 +217,17 @@ final class FinishedTasks {
   private TaskInfo describe(FinishedTask finished, boolean needsResult) {
     TaskInfo.Builder info = finished.task().describe();
     if (finished.isResultApart() && needsResult) {
-      Key key = keyOfResult(finished);
-      info.setResult(ByteString.copyFrom(Linked.row(rows.peek(key), key)));
+      info.setResult(readResult(keyOfResult(finished)));
     }
     return (finished.result() == null ? info : info.setResult(finished.result())).build();
+  }
+
+  private static boolean isLarge(ByteString result) {
+    return result.size() > LiveTasks.INLINE_PAYLOAD_BYTES;
+  }
+
+  private ByteString readResult(Key key) {
+    return ByteString.copyFrom(Linked.row(rows.peek(key), key));
   }
 
   private Key keyOfResult(FinishedTask finished) {

@@ -25,6 +25,9 @@ final class Keys {
   /** The tag of the rows of the undo log. */
   static final int UNDO_LOG = 0x0F;
 
+  /** The tag of the event log's rows. */
+  static final int EVENTS = 0x18;
+
   private Keys() {}
 
   /** The index of the queues with tasks in a state that has a timer, by when the next ends. */
@@ -45,6 +48,11 @@ final class Keys {
   /** The same, for those with overdue tasks, or those with dead ones. */
   static Key queuesWith(TaskState state) {
     return Key.tagged(0x05).number(state.getNumber()).build();
+  }
+
+  /** The index of {@link OverdueEvents}. */
+  static Key unrecordedOverdue() {
+    return Key.tagged(0x19).build();
   }
 
   static Key task(String zone, String id) {

@@ -62,6 +62,8 @@ final class Ledger {
 
   RestoredTokens restoredTokens = RestoredTokens.NONE;
 
+  final WallClock wallClock = new WallClock(this);
+
   Stranded stranded = Stranded.NONE;
 
   private long lastTicket;
@@ -106,6 +108,13 @@ final class Ledger {
     }
   }
 
+  /**
+   * Returns the time by which finished tasks and events are forgotten: see {@link FinishedTasks}.
+   */
+  long keepingClockAt(long groupMillis) {
+    return groupMillis + countedDowntimeMillis;
+  }
+
   long nextQueueNumber() {
     return ++lastQueueNumber;
   }
@@ -145,7 +154,7 @@ final class Ledger {
       conversion.write(out);
     }
     out.unsigned(downtimeMillis).flag(countsDowntime).unsigned(countedDowntimeMillis);
-    return restoredTokens.write(out).finish();
+    return wallClock.write(restoredTokens.write(out)).finish();
   }
 
   private void decode(RowReader in) {
@@ -183,6 +192,7 @@ final class Ledger {
     }
     if (format == FORMAT) {
       restoredTokens = RestoredTokens.read(in);
+      wallClock.read(in);
     }
   }
 

@@ -2,17 +2,25 @@ package io.viewq.dispatch.tasks;
 
 import com.google.protobuf.ByteString;
 import io.viewq.dispatch.store.Key;
+import io.viewq.protocol.wire.Event.Kind;
 import io.viewq.protocol.wire.TaskState;
 import org.jspecify.annotations.Nullable;
 
-/** Moves tasks between states. Its callers have checked that each move is allowed. */
+/**
+ * Moves tasks between states, and records an event for each change. Its callers have checked that
+ * each move is allowed.
+ */
 final class Lifecycle {
   private final Tables tables;
   private final Filing filing;
+  private final TaskEvents events;
+  private final OverdueEvents overdue;
 
   Lifecycle(Tables tables, Filing filing) {
     this.tables = tables;
     this.filing = filing;
+    this.events = tables.events();
+    this.overdue = new OverdueEvents(tables);
   }
 
   /**
@@ -26,6 +34,7 @@ final class Lifecycle {
 
   void create(Task task, Arrival arrival, long nowMillis) {
     tables.recentKeys().note(task.key);
+    events.record(task, Kind.ENQUEUED, nowMillis);
     beginWaiting(task, arrival.delayMillis(), nowMillis);
     tables.live().attach(task, arrival.payload());
     if (!filing.tryRunForNew(task, arrival.lockUnusedAtTicket(), arrival.isInBulk())) {
@@ -42,10 +51,13 @@ final class Lifecycle {
     filing.unfile(task);
     filing.hold(task, worker);
     task.attempt++;
+    events.record(task, Kind.CLAIMED, nowMillis);
     enter(task, TaskState.CLAIMED, Deadlines.after(nowMillis, leaseMillis), nowMillis);
   }
 
   void extend(Task task, long leaseMillis, long nowMillis) {
+    overdue.recordIfOwed(task, nowMillis);
+    task.hasOverdueEvent = false;
     tables.held().moveLease(task, Deadlines.after(nowMillis, leaseMillis), nowMillis);
     tables.live().changed(task);
   }
@@ -55,20 +67,26 @@ final class Lifecycle {
     filing.unfile(task);
     task.join(tables.queues().findOrCreate(task.zone, queue));
     task.priority = priority;
+    events.record(task, Kind.UPDATED, nowMillis);
     filing.file(task, nowMillis);
   }
 
   void complete(Task task, @Nullable ByteString result, long nowMillis) {
+    overdue.recordIfOwed(task, nowMillis);
+    events.record(task, Kind.COMPLETED, null, result, nowMillis);
     finish(task, TaskState.COMPLETED, result, nowMillis);
   }
 
   /** Cancels a task that nobody holds, and marks one that somebody does. */
   void cancel(Task task, long nowMillis) {
-    task.cancelRequested = true;
-    if (task.isHeld()) {
+    if (!task.isHeld()) {
+      task.cancelRequested = true;
+      finishAsCancelled(task, null, nowMillis);
+    } else if (!task.cancelRequested) {
+      overdue.recordIfOwed(task, nowMillis);
+      task.cancelRequested = true;
+      events.record(task, Kind.CANCEL_REQUESTED, nowMillis);
       tables.live().changed(task);
-    } else {
-      finish(task, TaskState.CANCELLED, null, nowMillis);
     }
   }
 
@@ -88,18 +106,20 @@ final class Lifecycle {
 
   /** A dead task waits for a person, who must be told why even if its holder gave no reason. */
   private void takeBack(Task task, Comeback comeback, String causeOfDeath, long nowMillis) {
+    overdue.recordIfOwed(task, nowMillis);
     String earlier = task.reason;
     // A held task's place in the indexes does not depend on its priority.
     task.priority = comeback.priority();
     task.reason = comeback.reason();
     if (task.cancelRequested) {
-      finish(task, TaskState.CANCELLED, null, nowMillis);
+      finishAsCancelled(task, task.reason, nowMillis);
     } else if (task.attempt >= tables.queues().of(task).settings.getMaxAttempts()) {
       if (isBlank(task.reason) && tables.budget().version().isAtLeast(LogVersion.V6)) {
         task.reason = isBlank(earlier) ? causeOfDeath : causeOfDeath + " Before that: " + earlier;
       }
       bury(task, nowMillis);
     } else {
+      events.record(task, Kind.REQUEUED, task.reason, null, nowMillis);
       waitAgain(task, comeback.delayMillis(), nowMillis);
     }
   }
@@ -110,22 +130,30 @@ final class Lifecycle {
 
   /** Takes a held task from its holder, or revives a dead one. */
   void release(Task task, @Nullable String reason, long nowMillis) {
+    overdue.recordIfOwed(task, nowMillis);
     task.reason = reason;
     if (task.cancelRequested) {
-      finish(task, TaskState.CANCELLED, null, nowMillis);
+      finishAsCancelled(task, reason, nowMillis);
       return;
     }
     if (task.state == TaskState.DEAD) {
       task.attempt = 0;
     }
+    events.record(task, Kind.RELEASED, reason, null, nowMillis);
     waitAgain(task, 0, nowMillis);
   }
 
   private void bury(Task task, long nowMillis) {
+    events.record(task, Kind.DEAD, task.reason, null, nowMillis);
     report(task, TaskState.DEAD, null, nowMillis);
     leave(task);
     task.ticket = tables.ledger().nextTicket();
     enter(task, TaskState.DEAD, 0, nowMillis);
+  }
+
+  private void finishAsCancelled(Task task, @Nullable String reason, long nowMillis) {
+    events.record(task, Kind.CANCELLED, reason, null, nowMillis);
+    finish(task, TaskState.CANCELLED, null, nowMillis);
   }
 
   private void finish(Task task, TaskState state, @Nullable ByteString result, long nowMillis) {

@@ -136,7 +136,8 @@ final class LiveTasks {
         task.attempt,
         ledger.tokenOf(task),
         Deadlines.remainingMillis(task.dueMillis, nowMillis),
-        task.lock);
+        task.lock,
+        task.enqueuedAtMillis);
   }
 
   private Rows<ByteString> rowsOfPayload(Task task) {

@@ -22,6 +22,7 @@ final class Quarantine {
   }
 
   void run() {
+    tables.ledger().wallClock.forget();
     tables.room().settleClaims();
     IndexEntry entry = tables.indexes().first(Keys.allQueues());
     while (entry != null) {

@@ -1,8 +1,11 @@
 package io.viewq.dispatch.tasks;
 
+import io.viewq.dispatch.events.EventReads;
+import io.viewq.dispatch.events.Scope;
 import io.viewq.dispatch.store.Key;
 import io.viewq.group.Invariant;
 import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.History;
 import io.viewq.protocol.wire.LockInfo;
 import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.QueueList;
@@ -21,9 +24,11 @@ final class Reads {
   static final int MAX_QUEUES = 50_000;
 
   private final Tables tables;
+  private final EventReads events;
 
   Reads(Tables tables) {
     this.tables = tables;
+    this.events = new EventReads(tables.events().log(), tables.finished()::largeResult);
   }
 
   Reply.Builder answer(Request request, long nowMillis) throws Refusal {
@@ -31,13 +36,16 @@ final class Reads {
     Reply.Builder reply = Reply.newBuilder();
     return switch (request.getKindCase()) {
       case GET_TASK -> reply.setTask(task(request, request.getGetTask().getTask(), nowMillis));
-      case GET_QUEUE -> reply.setQueue(queue(zone, request.getGetQueue().getQueue()));
-      case LIST_QUEUES -> reply.setQueues(queues(zone));
+      case GET_QUEUE -> reply.setQueue(queue(zone, request.getGetQueue().getQueue(), nowMillis));
+      case LIST_QUEUES -> reply.setQueues(queues(zone, nowMillis));
       case LIST_TASKS -> reply.setTasks(page(request));
       case GET_WORKER ->
           reply.setWorker(worker(zone, request.getGetWorker().getWorker(), nowMillis));
       case GET_LOCK -> reply.setLock(lock(request, nowMillis));
       case SEARCH -> reply.setFound(new Searches(tables, request.getSearch(), nowMillis).page());
+      case GET_HISTORY ->
+          reply.setHistory(history(zone, request.getGetHistory().getTask(), nowMillis));
+      case READ_EVENTS -> events.page(Scope.of(request), request.getReadEvents());
       default -> throw new Invariant.Violation(request.getKindCase() + " is not a read");
     };
   }
@@ -76,6 +84,18 @@ final class Reads {
     return info.setPayload(tables.live().payload(task)).build();
   }
 
+  /** A task that has been forgotten has a history for as long as its events are kept. */
+  private History history(String zone, String id, long nowMillis) throws Refusal {
+    Key key = Keys.task(zone, id);
+    Task task = tables.peek(key);
+    History history =
+        events.history(task != null ? task.lastEvent : tables.finished().lastEventOf(key));
+    if (task == null && history.getEventsCount() == 0) {
+      tables.finished().require(zone, id, nowMillis, /* needsResult= */ false);
+    }
+    return history;
+  }
+
   private LockInfo.Builder lock(Request request, long nowMillis) throws Refusal {
     String name = request.getGetLock().getLock();
     LockInfo.Builder info = LockInfo.newBuilder().setLock(name);
@@ -83,20 +103,20 @@ final class Reads {
     return held == null ? info : info.setTask(task(request, held, nowMillis));
   }
 
-  private QueueInfo queue(String zone, String name) {
+  private QueueInfo queue(String zone, String name, long nowMillis) {
     TaskQueue queue = tables.queues().find(zone, name);
     return queue == null
         ? QueueInfo.newBuilder().setQueue(name).setSettings(TaskQueue.DEFAULT_SETTINGS).build()
-        : tables.states().describe(queue).build();
+        : tables.states().describe(queue, nowMillis).build();
   }
 
-  private QueueList.Builder queues(String zone) throws Refusal {
+  private QueueList.Builder queues(String zone, long nowMillis) throws Refusal {
     QueueList.Builder list = QueueList.newBuilder();
     tables
         .queues()
         .allOf(zone, MAX_QUEUES)
         .sorted(Comparator.comparing(queue -> queue.name))
-        .forEachOrdered(queue -> list.addQueues(tables.states().describe(queue)));
+        .forEachOrdered(queue -> list.addQueues(tables.states().describe(queue, nowMillis)));
     return list;
   }
 

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class Searches {
   private final Tables tables;
   private final Search search;
+  private final long nowMillis;
   private final Found.Builder page;
   private final @Nullable NameSearch byName;
 
@@ -23,6 +24,7 @@ final class Searches {
   Searches(Tables tables, Search search, long nowMillis) {
     this.tables = tables;
     this.search = search;
+    this.nowMillis = nowMillis;
     this.page = Found.newBuilder().setSought(search.getSought());
     this.room = search.hasLimit() ? search.getLimit() : Limits.DEFAULT_PAGE_SIZE;
     this.byName =
@@ -68,7 +70,7 @@ final class Searches {
     }
     if (isForQueues()) {
       room--;
-      page.addQueues(tables.states().describe(queue).setZone(zone));
+      page.addQueues(tables.states().describe(queue, nowMillis).setZone(zone));
       return null;
     }
     for (IndexEntry task : tables.states().list(queue, soughtState(), from, room + 1)) {

@@ -8,9 +8,13 @@ import static io.viewq.protocol.wire.TaskState.DELAYED;
 import static io.viewq.protocol.wire.TaskState.OVERDUE;
 import static io.viewq.protocol.wire.TaskState.READY;
 
+import io.viewq.dispatch.store.Key;
 import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskState;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -18,6 +22,14 @@ import java.util.List;
  * DELAYED} or {@code CLAIMED} when its {@linkplain Timetable timer} ends.
  */
 record States(Tables tables) {
+  /** A queue's oldest ready task is looked for among this many of its most urgent priorities. */
+  static final int MOST_PRIORITIES = 100;
+
+  private static final Comparator<IndexEntry> BY_READINESS =
+      Comparator.comparing(
+          IndexEntry::rank,
+          Comparator.comparingLong(Rank::readyMillis).thenComparingLong(Rank::ticket));
+
   TaskState of(Task task) {
     return switch (task.state) {
       case DELAYED -> task.dueMillis <= delaysEndedMillis() ? READY : DELAYED;
@@ -28,7 +40,14 @@ record States(Tables tables) {
 
   /** Returns what users see of the task, but for its payload. */
   TaskInfo.Builder describe(Task task) {
-    return task.describe().setState(of(task));
+    TaskInfo.Builder info = task.describe().setState(of(task));
+    WallClock clock = tables.ledger().wallClock;
+    if (task.hasOverdueEvent) {
+      info.setDueAtMs(task.enteredAtMillis); // Unlike group time, this has missed no downtime.
+    } else if ((task.isHeld() || info.getState() == DELAYED) && clock.isSet()) {
+      info.setDueAtMs(Deadlines.endAt(task.dueMillis, clock));
+    }
+    return info;
   }
 
   /** The same for a search, whose finds a supervisor may release. */
@@ -41,11 +60,13 @@ record States(Tables tables) {
     return task.episode() == 0 ? info : info.setEpisode(task.episode());
   }
 
-  QueueInfo.Builder describe(TaskQueue queue) {
+  QueueInfo.Builder describe(TaskQueue queue, long nowMillis) {
     long ripe = tables.delays().countDueBy(queue, delaysEndedMillis());
-    return queue
-        .describeSettings()
-        .setReady(queue.count(READY) + ripe)
+    QueueInfo.Builder info = queue.describeSettings();
+    if (queue.count(READY) + ripe > 0) {
+      info.setOldestReadyMs(waitedMillis(oldestReady(queue), nowMillis));
+    }
+    return info.setReady(queue.count(READY) + ripe)
         .setDelayed(queue.count(DELAYED) - ripe)
         .setClaimed(queue.count(CLAIMED) - queue.count(OVERDUE))
         .setOverdue(queue.count(OVERDUE))
@@ -63,6 +84,27 @@ record States(Tables tables) {
       case OVERDUE -> tables.leases().listDueBy(queue, queue.passedMillis(CLAIMED), from, limit);
       default -> tables.indexes().list(queue.indexOf(state), from, limit);
     };
+  }
+
+  /**
+   * Within a priority, claim order is the order of becoming ready, and those two parts of a rank
+   * compare across priorities too. So only one task is read.
+   */
+  private Task oldestReady(TaskQueue queue) {
+    List<IndexEntry> firsts = new ArrayList<>(1);
+    List<IndexEntry> next = tables.offers().list(queue, Rank.LOWEST, 1);
+    while (!next.isEmpty() && firsts.size() < MOST_PRIORITIES) {
+      firsts.add(next.getFirst());
+      next = tables.offers().list(queue, Rank.after(next.getFirst().rank().value()), 1);
+    }
+    Key oldest = Collections.min(firsts, BY_READINESS).target();
+    return Linked.row(tables.peek(oldest), oldest);
+  }
+
+  private long waitedMillis(Task ready, long nowMillis) {
+    return ready.state == DELAYED
+        ? Math.max(0, nowMillis - ready.dueMillis)
+        : tables.ledger().wallClock.millisSince(ready.enteredAtMillis, nowMillis);
   }
 
   private long delaysEndedMillis() {

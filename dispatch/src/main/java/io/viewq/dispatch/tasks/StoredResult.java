@@ -15,6 +15,9 @@ public final class StoredResult {
   private static final int FINISHED = 3;
   private static final int OTHER = 4;
 
+  /** Added to the kind if its grants are in their extended form. */
+  private static final int EXTENDED = 8;
+
   // An enqueued task's id is followed by these bits, and above them the number of its state, if
   // any.
   private static final int CREATED = 1;
@@ -31,11 +34,12 @@ public final class StoredResult {
         out.unsigned(ADDED).unsigned(tasks.size());
         tasks.forEach(task -> write(task, out));
       }
-      case Result.Claimed claimed -> write(claimed, out.unsigned(CLAIMED));
+      case Result.Claimed claimed -> write(CLAIMED, claimed, out);
       case Result.Finished(Result.Claimed next) -> {
-        out.unsigned(FINISHED).flag(next != null);
-        if (next != null) {
-          write(next, out);
+        if (next == null) {
+          out.unsigned(FINISHED).flag(false);
+        } else {
+          write(FINISHED, next, out);
         }
       }
       case Result.Other(Reply message) -> out.unsigned(OTHER).bytes(message.toByteString());
@@ -47,11 +51,13 @@ public final class StoredResult {
   public static Reply decode(ByteString stored) {
     RowReader in = new RowReader(stored.toByteArray());
     long position = in.unsigned();
+    int kind = in.unsignedInt();
+    boolean isExtended = (kind & EXTENDED) != 0;
     Result result =
-        switch (in.unsignedInt()) {
+        switch (kind & ~EXTENDED) {
           case ADDED -> new Result.Added(in.list(StoredResult::readAdded));
-          case CLAIMED -> readClaimed(in);
-          case FINISHED -> new Result.Finished(in.flag() ? readClaimed(in) : null);
+          case CLAIMED -> readClaimed(in, isExtended);
+          case FINISHED -> new Result.Finished(in.flag() ? readClaimed(in, isExtended) : null);
           case OTHER -> new Result.Other(in.message(Reply.parser()));
           default -> throw new Invariant.Violation("a remembered result is of an unknown kind");
         };
@@ -83,12 +89,22 @@ public final class StoredResult {
         (bits & CONFLICT) != 0);
   }
 
-  private static void write(Result.Claimed claimed, RowWriter out) {
+  private static void write(int kind, Result.Claimed claimed, RowWriter out) {
+    boolean isExtended = false;
+    for (Grant task : claimed.tasks()) {
+      isExtended |= task.needsExtendedForm();
+    }
+    out.unsigned(isExtended ? kind | EXTENDED : kind);
+    if (kind == FINISHED) {
+      out.flag(true);
+    }
     out.unsigned(claimed.tasks().size());
-    claimed.tasks().forEach(task -> task.write(out));
+    for (Grant task : claimed.tasks()) {
+      task.write(out, isExtended);
+    }
   }
 
-  private static Result.Claimed readClaimed(RowReader in) {
-    return new Result.Claimed(in.list(Grant::read));
+  private static Result.Claimed readClaimed(RowReader in, boolean isExtended) {
+    return new Result.Claimed(in.list(_ -> Grant.read(in, isExtended)));
   }
 }

@@ -1,5 +1,6 @@
 package io.viewq.dispatch.tasks;
 
+import io.viewq.dispatch.events.EventLog;
 import io.viewq.dispatch.store.Key;
 import io.viewq.dispatch.store.RowCache;
 import io.viewq.dispatch.store.UndoLog;
@@ -15,6 +16,7 @@ record Tables(
     LiveTasks live,
     Runs runs,
     FinishedTasks finished,
+    TaskEvents events,
     Queues queues,
     Timetable delays,
     Timetable leases,
@@ -28,6 +30,7 @@ record Tables(
       long overrunBytes,
       UndoLog undo,
       Ledger ledger,
+      long keepEventsMillis,
       EntryLimits limits,
       long hashSalt,
       TaskBoard.Listener listener) {
@@ -41,6 +44,8 @@ record Tables(
     Timetable leases = new Timetable(TaskState.CLAIMED, indexes);
     HeldTasks held = new HeldTasks(queues, leases, indexes);
     HeapRoom room = new HeapRoom(cache, overrunBytes, undo, ledger, runs, held.fresh);
+    EventLog log = new EventLog(cache, Keys.EVENTS, keepEventsMillis);
+    FinishedTasks finished = new FinishedTasks(cache, ledger, log, hashSalt);
     return new Tables(
         ledger,
         budget,
@@ -48,7 +53,8 @@ record Tables(
         indexes,
         live,
         runs,
-        new FinishedTasks(cache, ledger, hashSalt),
+        finished,
+        new TaskEvents(log, ledger, finished, listener),
         queues,
         delays,
         leases,

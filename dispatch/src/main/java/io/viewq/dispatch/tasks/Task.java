@@ -45,6 +45,19 @@ final class Task {
   /** The hash of a large payload's meaning, or 0 if it was stored without: see {@link Likeness}. */
   long payloadHash;
 
+  // By the WallClock. Each is 0 unless it applies and release 0.3.0 or a later one has seen it.
+  long enqueuedAtMillis;
+  long claimedAtMillis;
+
+  /** When it last began to wait, became overdue, died or finished. */
+  long enteredAtMillis;
+
+  /** The number of its last event, or 0. Each event leads to the one before. */
+  long lastEvent;
+
+  /** Whether {@link OverdueEvents} has recorded the end of its present lease. */
+  boolean hasOverdueEvent;
+
   /** Not stored, and null once the claim is in the indexes. */
   FreshClaims.@Nullable Entry freshClaim;
 
@@ -139,6 +152,15 @@ final class Task {
     }
     if (reason != null) {
       info.setReason(reason);
+    }
+    if (enqueuedAtMillis != 0) {
+      info.setEnqueuedAtMs(enqueuedAtMillis);
+    }
+    if (claimedAtMillis != 0) {
+      info.setClaimedAtMs(claimedAtMillis);
+    }
+    if (enteredAtMillis != 0 && (state == TaskState.COMPLETED || state == TaskState.CANCELLED)) {
+      info.setFinishedAtMs(enteredAtMillis);
     }
     return info;
   }

@@ -22,12 +22,15 @@ import org.jspecify.annotations.Nullable;
  * write to the store by itself, under the store's checkpoint: see {@link HeapRoom}.
  */
 public final class TaskBoard {
-  /** Hears, during a change, that a queue may have gained a task that can be claimed. */
+  /** Hears, during a change, of what readers and claims may be waiting for. */
   public interface Listener {
     /**
      * The board is in the middle of the change, so only {@link TaskBoard#claimable} may be called.
      */
     void mayHaveWork(String zone, String queue);
+
+    /** It may not call the board at all. */
+    default void hasNewEvent(String zone) {}
   }
 
   private final RowCache cache;
@@ -49,6 +52,7 @@ public final class TaskBoard {
   public TaskBoard(
       Store store,
       long keepFinishedMillis,
+      long keepEventsMillis,
       EntryLimits limits,
       long cacheBytes,
       long overrunBytes,
@@ -57,7 +61,8 @@ public final class TaskBoard {
     undo = UndoLog.recover(store, Keys.UNDO_LOG);
     Ledger ledger = new Ledger(store, keepFinishedMillis);
     cache = new RowCache(store, cacheBytes);
-    tables = Tables.in(cache, overrunBytes, undo, ledger, limits, hashSalt, listener);
+    tables =
+        Tables.in(cache, overrunBytes, undo, ledger, keepEventsMillis, limits, hashSalt, listener);
     filing = new Filing(tables);
 
     lifecycle = new Lifecycle(tables, filing);
@@ -83,7 +88,7 @@ public final class TaskBoard {
    */
   public @Nullable Result apply(
       String zone, String worker, Instruction instruction, LogVersion version, long nowMillis) {
-    beginOperation(zone, version);
+    beginOperation(zone, version, worker);
     Command command = new Command(tables, lifecycle, zone, worker, version, nowMillis);
     try {
       Result result = tables.budget().hasRoom() ? command.apply(instruction) : null;
@@ -99,7 +104,7 @@ public final class TaskBoard {
   /** Keeps the lease of a holder whose command must wait its turn, as if it had been deferred. */
   public void putOff(String zone, @Nullable Hold hold, LogVersion version, long nowMillis) {
     if (version.isAtLeast(LogVersion.V5)) {
-      beginOperation(zone, version);
+      beginOperation(zone, version, null);
       keepLeaseOfDeferred(zone, hold, version, nowMillis);
     }
   }
@@ -194,13 +199,34 @@ public final class TaskBoard {
       long leasesDueByMillis,
       long requeuesDueByMillis,
       int mostRequeues) {
-    beginOperation("", version); // Timers belong to no zone.
+    beginOperation("", version, null); // Timers belong to no zone.
     return timers.run(nowMillis, leasesDueByMillis, requeuesDueByMillis, mostRequeues);
   }
 
   /** Takes the time that group time has missed in all. Must come before each entry. */
   public void noteDowntime(long millis) {
     tables.finished().noteDowntime(millis);
+  }
+
+  /**
+   * Takes the cluster and the group's era, for the cursors of events. Must come before each entry.
+   */
+  public void noteEra(long clusterId, long era) {
+    tables.events().log().noteEra(clusterId, era);
+  }
+
+  /** Takes the position of the next message, for its events. */
+  public void notePosition(long position) {
+    tables.events().notePosition(position);
+  }
+
+  public WallClock wallClock() {
+    return tables.ledger().wallClock;
+  }
+
+  /** See {@link io.viewq.dispatch.events.EventLog#digest}. */
+  public long eventDigest() {
+    return tables.events().log().digest();
   }
 
   /** Lets no lease end before that group time. */
@@ -285,11 +311,13 @@ public final class TaskBoard {
     cache.writeBack(changes);
     tables.runs().writeBack(changes);
     tables.finished().writeBack(changes);
+    tables.events().log().writeBack(changes);
     tables.ledger().writeBack(changes);
     undo.commit(changes);
   }
 
-  private void beginOperation(String zone, LogVersion version) {
+  private void beginOperation(String zone, LogVersion version, @Nullable String worker) {
+    tables.events().begin(version, worker);
     tables.room().make();
     tables.budget().beginOperation(zone, version);
     tables.ledger().countsDowntime |= version.isAtLeast(LogVersion.V5);

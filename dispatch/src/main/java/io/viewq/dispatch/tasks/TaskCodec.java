@@ -23,7 +23,12 @@ final class TaskCodec implements RowCodec<Task> {
   private static final int HAS_PAYLOAD_HASH = 1 << 7;
 
   // Release 0.2.0 set the bit 1 << 8 for a lease that had been shortened. It is ignored.
-  private static final int ALL_BITS = (1 << 9) - 1;
+  private static final int HAS_EVENT = 1 << 9;
+  private static final int HAS_ENQUEUED_AT = 1 << 10;
+  private static final int HAS_CLAIMED_AT = 1 << 11;
+  private static final int HAS_ENTERED_AT = 1 << 12;
+  private static final int HAS_OVERDUE_EVENT = 1 << 13;
+  private static final int ALL_BITS = (1 << 14) - 1;
 
   @Override
   public void write(Task task, RowWriter out) {
@@ -69,7 +74,12 @@ final class TaskCodec implements RowCodec<Task> {
             | (task.replyTo != null ? HAS_REPLY_TO : 0)
             | (task.reason != null ? HAS_REASON : 0)
             | (task.cancelRequested ? IS_CANCEL_REQUESTED : 0)
-            | (task.payloadHash != 0 ? HAS_PAYLOAD_HASH : 0));
+            | (task.payloadHash != 0 ? HAS_PAYLOAD_HASH : 0)
+            | (task.lastEvent != 0 ? HAS_EVENT : 0)
+            | (task.enqueuedAtMillis != 0 ? HAS_ENQUEUED_AT : 0)
+            | (task.claimedAtMillis != 0 ? HAS_CLAIMED_AT : 0)
+            | (task.enteredAtMillis != task.enqueuedAtMillis ? HAS_ENTERED_AT : 0)
+            | (task.hasOverdueEvent ? HAS_OVERDUE_EVENT : 0));
     if (task.inlinePayload != null) {
       out.bytes(task.inlinePayload);
     }
@@ -81,6 +91,14 @@ final class TaskCodec implements RowCodec<Task> {
     writeIfPresent(task.reason, out);
     if (task.payloadHash != 0) {
       out.fixed(task.payloadHash);
+    }
+    writeUnlessZero(task.lastEvent, out);
+    writeUnlessZero(task.enqueuedAtMillis, out);
+    if (task.claimedAtMillis != 0) {
+      out.signed(task.claimedAtMillis - task.enqueuedAtMillis);
+    }
+    if (task.enteredAtMillis != task.enqueuedAtMillis) {
+      out.signed(task.enteredAtMillis - Math.max(task.enqueuedAtMillis, task.claimedAtMillis));
     }
   }
 
@@ -95,6 +113,14 @@ final class TaskCodec implements RowCodec<Task> {
     task.reason = (bits & HAS_REASON) == 0 ? null : in.text();
     task.cancelRequested = (bits & IS_CANCEL_REQUESTED) != 0;
     task.payloadHash = (bits & HAS_PAYLOAD_HASH) == 0 ? 0 : in.fixed();
+    task.lastEvent = (bits & HAS_EVENT) == 0 ? 0 : in.unsigned();
+    task.enqueuedAtMillis = (bits & HAS_ENQUEUED_AT) == 0 ? 0 : in.unsigned();
+    task.claimedAtMillis = (bits & HAS_CLAIMED_AT) == 0 ? 0 : task.enqueuedAtMillis + in.signed();
+    task.enteredAtMillis =
+        (bits & HAS_ENTERED_AT) == 0
+            ? task.enqueuedAtMillis
+            : Math.max(task.enqueuedAtMillis, task.claimedAtMillis) + in.signed();
+    task.hasOverdueEvent = (bits & HAS_OVERDUE_EVENT) != 0;
   }
 
   @Override
@@ -105,7 +131,7 @@ final class TaskCodec implements RowCodec<Task> {
     int names =
         2 * (task.zone.length() + task.queue.length())
             + (task.holder == null ? 0 : task.holder.length());
-    return 200 + names + options + payload;
+    return 232 + names + options + payload;
   }
 
   private static int heapBytes(@Nullable String text) {

@@ -6,7 +6,10 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Ends delays and leases, earliest first, reopens free locks, and drops old finished tasks. */
+/**
+ * Ends delays and leases, earliest first, reopens free locks, and drops old finished tasks and
+ * events.
+ */
 final class Timers {
   /**
    * How many alarms for delays, and how many for leases, one run answers. The rest stay due for
@@ -17,6 +20,7 @@ final class Timers {
   private final Tables tables;
 
   private final Lifecycle lifecycle;
+  private final OverdueEvents overdueEvents;
 
   /** How many more tasks the present run may requeue. */
   private int requeuesLeft;
@@ -25,10 +29,11 @@ final class Timers {
 
     this.tables = tables;
     this.lifecycle = lifecycle;
+    this.overdueEvents = new OverdueEvents(tables);
   }
 
   long nextMillis() {
-    if (tables.locks().hasLanesToReopen()) {
+    if (tables.locks().hasLanesToReopen() || overdueEvents.areWaiting()) {
       return 0;
     }
     long leaseMillis = Math.max(firstLeaseMillis(), tables.ledger().leasesHeldUntilMillis);
@@ -71,6 +76,7 @@ final class Timers {
             }
           });
     }
+    overdueEvents.recordSome(nowMillis);
     tables.locks().reopenSome();
     tables.finished().dropExpired(nowMillis);
     return requeuesLeft == 0;
@@ -125,6 +131,7 @@ final class Timers {
 
   private void markOverdue(TaskQueue queue, long dueByMillis) {
     Timetable leases = tables.leases();
+    overdueEvents.beforePassing(queue);
     leases.pass(queue, dueByMillis);
     long lapsed = leases.countDueBy(queue, dueByMillis) - queue.count(TaskState.OVERDUE);
     tables.queues().addToCount(queue, TaskState.OVERDUE, lapsed);

@@ -10,6 +10,7 @@ import io.viewq.protocol.wire.ListOrder;
 import io.viewq.protocol.wire.ListTasks;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.OpenSession;
+import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Search;
 import io.viewq.protocol.wire.TaskState;
@@ -56,6 +57,11 @@ public record ValidRequest(Request request, long fingerprint) {
         Fields.allKnown(request.getGetLock());
         Fields.name("lock", request.getGetLock().getLock());
       }
+      case GET_HISTORY -> {
+        Fields.allKnown(request.getGetHistory());
+        Fields.taskReference("task", request.getGetHistory().getTask());
+      }
+      case READ_EVENTS -> checkFeed(request);
       case SEARCH -> checkSearch(request.getSearch());
       case LIST_QUEUES -> Fields.allKnown(request.getListQueues());
       case LIST_TASKS -> checkListing(request.getListTasks());
@@ -65,7 +71,7 @@ public record ValidRequest(Request request, long fingerprint) {
       case KIND_NOT_SET -> throw invalid("The request asks for nothing. Set one of its kinds.");
     }
     switch (request.getKindCase()) {
-      case DESCRIBE_CLUSTER, ABANDON, AUTHENTICATE -> {}
+      case DESCRIBE_CLUSTER, ABANDON, AUTHENTICATE, READ_EVENTS -> {}
       case SEARCH -> {
         if (!request.getZone().isEmpty()) {
           throw invalid("A search has no `zone`. Give a `zone_prefix` instead.");
@@ -148,6 +154,24 @@ public record ValidRequest(Request request, long fingerprint) {
       Fields.range("limit", search.getLimit(), 1, Limits.TASKS_PER_REQUEST);
     }
     Fields.text("after", search.getAfter());
+  }
+
+  /** The group that reads the cursor checks it. That of all groups can be long. */
+  private static void checkFeed(Request request) throws InvalidRequestException {
+    ReadEvents feed = request.getReadEvents();
+    Fields.allKnown(feed);
+    if (!request.getZone().isEmpty()) {
+      Fields.name("zone", request.getZone());
+      if (!feed.getZonePrefix().isEmpty()) {
+        throw invalid("Give a `zone` or a `zone_prefix`, not both.");
+      }
+    } else if (!feed.getZonePrefix().isEmpty()) {
+      Fields.name("zone_prefix", feed.getZonePrefix());
+    }
+    if (feed.hasLimit()) {
+      Fields.range("limit", feed.getLimit(), 1, Limits.EVENTS_PER_PAGE);
+    }
+    Fields.range("wait_ms", feed.getWaitMs(), 0, Limits.WAIT_MILLIS);
   }
 
   private static void checkListing(ListTasks listing) throws InvalidRequestException {

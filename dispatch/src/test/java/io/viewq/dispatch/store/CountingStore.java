@@ -22,6 +22,9 @@ public final class CountingStore implements Store {
   public long bytesPut;
   public long bytesGot;
 
+  /** The part of {@link #bytesPut} whose keys begin with each tag. */
+  public long[] bytesPutByTag = new long[256];
+
   public Runnable beforeGet = () -> {};
   public Runnable afterWrite = () -> {};
 
@@ -29,6 +32,7 @@ public final class CountingStore implements Store {
   private final Set<Key> prefetched = new HashSet<>();
 
   public void resetCounts() {
+    bytesPutByTag = new long[256];
     gets =
         unannouncedGets =
             prefetches = scans = puts = deletes = rangeDeletes = bytesPut = bytesGot = 0;
@@ -103,6 +107,7 @@ public final class CountingStore implements Store {
       public void put(Table table, byte[] key, byte[] value) {
         puts++;
         bytesPut += key.length + value.length;
+        bytesPutByTag[key[0] & 0xFF] += key.length + value.length;
         changes.put(table, key, value);
       }
 

@@ -217,7 +217,7 @@ class ContractTest {
     board.enqueue("pick", task("a"));
     board.writeBack();
     assertThatThrownBy(
-            () -> new TaskBoard(board.store, 5, EntryLimits.DEFAULT, 0, 0, 0, (_, _) -> {}))
+            () -> new TaskBoard(board.store, 5, 5, EntryLimits.DEFAULT, 0, 0, 0, (_, _) -> {}))
         .hasMessageContaining("keep-finished");
   }
 }

@@ -133,7 +133,9 @@ class CostTest {
   @ParameterizedTest
   @EnumSource
   void oneRunEndsAFloodOfTimersAndCostsAboutTheSameWhateverItsSize(Flood flood) {
-    long small = accessesOfEndingAndClaiming(flood, SMALL_BACKLOG);
+    // Each overdue task also gets an event, and one run records a bounded number of those.
+    int few = flood == Flood.LEASES ? OverdueEvents.EVENTS_PER_RUN : SMALL_BACKLOG;
+    long small = accessesOfEndingAndClaiming(flood, few);
     long large = accessesOfEndingAndClaiming(flood, LARGE_BACKLOG);
     assertThat(large).isLessThanOrEqualTo(small + 2 * ACCESSES_FOR_DEPTH);
   }
@@ -150,7 +152,7 @@ class CostTest {
     board.runTimers();
     QueueInfo counts = board.queue("pick");
     assertThat(flood == Flood.LEASES ? counts.getOverdue() : counts.getReady()).isEqualTo(tasks);
-    assertThat(board.board.nextTimerMillis()).isEqualTo(Long.MAX_VALUE);
+    assertThat(board.board.firstRunningTimerMillis()).isEqualTo(Long.MAX_VALUE);
     board.claim(1, "pick");
     board.writeBack();
     return board.store.gets + board.store.puts + board.store.deletes;
@@ -166,7 +168,7 @@ class CostTest {
   }
 
   @Test
-  void aYoungTaskCostsTheStoreOnlyItsPlaceInTheArchive() {
+  void aYoungTaskCostsTheStoreOnlyItsPlaceInTheArchiveAndItsEvents() {
     Runnable life =
         () -> {
           board.enqueue("pick", task().setPayload(jsonOfBytes(64 << 10)));
@@ -182,9 +184,10 @@ class CostTest {
     assertThat(store.gets).as("the index's one earlier page").isEqualTo(1);
     assertThat(store.deletes).as("that page and its filter").isEqualTo(2);
     assertThat(store.puts)
-        .as("a block, a page, a filter, two heads, the queue and the ledger")
-        .isEqualTo(7);
-    assertThat(store.bytesPut).isLessThan(100 * 64);
+        .as("two blocks, a page, a filter, three heads, the queue and the ledger")
+        .isEqualTo(9);
+    assertThat(store.bytesPut - board.eventBytesPut()).isLessThan(100 * 64);
+    assertThat(board.eventBytesPut()).as("before compression").isLessThan(300 * 25);
   }
 
   @Test
@@ -207,7 +210,8 @@ class CostTest {
       board.enqueue("pick", task("order-%06d".formatted(i)).setPayload(jsonOfBytes(200)));
     }
     board.writeBack();
-    assertThat(store.bytesPut / tasks).isLessThan(200 + "order-000000".length() + 40L);
+    assertThat((store.bytesPut - board.eventBytesPut()) / tasks)
+        .isLessThan(200 + "order-000000".length() + 40L);
     assertThat(store.puts).isLessThan(tasks * 21L / 20);
   }
 }

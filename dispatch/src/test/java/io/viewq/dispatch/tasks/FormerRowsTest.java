@@ -47,7 +47,7 @@ class FormerRowsTest {
       }
     }
     board.nowMillis = 1_000;
-    board.restart();
+    board.open();
   }
 
   @Test

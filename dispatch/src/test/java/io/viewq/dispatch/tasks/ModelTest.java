@@ -1,5 +1,6 @@
 package io.viewq.dispatch.tasks;
 
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.MessageLite;
@@ -11,14 +12,18 @@ import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Event;
+import io.viewq.protocol.wire.EventPage;
 import io.viewq.protocol.wire.Found;
 import io.viewq.protocol.wire.ListQueues;
+import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Release;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Sought;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskState;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
@@ -35,10 +40,15 @@ import org.junit.jupiter.params.provider.MethodSource;
 class ModelTest {
   private static final int STEPS = 1_500;
 
+  /** Longer than a run's commands take. */
+  private static final long KEEP_EVENTS_MILLIS = 9_000;
+
   /** An enqueue as it was sent some steps ago, with what its sender saw of its ids then. */
   private record InFlight(Enqueue.Builder command, byte[] sent) {}
 
   private final Queue<InFlight> inFlight = new ArrayDeque<>();
+  private final ReadEvents.Builder feed = ReadEvents.newBuilder();
+  private int eventsRead;
   private Random random;
   private ReferenceZone reference;
   private RandomCommands commands;
@@ -65,7 +75,10 @@ class ModelTest {
             keepFinishedMillis, limits, random.nextBoolean() ? 0 : random.nextInt(100_000));
     if (seed % 2 == 0) {
       harried.overrunBytes = 0;
-      harried.restart();
+    }
+    for (TestBoard board : List.of(calm, harried)) {
+      board.keepEventsMillis = KEEP_EVENTS_MILLIS;
+      board.restart();
     }
     reference = new ReferenceZone(calm.zone, keepFinishedMillis);
     commands = new RandomCommands(random, reference);
@@ -73,6 +86,7 @@ class ModelTest {
       changeAndCheckAnnouncement();
       harry();
     }
+    checkFeed(1_000);
     assertSameRows();
     claimFromEveryQueue();
     finishEverything();
@@ -84,7 +98,8 @@ class ModelTest {
     assertThat(calm.store.contents(Table.INDEXES))
         .as("the lists of queues, and their count")
         .hasSize(3);
-    assertThat(sharedRows(calm)).hasSize(reference.queues().size());
+    assertThat(sharedRows(calm))
+        .hasSize(reference.queues().size() + /* the head of the events */ 1);
   }
 
   private void changeAndCheckAnnouncement() {
@@ -198,6 +213,7 @@ class ModelTest {
       case 12 -> checkSearch(Sought.OVERDUE_TASKS, TaskState.OVERDUE);
       case 13 -> checkSearch(Sought.DEAD_TASKS, TaskState.DEAD);
       case 14 -> convertSome();
+      case 15 -> checkFeed(commands.oneOf(1, 7));
       default -> {}
     }
   }
@@ -217,9 +233,27 @@ class ModelTest {
       assertThat(harried.lookUp(id).getFailure().getCode()).isEqualTo(ErrorCode.TASK_NOT_FOUND);
     } else {
       assertThat(harried.lookUp(id).getTask()).isEqualTo(item.info.build());
+      assertThat(harried.history(id))
+          .isEqualTo(item.history.stream().skip(Math.max(0, item.history.size() - 100)).toList());
       assertThat(harried.board.isHeldWith(harried.zone, id, item.ticket))
           .isEqualTo(item.info.hasHolder());
     }
+  }
+
+  /** One timer may record its tasks' events in any order, so only each task's order is compared. */
+  private void checkFeed(int limit) {
+    int from = eventsRead;
+    List<Event> read = new ArrayList<>();
+    EventPage page;
+    do {
+      page = harried.read(feed.setLimit(limit)).getEvents();
+      read.addAll(page.getEventsList());
+      feed.setAfter(page.getNext());
+    } while (page.getMore());
+    eventsRead += read.size();
+    assertThat(read.stream().collect(groupingBy(Event::getTask)))
+        .isEqualTo(reference.events.stream().skip(from).collect(groupingBy(Event::getTask)));
+    assertThat(harried.board.eventDigest()).isEqualTo(calm.board.eventDigest());
   }
 
   private void checkListing(String queue, TaskState state) {

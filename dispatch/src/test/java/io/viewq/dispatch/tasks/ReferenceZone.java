@@ -1,5 +1,6 @@
 package io.viewq.dispatch.tasks;
 
+import static io.viewq.dispatch.tasks.TestBoard.WALL_MILLIS;
 import static io.viewq.protocol.wire.TaskState.CANCELLED;
 import static io.viewq.protocol.wire.TaskState.CLAIMED;
 import static io.viewq.protocol.wire.TaskState.COMPLETED;
@@ -24,6 +25,8 @@ import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.Enqueued;
 import io.viewq.protocol.wire.EnqueuedTask;
 import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Event;
+import io.viewq.protocol.wire.Event.Kind;
 import io.viewq.protocol.wire.Expected;
 import io.viewq.protocol.wire.Extend;
 import io.viewq.protocol.wire.Failure;
@@ -37,6 +40,7 @@ import io.viewq.protocol.wire.Requeue;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Update;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -62,6 +66,8 @@ final class ReferenceZone {
     long ticket;
     long dueMillis;
     long turn;
+    long readyMillis;
+    final List<Event> history = new ArrayList<>();
 
     boolean is(TaskState state) {
       return info.getState() == state;
@@ -76,6 +82,7 @@ final class ReferenceZone {
       Comparator.<Item>comparingLong(item -> item.dueMillis).thenComparingLong(item -> item.ticket);
 
   final Map<String, Item> items = new LinkedHashMap<>();
+  final List<Event> events = new ArrayList<>();
   long leasesHeldUntilMillis;
 
   private final Map<String, QueueInfo.Builder> queues = new TreeMap<>();
@@ -83,6 +90,9 @@ final class ReferenceZone {
   private final long keepFinishedMillis;
   private long nowMillis;
   private long ticket;
+
+  /** The worker whose command is being applied, or null for a timer. */
+  private String by;
 
   /** Counts the times that a task has become ready. */
   private long turn;
@@ -98,8 +108,9 @@ final class ReferenceZone {
   }
 
   void runTimers() {
+    by = null;
     for (Item item : due(DELAYED)) {
-      item.info.setState(READY);
+      item.info.setState(READY).clearDueAtMs();
       item.turn = ++turn;
     }
     for (Item item : nowMillis < leasesHeldUntilMillis ? List.<Item>of() : due(CLAIMED)) {
@@ -107,6 +118,7 @@ final class ReferenceZone {
         giveBack(item, 0, null, "Its lease ran out");
       } else {
         item.info.setState(OVERDUE);
+        record(item, Kind.OVERDUE);
       }
     }
   }
@@ -124,6 +136,7 @@ final class ReferenceZone {
   }
 
   Reply apply(String worker, MessageLite command) {
+    by = worker;
     Reply.Builder reply = Reply.newBuilder();
     try {
       switch (command) {
@@ -211,6 +224,7 @@ final class ReferenceZone {
   private Completed.Builder complete(String worker, Complete complete) {
     Item item = heldWith(complete.getTask(), complete.getToken());
     setIf(complete.hasResult(), item.info::setResult, complete.getResult());
+    record(item, Kind.COMPLETED);
     end(item, COMPLETED);
     Completed.Builder completed = Completed.newBuilder();
     return complete.hasNext() ? completed.setNext(claim(worker, complete.getNext())) : completed;
@@ -232,8 +246,12 @@ final class ReferenceZone {
 
   private Changed.Builder cancel(Cancel cancel) {
     Item item = available(cancel.getTask(), it -> !it.isFinished());
+    boolean wasRequested = item.info.getCancelRequested();
     if (!item.info.setCancelRequested(true).hasHolder()) {
+      record(item, Kind.CANCELLED);
       end(item, CANCELLED);
+    } else if (!wasRequested) {
+      record(item, Kind.CANCEL_REQUESTED);
     }
     return changed(item).setCancelRequested(true);
   }
@@ -255,9 +273,11 @@ final class ReferenceZone {
             release.getTask(), it -> sight(it).mergeFrom(seen).build().equals(sight(it).build()));
     setIf(release.hasReason(), item.info.clearReason()::setReason, release.getReason());
     if (item.info.getCancelRequested()) {
+      recordWithReason(item, Kind.CANCELLED);
       end(item, CANCELLED);
     } else {
       setIf(item.is(DEAD), item.info::setAttempt, 0);
+      recordWithReason(item, Kind.RELEASED);
       becomeReady(item, 0);
     }
     return changed(item);
@@ -268,6 +288,7 @@ final class ReferenceZone {
     setIf(update.hasPriority(), item.info::setPriority, update.getPriority());
     setIf(update.hasQueue(), item.info::setQueue, update.getQueue());
     queue(item.info.getQueue());
+    record(item, Kind.UPDATED);
     return changed(item);
   }
 
@@ -297,6 +318,7 @@ final class ReferenceZone {
         Item item = add(id, enqueue.getQueue(), task.getPayload(), task.getDelayMs());
         setIf(task.hasLock(), item.info.setPriority(task.getPriority())::setLock, task.getLock());
         item.replyTo = task.getReplyTo();
+        record(item, Kind.ENQUEUED);
       }
     }
     return enqueued;
@@ -313,7 +335,11 @@ final class ReferenceZone {
 
   private Item add(String id, String queue, ByteString payload, long delayMillis) {
     Item item = new Item();
-    item.info.setId(id).setQueue(queue(queue).getQueue()).setPayload(payload);
+    item.info
+        .setId(id)
+        .setQueue(queue(queue).getQueue())
+        .setPayload(payload)
+        .setEnqueuedAtMs(WALL_MILLIS + nowMillis);
     items.put(id, item);
     becomeReady(item, delayMillis);
     return item;
@@ -351,6 +377,8 @@ final class ReferenceZone {
   private ClaimedTask take(String worker, Item item, long leaseMillis) {
     item.info.setHolder(worker).setAttempt(item.info.getAttempt() + 1);
     item.ticket = ++ticket;
+    item.info.setClaimedAtMs(WALL_MILLIS + nowMillis);
+    record(item, Kind.CLAIMED);
     lease(item, leaseMillis);
     return asClaim(item);
   }
@@ -359,12 +387,14 @@ final class ReferenceZone {
   private void lease(Item item, long millis) {
     item.info.setState(CLAIMED);
     item.dueMillis = nowMillis + (millis == 0 ? settings(item).getLeaseMs() : millis) + 1;
+    item.info.setDueAtMs(WALL_MILLIS + item.dueMillis - 1);
   }
 
   private void giveBack(Item item, long delayMillis, String reason, String cause) {
     String earlier = item.info.getReason();
     setIf(reason != null, item.info.clearReason()::setReason, reason);
     if (item.info.getCancelRequested()) {
+      recordWithReason(item, Kind.CANCELLED);
       end(item, CANCELLED);
     } else if (item.info.getAttempt() >= settings(item).getMaxAttempts()) {
       if (item.info.getReason().isEmpty()) {
@@ -373,8 +403,10 @@ final class ReferenceZone {
                 + " on its last attempt."
                 + (earlier.isEmpty() ? "" : " Before that: " + earlier));
       }
+      recordWithReason(item, Kind.DEAD);
       end(item, DEAD);
     } else {
+      recordWithReason(item, Kind.REQUEUED);
       becomeReady(item, delayMillis);
     }
   }
@@ -384,23 +416,52 @@ final class ReferenceZone {
     item.ticket = ++ticket;
     item.turn = ++turn;
     item.dueMillis = nowMillis + delayMillis + 1;
+    item.readyMillis = delayMillis == 0 ? nowMillis : item.dueMillis;
+    setIf(delayMillis > 0, item.info.clearDueAtMs()::setDueAtMs, WALL_MILLIS + item.dueMillis - 1);
   }
 
   private void end(Item item, TaskState state) {
-    item.info.setState(state);
+    item.info.setState(state).clearDueAtMs();
     if (!item.replyTo.isEmpty()) {
-      add("reply\u0001" + Long.toString(++ticket, 36), item.replyTo, outcome(item.info), 0);
+      String id = "reply\u0001" + Long.toString(++ticket, 36);
+      record(add(id, item.replyTo, outcome(item.info), 0), Kind.ENQUEUED);
     }
     item.info.clearHolder();
     if (state == DEAD) {
       item.ticket = ++ticket;
       return;
     }
-    item.info.clearPayload();
+    item.info.clearPayload().setFinishedAtMs(WALL_MILLIS + nowMillis);
     item.dueMillis = nowMillis + keepFinishedMillis + 1;
     QueueInfo.Builder totals = queue(item.info.getQueue());
     totals.setCompleted(totals.getCompleted() + (state == COMPLETED ? 1 : 0));
     totals.setCancelled(totals.getCancelled() + (state == CANCELLED ? 1 : 0));
+  }
+
+  private void record(Item item, Kind kind) {
+    record(item, kind, null);
+  }
+
+  private void recordWithReason(Item item, Kind kind) {
+    record(item, kind, item.info.hasReason() ? item.info.getReason() : null);
+  }
+
+  private void record(Item item, Kind kind, String reason) {
+    Event.Builder event =
+        Event.newBuilder()
+            .setZone(zone)
+            .setTask(item.info.getId())
+            .setQueue(item.info.getQueue())
+            .setKind(kind)
+            .setAtMs(WALL_MILLIS + nowMillis)
+            .setAttempt(item.info.getAttempt());
+    setIf(item.info.hasHolder(), event::setWorker, item.info.getHolder());
+    setIf(by != null, event::setBy, by);
+    setIf(item.info.hasLock(), event::setLock, item.info.getLock());
+    setIf(reason != null, event::setReason, reason);
+    setIf(item.info.hasResult(), event::setResult, item.info.getResult());
+    item.history.add(event.build());
+    events.add(event.build());
   }
 
   private static ByteString outcome(TaskInfo.Builder info) {
@@ -427,7 +488,7 @@ final class ReferenceZone {
     return queues.values().stream()
         .map(
             queue ->
-                queue
+                withOldestReady(queue)
                     .setReady(in(queue.getQueue(), READY).count())
                     .setDelayed(in(queue.getQueue(), DELAYED).count())
                     .setClaimed(in(queue.getQueue(), CLAIMED).count())
@@ -435,6 +496,17 @@ final class ReferenceZone {
                     .setDead(in(queue.getQueue(), DEAD).count())
                     .build())
         .toList();
+  }
+
+  private QueueInfo.Builder withOldestReady(QueueInfo.Builder queue) {
+    queue.clearOldestReadyMs();
+    List<Long> urgent =
+        in(queue.getQueue(), READY).map(it -> it.info.getPriority()).distinct().limit(100).toList();
+    in(queue.getQueue(), READY)
+        .filter(item -> urgent.contains(item.info.getPriority()))
+        .min(Comparator.comparingLong(item -> item.turn))
+        .ifPresent(item -> queue.setOldestReadyMs(nowMillis - item.readyMillis));
+    return queue;
   }
 
   /** Returns the tasks in the order of a listing. */
@@ -467,6 +539,7 @@ final class ReferenceZone {
             .setPayload(item.info.getPayload())
             .setPriority(item.info.getPriority())
             .setAttempt(item.info.getAttempt())
+            .setEnqueuedAtMs(item.info.getEnqueuedAtMs())
             .setToken(item.ticket);
     setIf(item.info.hasLock(), claim::setLock, item.info.getLock());
     return claim.setLeaseMs(Math.max(0, item.dueMillis - 1 - nowMillis)).build();

@@ -63,7 +63,7 @@ class RunsTest {
     board.cancel(id(1_500));
     board.writeBack();
 
-    assertThat(store.bytesPut).as("a run has over 6,000").isLessThan(2_000);
+    assertThat(store.bytesPut - board.eventBytesPut()).as("a run has over 6,000").isLessThan(2_000);
   }
 
   @Test

@@ -17,8 +17,10 @@ import io.viewq.protocol.wire.Complete;
 import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.EnqueuedTask;
+import io.viewq.protocol.wire.Event;
 import io.viewq.protocol.wire.Extend;
 import io.viewq.protocol.wire.Found;
+import io.viewq.protocol.wire.GetHistory;
 import io.viewq.protocol.wire.GetLock;
 import io.viewq.protocol.wire.GetQueue;
 import io.viewq.protocol.wire.GetTask;
@@ -26,6 +28,7 @@ import io.viewq.protocol.wire.ListQueues;
 import io.viewq.protocol.wire.ListTasks;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.QueueInfo;
+import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Release;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
@@ -45,6 +48,9 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** A board with its store and its time, and short ways to call it. */
 final class TestBoard {
+  /** The wall clock at group time 0. */
+  static final long WALL_MILLIS = 1_800_000_000_000L;
+
   final CountingStore store = new CountingStore();
 
   /** The queues that the listener has heard of, as {@code zone/queue}. */
@@ -59,6 +65,9 @@ final class TestBoard {
   /** Holds from the next restart on. */
   long overrunBytes = DispatchConfig.OVERRUN_BYTES;
 
+  /** So does this. It begins as long as finished tasks are kept. */
+  long keepEventsMillis;
+
   private final long keepFinishedMillis;
   private final EntryLimits limits;
   private final long cacheBytes;
@@ -71,6 +80,7 @@ final class TestBoard {
   TestBoard(long keepFinishedMillis, EntryLimits limits, long cacheBytes) {
     this.limits = limits;
     this.keepFinishedMillis = keepFinishedMillis;
+    this.keepEventsMillis = keepFinishedMillis;
     this.cacheBytes = cacheBytes;
     open();
   }
@@ -81,11 +91,13 @@ final class TestBoard {
         new TaskBoard(
             store,
             keepFinishedMillis,
+            keepEventsMillis,
             limits,
             cacheBytes,
             overrunBytes,
             /* hashSalt= */ position,
             (inZone, queue) -> announced.add(inZone + "/" + queue));
+    board.wallClock().set(WALL_MILLIS, nowMillis);
   }
 
   void writeBack() {
@@ -196,6 +208,8 @@ final class TestBoard {
       case ListQueues.Builder it -> request.setListQueues(it);
       case ListTasks.Builder it -> request.setListTasks(it);
       case GetLock.Builder it -> request.setGetLock(it);
+      case GetHistory.Builder it -> request.setGetHistory(it);
+      case ReadEvents.Builder it -> request.setReadEvents(it);
       case Search.Builder it -> request.setSearch(it);
       default -> throw new IllegalArgumentException("not a read: " + query.getClass());
     }
@@ -224,6 +238,15 @@ final class TestBoard {
 
   Reply lookUp(String id) {
     return read(GetTask.newBuilder().setTask(id));
+  }
+
+  /** Returns the part of the store's {@code bytesPut} that is events. */
+  long eventBytesPut() {
+    return store.bytesPutByTag[Keys.EVENTS];
+  }
+
+  List<Event> history(String id) {
+    return read(GetHistory.newBuilder().setTask(id)).getHistory().getEventsList();
   }
 
   TaskState state(String id) {

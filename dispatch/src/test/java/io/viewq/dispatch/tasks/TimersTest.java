@@ -52,7 +52,7 @@ class TimersTest {
     board.pass(1);
     assertThat(board.state("a")).isEqualTo(OVERDUE);
     assertThat(board.claim(1, "pick")).isEmpty();
-    assertThat(board.board.nextTimerMillis()).isEqualTo(Long.MAX_VALUE);
+    assertThat(board.board.firstRunningTimerMillis()).isEqualTo(Long.MAX_VALUE);
 
     board.apply(Extend.newBuilder().setTask("a").setToken(claim.getToken()).setLeaseMs(10));
     assertThat(board.state("a")).isEqualTo(CLAIMED);
@@ -133,7 +133,7 @@ class TimersTest {
     board.enqueue("pick", task("held"), task("delayed").setDelayMs(Limits.EXACT_INTEGER));
     assertThat(takeFor(Limits.EXACT_INTEGER).getLeaseMs()).isEqualTo(Limits.EXACT_INTEGER);
     board.restart();
-    assertThat(board.board.nextTimerMillis()).isEqualTo(2 * Limits.EXACT_INTEGER + 1);
+    assertThat(board.board.firstRunningTimerMillis()).isEqualTo(2 * Limits.EXACT_INTEGER + 1);
   }
 
   @Test

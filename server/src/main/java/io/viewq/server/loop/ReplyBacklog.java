@@ -74,6 +74,8 @@ public final class ReplyBacklog {
           case QUEUES -> reply.getQueues().getQueuesCount();
           case TASKS -> reply.getTasks().getTasksCount();
           case FOUND -> reply.getFound().getQueuesCount() + reply.getFound().getTasksCount();
+          case HISTORY -> reply.getHistory().getEventsCount();
+          case EVENTS -> reply.getEvents().getEventsCount();
           default -> 0;
         };
     return reply.getSerializedSize() + (long) ENTRY_BYTES * entries;

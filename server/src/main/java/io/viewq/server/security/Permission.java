@@ -29,7 +29,9 @@ public enum Permission {
       case WRITE -> neededBy(request.getWrite());
       case OPEN_SESSION, RESOLVE -> USE_SESSIONS;
       case SEARCH -> SEARCH;
+      case READ_EVENTS -> request.getZone().isEmpty() ? SEARCH : READ;
       case GET_TASK,
+          GET_HISTORY,
           GET_LOCK,
           GET_OPERATION,
           GET_QUEUE,

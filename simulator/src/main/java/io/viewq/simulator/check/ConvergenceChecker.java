@@ -1,5 +1,8 @@
 package io.viewq.simulator.check;
 
+import io.viewq.protocol.wire.QueueInfo;
+import io.viewq.protocol.wire.QueueList;
+import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.simulator.observe.Observation;
 import io.viewq.simulator.observe.Observation.Answered;
@@ -23,11 +26,12 @@ final class ConvergenceChecker extends Checker {
       if (request.hasGetTask()
           || request.hasGetQueue()
           || request.hasListQueues()
+          || request.hasGetHistory()
           || request.hasListTasks()) {
         Question question = new Question(request, answered.reply().getPosition());
         Answered first = firstAnswers.computeIfAbsent(question, _ -> answered);
         require(
-            first.reply().equals(answered.reply()),
+            withoutAges(first.reply()).equals(withoutAges(answered.reply())),
             "two replicas hold different states at one position",
             first.attempt(),
             first.reply(),
@@ -35,5 +39,21 @@ final class ConvergenceChecker extends Checker {
             answered.reply());
       }
     }
+  }
+
+  /** How long a task has waited depends on when it is asked, and not only on the position. */
+  private static Reply withoutAges(Reply reply) {
+    if (reply.hasQueue()) {
+      return reply.toBuilder().setQueue(withoutAge(reply.getQueue())).build();
+    } else if (reply.hasQueues()) {
+      QueueList.Builder queues = QueueList.newBuilder();
+      reply.getQueues().getQueuesList().forEach(queue -> queues.addQueues(withoutAge(queue)));
+      return reply.toBuilder().setQueues(queues).build();
+    }
+    return reply;
+  }
+
+  private static QueueInfo withoutAge(QueueInfo queue) {
+    return queue.hasOldestReadyMs() ? queue.toBuilder().setOldestReadyMs(0).build() : queue;
   }
 }

@@ -86,7 +86,7 @@ final class Claiming {
   private void give(Task task, String worker, long askedLeaseMillis, ClaimedTask shown) {
     long leaseMillis = task.queue.leaseMillis(askedLeaseMillis);
     board.give(task, worker, shown.getToken(), leaseMillis);
-    Objection.requireSame(task.asClaim(leaseMillis), shown);
+    Objection.requireSame(task.asClaim(shown, leaseMillis), shown);
   }
 
   private void requireExhausted(List<String> queues) {

@@ -68,7 +68,7 @@ final class Reads {
       if (!unlisted.remove(task)) {
         throw new Objection(Rule.SINGLE_HOLDER, worker + " does not hold " + task);
       }
-      Objection.requireSame(task.asClaim(claim.getLeaseMs()), claim);
+      Objection.requireSame(task.asClaim(claim, claim.getLeaseMs()), claim);
     }
     unlisted.forEach(task -> requireLeft(task, Task::isHeld));
   }

@@ -100,9 +100,11 @@ final class Task {
     return canLapse() ? stateAfterRequeue(0) : OVERDUE;
   }
 
-  ClaimedTask asClaim(long leaseMillis) {
+  /** Returns what a claim must show, which is {@code shown} for its time. */
+  ClaimedTask asClaim(ClaimedTask shown, long leaseMillis) {
     ClaimedTask.Builder claim =
-        ClaimedTask.newBuilder()
+        shown.toBuilder()
+            .clearLock()
             .setId(id)
             .setQueue(queue.name)
             .setPayload(payload)

@@ -27,6 +27,8 @@ enum Verb {
   GET_LOCK,
   GET_OPERATION,
   SEARCH,
+  GET_HISTORY,
+  READ_EVENTS,
   DESCRIBE_CLUSTER,
   /** A request that was refused before it was understood. */
   UNKNOWN;
@@ -44,6 +46,8 @@ enum Verb {
       case GET_LOCK -> GET_LOCK;
       case GET_OPERATION -> GET_OPERATION;
       case SEARCH -> SEARCH;
+      case GET_HISTORY -> GET_HISTORY;
+      case READ_EVENTS -> READ_EVENTS;
       case DESCRIBE_CLUSTER -> DESCRIBE_CLUSTER;
       case ABANDON, AUTHENTICATE, KIND_NOT_SET -> UNKNOWN;
     };

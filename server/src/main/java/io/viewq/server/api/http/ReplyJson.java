@@ -56,7 +56,8 @@ public final class ReplyJson {
       case TASK_NOT_FOUND -> HttpResponseStatus.NOT_FOUND;
       case STALE_TOKEN, TASK_UNAVAILABLE, OPERATION_ABORTED, GENERATION_MISMATCH ->
           HttpResponseStatus.CONFLICT;
-      case SESSION_SUPERSEDED, OPERATION_EXPIRED, SESSION_EXPIRED -> HttpResponseStatus.GONE;
+      case SESSION_SUPERSEDED, OPERATION_EXPIRED, SESSION_EXPIRED, EVENTS_EXPIRED ->
+          HttpResponseStatus.GONE;
       case TOO_LARGE -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
       case OPERATION_MISMATCH -> HttpResponseStatus.UNPROCESSABLE_ENTITY;
       case OVERLOADED -> HttpResponseStatus.TOO_MANY_REQUESTS;
@@ -114,7 +115,7 @@ public final class ReplyJson {
               .putIfSet("held_truncated", reply.getWorker().getHeldTruncated());
       case LOCK -> lock(json, reply.getLock());
       case FOUND -> found(json, reply.getFound());
-      case CLUSTER, KIND_NOT_SET ->
+      case HISTORY, EVENTS, CLUSTER, KIND_NOT_SET ->
           throw new IllegalArgumentException("No zone replies with " + reply.getKindCase());
     }
   }

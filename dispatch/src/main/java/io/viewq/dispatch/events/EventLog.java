@@ -1,0 +1,175 @@
+package io.viewq.dispatch.events;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.viewq.dispatch.store.Changes;
+import io.viewq.dispatch.store.EncodedRows;
+import io.viewq.dispatch.store.Key;
+import io.viewq.dispatch.store.RowCache;
+import io.viewq.dispatch.store.RowReader;
+import io.viewq.dispatch.store.RowWriter;
+import io.viewq.dispatch.store.Rows;
+import io.viewq.dispatch.store.Table;
+import io.viewq.group.Invariant;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * A group's events, numbered in their order. Each full {@link Block} is written once, and one range
+ * deletion drops any number of them. The block that is being filled is kept in the head row, so
+ * blocks end at the same events on every replica, whenever each writes back.
+ *
+ * <p>How long events are kept changes no result and no number, so replicas may differ in it.
+ */
+public final class EventLog {
+  /** The number of a group's first event. */
+  static final long FIRST = Block.SLOTS;
+
+  /** With n, events are kept up to 1/n longer than they must be. */
+  private static final int SPANS_PER_WINDOW = 32;
+
+  /** The events from a number up to the next span, which happened between those two times. */
+  private record Span(long first, long fromMillis, long toMillis) {}
+
+  private final Rows<byte[]> blocks;
+  private final int tag;
+  private final Key headKey;
+  private final long keepMillis;
+  private final Stretches stretches = new Stretches();
+  private final Deque<Span> spans = new ArrayDeque<>();
+  private final Block.Writer open = new Block.Writer();
+  private long mark = Stretches.markOf(0, 0);
+  private long end = FIRST;
+  private long digestOfFullBlocks;
+
+  // What the store has.
+  private long writtenFirst;
+  private long writtenEnd;
+
+  /**
+   * Resumes from the store. All times that it is given are on one clock, which never goes back.
+   *
+   * @param tag begins all of its keys
+   */
+  public EventLog(RowCache cache, int tag, long keepMillis) {
+    this.blocks = cache.rows(Table.ARCHIVE, new EncodedRows());
+    this.tag = tag;
+    this.headKey = Key.tagged(tag).build();
+    this.keepMillis = keepMillis;
+    byte[] head = cache.store().get(Table.ROWS, headKey.bytes());
+    if (head != null) {
+      readHead(new RowReader(head));
+    }
+    writtenFirst = first();
+    writtenEnd = end;
+  }
+
+  /** Takes the cluster and the group's era, to which the following events belong. */
+  public void noteEra(long clusterId, long era) {
+    mark = Stretches.markOf(clusterId, era);
+  }
+
+  /** Appends an event, and returns its number. */
+  public long add(Change change, long nowMillis) {
+    long number = end++;
+    stretches.note(mark, number);
+    if (spans.isEmpty() || nowMillis > spans.getLast().toMillis()) {
+      spans.addLast(new Span(number, nowMillis, nowMillis + keepMillis / SPANS_PER_WINDOW));
+    }
+    open.add(number, change);
+    if (end % Block.SLOTS == 0 || open.isLarge()) {
+      byte[] block = open.encode();
+      open.clear();
+      blocks.createAway(keyOf(number / Block.SLOTS), block);
+      digestOfFullBlocks = hash(digestOfFullBlocks, block);
+      end = Math.ceilDiv(end, Block.SLOTS) * Block.SLOTS;
+    }
+    return number;
+  }
+
+  /** Returns a hash of all events that the group has ever had, or 0 if there were none. */
+  public long digest() {
+    return end == FIRST ? 0 : hash(digestOfFullBlocks, open.encode());
+  }
+
+  /** Returns when {@link #dropExpired} will have work, or {@link Long#MAX_VALUE}. */
+  public long nextDropMillis() {
+    return spans.isEmpty() ? Long.MAX_VALUE : spans.getFirst().toMillis() + keepMillis + 1;
+  }
+
+  public void dropExpired(long nowMillis) {
+    while (nextDropMillis() <= nowMillis) {
+      spans.removeFirst();
+    }
+  }
+
+  /** Returns the time of the oldest event that is kept, or {@link Long#MAX_VALUE}. */
+  public long oldestMillis() {
+    return spans.isEmpty() ? Long.MAX_VALUE : spans.getFirst().fromMillis();
+  }
+
+  /** Must follow each write-back of the cache, which may hold blocks that have been dropped. */
+  public void writeBack(Changes changes) {
+    if (writtenFirst / Block.SLOTS < first() / Block.SLOTS) {
+      changes.deleteRange(
+          Table.ARCHIVE,
+          keyOf(writtenFirst / Block.SLOTS).bytes(),
+          keyOf(first() / Block.SLOTS).bytes());
+    }
+    if (writtenFirst != first() || writtenEnd != end) {
+      changes.put(Table.ROWS, headKey.bytes(), encodeHead());
+      writtenFirst = first();
+      writtenEnd = end;
+    }
+  }
+
+  /** Returns the number from which on events are kept. */
+  long first() {
+    return spans.isEmpty() ? end : spans.getFirst().first();
+  }
+
+  /** Returns the number that the next event will get. */
+  long end() {
+    return end;
+  }
+
+  Stretches stretches() {
+    return stretches;
+  }
+
+  /**
+   * Reads the block of a number from {@link #first} to {@link #end}, and leaves the cache as it is.
+   */
+  Block.Reader blockOf(long number) {
+    long block = number / Block.SLOTS;
+    return block == end / Block.SLOTS
+        ? open.read(block)
+        : Block.Reader.of(block, new RowReader(Invariant.present(blocks.peek(keyOf(block)))));
+  }
+
+  private byte[] encodeHead() {
+    RowWriter out = new RowWriter().unsigned(end).fixed(digestOfFullBlocks).unsigned(spans.size());
+    spans.forEach(
+        span -> out.unsigned(span.first()).unsigned(span.fromMillis()).unsigned(span.toMillis()));
+    stretches.write(out);
+    byte[] block = open.encode();
+    return out.raw(block, 0, block.length).finish();
+  }
+
+  private void readHead(RowReader in) {
+    end = in.unsigned();
+    digestOfFullBlocks = in.fixed();
+    spans.addAll(in.list(_ -> new Span(in.unsigned(), in.unsigned(), in.unsigned())));
+    stretches.read(in);
+    for (Block.Reader block = Block.Reader.of(end / Block.SLOTS, in); block.next(); ) {
+      open.add(block.number(), block.change());
+    }
+  }
+
+  private Key keyOf(long block) {
+    return Key.tagged(tag).number(block).build();
+  }
+
+  private static long hash(long seed, byte[] block) {
+    return Hashing.komihash5_0(seed).hashBytesToLong(block);
+  }
+}

@@ -1,0 +1,92 @@
+package io.viewq.dispatch.events;
+
+import io.viewq.group.Invariant;
+import io.viewq.protocol.Limits;
+import io.viewq.protocol.wire.Event;
+import io.viewq.protocol.wire.EventPage;
+import io.viewq.protocol.wire.Failure;
+import io.viewq.protocol.wire.History;
+import io.viewq.protocol.wire.ReadEvents;
+import io.viewq.protocol.wire.Reply;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Reads a task's history, or one page of a feed. The work of each is bounded. */
+public record EventReads(EventLog log, Change.LargeResults largeResults) {
+  /** A page ends after this many blocks, which take a few milliseconds, whatever it has found. */
+  static final int BLOCKS_PER_PAGE = 128;
+
+  /** The event that takes a page to this size is its last. */
+  static final int PAGE_BYTES = 1 << 20;
+
+  /** Takes the number of a task's last event, or 0. */
+  public History history(long last) {
+    List<Event> events = new ArrayList<>();
+    for (long number = last; number >= log.first() && events.size() < Limits.HISTORY_EVENTS; ) {
+      Block.Reader block = log.blockOf(number);
+      while (block.number() < number) {
+        Invariant.check(block.next(), "a task's event is not in its block");
+      }
+      Change change = block.change();
+      events.add(change.message(largeResults));
+      number = change.previous();
+    }
+    return History.newBuilder().addAllEvents(events.reversed()).build();
+  }
+
+  /** Answers with this group's events after the request's cursor, which is of this group alone. */
+  public Reply.Builder page(Scope scope, ReadEvents request) {
+    List<Place> places =
+        !request.hasAfter()
+            ? List.of(Place.OLDEST)
+            : request.getAfter().equals(EventCursor.NOW)
+                ? List.of(log.stretches().placeBefore(log.end()))
+                : EventCursor.parse(scope, request.getAfter());
+    if (places == null || places.size() != 1) {
+      return Reply.newBuilder().setFailure(EventRefusals.BAD_CURSOR);
+    }
+    Place place = places.getFirst();
+    long unread =
+        place.equals(Place.OLDEST) ? log.first() : log.stretches().firstUnread(place, log.end());
+    boolean isLost = unread < place.next();
+    if (isLost || unread < log.first()) {
+      Failure.Builder failure =
+          isLost ? EventRefusals.LOST.toBuilder() : EventRefusals.DROPPED.toBuilder();
+      return Reply.newBuilder()
+          .setFailure(failure.setNext(cursorAt(scope, Math.max(unread, log.first()))));
+    }
+    EventPage.Builder page = EventPage.newBuilder();
+    long next =
+        fill(
+            page,
+            scope,
+            unread,
+            request.hasLimit() ? request.getLimit() : Limits.DEFAULT_EVENTS_PER_PAGE);
+    return Reply.newBuilder()
+        .setEvents(page.setNext(cursorAt(scope, next)).setMore(next < log.end()));
+  }
+
+  /** Returns the number of the first event that it has not looked at, or else the log's end. */
+  private long fill(EventPage.Builder page, Scope scope, long from, int limit) {
+    int bytes = 0;
+    long next = from;
+    for (int blocks = 0; next < log.end() && blocks < BLOCKS_PER_PAGE; blocks++) {
+      for (Block.Reader block = log.blockOf(next); block.next(); ) {
+        if (block.number() < from || !scope.has(block.zone())) {
+          continue;
+        } else if (page.getEventsCount() == limit || bytes >= PAGE_BYTES) {
+          return block.number();
+        }
+        Event event = block.change().message(largeResults);
+        page.addEvents(event);
+        bytes += event.getSerializedSize();
+      }
+      next = Math.min(log.end(), (next / Block.SLOTS + 1) * Block.SLOTS);
+    }
+    return next;
+  }
+
+  private String cursorAt(Scope scope, long number) {
+    return EventCursor.format(scope, List.of(log.stretches().placeBefore(number)));
+  }
+}

@@ -1,0 +1,18 @@
+package io.viewq.dispatch.events;
+
+/**
+ * Where a reader stands among one group's events. Numbers are alike on all replicas, and a copy of
+ * the group goes on from them. But after a recovery or a restore, lost events' numbers are given
+ * out again. So a place also names the {@link Stretches stretch} of the event before it.
+ *
+ * @param mark that stretch's, or 0 if there was no event before it
+ * @param start the number with which that stretch began
+ * @param next the reader has passed all events with lower numbers
+ */
+public record Place(long mark, long start, long next) {
+  /** Before every event that the group has ever had. */
+  static final Place ORIGIN = new Place(0, EventLog.FIRST, EventLog.FIRST);
+
+  /** Stands for the oldest event that is kept when the group is first read. */
+  public static final Place OLDEST = new Place(0, 0, 0);
+}
