@@ -4,10 +4,12 @@ import copy
 import itertools
 import json
 import re
+import subprocess
 import unittest
 from collections.abc import Iterator
-from contextlib import closing
+from contextlib import closing, suppress
 from typing import Any
+from unittest.mock import patch
 from urllib.parse import quote, urlencode
 
 import yaml
@@ -67,6 +69,7 @@ class OpenApiTest(unittest.TestCase):
         self.tour_a_lost_task()
         self.tour_reads()
         self.tour_inspection()
+        self.tour_a_node_without_data()
         self.tour_outage()
         self.assertEqual(self.contract.uncovered(), [])
 
@@ -157,6 +160,22 @@ class OpenApiTest(unittest.TestCase):
         rehearsal = {"change": {"action": "rebalance"}, "dry_run": True, "force": False}
         self.call("changeCluster", rehearsal)
         self.call("changeCluster", {"change": {"action": "drain", "nodes": ["n1"]}})
+
+    def tour_a_node_without_data(self) -> None:
+        """It never becomes ready, so it is started apart from its cluster."""
+        unrestored = Cluster(1, "--for-restore")
+        self.addCleanup(unrestored.__exit__)
+        command = [f"{ROOT}/viewq", "node", f"{unrestored.directory}/n1"]
+        node = self.enterContext(subprocess.Popen(command, stderr=subprocess.DEVNULL))
+        self.addCleanup(node.kill)
+
+        def refuses() -> bool:
+            with suppress(ConnectionError):
+                return bool(self.call("recover", {"start_empty": True})["refusals"])
+            return False
+
+        with patch.object(self, "cluster", unrestored):
+            eventually(refuses)
 
     def tour_outage(self) -> None:
         self.addCleanup(self.cluster.mend)
