@@ -1,5 +1,6 @@
 package io.viewq.dispatch;
 
+import io.viewq.dispatch.access.RevocationSource;
 import io.viewq.dispatch.store.Store;
 import io.viewq.dispatch.tasks.Stranded;
 import io.viewq.dispatch.validation.ValidRequest;
@@ -156,6 +157,16 @@ public final class Dispatcher implements Application {
   /** Sets whether enqueues are refused to leave room in the log for a replica to catch up. */
   public void setLogCrowded(boolean logCrowded) {
     service.setLogCrowded(logCrowded);
+  }
+
+  /** Sets from where the group copies the revocations. Until it has, it takes no token. */
+  public void setRevocationSource(RevocationSource source) {
+    service.setRevocationSource(source);
+  }
+
+  /** Whether the group lacked its copy of the revocations a moment ago. For any thread. */
+  public boolean awaitsRevocations() {
+    return service.awaitsRevocations();
   }
 
   /** Replaces {@link DispatchConfig#cacheBytes}. Unwritten rows beyond it go to the store. */

@@ -1,8 +1,11 @@
 package io.viewq.dispatch;
 
+import io.viewq.dispatch.access.RevokedTokens;
 import io.viewq.dispatch.store.RowWriter;
+import io.viewq.dispatch.tasks.LogVersion;
 import io.viewq.group.Clock;
 import io.viewq.group.Group;
+import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.Write;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -32,6 +35,7 @@ final class Flights {
       LogMessage.Kind kind,
       String zone,
       String actingAs,
+      Bearer bearer,
       String session,
       long seq,
       long after,
@@ -55,6 +59,7 @@ final class Flights {
   private long sentTag;
   private long endedTag;
   private long timerTag;
+  private long revocationsTag;
   private long resumedTag;
 
   /** Takes what to do with a call whose message this replica will never see delivered. */
@@ -110,6 +115,17 @@ final class Flights {
       timerTag = ++sentTag;
       group.multicast(LogMessage.encode(timer.apply(timerTag)));
     }
+  }
+
+  boolean hasRevocationsInFlight() {
+    return revocationsTag > endedTag;
+  }
+
+  void sendRevocations(RevokedTokens change, long completesEra) {
+    revocationsTag = ++sentTag;
+    group.multicast(
+        LogMessage.encode(
+            new Ordered.Revocations(LogVersion.CURRENT, revocationsTag, completesEra, change)));
   }
 
   /**
@@ -191,6 +207,7 @@ final class Flights {
         kind,
         call.zone(),
         call.request().getActingAs(),
+        call.request().getBearer(),
         write.getSession(),
         write.getSeq(),
         write.getAfter(),

@@ -1,5 +1,6 @@
 package io.viewq.dispatch;
 
+import io.viewq.dispatch.access.RevokedTokens;
 import io.viewq.dispatch.store.RowReader;
 import io.viewq.dispatch.store.RowWriter;
 import io.viewq.dispatch.tasks.Instruction.Hold;
@@ -8,6 +9,7 @@ import io.viewq.dispatch.tasks.LogVersion;
 import io.viewq.dispatch.tasks.Novelty;
 import io.viewq.dispatch.tasks.WallClock;
 import io.viewq.group.Invariant;
+import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
 import java.nio.ByteBuffer;
@@ -28,6 +30,7 @@ record LogMessage(Kind kind, long tag, Terms terms, long fingerprint, Request re
   private static final int TIMER = 3;
   private static final int ABOUT_SESSION = 4;
   private static final int LEASE_NOTICE = 5;
+  private static final int REVOCATIONS = 6;
 
   enum Kind {
     /** A write, a {@code resolve} or the opening of a session. */
@@ -44,6 +47,11 @@ record LogMessage(Kind kind, long tag, Terms terms, long fingerprint, Request re
             .unsigned(timer.mostRequeues())
             .unsigned(timer.requeuesDueByMillis());
     return writeWallOffset(timer.wallOffsetMillis(), out).finish();
+  }
+
+  static byte[] encode(Ordered.Revocations message) {
+    RowWriter out = begin(REVOCATIONS, message.tag()).signed(message.completesEra());
+    return message.change().write(out).finish();
   }
 
   private static RowWriter begin(int form, long tag) {
@@ -64,6 +72,7 @@ record LogMessage(Kind kind, long tag, Terms terms, long fingerprint, Request re
       writeTerms(out).fixed(fingerprint).text(request.getZone()).text(request.getActingAs());
       out.text(write.getSession()).unsigned(write.getSeq()).unsigned(write.getAfter());
       out.flag(write.getAfterApplied());
+      writeBearer(out);
       Instructions.write(write, novelty, out);
     } else {
       writeTerms(out.unsigned(ABOUT_SESSION).unsigned(tag)).bytes(request.toByteString());
@@ -125,7 +134,12 @@ record LogMessage(Kind kind, long tag, Terms terms, long fingerprint, Request re
               in.unsigned(),
               in.unsigned(),
               version.isAtLeast(LogVersion.V5) && in.flag(),
+              version.isAtLeast(LogVersion.V6) && in.flag() ? readBearer(in) : null,
               Instructions.read(version, in));
+      case REVOCATIONS ->
+          version.isAtLeast(LogVersion.V6)
+              ? new Ordered.Revocations(version, tag, in.signed(), RevokedTokens.read(in))
+              : null;
       case TIMER ->
           version.isAtLeast(LogVersion.V5)
               ? new Ordered.Timer(
@@ -157,6 +171,17 @@ record LogMessage(Kind kind, long tag, Terms terms, long fingerprint, Request re
       }
       default -> null;
     };
+  }
+
+  private void writeBearer(RowWriter out) {
+    out.flag(request.hasBearer());
+    if (request.hasBearer()) {
+      out.fixed(request.getBearer().getToken()).signed(request.getBearer().getKey());
+    }
+  }
+
+  private static Bearer readBearer(RowReader in) {
+    return Bearer.newBuilder().setToken(in.fixed()).setKey((int) in.signed()).build();
   }
 
   private RowWriter writeTerms(RowWriter out) {

@@ -1,9 +1,12 @@
 package io.viewq.dispatch;
 
+import io.viewq.dispatch.access.RevokedTokens;
 import io.viewq.dispatch.tasks.Instruction;
 import io.viewq.dispatch.tasks.LogVersion;
 import io.viewq.dispatch.tasks.WallClock;
+import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.Request;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link LogMessage} as it is read once it has its place in the order. */
 sealed interface Ordered {
@@ -33,7 +36,12 @@ sealed interface Ordered {
       long seq,
       long after,
       boolean afterApplied,
+      @Nullable Bearer bearer,
       Instruction instruction)
+      implements Ordered {}
+
+  /** Adds to the {@link RevocationTable}, which is then complete in that era. */
+  record Revocations(LogVersion version, long tag, long completesEra, RevokedTokens change)
       implements Ordered {}
 
   /** A {@code resolve}, or the opening of a session. */

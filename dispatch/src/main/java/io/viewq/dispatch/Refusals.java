@@ -12,6 +12,16 @@ final class Refusals {
       Replies.failure(
           ErrorCode.OPERATION_MISMATCH,
           "This operation ID belongs to a different operation. Use a new SEQ for a new one.");
+  static final Reply REVOKED =
+      Replies.failure(
+          ErrorCode.UNAUTHENTICATED,
+          "The token has been revoked. Issue another with 'viewq token'.");
+  static final Reply REVOCATIONS_UNKNOWN =
+      Replies.retryAfter(
+          200,
+          ErrorCode.NO_QUORUM,
+          "The group is new, upgraded or recovered, and has yet to learn from the directory which"
+              + " tokens are revoked. Retry the same ID. If this lasts, see 'viewq status'.");
   static final Reply FOREIGN_SESSION =
       Replies.failure(
           ErrorCode.FORBIDDEN,

@@ -1,6 +1,7 @@
 package io.viewq.dispatch;
 
 import io.viewq.dispatch.LogMessage.Kind;
+import io.viewq.dispatch.access.RevocationSource;
 import io.viewq.dispatch.sessions.Verdict;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Checkpoint;
@@ -42,6 +43,8 @@ final class Service {
   /** Where entries take this long to be delivered, a write's copy may well time out. */
   private static final long SLOW_ORDER_MILLIS = 2_000;
 
+  private static final long REVOCATIONS_WAIT_MILLIS = 2_000;
+
   private final Clock clock;
   private final Standing standing;
   private final StateMachine state;
@@ -67,6 +70,8 @@ final class Service {
   private final DeferredCalls deferred = new DeferredCalls();
   private final Pipelines pipelines = new Pipelines();
 
+  private @Nullable RevocationCopier copier;
+  private volatile boolean awaitsRevocations;
   private boolean diskLow;
   private boolean logCrowded;
   private boolean isOrderSlow;
@@ -97,6 +102,15 @@ final class Service {
     this.flights = new Flights(state, group, disk, clock, this::lose);
     this.timekeeper = new Timekeeper(state, standing, flights, disk, clock);
     this.reads = new Reads(group, clock);
+  }
+
+  void setRevocationSource(RevocationSource source) {
+    copier = new RevocationCopier(state, flights, source);
+    awaitsRevocations = !state.takesTokens();
+  }
+
+  boolean awaitsRevocations() {
+    return awaitsRevocations;
   }
 
   void setDiskLow(boolean diskLow) {
@@ -274,6 +288,12 @@ final class Service {
       waiters.endWaitsIf(Call::isAbandoned);
     }
     timekeeper.sendIfDueBy(standing.groupMillis());
+    if (copier != null && standing.isServing()) {
+      awaitsRevocations = !state.takesTokens();
+      if (standing.isSequencer()) {
+        copier.sendIfDue();
+      }
+    }
   }
 
   void drain() {
@@ -290,9 +310,7 @@ final class Service {
       waiters.wake(state::claimable, call -> queue.add(call, nowMillis));
       sendQueued(nowMillis);
       waiters.moveUnparkedTo(pending);
-      while (!pending.isEmpty()) {
-        route(pending.remove(), nowMillis);
-      }
+      routePending(nowMillis);
       sendQueued(nowMillis);
       sendLarge(nowMillis);
       sendQueued(nowMillis); // Those that were held behind the large ones.
@@ -317,6 +335,20 @@ final class Service {
     return lane == null
         ? admission.hasRoomFor(request)
         : !lane.isFull() && admission.hasRoomToSpareFor(request);
+  }
+
+  /** A group needs only a moment to copy the revocations, unless the directory is down. */
+  private void routePending(long nowMillis) {
+    for (int left = pending.size(); left > 0; left--) {
+      Call call = pending.remove();
+      if (!call.request().hasBearer() || state.takesTokens()) {
+        route(call, nowMillis);
+      } else if (nowMillis - call.askedMillis() < REVOCATIONS_WAIT_MILLIS) {
+        pending.add(call);
+      } else {
+        refuse(call, Refusals.REVOCATIONS_UNKNOWN);
+      }
+    }
   }
 
   private void route(Call call, long nowMillis) {

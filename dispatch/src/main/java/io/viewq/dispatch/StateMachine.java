@@ -71,6 +71,7 @@ final class StateMachine {
   private long cacheBytes;
   private SessionTable sessions;
   private TaskBoard board;
+  private RevocationTable revocations;
   private Checkpoint checkpoint;
   private Checkpoint writtenBack;
 
@@ -115,8 +116,13 @@ final class StateMachine {
     if (message instanceof Ordered.Timer || wallOffsetMillis() == WallClock.NO_OFFSET) {
       board.wallClock().set(message.wallOffsetMillis(), checkpoint.timeMillis());
     }
+    Reply denial = denialOf(message);
+    if (denial != null) {
+      return () -> denial;
+    }
     return switch (message) {
       case Ordered.Operation operation -> write(operation, position);
+      case Ordered.Revocations change -> revocations.apply(change);
       case Ordered.AboutSession about when hasExpired(about.terms()) -> new Outcome.Expired();
       case Ordered.AboutSession about ->
           about.request().hasResolve() ? resolve(about.request(), position) : open(about, position);
@@ -140,6 +146,32 @@ final class StateMachine {
     };
   }
 
+  /** A refusal says that nothing was applied, which is false of a retry whose first copy was. */
+  private @Nullable Reply denialOf(Ordered message) {
+    if (message instanceof Ordered.Operation write) {
+      Reply refusal = revocations.refusalOf(write.bearer(), era());
+      return refusal != null
+              && check(write.zone(), write.session(), write.seq()) instanceof Verdict.Done
+          ? Refusals.OUTCOME_UNKNOWN
+          : refusal;
+    }
+    return message instanceof Ordered.AboutSession about
+        ? revocations.refusalOf(about.request(), era())
+        : null;
+  }
+
+  RevocationTable revocations() {
+    return revocations;
+  }
+
+  boolean takesTokens() {
+    return revocations.isCompleteIn(era());
+  }
+
+  long era() {
+    return numbersPassedOverAt(checkpoint) / NUMBERS_PER_ERA;
+  }
+
   void apply(View view) {
     board.skipTokensTo(numbersPassedOverAt(checkpoint));
     // Two clusters may be restored from one backup in the same second. Half of the era stays free.
@@ -154,7 +186,10 @@ final class StateMachine {
 
   /** Answers a read, with leases counted from that group time. */
   Reply read(Request request, long nowMillis) {
-    if (request.hasGetOperation()) {
+    Reply denial = revocations.refusalOf(request, era());
+    if (denial != null) {
+      return denial;
+    } else if (request.hasGetOperation()) {
       return lookUp(request, elapsedAt(nowMillis));
     }
     Reply.Builder reply =
@@ -241,6 +276,9 @@ final class StateMachine {
   /** Answers a write that {@link #isDecided}, as its ordering would. */
   Reply decisionOn(ValidRequest valid, long nowMillis) {
     Request request = valid.request();
+    if (revocations.refusalOf(request, era()) != null) {
+      return Refusals.OUTCOME_UNKNOWN;
+    }
     return switch (verdictOn(request, nowMillis)) {
       case Verdict.Done done when done.fingerprint() != fingerprintOf(valid) -> Refusals.MISMATCH;
       case Verdict.Done done ->
@@ -341,6 +379,7 @@ final class StateMachine {
         checkpoint,
         changes -> {
           board.writeBack(changes);
+          revocations.writeBack(changes);
           sessions.writeBack(changes, checkpoint.elapsedMillis());
         });
     store.noteTasks(board.taskCount());
@@ -365,6 +404,7 @@ final class StateMachine {
             config.hashSalt(),
             listener);
     store.noteTasks(board.taskCount());
+    revocations = new RevocationTable(store);
     checkpoint = store.checkpoint();
     writtenBack = checkpoint;
   }

@@ -48,6 +48,7 @@ final class FakeGroup implements Clock {
 
   private final List<Entry> log = new ArrayList<>();
   private List<Checkpoint.DeliveredView> views = List.of();
+  private Epoch epoch = Epoch.NONE;
   private long position;
   private long groupMillis;
 
@@ -121,6 +122,12 @@ final class FakeGroup implements Clock {
     settle();
   }
 
+  /** Begins a new era, as an operator's recovery does. */
+  void recover() {
+    epoch = epoch.nextEra(0, 0);
+    resume(0, 0);
+  }
+
   /** Orders a view that ends an outage. Group time has missed {@code downtimeMillis} in all. */
   void resume(long outageMillis, long downtimeMillis) {
     List<NodeId> members = nodes.stream().map(node -> node.id).toList();
@@ -129,7 +136,7 @@ final class FakeGroup implements Clock {
         new View(
             index,
             index,
-            Epoch.NONE,
+            epoch,
             a.id,
             members,
             Roster.vacant(members),

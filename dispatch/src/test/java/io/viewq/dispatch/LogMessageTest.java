@@ -27,7 +27,7 @@ class LogMessageTest {
             + "08667265657a6572"
             + "01"
             + "0273"
-            + "010000"
+            + "01000000"
             + "0201057069636b0100";
 
     assertThat(
@@ -38,7 +38,19 @@ class LogMessageTest {
     assertThat(LogMessage.decode(ByteBuffer.wrap(HexFormat.of().parseHex("ff" + hex)).position(1)))
         .isEqualTo(
             new Ordered.Operation(
-                LogVersion.CURRENT, 3, terms, true, -2, "freezer", "", "s", 1, 0, false, take));
+                LogVersion.CURRENT,
+                3,
+                terms,
+                true,
+                -2,
+                "freezer",
+                "",
+                "s",
+                1,
+                0,
+                false,
+                null,
+                take));
   }
 
   static List<Request> requests() {

@@ -1,0 +1,53 @@
+package io.viewq.dispatch;
+
+import io.viewq.dispatch.access.RevocationSource;
+import io.viewq.dispatch.access.RevokedTokens;
+import org.jspecify.annotations.Nullable;
+
+/** Logs the revocations that the group lacks, while this replica is the sequencer. */
+final class RevocationCopier {
+  private final StateMachine state;
+  private final Flights flights;
+  private final RevocationSource source;
+
+  /** What the node knew when the group was last found to have it all, in this era. */
+  private @Nullable RevokedTokens copied;
+
+  private long askedEra = RevocationTable.NO_ERA;
+  private long ticket;
+
+  RevocationCopier(StateMachine state, Flights flights, RevocationSource source) {
+    this.state = state;
+    this.flights = flights;
+    this.source = source;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The source keeps one object until it changes.
+  void sendIfDue() {
+    if (flights.hasRevocationsInFlight()) {
+      return;
+    }
+    // The answer is read first, since the list must be as new as that.
+    boolean completes = !state.takesTokens() && isAnsweredInThisEra();
+    RevokedTokens known = source.known();
+    if (!completes && known == copied) {
+      return;
+    }
+    RevokedTokens change = state.revocations().changeTo(known);
+    boolean isDue = completes || !change.isEmpty();
+    copied = isDue ? null : known;
+    if (isDue) {
+      flights.sendRevocations(change, completes ? askedEra : RevocationTable.NO_ERA);
+    }
+  }
+
+  /** An earlier answer could lack a revocation that the recovery has taken from the log. */
+  private boolean isAnsweredInThisEra() {
+    if (askedEra != state.era()) {
+      askedEra = state.era();
+      ticket = source.ask();
+      copied = null;
+    }
+    return source.isAnswered(ticket);
+  }
+}

@@ -1,0 +1,202 @@
+package io.viewq.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.dispatch.access.RevocationSource;
+import io.viewq.dispatch.access.RevokedTokens;
+import io.viewq.protocol.wire.Bearer;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Search;
+import io.viewq.protocol.wire.Sought;
+import io.viewq.protocol.wire.TaskState;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Only the sequencer's node ever hears of a revocation here. */
+class RevocationsTest extends GroupScenario {
+  private static final int KEY = -7;
+  private static final Bearer STOLEN = Bearer.newBuilder().setToken(11).setKey(KEY).build();
+  private static final Bearer GOOD = Bearer.newBuilder().setToken(12).setKey(KEY).build();
+
+  private static final class Directory implements RevocationSource {
+    RevokedTokens known = RevokedTokens.NONE;
+    boolean isUp = true;
+    long asked;
+    long answered;
+
+    @Override
+    public RevokedTokens known() {
+      return known;
+    }
+
+    @Override
+    public long ask() {
+      return ++asked;
+    }
+
+    @Override
+    public boolean isAnswered(long ticket) {
+      answered = isUp ? asked : answered;
+      return answered >= ticket;
+    }
+  }
+
+  private final Directory directory = new Directory();
+
+  @BeforeEach
+  void copyOnce() {
+    a.dispatcher.setRevocationSource(directory);
+    a.send(manager.enqueue("x", "y"));
+    tick();
+  }
+
+  @Test
+  void aReplicaWhoseNodeNeverHeardRefusesEveryKindOfRequest() {
+    Request claim = robot.claim();
+    revoke(STOLEN);
+
+    for (Request request :
+        List.of(
+            claim,
+            Device.open("robot"),
+            Device.resolve(claim),
+            Device.lookUp(claim),
+            Device.getTask("x"))) {
+      assertThat(b.send(with(STOLEN, request)).error()).isEqualTo(ErrorCode.UNAUTHENTICATED);
+    }
+    assertThat(b.send(with(GOOD, claim)).taskIds()).containsExactly("x");
+  }
+
+  @Test
+  void soDoesOneThatLagsBehindTheRevocation() {
+    b.hearing = false;
+    revoke(STOLEN);
+
+    Client thief = b.send(with(STOLEN, robot.claim()));
+    Client reader = b.send(with(STOLEN, Device.getTask("x")));
+    b.hearing = true;
+    group.settle();
+
+    assertThat(thief.error()).isEqualTo(ErrorCode.UNAUTHENTICATED);
+    assertThat(reader.error()).isEqualTo(ErrorCode.UNAUTHENTICATED);
+    assertThat(stateOf("x")).isEqualTo(TaskState.READY);
+  }
+
+  @Test
+  void aClaimThatWasWaitingGetsNoTask() {
+    a.send(manager.claim());
+    a.send(manager.claim());
+    Client thief = b.send(with(STOLEN, robot.claim(60_000)));
+    revoke(STOLEN);
+
+    a.send(manager.enqueue("z"));
+
+    assertThat(thief.error()).isEqualTo(ErrorCode.UNAUTHENTICATED);
+    assertThat(stateOf("z")).isEqualTo(TaskState.READY);
+  }
+
+  @Test
+  void aRetryIsNeitherShownItsResultNorToldThatNothingWasApplied() {
+    Request claim = with(STOLEN, robot.claim());
+    assertThat(b.send(claim).taskIds()).containsExactly("x");
+    revoke(STOLEN);
+
+    assertThat(b.send(claim).error()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void copiesWithDifferentTokensShareNoAnswer() {
+    Request claim = robot.claim();
+    revoke(STOLEN);
+
+    Client owner = b.submit(with(GOOD, claim));
+    Client thief = b.send(with(STOLEN, claim));
+
+    assertThat(owner.taskIds()).containsExactly("x");
+    assertThat(thief.error()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void theCopyOutlastsRestartsAndSnapshotsAndNeedsNoDirectory() {
+    revoke(STOLEN);
+    b.dispatcher.writeBack();
+    b.restart();
+    var _ = c.rebuildFrom(b);
+
+    for (FakeGroup.Node node : List.of(b, c)) {
+      assertThat(node.send(with(STOLEN, Device.getTask("x"))).error())
+          .isEqualTo(ErrorCode.UNAUTHENTICATED);
+      assertThat(node.send(with(GOOD, robot.claim())).taskIds()).hasSize(1);
+    }
+  }
+
+  @Test
+  void aRecoveredGroupTakesNoTokenUntilTheDirectoryHasAnsweredAgain() {
+    directory.isUp = false;
+    b.sending = false;
+    Client inFlight = b.send(with(STOLEN, robot.claim()));
+    group.recover();
+    b.sending = true;
+    Client early = b.send(with(STOLEN, robot.claim()));
+    group.pass(2_500);
+    Client late = b.send(with(STOLEN, robot.claim()));
+    Client good = b.send(with(GOOD, manager.claim()));
+    assertThat(a.dispatcher.awaitsRevocations()).isTrue();
+
+    directory.isUp = true;
+    revoke(STOLEN);
+
+    assertThat(List.of(inFlight.error(), early.error())).containsOnly(ErrorCode.NO_QUORUM);
+    assertThat(late.error()).isEqualTo(ErrorCode.UNAUTHENTICATED);
+    assertThat(good.taskIds()).containsExactly("x");
+  }
+
+  @Test
+  void aSequencerThatKnowsLessTakesNothingBackAndLogsNothing() {
+    revoke(STOLEN);
+    int entries = group.logSize();
+
+    directory.known = RevokedTokens.NONE;
+    tick();
+
+    assertThat(group.logSize()).isEqualTo(entries);
+    assertThat(probe(STOLEN).answer().hasFound()).isTrue();
+    assertThat(probe(GOOD).error()).isEqualTo(ErrorCode.NO_QUORUM);
+  }
+
+  @Test
+  void aRetiredKeyTakesThePlaceOfItsTokens() {
+    revoke(STOLEN);
+
+    directory.known =
+        RevokedTokens.of(LongStream.of(13), LongStream.of(Integer.toUnsignedLong(KEY)));
+    tick();
+
+    assertThat(probe(STOLEN).error()).isEqualTo(ErrorCode.NO_QUORUM);
+    assertThat(b.send(with(STOLEN, robot.claim())).error()).isEqualTo(ErrorCode.UNAUTHENTICATED);
+    assertThat(b.send(with(GOOD.toBuilder().setKey(8).build(), robot.claim())).taskIds())
+        .containsExactly("x");
+  }
+
+  private Client probe(Bearer bearer) {
+    Search.Builder search =
+        Search.newBuilder().setSought(Sought.ALL_QUEUES).addRevokedTokens(bearer.getToken());
+    return b.send(Request.newBuilder().setSearch(search).build());
+  }
+
+  private void revoke(Bearer bearer) {
+    directory.known = RevokedTokens.of(LongStream.of(bearer.getToken()), LongStream.empty());
+    tick();
+  }
+
+  private void tick() {
+    group.pass(Dispatcher.TICK_MILLIS);
+  }
+
+  private static Request with(Bearer bearer, Request request) {
+    return request.toBuilder().setBearer(bearer).build();
+  }
+}
