@@ -931,6 +931,7 @@ paths:
       summary: Change the nodes, or revoke tokens
       description: |
         Needs an admin's token. Repeating a change does no more than making it once.
+        A revocation gets 200 only once every group has it, and until then 503 `revocation_unconfirmed`.
 
         | `action` | its other fields |
         |---|---|
@@ -1081,6 +1082,7 @@ components:
         | 409 | `operation_aborted` | It was resolved as aborted. |
         | 409 | `generation_mismatch` | The opening changed nothing. Send it again, and replace `generation`. |
         | 409 | `change_refused` | A change of the cluster is mistaken or unsafe. Nothing changed. |
+        | 503 | `revocation_unconfirmed` | The token is revoked, but the groups that are named may still take it. Send the change again. |
         | 400 | `invalid_request` | This copy was not applied, though an earlier one may have been. The ID is not used up. |
         | 401 | `unauthenticated` | The same. |
         | 403 | `forbidden` | The same. |
@@ -1366,6 +1368,16 @@ components:
                   target: { $ref: "#/components/schemas/Nodes" }
                   founded: { type: boolean, description: Whether it has ever served. }
             revoked: { type: array, items: { type: string } }
+            signing_keys:
+              type: array
+              description: Those that nodes have used since the first revocation, oldest first.
+              items:
+                type: object
+                required: [fingerprint, retired, revoked_before]
+                properties:
+                  fingerprint: { type: string }
+                  retired: { type: boolean, description: Whether all its tokens are revoked. }
+                  revoked_before: { type: array, items: { type: string }, description: The ids that go when the key before it is retired. }
     Overview:
       allOf: [$ref: "#/components/schemas/Speaker"]
       required: [nodes, groups, directory, events]

@@ -288,9 +288,6 @@ class ChangingClusterTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The map does not know which key signed a revoked token, so it can drop none",
-      withExceptions = AssertionError.class)
   void aNewSigningKeyMakesRoomForRevocations() throws Exception {
     found(1, "--groups=1");
     List<String> ids = LongStream.range(0, 20_000).mapToObj(HexFormat.of()::toHexDigits).toList();
@@ -306,7 +303,7 @@ class ChangingClusterTest {
     await(nodes.get(1).backend()::isReady);
 
     Outcome outcome = run("revoke", "f".repeat(16), "--cluster=" + site());
-    assertThat(outcome.err()).doesNotContain("at most 20000 tokens");
+    succeed(outcome);
   }
 
   @Test
@@ -594,7 +591,10 @@ class ChangingClusterTest {
 
   /** Returns once that node has the revocation on its disk. */
   private void revokeAt(String token, int node) throws Exception {
-    succeed(run("revoke", token, "--force", "--cluster=" + site()));
+    // The command would fail while the node of the data group is down.
+    Administration administration = nodes.get(node).backend().administration();
+    Proposal revocation = Proposal.of(new Change.Revoke(List.of(token)));
+    await(() -> !(administration.propose(revocation).join() instanceof Verdict.Unavailable));
     awaitSaved(token, node);
   }
 
@@ -710,6 +710,18 @@ class ChangingClusterTest {
   }
 
   @Test
+  void theDirectoryMakesNoChangeForARevokedTokenThatANodeHasLetThrough() throws Exception {
+    found(1, "--groups=1");
+    String stolen = "e".repeat(16);
+    succeed(run("revoke", stolen, "--cluster=" + site()));
+    Proposal revenge = Proposal.of(new Change.Revoke(List.of("f".repeat(16)))).by(stolen);
+
+    assertThat(nodes.get(1).backend().administration().propose(revenge).join())
+        .isEqualTo(new Verdict.Denied());
+    assertThat(mapAt(1).revoked()).containsExactly(stolen);
+  }
+
+  @Test
   void aNodeWithNoReplicaTakesTokensOnceItReachesAnyGroup() throws Exception {
     found(3, "--groups=2", "--replicas=1");
     Credentials robot = device();
@@ -725,29 +737,6 @@ class ChangingClusterTest {
     while (statusOfWhoami(robot, 3) != 200) {
       Thread.sleep(50);
     }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Behind a cut, a directory that is up looks like one that is down",
-      withExceptions = AssertionError.class)
-  void aMajorityOfOneGroupThatMissedARevocationRefusesTheToken() throws Exception {
-    found(2, "--groups=2", "--replicas=1");
-    Credentials robot = device();
-    int keeper = mapAt(1).directoryReplicas().getFirst().number();
-    int other = 3 - keeper;
-    await(() -> Files.exists(home(other).resolve("data/map")));
-    nodes.remove(other).stop();
-    revokeFromAnotherHost("w");
-    nodes.remove(keeper).stop();
-
-    start(other);
-
-    int status;
-    do {
-      status = statusOfWhoami(robot, other);
-    } while (status == 503);
-    assertThat(status).isEqualTo(401);
   }
 
   @Test

@@ -50,6 +50,12 @@ final class SampleClient implements AutoCloseable {
       if (rest.has("held") && List.of("0.1.0", "6ff92d9", "0.2.0").contains(release)) {
         rest.remove("generation"); // They gave none with a worker.
       }
+      if (rest.path("map") instanceof ObjectNode map
+          && map.path("signing_keys").size() == 1
+          && List.of("0.1.0", "6ff92d9", "0.2.0").contains(release)) {
+        // They recorded no key. An upgraded node adds its own, in one version of the map.
+        map.put("version", map.path("version").asInt() - 1).remove("signing_keys");
+      }
       // Only a replayed write keeps its first position.
       if (!rest.has("replayed") || rest.has("session")) {
         rest.remove("position");

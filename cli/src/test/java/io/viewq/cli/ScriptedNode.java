@@ -12,6 +12,7 @@ import io.viewq.group.NodeId;
 import io.viewq.group.Snapshot;
 import io.viewq.group.Status;
 import io.viewq.group.log.Mark;
+import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
@@ -145,7 +146,7 @@ final class ScriptedNode implements Backend, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Snapshot> backUp(int group) {
+  public CompletableFuture<Snapshot> backUp(int group, Optional<Bearer> bearer) {
     return CompletableFuture.completedFuture(new MemoryStore().snapshot());
   }
 

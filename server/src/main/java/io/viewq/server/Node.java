@@ -36,6 +36,7 @@ import io.viewq.server.relay.Router;
 import io.viewq.server.security.LoadingSecurity;
 import io.viewq.server.security.NodeSecurity;
 import io.viewq.server.security.Renewal;
+import io.viewq.server.security.TokenVerifier;
 import io.viewq.server.topology.Member;
 import io.viewq.storage.NodeStorage;
 import io.viewq.storage.Staging;
@@ -156,6 +157,7 @@ public final class Node implements AutoCloseable {
     directory = new Directory(identity, cache, permit, storage, clock, failed);
 
     closers.push(directory::close);
+    RevocationCheck revocations = security == null ? null : followRevocations(security.tokens());
     SavedAddresses addresses = new SavedAddresses(AddressBook.SHARED, storage.addressFile(), cache);
     directory.every(SavedAddresses.PERIOD_MILLIS, addresses::update);
     FoundingRecord founded = readFounded(seed.home(), storage, data);
@@ -183,11 +185,11 @@ public final class Node implements AutoCloseable {
         new Router(
             config, cache, new HostedReplicas(host), sizing.memory(), clock, relay, relayLinks);
     host.passWaitsTo(router::submit);
-    BooleanSupplier takesTokens = security == null ? () -> true : security.tokens()::isCurrent;
+    TokenVerifier tokens = security == null ? null : security.tokens();
     RelayCheck relaying =
         new RelayCheck(() -> !cache.get().dataGroupsSeating(config.self()).isEmpty(), newScout());
     directory.every(RelayCheck.PERIOD_MILLIS, relaying::check);
-    backend = new NodeBackend(host, router, surroundings, directory, takesTokens, relaying);
+    backend = new NodeBackend(host, router, surroundings, directory, tokens, relaying);
 
     closers.push(PeerPort.open(identity, this::acceptorFor, failed)::close);
     EventLoopGroup loops = Threads.startLoops("client", sizing.clientThreads());
@@ -197,6 +199,10 @@ public final class Node implements AutoCloseable {
     PrometheusRegistry metrics = NodeMetrics.of(host, router, storage, directory);
     NodeMetrics.addSetAside(metrics, setAside);
     directory.every(SetAsideWatch.PERIOD_MILLIS, setAside::check);
+    if (revocations != null) {
+      Scout scout = newScout();
+      directory.every(RevocationCheck.PERIOD_MILLIS, () -> revocations.check(scout));
+    }
     if (security != null) {
       keepCurrent(security, metrics);
     }
@@ -297,11 +303,15 @@ public final class Node implements AutoCloseable {
     return founded;
   }
 
-  /** Revocations and renewed certificates take effect without a restart. */
+  private RevocationCheck followRevocations(TokenVerifier tokens) {
+    directory.watch(map -> tokens.revoke(map.revoked(), map.revocations().retiredKeys()));
+    RevocationCheck revocations = new RevocationCheck(directory, tokens);
+    directory.setRevocations(revocations);
+    return revocations;
+  }
+
+  /** Renewed certificates take effect without a restart. */
   private void keepCurrent(NodeSecurity security, PrometheusRegistry metrics) {
-    directory.watch(map -> security.tokens().revoke(map.revoked()));
-    RevocationCheck revocations = new RevocationCheck(directory, security.tokens(), newScout());
-    directory.every(RevocationCheck.PERIOD_MILLIS, revocations::check);
     directory.every(Renewal.PERIOD_MILLIS, security.renewal()::check);
     NodeMetrics.addCertificate(metrics, security.renewal());
   }

@@ -7,14 +7,24 @@ import io.viewq.server.config.Origin;
 import io.viewq.server.directory.Directory;
 import io.viewq.server.directory.Founders;
 import io.viewq.server.host.Host;
+import io.viewq.server.relay.Router;
+import io.viewq.server.topology.Change;
 import io.viewq.server.topology.MapPage;
 import io.viewq.server.topology.Proposal;
+import io.viewq.server.topology.Topology;
 import io.viewq.server.topology.Verdict;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
-/** What the client ports call to read or change the cluster's map. */
-record NodeAdministration(ClusterConfig cluster, Directory directory, Host host)
+/**
+ * What the client ports call to read or change the cluster's map.
+ *
+ * @param signingKey the fingerprint of this node's, or empty if the cluster has no tokens
+ */
+record NodeAdministration(
+    ClusterConfig cluster, Directory directory, Host host, Router router, String signingKey)
     implements Administration {
   @Override
   public MapPage map() {
@@ -28,7 +38,24 @@ record NodeAdministration(ClusterConfig cluster, Directory directory, Host host)
 
   @Override
   public CompletableFuture<Verdict> propose(Proposal proposal) {
-    return directory.propose(proposal);
+    CompletableFuture<Verdict> made = directory.propose(proposal.under(signingKey));
+    return proposal.change() instanceof Change.Revoke(var ids) && !proposal.dryRun()
+        ? made.thenCompose(verdict -> confirm(ids, verdict))
+        : made;
+  }
+
+  /** A group that is added later copies the whole list before it takes any token. */
+  private CompletableFuture<Verdict> confirm(List<String> ids, Verdict verdict) {
+    if (ids.isEmpty() || !(verdict instanceof Verdict.Accepted(Topology map))) {
+      return CompletableFuture.completedFuture(verdict);
+    }
+    List<Integer> groups =
+        IntStream.range(0, map.groups().size())
+            .filter(group -> group != cluster.directory())
+            .boxed()
+            .toList();
+    return RevocationProbe.groupsLacking(ids, groups, router::submit)
+        .thenApply(lacking -> lacking.isEmpty() ? verdict : new Verdict.Unconfirmed(lacking));
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.NodeId;
 import io.viewq.group.Snapshot;
 import io.viewq.protocol.Zones;
+import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.server.api.Administration;
 import io.viewq.server.api.Backend;
@@ -20,10 +21,11 @@ import io.viewq.server.host.Surroundings;
 import io.viewq.server.host.Suspicions;
 import io.viewq.server.loop.Budget;
 import io.viewq.server.relay.Router;
+import io.viewq.server.security.TokenVerifier;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** What the client ports call. */
 final class NodeBackend implements Backend {
@@ -31,7 +33,7 @@ final class NodeBackend implements Backend {
   private final Host host;
   private final Router router;
   private final Budget searches;
-  private final BooleanSupplier takesTokens;
+  private final @Nullable TokenVerifier tokens;
 
   private final RelayCheck relaying;
   private final int groups;
@@ -44,13 +46,13 @@ final class NodeBackend implements Backend {
       Router router,
       Surroundings node,
       Directory directory,
-      BooleanSupplier takesTokens,
+      @Nullable TokenVerifier tokens,
       RelayCheck relaying) {
     NodeConfig config = node.config();
 
     this.node = node;
     this.searches = new Budget(node.tuning().memory().searchBytes());
-    this.takesTokens = takesTokens;
+    this.tokens = tokens;
     this.relaying = relaying;
     this.host = host;
     this.router = router;
@@ -58,7 +60,9 @@ final class NodeBackend implements Backend {
 
     this.map = new ClientMap(config, directory::map, router::sequencerOf);
     this.recoveries = new Recoveries(host, directory, config.cluster().directory());
-    this.administration = new NodeAdministration(config.cluster(), directory, host);
+    this.administration =
+        new NodeAdministration(
+            config.cluster(), directory, host, router, tokens == null ? "" : tokens.key());
   }
 
   @Override
@@ -119,12 +123,19 @@ final class NodeBackend implements Backend {
 
   @Override
   public boolean isServing() {
-    return host.isServing() && takesTokens.getAsBoolean() && !relaying.isCutOff();
+    return host.isServing() && takesTokens() && !relaying.isCutOff();
   }
 
   @Override
   public boolean isReady() {
-    return host.isReady() && takesTokens.getAsBoolean();
+    return host.isReady()
+        && takesTokens()
+        && host.groups().stream()
+            .noneMatch(group -> group.status().ready() && group.awaitsRevocations());
+  }
+
+  private boolean takesTokens() {
+    return tokens == null || tokens.isCurrent();
   }
 
   @Override
@@ -133,12 +144,12 @@ final class NodeBackend implements Backend {
   }
 
   @Override
-  public CompletableFuture<Snapshot> backUp(int group) {
+  public CompletableFuture<Snapshot> backUp(int group, Optional<Bearer> bearer) {
     HostedGroup hosted = group >= 0 && group < groups ? host.group(group) : null;
     return hosted == null
         ? CompletableFuture.failedFuture(
             new IllegalStateException("This node has no replica of that group."))
-        : CurrentSnapshot.of(hosted);
+        : CurrentSnapshot.of(hosted, bearer);
   }
 
   @Override

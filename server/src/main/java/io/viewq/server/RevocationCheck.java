@@ -1,24 +1,25 @@
 package io.viewq.server;
 
+import io.viewq.dispatch.access.RevocationSource;
+import io.viewq.dispatch.access.RevokedTokens;
 import io.viewq.server.directory.Directory;
 import io.viewq.server.security.TokenVerifier;
 import io.viewq.server.topology.Change;
 import io.viewq.server.topology.Proposal;
 import io.viewq.server.topology.Verdict;
 import java.util.List;
-import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Finds out when a node that has started knows which tokens are revoked. Its own map may be old or
- * lost, and so may those of the first nodes that it meets. So it asks the directory.
+ * Asks the directory which tokens are revoked: when the node starts, and for its groups that have
+ * no complete copy. It runs on the directory's thread.
  *
- * <p>Nothing is revoked while the directory is down, and the node must serve even so. But it has
- * nothing to serve until it reaches a group that does. From then on it gives the directory a little
- * longer, and goes by the newest map of that group's nodes. It never goes by one that its settings
- * imply: a group may serve on nodes that have lost their maps, and every token ever revoked would
- * work there. It runs on the directory's thread.
+ * <p>Each group refuses revoked tokens by itself. The node's own check only keeps them from its
+ * pages and connections. So if the directory does not answer a starting node, which must serve even
+ * so, the node goes by its map a little after it has reached any group.
  */
-final class RevocationCheck {
+final class RevocationCheck implements RevocationSource {
   static final int PERIOD_MILLIS = 25;
 
   /** Long enough for a newer map to come down the tree. */
@@ -26,63 +27,81 @@ final class RevocationCheck {
 
   private static final int CHECKS_PER_CALL = 250 / PERIOD_MILLIS;
 
-  /** It changes nothing, and is answered with a map as new as the directory's. */
-  private static final Proposal QUESTION = Proposal.of(new Change.Revoke(List.of()));
+  /** That of the node's own question, at its start. */
+  private static final long FIRST_TICKET = 1;
+
+  private record Answer(long ticket, long version) {}
 
   private final Directory directory;
   private final TokenVerifier tokens;
-  private final Scout scout;
-  private volatile boolean isAsking;
-  private volatile long directorysVersion = Long.MAX_VALUE;
+  private final AtomicLong lastTicket = new AtomicLong(FIRST_TICKET);
+  private volatile Answer answer = new Answer(0, 0);
+  private volatile long answeredTicket;
+  private CompletableFuture<?> asking = CompletableFuture.completedFuture(null);
+  private CompletableFuture<?> announcing = CompletableFuture.completedFuture(null);
   private long checks;
   private long checksWithGroup;
 
-  RevocationCheck(Directory directory, TokenVerifier tokens, Scout scout) {
+  RevocationCheck(Directory directory, TokenVerifier tokens) {
     this.directory = directory;
     this.tokens = tokens;
-    this.scout = scout;
   }
 
-  void check() {
-    if (tokens.isCurrent() || !directory.map().isPublished()) {
+  @Override
+  public RevokedTokens known() {
+    return tokens.revoked();
+  }
+
+  @Override
+  public long ask() {
+    return lastTicket.incrementAndGet();
+  }
+
+  @Override
+  public boolean isAnswered(long ticket) {
+    return answeredTicket >= ticket;
+  }
+
+  void check(Scout scout) {
+    if (!directory.map().isPublished()) {
       return;
     }
-    if (directory.map().version() >= directorysVersion || mayDoWithout()) {
+    Answer latest = answer;
+    if (directory.map().version() >= latest.version()) {
+      answeredTicket = latest.ticket();
+    }
+    long ticket = lastTicket.get();
+    if (latest.ticket() < ticket && asking.isDone()) {
+      asking = directory.propose(Proposal.of(new Change.Ask())).thenAccept(it -> take(ticket, it));
+    }
+    if (!tokens.isCurrent() && (isAnswered(FIRST_TICKET) || mayDoWithout(scout))) {
       tokens.markCurrent();
-      return;
     }
-    if (directory.isReceivingMap()) {
-      return; // Each answer and each visit would bring another copy, and crowd a slow link.
+    if (isAnswered(FIRST_TICKET) && announcing.isDone() && ++checks % CHECKS_PER_CALL == 0) {
+      announceKey();
     }
-    if (!isAsking) {
-      isAsking = true;
-      var _ = directory.propose(QUESTION).thenAccept(this::take);
-    }
-    prepareToDoWithout();
   }
 
-  /** A newer map that is known to exist is waited for, since a slow link may take long over it. */
-  private boolean mayDoWithout() {
-    return checksWithGroup > CHECKS_OF_PATIENCE
-        && directorysVersion == Long.MAX_VALUE
-        && !directory.knowsOfNewerMap();
+  /** Ids that are revoked from then on may be those of this key's tokens, and must outlast it. */
+  private void announceKey() {
+    if (directory.map().revocations().lacksKey(tokens.key())) {
+      announcing = directory.propose(Proposal.of(new Change.Revoke(List.of())).under(tokens.key()));
+    }
   }
 
-  private void prepareToDoWithout() {
-    OptionalInt serving = scout.found();
-    if (serving.isPresent()) {
-      checksWithGroup++;
+  private boolean mayDoWithout(Scout scout) {
+    if (scout.found().isPresent()) {
+      return ++checksWithGroup > CHECKS_OF_PATIENCE;
     }
     if (++checks % CHECKS_PER_CALL == 0) {
-      serving.ifPresentOrElse(directory::compareWithNodesOf, scout::lookFurther);
+      scout.lookFurther();
     }
+    return false;
   }
 
-  private void take(Verdict verdict) {
-    if (verdict instanceof Verdict.Accepted accepted) {
-      directorysVersion = accepted.map().version();
-    } else {
-      isAsking = false;
+  private void take(long ticket, Verdict verdict) {
+    if (verdict instanceof Verdict.Noted(long version)) {
+      answer = new Answer(ticket, version);
     }
   }
 }

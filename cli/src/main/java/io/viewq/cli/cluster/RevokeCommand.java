@@ -3,6 +3,8 @@ package io.viewq.cli.cluster;
 import static io.viewq.cli.CommandException.usage;
 import static java.util.stream.Collectors.toMap;
 
+import io.viewq.cli.CommandException;
+import io.viewq.cli.ExitCode;
 import io.viewq.cli.IssuedTokens;
 import io.viewq.cli.IssuedTokens.Entry;
 import io.viewq.cli.admin.MapSpread;
@@ -27,7 +29,7 @@ import picocli.CommandLine.Parameters;
 /** {@code viewq revoke}. */
 @Command(
     name = "revoke",
-    description = "Has every node refuse tokens, on open connections too. It cannot be undone.")
+    description = "Has every group refuse tokens, on open connections too. It cannot be undone.")
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 public final class RevokeCommand extends DirectoryCommand {
   /** Its name is null if the token is not on record. */
@@ -42,10 +44,10 @@ public final class RevokeCommand extends DirectoryCommand {
                 : "a token of " + Terminal.escape(token.name());
         out.printf("Revoked %s, %s.%n", token.id(), whose);
       }
-      out.printf("That holds from version %d of the map.%n", version);
+      out.printf("That holds from version %d of the map, and every group has it.%n", version);
       if (!unconfirmed.isEmpty()) {
         out.printf(
-            "These nodes are down or cut off, and may not have it yet: %s. Each learns it from the first node that it reaches and that has it, so start them only where they reach the rest.%n",
+            "These nodes are down or cut off, and may not have it yet: %s. Until they do, the token can reach their own pages, but no task.%n",
             String.join(", ", unconfirmed));
       }
     }
@@ -88,7 +90,12 @@ public final class RevokeCommand extends DirectoryCommand {
     if (!force && !owners.isEmpty()) {
       all.forEach(id -> requireOnRecord(id, owners));
     }
-    MapPage made = commit(directory, Proposal.of(new Change.Revoke(all)));
+    MapPage made;
+    try {
+      made = commit(directory, Proposal.of(new Change.Revoke(all)));
+    } catch (DirectoryClient.Unconfirmed e) {
+      throw new CommandException(ExitCode.UNAVAILABLE, String.valueOf(e.getMessage()));
+    }
     updateMaps(made);
     if (files.isEmpty()) {
       output.warn(

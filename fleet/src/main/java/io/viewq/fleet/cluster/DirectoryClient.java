@@ -53,6 +53,15 @@ public final class DirectoryClient implements AutoCloseable {
    */
   public record Recovery(boolean hasBegun, String refusal) {}
 
+  /** A revocation is in the map, but some groups did not show in time that they have it. */
+  public static final class Unconfirmed extends IOException {
+    private static final long serialVersionUID = 1;
+
+    Unconfirmed(String message) {
+      super(message);
+    }
+  }
+
   private final List<Address> nodes;
   private final Credentials credentials;
   private final Duration patience;
@@ -64,6 +73,9 @@ public final class DirectoryClient implements AutoCloseable {
   private int current;
   private boolean wasOutOfReach;
   private int lastStatus;
+
+  /** What a node last said of a revocation that some groups lack. */
+  private Optional<String> unconfirmed = Optional.empty();
 
   /**
    * Each call goes on trying for as long as the patience lasts, not counting one wait for each node
@@ -93,6 +105,7 @@ public final class DirectoryClient implements AutoCloseable {
   public MapPage propose(Proposal proposal) throws IOException, InterruptedException {
     byte[] body = TopologyJson.MAPPER.writeValueAsBytes(proposal);
     AtomicInteger tries = new AtomicInteger();
+    unconfirmed = Optional.empty();
     try {
       return persist(
           node -> {
@@ -100,7 +113,11 @@ public final class DirectoryClient implements AutoCloseable {
             return post(node, "/v1/cluster/changes", body);
           },
           json -> mapIn(json, 0));
+    } catch (FleetException e) {
+      throwIfUnconfirmed();
+      throw e;
     } catch (Refusal e) {
+      throwIfUnconfirmed();
       // The token may have been good for an earlier try, whose answer was lost.
       if (e.status == 401 && tries.get() > 1 && !proposal.dryRun()) {
         throw new FleetException(
@@ -158,6 +175,12 @@ public final class DirectoryClient implements AutoCloseable {
   @Override
   public void close() {
     http.shutdownNow();
+  }
+
+  private void throwIfUnconfirmed() throws Unconfirmed {
+    if (unconfirmed.isPresent()) {
+      throw new Unconfirmed(unconfirmed.get());
+    }
   }
 
   private HttpRequest.Builder post(Address node, String path, byte[] body) {
@@ -227,6 +250,11 @@ public final class DirectoryClient implements AutoCloseable {
     wasOutOfReach = false;
     int status = response.statusCode();
     lastStatus = status;
+    if (status == 503 && new String(response.body(), UTF_8).contains("revocation_unconfirmed")) {
+      unconfirmed =
+          Optional.of(
+              TopologyJson.MAPPER.readTree(response.body()).at("/error/message").asString());
+    }
     if (status >= 500 || status == 404 || status == 421) {
       return Optional.empty();
     }

@@ -9,6 +9,7 @@ import io.viewq.group.Snapshot;
 import io.viewq.group.Status;
 import io.viewq.group.View;
 import io.viewq.group.log.Mark;
+import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.server.SystemClock;
 import java.util.List;
@@ -99,7 +100,7 @@ public interface Backend {
    * Freezes this node's replica of a group, with all that was acknowledged before this call. It
    * fails with a message for the operator if there is none, or if it cannot serve a read.
    */
-  CompletableFuture<Snapshot> backUp(int group);
+  CompletableFuture<Snapshot> backUp(int group, Optional<Bearer> bearer);
 
   Administration administration();
 }

@@ -25,9 +25,6 @@ final class Branch implements Link.Listener {
     /** Returns the newest map here. */
     Register.Content newest();
 
-    /** Notes word of a map, which may be no newer than the newest. See {@link AwaitedMap}. */
-    void announced(long version, int rounds);
-
     /** Notes that the other end has no newer map than the newest here. */
     void heard(NodeId peer);
 
@@ -124,20 +121,6 @@ final class Branch implements Link.Listener {
     new DirectoryFrame.AsksHeld(id).sendOn(link);
   }
 
-  /** Renews the word of a map that this link is bringing. */
-  void announceAgain() {
-    if (isBringingMap()) {
-      end.announced(theirVersion, AwaitedMap.ROUNDS);
-    }
-  }
-
-  /** Tells the other end of a map that neither end has yet. */
-  void tell(DirectoryFrame.Awaits word) {
-    if (theirVersion < word.version() && link.hasRoom()) {
-      word.sendOn(link);
-    }
-  }
-
   void ask(Proposal proposal, int hops, CompletableFuture<Verdict> verdict) {
     long id = ++lastId;
     asked.put(id, verdict);
@@ -154,7 +137,6 @@ final class Branch implements Link.Listener {
     switch (DirectoryFrame.decode(frame)) {
       case DirectoryFrame.Has(long version) -> {
         theirVersion = version;
-        end.announced(version, AwaitedMap.ROUNDS);
         update();
         if (version > 0 && version <= end.newest().version()) {
           compared();
@@ -167,7 +149,6 @@ final class Branch implements Link.Listener {
             end.pass(proposal, hops + 1)
                 .thenAccept(verdict -> new DirectoryFrame.Answers(id, verdict).sendOn(link));
       }
-      case DirectoryFrame.Awaits(long version, int rounds) -> end.announced(version, rounds);
       case DirectoryFrame.FromData(long version) -> end.foundInData(version);
       case DirectoryFrame.Permits(long grantedMillis) -> end.permit().take(grantedMillis);
       case DirectoryFrame.AsksHeld(long id) -> {

@@ -1,5 +1,6 @@
 package io.viewq.server.directory;
 
+import io.viewq.dispatch.access.RevocationSource;
 import io.viewq.group.Clock;
 import io.viewq.group.NodeId;
 import io.viewq.group.Status;
@@ -68,13 +69,13 @@ public final class Directory implements MapSource, AutoCloseable {
   private final FoundingPermit permit;
   private final FoundingGuard founding;
   private final Inquiries inquiries;
-  private final AwaitedMap awaited = new AwaitedMap();
   private final Branch.End end = new ThisEnd();
   private final Set<Branch> branches = new LinkedHashSet<>();
   private final Set<Change> reporting = new HashSet<>();
   private final List<Consumer<Topology>> watchers = new ArrayList<>();
   private @Nullable Office office;
   private Supplier<CompletableFuture<List<Integer>>> groupsWithData = CompletableFuture::new;
+  private Optional<RevocationSource> revocations = Optional.empty();
   private Tree tree;
   private int proposals;
   private boolean isRevokingAgain;
@@ -114,6 +115,16 @@ public final class Directory implements MapSource, AutoCloseable {
     watcher.accept(mapWithAllRevocations());
   }
 
+  /** Call it before any group is hosted. */
+  public void setRevocations(RevocationSource source) {
+    revocations = Optional.of(source);
+  }
+
+  @Override
+  public Optional<RevocationSource> revocations() {
+    return revocations;
+  }
+
   /** Runs a chore that may block for a moment, once the directory has started. */
   public void execute(Runnable chore) {
     loop.execute(chore);
@@ -136,7 +147,6 @@ public final class Directory implements MapSource, AutoCloseable {
     loop.every(TICK_MILLIS, () -> tick(saved));
     loop.every(REPORT_MILLIS, this::reportStart);
     loop.every(REPORT_MILLIS, this::revokeAgain);
-    loop.every(AwaitedMap.ROUND_MILLIS, this::tellOfAwaitedMap);
     loop.every(MapCache.RETRY_MILLIS, cache::renewSeed);
     loop.start();
   }
@@ -158,16 +168,6 @@ public final class Directory implements MapSource, AutoCloseable {
   @Override
   public boolean isInTouch() {
     return isInTouch;
-  }
-
-  /** Whether there is word of a newer map than has arrived. Only for the directory's thread. */
-  public boolean knowsOfNewerMap() {
-    return awaited.isNewerThan(map().version());
-  }
-
-  /** Whether a newer map is on its way here. Only for the directory's thread. */
-  public boolean isReceivingMap() {
-    return branches.stream().anyMatch(Branch::isBringingMap);
   }
 
   /** Whether this node has a replica of the directory group that is a caught-up voter. */
@@ -203,15 +203,6 @@ public final class Directory implements MapSource, AutoCloseable {
     CompletableFuture<Map<Integer, String>> obstacles = new CompletableFuture<>();
     loop.execute(() -> inquiries.begin(groups, this::pass, obstacles));
     return obstacles;
-  }
-
-  /** Calls on those of a group's replicas to which there is no link, for their maps. */
-  public void compareWithNodesOf(int group) {
-    loop.execute(
-        () ->
-            visitor.visitAbsent(
-                map().replicasOf(group).stream().filter(node -> !node.equals(self)).toList(),
-                branches));
   }
 
   /** Returns the verdict, within a few seconds. */
@@ -292,14 +283,6 @@ public final class Directory implements MapSource, AutoCloseable {
     inquiries.tick(branches, heirs -> visitor.visitAbsent(heirs, branches));
   }
 
-  private void tellOfAwaitedMap() {
-    branches.forEach(Branch::announceAgain);
-    DirectoryFrame.Awaits word = awaited.endRound();
-    if (knowsOfNewerMap()) {
-      branches.forEach(branch -> branch.tell(word));
-    }
-  }
-
   private void reportStart() {
     if (map().find(self).filter(member -> member.state() == Member.State.JOINING).isPresent()) {
       report(new Change.Started(self));
@@ -334,13 +317,6 @@ public final class Directory implements MapSource, AutoCloseable {
     @Override
     public Register.Content newest() {
       return cache.packed();
-    }
-
-    @Override
-    public void announced(long version, int rounds) {
-      if (version > map().version()) {
-        awaited.hear(version, rounds);
-      }
     }
 
     @Override

@@ -24,9 +24,6 @@ sealed interface DirectoryFrame {
 
   record Answers(long id, Verdict verdict) implements DirectoryFrame {}
 
-  /** Passes on word of an {@link AwaitedMap}, which the sender does not have. */
-  record Awaits(long version, int rounds) implements DirectoryFrame {}
-
   /**
    * Says that a map of this version, which the receiver has by now, comes from some node's data
    * directory. See {@link MapCache#isFromData}.
@@ -51,7 +48,6 @@ sealed interface DirectoryFrame {
                   out.number(3).number(id).number(hops).bytes(TopologyJson.pack(proposal));
               case Answers(long id, Verdict verdict) ->
                   out.number(4).number(id).bytes(TopologyJson.pack(verdict));
-              case Awaits(long version, int rounds) -> out.number(5).number(version).number(rounds);
               case FromData(long version) -> out.number(6).number(version);
               case Permits(long grantedMillis) -> out.number(7).number(grantedMillis);
               case AsksHeld(long id) -> out.number(8).number(id);
@@ -75,7 +71,6 @@ sealed interface DirectoryFrame {
                     in.upTo(Byte.MAX_VALUE),
                     TopologyJson.unpack(in.bytes(), Proposal.class));
             case 4 -> new Answers(in.natural(), TopologyJson.unpack(in.bytes(), Verdict.class));
-            case 5 -> new Awaits(in.natural(), in.upTo(AwaitedMap.ROUNDS));
             case 6 -> new FromData(in.natural());
             case 7 -> new Permits(in.natural());
             case 8 -> new AsksHeld(in.natural());

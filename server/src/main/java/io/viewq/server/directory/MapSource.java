@@ -1,5 +1,6 @@
 package io.viewq.server.directory;
 
+import io.viewq.dispatch.access.RevocationSource;
 import io.viewq.server.topology.Change;
 import io.viewq.server.topology.Topology;
 import java.util.Optional;
@@ -32,6 +33,11 @@ public interface MapSource {
    * @param hasData whether the replica here holds anything, which before the founding is a backup
    */
   Optional<String> foundingAwaits(int group, Topology followed, boolean hasData);
+
+  /** Returns from where groups copy the revocations, if the cluster has tokens. */
+  default Optional<RevocationSource> revocations() {
+    return Optional.empty();
+  }
 
   /** Returns the application for a replica of the directory group that starts on this node. */
   Register seat(Register.Seat seat);

@@ -122,7 +122,10 @@ final class Steward {
   private boolean settle(Waiting each, Topology map) {
     try {
       Topology edited = editor.apply(map, each.proposal());
-      if (edited.equals(map) || each.proposal().dryRun()) {
+      // A proposal that has revoked its own token changes nothing more, and is answered as usual.
+      if (!edited.equals(map) && each.proposal().isDeniedBy(map)) {
+        each.verdict().complete(new Verdict.Denied());
+      } else if (edited.equals(map) || each.proposal().dryRun()) {
         boolean isReport = each.proposal().change() instanceof Change.Report;
         each.verdict()
             .complete(isReport ? new Verdict.Noted(map.version()) : new Verdict.Accepted(edited));
@@ -137,7 +140,8 @@ final class Steward {
     Topology edited = map;
     for (Waiting each : open) {
       try {
-        edited = editor.apply(edited, each.proposal());
+        edited =
+            each.proposal().isDeniedBy(edited) ? edited : editor.apply(edited, each.proposal());
       } catch (ConfigException _) {
         // It conflicts with one before it, and is refused once that one has been made.
       }

@@ -4,10 +4,12 @@ import io.viewq.dispatch.Caller;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Snapshot;
+import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.GetQueue;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -26,10 +28,13 @@ public final class CurrentSnapshot implements Caller {
     this.group = group;
   }
 
-  public static CompletableFuture<Snapshot> of(HostedGroup group) {
+  /** Fails with an {@link InvalidRequestException} if the group refuses the token. */
+  public static CompletableFuture<Snapshot> of(HostedGroup group, Optional<Bearer> bearer) {
+    Request.Builder read = ANY_READ.toBuilder();
+    bearer.ifPresent(read::setBearer);
     CurrentSnapshot caller = new CurrentSnapshot(group);
     try {
-      if (!group.offer(ValidRequest.of(ANY_READ), caller)) {
+      if (!group.offer(ValidRequest.of(read.build()), caller)) {
         caller.fail("This node is overloaded.");
       }
     } catch (InvalidRequestException e) {
@@ -40,7 +45,10 @@ public final class CurrentSnapshot implements Caller {
 
   @Override
   public void reply(Reply reply) {
-    if (reply.hasFailure()) {
+    if (reply.getFailure().getCode() == ErrorCode.UNAUTHENTICATED) {
+      asked.completeExceptionally(
+          new InvalidRequestException(ErrorCode.UNAUTHENTICATED, reply.getFailure().getMessage()));
+    } else if (reply.hasFailure()) {
       fail(
           reply.getFailure().getCode() == ErrorCode.OVERLOADED
               ? "This node is overloaded."

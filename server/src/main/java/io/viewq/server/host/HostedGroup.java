@@ -65,6 +65,7 @@ public final class HostedGroup {
             task -> execute(_ -> task.run()),
             applying.admitted());
     dispatcher.setRequeueLag(() -> applying.holders().requeueLagMillis(group));
+    node.directory().revocations().ifPresent(dispatcher::setRevocationSource);
     this.toDispatcher =
         new ToDispatcher(dispatcher, strand, thread.loop().output(), views, flushes, standing);
     this.replica = new ReplicaHost(group, assignment, node, thread, toDispatcher);
@@ -72,6 +73,11 @@ public final class HostedGroup {
 
   public int number() {
     return replica.group();
+  }
+
+  /** See {@link Dispatcher#awaitsRevocations}. */
+  public boolean awaitsRevocations() {
+    return dispatcher.awaitsRevocations();
   }
 
   ViewLog views() {

@@ -1,10 +1,12 @@
 package io.viewq.server.security;
 
+import io.viewq.dispatch.access.RevokedTokens;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.ErrorCode;
-import java.util.Collections;
-import java.util.List;
+import io.viewq.protocol.wire.Request;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Who is at the other end of one client connection. */
@@ -14,7 +16,7 @@ public final class Gate {
   private final @Nullable TokenVerifier verifier;
   private TokenVerifier.@Nullable Verified presented;
   // The revocations that do not include that token. While they stand, a request looks nothing up.
-  private @Nullable List<String> clearedBy;
+  private @Nullable RevokedTokens clearedBy;
   private boolean wasGranted;
 
   /** Makes a gate that takes the verifier's tokens, or that lets everyone in if there is none. */
@@ -59,9 +61,10 @@ public final class Gate {
       throw unauthenticated("This cluster needs a bearer token. Issue one with 'viewq token'.");
     }
     Grant grant = presented.grant();
-    List<String> revoked = verifier.revoked();
-    if (revoked != clearedBy) {
-      if (isRevoked(grant.id())) {
+    RevokedTokens revoked = verifier.revoked();
+    boolean isRefused = presented.isRefusedByGroup().get();
+    if (revoked != clearedBy || isRefused) {
+      if (isRefused || revoked.includes(presented.bearer())) {
         throw unauthenticated("The token has been revoked. Issue another with 'viewq token'.");
       }
       clearedBy = revoked;
@@ -76,6 +79,16 @@ public final class Gate {
     }
     wasGranted = true;
     return grant;
+  }
+
+  /**
+   * Notes that a group has refused a token, of whose revocation this node has not heard. A client
+   * that could still authenticate with it would connect again without end.
+   */
+  public void noteRefusalOf(String tokenId) {
+    if (presented != null && tokenId.equals(tokenId())) {
+      presented.isRefusedByGroup().set(true);
+    }
   }
 
   /** Whether a token is needed, and there was no good one when that was last judged. */
@@ -95,7 +108,16 @@ public final class Gate {
   /** Returns the request as the last token may submit it. No claim waits past the token's end. */
   public ValidRequest permit(ValidRequest request) throws InvalidRequestException {
     Grant grant = grant();
+    if (request.request().hasBearer()
+        || request.request().getSearch().getRevokedTokensCount() > 0) {
+      throw InvalidRequestException.invalid(
+          "Only nodes set `bearer` and `revoked_tokens`. Leave them out.");
+    }
     ValidRequest permitted = grant.permit(request);
+    if (presented != null) {
+      Request borne = permitted.request().toBuilder().setBearer(presented.bearer()).build();
+      permitted = new ValidRequest(borne, permitted.fingerprint());
+    }
     requireRevocations();
     return verifier == null || request.request().getWrite().getWaitMs() == 0
         ? permitted
@@ -117,8 +139,13 @@ public final class Gate {
     return presented == null ? "" : presented.grant().id();
   }
 
+  /** Returns the last token as groups know it, if it was a good one. */
+  public Optional<Bearer> bearer() {
+    return Optional.ofNullable(presented).map(TokenVerifier.Verified::bearer);
+  }
+
   public boolean isRevoked(String tokenId) {
-    return verifier != null && Collections.binarySearch(verifier.revoked(), tokenId) >= 0;
+    return verifier != null && verifier.revoked().includes(verifier.bearerOf(tokenId));
   }
 
   private static InvalidRequestException unauthenticated(String message) {

@@ -1,13 +1,17 @@
 package io.viewq.server.security;
 
+import io.viewq.dispatch.access.RevokedTokens;
+import io.viewq.protocol.wire.Bearer;
 import java.nio.ByteBuffer;
 import java.security.PublicKey;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
@@ -17,24 +21,43 @@ public final class TokenVerifier {
   private static final int SLOTS = 1 << Character.SIZE;
 
   /** Holds the token's digest only, so that comparing reveals nothing and a heap dump no token. */
-  record Verified(byte[] digest, Grant grant) {
+  record Verified(byte[] digest, Grant grant, Bearer bearer, AtomicBoolean isRefusedByGroup) {
     boolean isFor(byte[] other) {
       return Arrays.equals(digest, other);
     }
   }
 
   private final PublicKey key;
+  private final int keyDigest;
   private final InstantSource clock;
   private final AtomicReferenceArray<@Nullable Verified> recent = new AtomicReferenceArray<>(SLOTS);
 
   private final CompletableFuture<@Nullable Void> current = new CompletableFuture<>();
 
-  private volatile List<String> revoked = List.of();
+  private List<String> revokedIds = List.of();
+  private List<String> retiredKeys = List.of();
+  private volatile RevokedTokens revoked = RevokedTokens.NONE;
   private volatile Runnable onRevocation = () -> {};
 
   TokenVerifier(PublicKey key, InstantSource clock) {
     this.key = key;
+    this.keyDigest =
+        ByteBuffer.wrap(Sha256.of(HexFormat.of().formatHex(key.getEncoded()))).getInt();
     this.clock = clock;
+  }
+
+  /** Returns how groups know a token. Their logs hold this, so it cannot change. */
+  public static long digestOf(String tokenId) {
+    return ByteBuffer.wrap(Sha256.of(tokenId)).getLong();
+  }
+
+  /** Returns the fingerprint of the key that tokens are checked against. */
+  public String key() {
+    return HexFormat.of().toHexDigits(keyDigest);
+  }
+
+  Bearer bearerOf(String tokenId) {
+    return Bearer.newBuilder().setToken(digestOf(tokenId)).setKey(keyDigest).build();
   }
 
   /** Returns null if the token is not this cluster's. {@code likely} is tried first. */
@@ -52,15 +75,20 @@ public final class TokenVerifier {
     if (grant == null) {
       return null;
     }
-    Verified verified = new Verified(digest, grant);
+    Verified verified = new Verified(digest, grant, bearerOf(grant.id()), new AtomicBoolean());
     recent.set(slot, verified);
     return verified;
   }
 
-  /** Refuses the tokens with these ids from now on, on open connections too. They are in order. */
-  public void revoke(List<String> ids) {
-    if (!ids.equals(revoked)) {
-      revoked = ids;
+  /** Refuses the tokens with these ids, and all of these keys, on open connections too. */
+  public synchronized void revoke(List<String> ids, List<String> keys) {
+    if (!ids.equals(revokedIds) || !keys.equals(retiredKeys)) {
+      revokedIds = ids;
+      retiredKeys = keys;
+      revoked =
+          RevokedTokens.of(
+              ids.stream().mapToLong(TokenVerifier::digestOf),
+              keys.stream().mapToLong(HexFormat::fromHexDigitsToLong));
       onRevocation.run();
     }
   }
@@ -83,8 +111,8 @@ public final class TokenVerifier {
     return current.copy();
   }
 
-  /** Returns the same list for as long as it does not change. */
-  List<String> revoked() {
+  /** Returns the same object for as long as it does not change. */
+  public RevokedTokens revoked() {
     return revoked;
   }
 

@@ -12,18 +12,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Works out what a change does to the map. */
 public final class Editor {
-  /** Every node keeps the list in memory, and gets it with each version of the map. */
-  static final int MAX_REVOKED = 20_000;
-
   /** A more even ring is worth this many times the moves of the one that changes least. */
   private static final double EVENNESS_PRICE = 1.25;
-
-  private static final Pattern TOKEN_ID = Pattern.compile("[0-9a-f]{16}");
 
   private final ClusterConfig cluster;
 
@@ -47,7 +41,7 @@ public final class Editor {
           case Change.Undrain(var nodes) -> adapt(map, each(map, nodes, this::undrain));
           case Change.Replace(var node, var address) -> replace(map, node, address);
           case Change.Rebalance() -> replan(map, Double.POSITIVE_INFINITY);
-          case Change.Revoke(var tokens) -> revoke(map, tokens);
+          case Change.Revoke(var tokens) -> revoke(map, tokens, proposal.key());
           case Change.Ask() -> map;
           case Change.Started(var node) -> start(map, node);
           case Change.Moved(int group, Lineup lineup) -> record(map, group, lineup);
@@ -232,23 +226,11 @@ public final class Editor {
     return map.withGroups(groups);
   }
 
-  private Topology revoke(Topology map, List<String> tokens) {
+  private Topology revoke(Topology map, List<String> tokens, String key) {
     if (!cluster.isSecure()) {
       throw new ConfigException("this cluster has no tokens");
     }
-    if (!tokens.stream().allMatch(TOKEN_ID.asMatchPredicate())) {
-      // Not quoted, since it may be the token itself.
-      throw new ConfigException(
-          "a token's id is the 16 hexadecimal digits that 'viewq token' printed with it");
-    }
-    Topology next =
-        map.withRevoked(Stream.concat(map.revoked().stream(), tokens.stream()).toList());
-    if (next.revoked().size() > MAX_REVOKED) {
-      throw new ConfigException(
-          "at most %d tokens can ever be revoked; to void this one, replace the key that signs all tokens"
-              .formatted(MAX_REVOKED));
-    }
-    return next;
+    return map.with(map.revocations().revoking(tokens, key));
   }
 
   private Topology adapt(Topology before, Topology edited) {

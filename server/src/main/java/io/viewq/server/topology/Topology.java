@@ -3,6 +3,9 @@ package io.viewq.server.topology;
 import static java.util.Comparator.comparing;
 import static java.util.stream.Collectors.toMap;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.viewq.group.NodeId;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.ConfigException;
@@ -25,6 +28,7 @@ import java.util.stream.Stream;
  * @param ring the nodes that take replicas, in the order that {@link Ring} explains
  * @param groups by number. The last is the directory, the group that keeps this map
  * @param revoked the ids of the tokens that are no longer accepted, in ascending order
+ * @param signingKeys see {@link Revocations}. Maps of earlier releases have none
  */
 public record Topology(
     long version,
@@ -32,12 +36,26 @@ public record Topology(
     int lastNumber,
     List<NodeId> ring,
     List<Placement> groups,
-    List<String> revoked) {
+    List<String> revoked,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<SigningKey> signingKeys) {
   public Topology {
+    signingKeys = List.copyOf(signingKeys);
     nodes = nodes.stream().sorted(comparing(Member::node)).toList();
     ring = List.copyOf(ring);
     groups = List.copyOf(groups);
     revoked = revoked.stream().distinct().sorted().toList();
+  }
+
+  /** Makes a map that knows of no signing key. */
+  public Topology(
+      long version,
+      List<Member> nodes,
+      int lastNumber,
+      List<NodeId> ring,
+      List<Placement> groups,
+      List<String> revoked) {
+    this(version, nodes, lastNumber, ring, groups, revoked, List.of());
   }
 
   /** Returns the map that a node's configuration amounts to. Stored data depends on this. */
@@ -155,12 +173,13 @@ public record Topology(
   }
 
   public Topology withVersion(long newVersion) {
-    return new Topology(newVersion, nodes, lastNumber, ring, groups, revoked);
+    return new Topology(newVersion, nodes, lastNumber, ring, groups, revoked, signingKeys);
   }
 
   Topology withNodes(List<Member> newNodes) {
     int highest = newNodes.stream().mapToInt(member -> member.node().number()).max().orElse(0);
-    return new Topology(version, newNodes, Math.max(lastNumber, highest), ring, groups, revoked);
+    return new Topology(
+        version, newNodes, Math.max(lastNumber, highest), ring, groups, revoked, signingKeys);
   }
 
   /** Adds the member, or replaces the one of that name. */
@@ -170,15 +189,23 @@ public record Topology(
   }
 
   Topology withRing(List<NodeId> newRing) {
-    return new Topology(version, nodes, lastNumber, newRing, groups, revoked);
+    return new Topology(version, nodes, lastNumber, newRing, groups, revoked, signingKeys);
   }
 
   Topology withGroups(List<Placement> newGroups) {
-    return new Topology(version, nodes, lastNumber, ring, newGroups, revoked);
+    return new Topology(version, nodes, lastNumber, ring, newGroups, revoked, signingKeys);
   }
 
   public Topology withRevoked(List<String> ids) {
-    return new Topology(version, nodes, lastNumber, ring, groups, ids);
+    return new Topology(version, nodes, lastNumber, ring, groups, ids, signingKeys);
+  }
+
+  public Revocations revocations() {
+    return new Revocations(revoked, signingKeys);
+  }
+
+  Topology with(Revocations next) {
+    return new Topology(version, nodes, lastNumber, ring, groups, next.ids(), next.keys());
   }
 
   Member member(NodeId node) {

@@ -2,6 +2,7 @@ package io.viewq.server.topology;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
+import java.util.List;
 
 /** The directory's answer to a {@link Proposal}. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "verdict")
@@ -20,6 +21,14 @@ public sealed interface Verdict {
   /** The change is mistaken or unsafe. */
   @JsonTypeName("refused")
   record Refused(String reason) implements Verdict {}
+
+  /** The proposal's token is revoked. */
+  @JsonTypeName("denied")
+  record Denied() implements Verdict {}
+
+  /** A revocation is in the map, but these groups have yet to show that they have it. */
+  @JsonTypeName("unconfirmed")
+  record Unconfirmed(List<Integer> groups) implements Verdict {}
 
   /** The directory gave no answer in time. It may yet make the change. */
   @JsonTypeName("unavailable")

@@ -7,6 +7,7 @@ import io.viewq.dispatch.Caller;
 import io.viewq.dispatch.store.MemoryStore;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Snapshot;
+import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.GroupPlacement;
 import io.viewq.protocol.wire.NodeAddress;
@@ -14,6 +15,7 @@ import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -94,7 +96,7 @@ final class FakeBackend implements Backend {
   }
 
   @Override
-  public CompletableFuture<Snapshot> backUp(int group) {
+  public CompletableFuture<Snapshot> backUp(int group, Optional<Bearer> bearer) {
     return frozen;
   }
 

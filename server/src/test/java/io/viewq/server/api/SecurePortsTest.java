@@ -231,7 +231,7 @@ class SecurePortsTest {
     gateway.receive();
     gateway.receive();
 
-    security.tokens().revoke(List.of(stolen.id()));
+    security.tokens().revoke(List.of(stolen.id()), List.of());
 
     assertThat(http.receive().error()).isEqualTo("504 outcome_unknown");
     Reply ended = gateway.receive();
@@ -291,7 +291,7 @@ class SecurePortsTest {
     assertThat(thief.receive().hasFailure()).isFalse();
     assertThat(node.http().isAtEnd()).isTrue();
 
-    security.tokens().revoke(List.of(stolen.id()));
+    security.tokens().revoke(List.of(stolen.id()), List.of());
     node.loops.submit(() -> {}).sync();
 
     assertThat(https().get("/live").status()).isEqualTo(200);

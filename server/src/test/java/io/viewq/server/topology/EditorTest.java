@@ -157,7 +157,7 @@ class EditorTest {
     assertRefused(cluster, new Change.Add(cluster.newcomers("\"")), "cannot name a rack");
     assertRefused(cluster, new Change.Revoke(List.of("eyJhbGciOi")), "16 hexadecimal digits");
     List<String> tooMany =
-        LongStream.rangeClosed(0, Editor.MAX_REVOKED)
+        LongStream.rangeClosed(0, Revocations.MAX_IDS)
             .mapToObj(HexFormat.of()::toHexDigits)
             .toList();
     assertRefused(cluster, new Change.Revoke(tooMany), "at most");

@@ -178,6 +178,10 @@ public final class NativeConnection extends Connection {
     }
     int sequencer = request.getZone().isEmpty() ? 0 : backend.sequencerOf(request.getZone());
     write(request.getId(), sequencer, reply);
+    if (reply.getFailure().getCode() == ErrorCode.UNAUTHENTICATED) {
+      gate().noteRefusalOf(exchange.tokenId());
+      finish(Drop.UNAUTHENTICATED);
+    }
   }
 
   @Override

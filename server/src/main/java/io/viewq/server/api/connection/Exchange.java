@@ -84,7 +84,7 @@ public final class Exchange implements Caller {
   }
 
   /** Returns the id of the token that the request came with. The connection's may change. */
-  String tokenId() {
+  public String tokenId() {
     return tokenId;
   }
 

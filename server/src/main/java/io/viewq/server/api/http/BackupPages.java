@@ -7,8 +7,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.group.Clock;
 import io.viewq.group.Snapshot;
+import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.server.api.Backend;
 import io.viewq.server.backup.Frozen;
@@ -16,6 +18,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -57,7 +60,7 @@ final class BackupPages {
     this.backend = backend;
   }
 
-  CompletableFuture<Response> begin(String group) {
+  CompletableFuture<Response> begin(String group, Optional<Bearer> bearer) {
     if (!group.matches("[0-9]{1,9}")) {
       return completedFuture(Errors.notFound("A group is a number. GET /v1/cluster lists them."));
     }
@@ -69,7 +72,7 @@ final class BackupPages {
           Errors.of(ErrorCode.OVERLOADED, "This node has too many backups under way."));
     }
     int number = Integer.parseInt(group);
-    return inTime(backend.backUp(number), Snapshot::close)
+    return inTime(backend.backUp(number, bearer), Snapshot::close)
         .handle((snapshot, failure) -> failure == null ? begun(number, snapshot) : failed(failure));
   }
 
@@ -153,6 +156,9 @@ final class BackupPages {
   private Response failed(Throwable failure) {
     room.release();
     Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    if (cause instanceof InvalidRequestException denial) {
+      return Errors.of(ErrorCode.UNAUTHENTICATED, String.valueOf(denial.getMessage()));
+    }
     return cause instanceof TimeoutException
         ? Errors.notReady("Its replica of the group, or its disk, did not answer in time.")
         : Errors.notReady(String.valueOf(requireNonNullElse(cause, failure).getMessage()));

@@ -31,6 +31,8 @@ final class DirectoryPages {
   private static final String CHANGES =
       "Send {change: {action, ...}, dry_run?, force?}, where `action` is add, drain, undrain, remove, replace, rebalance or revoke.";
 
+  private static final int GROUPS_NAMED = 10;
+
   private final Backend backend;
 
   DirectoryPages(Backend backend) {
@@ -60,11 +62,11 @@ final class DirectoryPages {
                             .put("address", it.address().toString()))));
   }
 
-  CompletableFuture<Response> change(Received received, Target target)
+  CompletableFuture<Response> change(Received received, Target target, String tokenId)
       throws InvalidRequestException {
     target.allowOnly(List.of());
     return NodePages.inTime(
-        backend.administration().propose(read(received.body())), this::responseTo);
+        backend.administration().propose(read(received.body()).by(tokenId)), this::responseTo);
   }
 
   CompletableFuture<Response> replica() {
@@ -104,11 +106,29 @@ final class DirectoryPages {
           page(new MapPage(backend.administration().map().settings(), map));
       case Verdict.Noted _ -> throw new IllegalStateException("only a node makes reports");
       case Verdict.Refused(String reason) -> Errors.changeRefused(reason);
+      case Verdict.Denied() ->
+          Errors.of(
+              ErrorCode.UNAUTHENTICATED,
+              "The token has been revoked. Issue another with 'viewq token'.");
+      case Verdict.Unconfirmed(List<Integer> groups) ->
+          Errors.revocationUnconfirmed(describe(groups));
       case Verdict.Unavailable() ->
           Errors.of(
               ErrorCode.OUTCOME_UNKNOWN,
               "The directory did not answer, and may yet make the change. It is safe to ask again.");
     };
+  }
+
+  private String describe(List<Integer> groups) {
+    Topology map = backend.administration().map().map();
+    return "The revocation holds in all groups but %d, which cannot be reached: %s%s. They may take the token until they are back, and then copy the revocation by themselves. Revoke it again to confirm that."
+        .formatted(
+            groups.size(),
+            groups.stream()
+                .limit(GROUPS_NAMED)
+                .map(group -> "group %d on %s".formatted(group, map.replicasOf(group)))
+                .collect(joining(", ")),
+            groups.size() > GROUPS_NAMED ? ", and others" : "");
   }
 
   private static Response page(MapPage page) {

@@ -46,6 +46,11 @@ final class Errors {
     return of(HttpResponseStatus.CONFLICT, "change_refused", reason);
   }
 
+  static Response revocationUnconfirmed(String message) {
+    return of(HttpResponseStatus.SERVICE_UNAVAILABLE, "revocation_unconfirmed", message)
+        .with("Retry-After", "1");
+  }
+
   static Response wrongCluster(String message) {
     return of(HttpResponseStatus.MISDIRECTED_REQUEST, "wrong_cluster", message);
   }

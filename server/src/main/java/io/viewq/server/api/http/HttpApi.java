@@ -8,6 +8,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.util.AsciiString;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.viewq.dispatch.validation.InvalidRequestException;
+import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.server.SystemClock;
 import io.viewq.server.api.Backend;
@@ -20,6 +21,7 @@ import io.viewq.server.security.Permission;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -172,7 +174,8 @@ public final class HttpApi {
     }
     if (isBelow(BACKUP, path) && path.size() == BACKUP.size() + 1) {
       gate.requireRevocations();
-      return action(grant, Permission.BACK_UP, () -> backups.begin(path.getLast()));
+      Optional<Bearer> bearer = gate.bearer();
+      return action(grant, Permission.BACK_UP, () -> backups.begin(path.getLast(), bearer));
     }
     if (isBelow(CHUNKS, path) && path.size() == CHUNKS.size() + 1) {
       return action(grant, Permission.BACK_UP, () -> backups.read(path.getLast()));
@@ -205,7 +208,8 @@ public final class HttpApi {
             HttpMethod.POST,
             (received, target) ->
                 new Route.Pending(
-                    actions.bounded(received, () -> directory.change(received, target))));
+                    actions.bounded(
+                        received, () -> directory.change(received, target, grant.id()))));
       }
       default -> null;
     };

@@ -49,7 +49,7 @@ class BackupPagesTest {
     for (int i = 2; i < 16; i++) {
       begin();
     }
-    assertThat(pages.begin("0").join().status().code()).isEqualTo(429);
+    assertThat(pages.begin("0", Optional.empty()).join().status().code()).isEqualTo(429);
 
     nowMillis.addAndGet(60_000);
     begin();
@@ -59,7 +59,7 @@ class BackupPagesTest {
   }
 
   private String begin() {
-    Response begun = pages.begin("0").join();
+    Response begun = pages.begin("0", Optional.empty()).join();
     assertThat(begun.status().code()).isEqualTo(200);
     return JsonMapper.shared().readTree(begun.body()).required("next").asString();
   }

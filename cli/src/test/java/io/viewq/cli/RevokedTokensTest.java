@@ -1,0 +1,224 @@
+package io.viewq.cli;
+
+import static io.viewq.cli.CommandTest.run;
+import static io.viewq.cli.InProcessCluster.await;
+import static io.viewq.cli.InProcessCluster.succeed;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.cli.CommandTest.Outcome;
+import io.viewq.fleet.link.Credentials;
+import io.viewq.server.config.Address;
+import io.viewq.server.directory.MapSeed;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Once {@code viewq revoke} has succeeded, no group takes the token. */
+@Timeout(120)
+@Tag("slow")
+class RevokedTokensTest {
+  @TempDir private Path scratch;
+  private InProcessCluster cluster;
+
+  /** Of two nodes with groups of one replica, the one that has the directory, and the other. */
+  private int keeper;
+
+  private int other;
+
+  @BeforeEach
+  void makeRoom() {
+    cluster = new InProcessCluster(scratch);
+  }
+
+  @AfterEach
+  void noNodeFailed() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void revokeFailsWhileAGroupIsDownAndTheGroupCatchesUpByItself() throws Exception {
+    foundTwoHalves();
+    Path stolen = token("stolen");
+    String zone = zoneOn(other);
+    cluster.crash(other);
+
+    Outcome failed = cluster.viewq("revoke --name=stolen");
+
+    assertThat(failed.exitCode()).isEqualTo(ExitCode.UNAVAILABLE.number());
+    assertThat(failed.err()).contains("on [n%d]".formatted(other), "Revoke it again");
+    assertThat(status(stolen, keeper, "/v1/whoami")).isEqualTo(401);
+    cluster.start(other);
+    await(() -> status(stolen, other, zone + "/queues") == 401);
+    succeed(cluster.viewq("revoke --name=stolen"));
+  }
+
+  @Test
+  void aNodeOnOldFilesThatIsCutOffFromTheDirectoryServesAllButTheRevokedToken() throws Exception {
+    foundTwoHalves();
+    Path stolen = token("stolen");
+    Path good = token("good");
+    String zone = zoneOn(other);
+    int group = cluster.get(other, zone).required("group").asInt();
+    Path map = cluster.data(other).resolve("map");
+    await(() -> Files.exists(map));
+    byte[] oldMap = Files.readAllBytes(map);
+    succeed(cluster.viewq("revoke --name=stolen"));
+    cluster.crash(keeper, other);
+    Files.write(map, oldMap);
+    Files.deleteIfExists(cluster.home(other).resolve(MapSeed.NAME));
+
+    cluster.start(other);
+    await(() -> status(good, other, zone + "/queues") == 200);
+
+    assertThat(cluster.mapAt(other).revoked()).isEmpty();
+    assertThat(status(stolen, other, zone + "/queues")).isEqualTo(401);
+    assertThat(post(stolen, other, zone + "/sessions", "{}")).isEqualTo(401);
+    assertThat(post(stolen, other, "/v1/node/backup/" + group, "{}")).isEqualTo(401);
+    assertThat(post(good, other, "/v1/node/backup/" + group, "{}")).isEqualTo(200);
+    String name = zone.substring(zone.lastIndexOf('/') + 1);
+    assertThat(cluster.viewq("enqueue %s q 1 --token-file=%s".formatted(name, stolen)).exitCode())
+        .isEqualTo(ExitCode.DENIED.number());
+  }
+
+  @Test
+  void aGroupThatIsStartedEmptyCopiesTheRevocationsAgain() throws Exception {
+    foundTwoHalves();
+    Path stolen = token("stolen");
+    String zone = zoneOn(other);
+    Path old = cluster.archive("old");
+    succeed(cluster.viewq("revoke --name=stolen"));
+    cluster.crash(other);
+    cluster.install(other, old);
+
+    cluster.start(other);
+    await(() -> cluster.viewq("recover --yes --start-empty").exitCode() == 0);
+    cluster.awaitReady();
+
+    assertThat(status(stolen, other, zone + "/queues")).isEqualTo(401);
+    succeed(cluster.viewq("revoke --name=stolen"));
+  }
+
+  @Test
+  void anAdminMayRevokeTheirOwnTokenAndEveryCommandThenSaysSo() throws Exception {
+    foundTwoHalves();
+    String own = " --token-file=" + token("leaver");
+
+    succeed(cluster.viewq("revoke --name=leaver" + own));
+
+    for (String line :
+        List.of(
+            "status",
+            "views",
+            "zones",
+            "can-stop n1",
+            "recover --yes",
+            "cluster show",
+            "cluster wait",
+            "cluster rebalance",
+            "revoke --name=leaver",
+            "backup " + scratch.resolve("backup"),
+            "search x",
+            "claim z q")) {
+      Outcome outcome = cluster.viewq(line + own);
+      assertThat(outcome.exitCode()).as("%s: %s", line, outcome).isEqualTo(6);
+    }
+  }
+
+  @Test
+  void aNewSigningKeyMakesRoomAndTheOldOneIsThenVoid() throws Exception {
+    foundTwoHalves();
+    Path stolen = token("stolen");
+    String zone = zoneOn(other);
+    succeed(cluster.viewq("revoke --name=stolen"));
+    succeed(revoke(LongStream.range(1, 20_000)));
+    assertThat(revoke(LongStream.of(-1)).err()).contains("at most 20000", "Replace the key");
+
+    Path fresh = scratch.resolve("fresh");
+    succeed(run("init", fresh.toString(), "--secure", "--nodes=" + cluster.address(1)));
+    for (String file : List.of("keys/token.key", "admin.token")) {
+      Files.copy(fresh.resolve(file), cluster.files().resolve(file), REPLACE_EXISTING);
+    }
+    cluster.crash(keeper);
+    Files.copy(
+        fresh.resolve("n1/token.pub"), cluster.home(keeper).resolve("token.pub"), REPLACE_EXISTING);
+    cluster.start(keeper);
+    cluster.awaitReady();
+    String change = "{\"change\": {\"action\": \"revoke\", \"tokens\": [\"ffffffffffffffff\"]}}";
+    await(() -> cluster.post(keeper, "/v1/cluster/changes", change).has("map"));
+
+    assertThat(cluster.mapAt(keeper).revoked()).containsExactly("ffffffffffffffff");
+    assertThat(status(stolen, other, zone + "/queues")).isEqualTo(401);
+    assertThat(cluster.get(keeper, zone + "/queues").has("queues")).isTrue();
+  }
+
+  private void foundTwoHalves() throws Exception {
+    cluster.init(2, "--groups=2", "--replicas=1");
+    cluster.start(1, 2);
+    cluster.awaitReady();
+    keeper = cluster.mapAt(1).directoryReplicas().getFirst().number();
+    other = 3 - keeper;
+  }
+
+  /** Returns the path of a zone whose group is on that node. */
+  private String zoneOn(int node) throws Exception {
+    for (int number = 0; ; number++) {
+      String path = "/v1/zones/z" + number;
+      int group = cluster.get(node, path).required("group").asInt();
+      if (cluster.mapAt(node).replicasOf(group).getFirst().number() == node) {
+        return path;
+      }
+    }
+  }
+
+  private Outcome revoke(LongStream ids) {
+    Stream<String> command = Stream.of("revoke", "--force", "--cluster=" + cluster.files());
+    return run(
+        Stream.concat(command, ids.mapToObj(HexFormat.of()::toHexDigits)).toArray(String[]::new));
+  }
+
+  private Path token(String name) {
+    Path file = scratch.resolve(name + ".token");
+    succeed(
+        run(
+            "token",
+            cluster.files().toString(),
+            "--role=admin",
+            "--name=" + name,
+            "--out=" + file));
+    return file;
+  }
+
+  private int status(Path token, int node, String path) throws Exception {
+    return send(token, node, path, "GET", "");
+  }
+
+  private int post(Path token, int node, String path, String body) throws Exception {
+    return send(token, node, path, "POST", body);
+  }
+
+  private int send(Path token, int node, String path, String method, String body) throws Exception {
+    Credentials bearer = Credentials.of(cluster.files().resolve("ca.pem"), Files.readString(token));
+    try (HttpClient http = bearer.httpClient()) {
+      HttpRequest request =
+          bearer
+              .request(Address.parse(cluster.address(node)), path)
+              .method(method, HttpRequest.BodyPublishers.ofString(body))
+              .build();
+      return http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
+    }
+  }
+}

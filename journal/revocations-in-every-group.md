@@ -1,0 +1,62 @@
+# A revocation is a write in every group
+
+This replaces the waiting of [three](stale-nodes-vouched-for-each-other.md) [earlier](revoked-token-behind-a-slow-link.md) [fixes](revoked-token-behind-a-stale-neighbour.md), and closes [the full list](full-list-of-revocations.md).
+
+## The problem
+
+`revoke` exited with 0 once the directory had the id. The map then spread by gossip, and each node guessed whether its copy was current. A group whose majority had missed it took the token for everything.
+What must hold: after exit code 0 no group takes the token, whatever fails. And a site that is cut off must still restart and serve.
+
+The first entry said that waiting for every group would stop revocations while one is down. It need not: a revocation takes effect wherever it reaches, and only its *confirmation* waits.
+
+## The light design, and why it was not built
+
+`revoke` succeeds once a majority of each group's nodes have saved the map, and a starting node serves a group once a majority of its nodes have answered. That guards starts alone.
+
+| hole | why |
+|---|---|
+| A node of the minority is paused or cut off during the revocation, and never restarts | It still counts as current. When it is back, the robot's claim races the map, and the group orders it without knowing whose it is. A node without replicas is in no majority at all. |
+| The two majorities meet in one node, which has lost its disk or gone back to an old `cluster.map` | The map is no part of the group, so nothing stops that node from answering. |
+| A group moves | Its new majority need not have saved that version. |
+
+The first needs only one pause. To close it, either `revoke` waits for *all* nodes, and fails whenever one is down, or the group checks. The other two are what a group's log already solves.
+
+## The design
+
+- A request carries a `Bearer`: 8 bytes of its token id's digest, and 4 of its key's. A logged write grows by up to 14 bytes in a secure cluster, and by 1 in any other.
+- `RevocationCopier` has the sequencer log what its node knows and the group lacks. It logs differences, so a failover costs nothing, and a stale sequencer takes nothing back.
+- The group refuses a write at delivery, and a read or backup behind its barrier. A check before sending would miss a replica that lags. A retry of a finished write gets `outcome_unknown`, since 401 says that nothing was applied.
+- A copy is complete only in the era in which the directory's answer was added to it. The question is asked after the era has begun, so the answer has whatever the recovery took from the log. A restart keeps its era, and needs no directory.
+- A change of the cluster carries its token's id, and the directory checks it.
+- `RevocationProbe` reads from each group until it has the ids. It runs within the request that made the change, since an admin who revokes their own token cannot send another. It asks for ids, not a version, because a recovered directory can make a higher version that lacks them.
+
+| not chosen | why |
+|---|---|
+| The log holds only the map's version, and requests the version that they were checked at | Every revocation would refuse all requests in flight, and a node behind a slow link would serve nobody until it had the map. |
+| The directory pushes the whole list to each group | 160 KB for each group at each failover, or the same differences kept in another place. |
+| Deleting the 503s of a starting node | It would accept a revoked token's `authenticate` and show it its pages for a moment after each start. The wait stays, but no task depends on it, so `AwaitedMap`, its frame and the calls on a group's nodes are gone. |
+
+**The price.** A secure group that is new, upgraded or recovered serves no token while the directory is down. And `revoke` fails while a group is.
+
+## Room under a new key
+
+An id does not say which key signed its token.
+
+| option | why not |
+|---|---|
+| File an id under the key of the node that took the revocation | Halfway through a change of keys, an old node files a new key's token under the old key, and it is dropped with that. |
+| The first revocation under a new key retires the old | A node whose old key was never recorded would pass for the newest, and void every token in use. |
+| Put the key into new ids | Tokens that other programs sign, or an older command, have no such mark. |
+| **Record keys in the order in which nodes show them. Only when the list is full, retire those before the proposer's, and drop the ids revoked before its key was seen** | Chosen. No cluster meets it before 20,000 revocations, and an old key never retires a newer one. |
+
+Retiring only adds a fact, so maps still merge after a recovery. Keys are recorded only once something is revoked, so the map of a cluster that never revokes is as before.
+Left open: a token that is revoked before any node has its key is dropped with the older keys.
+
+## Tests that changed
+
+| test | change |
+|---|---|
+| `aMajorityOfOneGroupThatMissedARevocationRefusesTheToken` | It had `revoke` succeed while a group was down, which is the fault. `RevokedTokensTest` has both halves: the failure, and a node on old files without the directory. |
+| `AnnouncedMapTest`, `AwaitedMapTest` | Deleted with the waiting that they tested. `RevokedTokensTest` shows that a node without the map gives the token nothing. |
+| `aRecoveredDirectoryKeepsTheRevocationsOfEveryNodeAndUsesNoVersionTwice` | It revokes while a group is down, so it proposes the change itself. Its checks are the same. |
+| `LogMessageTest.keepsItsFormat` | One more byte, which says that there is no token. |
