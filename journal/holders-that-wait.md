@@ -48,6 +48,19 @@ that one lease for 10 s, now in any queue, so that a switch to `requeue` finds i
 In the state machine, a due alarm of a queue that requeues moves to a second index until a timer message allows it. So it is not in the way of the
 queues that hold, and a postponement costs one step for a queue, however many of its leases are due.
 
+## Results
+
+Three real nodes, one run of each on a busy machine. In the freezes, 20 robots renew leases of 3 s every 0.7 s, and turn to another node after 6 s.
+
+| story | release 0.2.0 | now |
+|---|---|---|
+| 1,000 completions of 200 KB, 3 s before the leases end | 730 tasks lost | 0 |
+| The robots' node, the sequencer, is frozen for 3 s; for 9 s | 20; 20 | 0; 0 |
+| All nodes are frozen for 3.5 s | 20 | 0 |
+| From a lease's end to the next claim, on a healthy group | 23 to 47 ms | 372 to 389 ms |
+
+The race in `HolderScenariosTest` swept 120 ms around the lease's end, and so no longer met a requeue. It now sweeps 520 ms in the same steps.
+
 ## Cost
 
 - On a healthy group a requeue comes about 0.4 s after the lease's end, with one more timer message.

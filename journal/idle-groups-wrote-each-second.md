@@ -19,7 +19,7 @@ a lease down no further than the next one, so that it never grows.
 ## Choice
 
 The beat is a fifteenth of what the nearest timer has left, from 1 to 60 s (`Beat`). In 190 s, a lease of an hour takes 3 entries and one of five minutes 15,
-where each took 190.
+where each took 190. With leases of an hour in 64 groups, idle nodes wrote a forty-fourth as much, by the kernel's `write_bytes` over two minutes.
 
 A gap counts as a stall if it is over 5 s and two beats. The fifteenth comes from that: a stall that goes unnoticed
 leaves thirteen beats of over 2.5 s, which outlast the grace that it would have earned.

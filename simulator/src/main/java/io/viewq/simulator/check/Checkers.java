@@ -32,6 +32,7 @@ public final class Checkers implements Observer {
             new SingleHolderChecker(history),
             new DeadlineChecker(history),
             new LeaseChecker(history),
+            new WaitingHolderChecker(history),
             new LateCopyChecker(history),
             new OpeningChecker(history),
             new ConvergenceChecker(history));

@@ -2,6 +2,7 @@ package io.viewq.simulator.cluster;
 
 import io.viewq.dispatch.Caller;
 import io.viewq.dispatch.DispatchConfig;
+import io.viewq.dispatch.holders.Intake;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.EntryMemory;
 import io.viewq.server.config.ClusterConfig;
@@ -38,6 +39,7 @@ final class SimulatedProcess {
   final SimulatedRelayLinks relayLinks;
   private final @Nullable Router router;
   private final List<Lane> lanes = new ArrayList<>();
+  private final Intake intake;
   private boolean alive;
   private boolean retiring;
 
@@ -71,6 +73,8 @@ final class SimulatedProcess {
                 node::fail));
     relayLinks = new SimulatedRelayLinks(node, newCpuLane());
     router = node.cluster.setup().isRelayed() ? startRouter(config) : null;
+    intake = host.holderWaits().newIntake();
+    clients.every(Intake.PERIOD_MILLIS, this::noteAllRead);
     maps.start();
     alive = true;
     wake();
@@ -136,10 +140,16 @@ final class SimulatedProcess {
   void submit(int group, ValidRequest request, Caller caller) {
     HostedReplicas own = new HostedReplicas(host);
     if (router != null) {
-      router.submit(request, caller);
+      router.submit(request, intake.watch(request.request(), caller));
     } else if (own.holds(group)) {
-      own.submit(group, request, caller);
+      own.submit(group, request, intake.watch(request.request(), caller));
     }
+  }
+
+  /** The requests that have arrived so far are ahead of the report in the lane. */
+  private void noteAllRead() {
+    long nowMillis = node.clock.monotonicMillis();
+    clients.execute(() -> intake.readUpTo(nowMillis));
   }
 
   long passedOn() {

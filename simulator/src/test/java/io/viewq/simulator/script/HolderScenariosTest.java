@@ -30,7 +30,9 @@ import org.junit.jupiter.api.Test;
 final class HolderScenariosTest extends DeviceStory {
   private static final Duration LEASE = Duration.ofMillis(500);
   private static final int WAIT_MILLIS = 30_000;
-  private static final int RACES = 60;
+
+  /** They are 2 ms apart, and span both the lease's end and the requeue, some 400 ms later. */
+  private static final int RACES = 260;
 
   private enum Winner {
     COMPLETION,
