@@ -1,6 +1,6 @@
 # The list of revocations stays full after the signing key is replaced
 
-Found by a model testing the operator's tools. It is open.
+Found by a model testing the operator's tools. It was [closed later](revocations-in-every-group.md#room-under-a-new-key).
 
 **How it showed.** At 20,000 revocations, `revoke` advised replacing the key. That voids all tokens, but no new one could be revoked afterwards.
 
