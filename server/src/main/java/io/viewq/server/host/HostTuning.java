@@ -9,8 +9,9 @@ import io.viewq.server.config.MemoryPlan;
 /**
  * A host's sizes and intervals. The simulator draws small ones, so that rare paths are common.
  *
- * @param memory has the shares for requests and for unsynced entries
+ * @param memory has the shares for requests
  * @param entries what the replicas share for their entries
+ * @param unsyncedBytes with so much waiting for the disk, the data links are not read
  * @param rowBytes what the dispatchers share for their caches
  * @param transferSlots snapshots being received at once; a rebuilt node's other groups wait
  * @param checkpointMillis the longest time between two checkpoints
@@ -18,6 +19,7 @@ import io.viewq.server.config.MemoryPlan;
 public record HostTuning(
     MemoryPlan memory,
     EntryMemory entries,
+    long unsyncedBytes,
     long rowBytes,
     Tuning replicas,
     Dispatchers dispatchers,
@@ -36,6 +38,7 @@ public record HostTuning(
     return new HostTuning(
         memory,
         new EntryMemory(memory.tailBytes(), memory.deliveryBytes(), memory.peerReadBytes()),
+        memory.unsyncedBytes(),
         memory.rowBytes(),
         Tuning.DEFAULT,
         cluster::dispatchOf,

@@ -5,7 +5,6 @@ import io.viewq.group.TransferSlots;
 import io.viewq.group.message.Message;
 import io.viewq.group.message.Transport;
 import io.viewq.group.replica.Replica;
-import io.viewq.server.config.MemoryPlan;
 import io.viewq.server.loop.Scheduler;
 import io.viewq.server.peer.Peers;
 import java.util.ArrayList;
@@ -34,7 +33,7 @@ final class OrderingThread {
   private volatile boolean isRefusingEntries;
 
   OrderingThread(Surroundings node) {
-    MemoryPlan plan = node.tuning().memory();
+
     this.loop = node.threads().ordering();
     this.directory = node.cluster().directory();
     this.transferSlots = new TransferSlots(node.tuning().transferSlots());
@@ -47,14 +46,14 @@ final class OrderingThread {
           // would fill the heap of a node whose disk is slower than the others'.
           // Replicas that refuse entries gather none, and need their sequencers' word to withdraw.
           links.setReading(
-              isRefusingEntries || node.log().pendingBytes() < mostUnsyncedBytes(node, plan));
+              isRefusingEntries || node.log().pendingBytes() < mostUnsyncedBytes(node));
         });
     loop.every(Replica.TICK_MILLIS, () -> replicas.forEach(host -> host.touch().tick()));
   }
 
-  private static long mostUnsyncedBytes(Surroundings node, MemoryPlan plan) {
+  private static long mostUnsyncedBytes(Surroundings node) {
     long fittingBytes = node.storage().space().roomBytes() / UNSYNCED_SHARE_OF_ROOM;
-    return Math.min(plan.unsyncedBytes(), Math.max(LEAST_UNSYNCED_BYTES, fittingBytes));
+    return Math.min(node.tuning().unsyncedBytes(), Math.max(LEAST_UNSYNCED_BYTES, fittingBytes));
   }
 
   /** For any thread. */

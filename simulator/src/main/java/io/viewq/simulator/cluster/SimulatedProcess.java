@@ -96,11 +96,13 @@ final class SimulatedProcess {
 
   private HostTuning drawTuning() {
     Setup setup = node.cluster.setup();
-    // Half of the pools are small enough for groups to take turns, and to read entries again.
+    // Half of the pools are small enough for groups to take turns and to read entries again,
+    // and for a slow disk to stop the reading of links.
     long poolBytes = node.dice.chance(0.5) ? setup.tuning().windowBytes() : 64 << 20;
     return new HostTuning(
         MEMORY,
         new EntryMemory(poolBytes, poolBytes, poolBytes),
+        /* unsyncedBytes= */ poolBytes,
         setup.cacheBytes(),
         setup.tuning(),
         this::drawDispatch,
