@@ -50,3 +50,19 @@ which a real node refuses. It now checks the refusal, and orders a large complet
 
 The relay failed one of its first 200 seeds. A request for a group of one that is changing hands waits up to 2 s for the next map, and that wait ignored the request's own deadline.
 After two slow dials it was answered at 6 s, against the promised 5. The wait now ends with the deadline.
+
+A fresh seed then found a write that was applied 9.6 s after it had arrived. Its node had passed it on into a cut, and then died. The node resets a silent link, but a dead or paused one cannot.
+Its kernel went on resending, and the other end, which was resting and expected nothing, took the request for new when the cut ended. On Linux, four bytes sent into a cut of 2.5 s arrived after 3.1 s
+from a closed socket, and never with `TCP_USER_TIMEOUT` at 1 s.
+
+| option | verdict |
+|---|---|
+| `SO_LINGER` 0 from the start | Covers a crash, but not a pause. |
+| A `Stamp` round trip for the first write after each rest | Correct, but it adds a round trip to most requests of a quiet node, and sends a large one twice. |
+| Date each request by the other node's clock | The most general: it would also replace `Stamp` and the guess after a pause. But time behind bulk must not count, and clocks drift, so it is a redesign. Left for the one `Deadline`. |
+| `TCP_USER_TIMEOUT` on the dialling end, as long as the link's silence | Chosen. The kernel then does what the node would have done. A loss that holds a link up for that long already ended it, at the other end. |
+
+One limit for everything was the first form, and wrong. The kernel also counts the time in which the receiver's window is closed, so a large request through a slow tunnel would have been dropped again and again.
+Each large frame therefore adds 10 ms for each KB, until the link next rests (`ResendLimit`).
+
+The simulator models the option, so it cannot test that the node sets it. `SocketRelayLinksTest` does that, on real sockets.

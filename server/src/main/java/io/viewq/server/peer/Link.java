@@ -8,6 +8,7 @@ import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
 import io.viewq.group.NodeId;
@@ -82,6 +83,7 @@ public final class Link {
   private boolean isResting;
   private boolean isAmidFrame;
 
+  private @Nullable ResendLimit resendLimit;
   private @Nullable ByteBuf chunk;
   private boolean sentSinceCheck;
   // Counted in checks and not read from a clock, so that this node's own pause closes nothing.
@@ -158,6 +160,9 @@ public final class Link {
    * @return where the caller must write exactly that many bytes, at once
    */
   public ByteBuf send(int bytes) {
+    if (resendLimit != null) {
+      resendLimit.sending(bytes);
+    }
     return reserve(Integer.BYTES + bytes).writeInt(bytes);
   }
 
@@ -185,12 +190,24 @@ public final class Link {
    * that for minutes, and a request that was given up would arrive as if it were new.
    */
   public void abort() {
+    setOption(ChannelOption.SO_LINGER, 0);
+    close();
+  }
+
+  /** Gives the link a {@link ResendLimit}, as long as it may be silent. */
+  void limitResending() {
+    resendLimit =
+        new ResendLimit(
+            theirs.purpose().silenceMillis,
+            millis -> setOption(EpollChannelOption.TCP_USER_TIMEOUT, millis));
+  }
+
+  private void setOption(ChannelOption<Integer> option, int value) {
     try {
-      channel.config().setOption(ChannelOption.SO_LINGER, 0);
+      channel.config().setOption(option, value);
     } catch (ChannelException e) {
       LOG.debug("the connection with {} has ended already", peer(), e);
     }
-    close();
   }
 
   /**
@@ -227,6 +244,9 @@ public final class Link {
     }
     if (listener.mayRest() && !isAmidFrame) {
       isResting = true;
+      if (resendLimit != null) {
+        resendLimit.resting();
+      }
       checks.cancel(false);
       silentMillis = MAX_REST_MILLIS;
       checks = loop.repeat(MAX_REST_MILLIS, this::checkRest);

@@ -26,7 +26,9 @@ public final class SocketRelayLinks implements RelayLinks {
         new Dialer.Outcome() {
           @Override
           public void connected(Connection connection) {
-            dialler.connected(new SocketEnd(connection.open(new Events(dialler))));
+            Link link = connection.open(new Events(dialler));
+            link.limitResending();
+            dialler.connected(new SocketEnd(link));
           }
 
           @Override

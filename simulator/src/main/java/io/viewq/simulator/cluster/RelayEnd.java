@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One end of a relay link, as TCP and a real node's link make it together. Nothing is lost or
  * reordered while it lasts: what meets a cut or a loss is sent again, by the kernel, so also while
- * the process is paused. Each end shows signs of life unless it may rest, and resets a link that
- * has been silent for a second.
+ * the process is paused or dead. The dialling end gives that up after a second. Each end shows
+ * signs of life unless it may rest, and resets a link that has been silent for a second.
  */
 final class RelayEnd implements RelayLinks.End {
   private static final int CHECK_MILLIS = 100;
@@ -39,6 +39,7 @@ final class RelayEnd implements RelayLinks.End {
   private @Nullable RelayEnd other;
   private State state = State.NEW;
   private boolean isResending;
+  private int resendingMillis;
   private boolean isChecking;
   private boolean sentSinceCheck;
   private int silentMillis;
@@ -180,9 +181,15 @@ final class RelayEnd implements RelayLinks.End {
     }
     while (!unsent.isEmpty() && getsAcross()) {
       carry(unsent.remove());
+      resendingMillis = 0;
+    }
+    if (listener instanceof RelayLinks.Dialler && resendingMillis > SILENCE_MILLIS) {
+      unsent.clear();
+      owner.lane.execute(this::close);
     }
     isResending = !unsent.isEmpty();
     if (isResending) {
+      resendingMillis += RESEND_MILLIS;
       scheduler.afterMillis(RESEND_MILLIS, this::transmit);
     }
   }

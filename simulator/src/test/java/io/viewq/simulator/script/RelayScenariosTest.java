@@ -82,6 +82,23 @@ final class RelayScenariosTest extends DeviceStory {
   }
 
   @Test
+  void aRequestThatMetACutIsNotAppliedLateThoughItsNodeHasDied() {
+    enqueue(D, "opens the link");
+    story.runFor(Duration.ofSeconds(1));
+    story.cut(D, A);
+    story.send(enqueueOf("x"), D);
+    story.runFor(Duration.ofMillis(100));
+    story.crash(D);
+    story.runFor(Duration.ofSeconds(8));
+
+    story.mend();
+    story.runFor(Duration.ofSeconds(2));
+
+    assertThat(story.stateOf("x", A)).isEqualTo(TaskState.TASK_STATE_UNSPECIFIED);
+    story.finish();
+  }
+
+  @Test
   void aWaitingClaimFollowsItsGroupToOtherNodes() {
     Copy claim = story.send(robot.prepare(Verbs.claim().setWaitMs(50_000)), A);
     story.runFor(Duration.ofMillis(100));

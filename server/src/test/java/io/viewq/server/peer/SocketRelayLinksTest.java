@@ -1,0 +1,131 @@
+package io.viewq.server.peer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.group.NodeId;
+import io.viewq.server.TestClusters;
+import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.config.NodeConfig;
+import io.viewq.server.loop.IoLoop;
+import io.viewq.server.topology.Topology;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+final class SocketRelayLinksTest {
+  private static final int SMALL_BYTES = 8 << 10;
+
+  private final ClusterConfig cluster = TestClusters.cluster(2, 1, 1);
+  private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+
+  /** They are more than a socket that is not read takes in, and less than the kernel holds. */
+  @Test
+  void whatCouldNotBeDeliveredInTimeNeverArrivesThoughItsSenderIsPaused() throws Exception {
+    assertThat(arrivalsAfterAStall(50, SMALL_BYTES)).isLessThan(50);
+  }
+
+  @Test
+  void bulkIsGivenTheTimeThatASlowTunnelTakes() throws Exception {
+    assertThat(arrivalsAfterAStall(1, 8 << 20)).isOne();
+  }
+
+  /** The receiver's closed window stands in for a cut, and a blocked thread for a pause. */
+  private int arrivalsAfterAStall(int frames, int frameBytes) throws Exception {
+    CompletableFuture<Void> guestResumes = new CompletableFuture<>();
+    CompletableFuture<Void> askerResumes = new CompletableFuture<>();
+    End guest = new End(frames);
+    End asker = new End(0);
+    try (IoLoop guestLoop = new IoLoop("guest", failures::add);
+        IoLoop askerLoop = new IoLoop("asker", failures::add)) {
+      SocketRelayLinks accepting = new SocketRelayLinks(identityOf(1), guestLoop);
+      accepting.acceptWith(() -> guest);
+      SocketRelayLinks dialling = new SocketRelayLinks(identityOf(2), askerLoop);
+      try (var _ = PeerPort.open(identityOf(1), _ -> accepting.acceptor(), failures::add)) {
+        guestLoop.start();
+        askerLoop.start();
+        askerLoop.execute(() -> dialling.dial(new NodeId(1), asker));
+        RelayLinks.End link = asker.opened.join();
+        pause(guestLoop, guestResumes);
+        askerLoop.execute(
+            () -> {
+              for (int i = 0; i < frames; i++) {
+                link.send(ByteBuffer.allocate(0), new byte[frameBytes]);
+              }
+              askerLoop.output().run();
+            });
+        pause(askerLoop, askerResumes);
+
+        Thread.sleep(4_000);
+        guestResumes.complete(null);
+
+        askerResumes.complete(null);
+        int arrivals = guest.arrivals.join();
+        assertThat(failures).isEmpty();
+        return arrivals;
+      } finally {
+        guestResumes.complete(null);
+        askerResumes.complete(null);
+      }
+    }
+  }
+
+  private static void pause(IoLoop loop, CompletableFuture<Void> until) {
+    CompletableFuture<Void> paused = new CompletableFuture<>();
+    loop.execute(
+        () -> {
+          paused.complete(null);
+          until.join();
+        });
+    paused.join();
+  }
+
+  private Identity identityOf(int node) {
+    Topology map = Topology.of(cluster);
+    return new Identity(new NodeConfig(new NodeId(node), cluster), node, null, () -> map);
+  }
+
+  private static final class End implements RelayLinks.Dialler {
+    final CompletableFuture<RelayLinks.End> opened = new CompletableFuture<>();
+
+    /** Complete once all that is expected has come, or the link has closed. */
+    final CompletableFuture<Integer> arrivals = new CompletableFuture<>();
+
+    private final int expected;
+    private int frames;
+
+    End(int expected) {
+      this.expected = expected;
+    }
+
+    @Override
+    public void connected(RelayLinks.End end) {
+      opened.complete(end);
+    }
+
+    @Override
+    public void failed() {
+      opened.completeExceptionally(new AssertionError("the dial failed"));
+    }
+
+    @Override
+    public void received(RelayLinks.End end, ByteBuffer frame) {
+      if (++frames == expected) {
+        arrivals.complete(frames);
+      }
+    }
+
+    @Override
+    public boolean mayRest() {
+      return expected > 0;
+    }
+
+    @Override
+    public void closed(RelayLinks.End end) {
+      arrivals.complete(frames);
+    }
+  }
+}
