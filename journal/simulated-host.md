@@ -66,3 +66,6 @@ One limit for everything was the first form, and wrong. The kernel also counts t
 Each large frame therefore adds 10 ms for each KB, until the link next rests (`ResendLimit`).
 
 The simulator models the option, so it cannot test that the node sets it. `SocketRelayLinksTest` does that, on real sockets.
+
+Another seed left a group of one unable to move back to its first node, for good. That node had been admitted, had given its groups away and had lost power. The file that marks a disk as never admitted had been
+deleted without a sync, so it came back, and the host took the disk for a wrong path. The deletion is now synced. A journalling file system would hardly show this, since any later sync commits the deletion too.

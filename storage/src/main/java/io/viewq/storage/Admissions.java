@@ -1,5 +1,6 @@
 package io.viewq.storage;
 
+import io.viewq.storage.disk.Disk;
 import io.viewq.storage.identity.DeferredWitness;
 import io.viewq.storage.identity.DiskHistory;
 import io.viewq.storage.identity.Witness.Testimony;
@@ -64,11 +65,13 @@ public final class Admissions {
 
   /**
    * A mark that outlives a crash is safe. The disk may then start unproven where it would have been
-   * set aside, as it may after any reboot.
+   * set aside, as it may after any reboot. But one that came back after the last replica had left
+   * would stay, and the node would pass for one on a wrong path. So the deletion is synced.
    */
   private void deleteMark() {
     try {
       setup.disk().delete(Layout.UNADMITTED_MARK);
+      setup.disk().syncDirectory(Disk.ROOT);
     } catch (IOException e) {
       setup.host().failed().accept(e);
     }

@@ -51,6 +51,20 @@ class StartupTest {
     assertThat(directory.log().journal(0).lastIndex()).isZero();
   }
 
+  /** A node that has given its groups away is never admitted again, and goes by this alone. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void aDiskStaysAdmittedThroughAPowerCut(long seed) throws IOException {
+    Machine admitted = new Machine(seed);
+    admitted.start();
+    admitted.append(0, 100);
+    admitted.admit(0);
+
+    admitted.losePower();
+
+    assertThat(admitted.start().admissions().hasAny()).isTrue();
+  }
+
   @Test
   void aCrashedProcessKeepsItsIncarnation() throws IOException {
     DataDirectory directory = machine.start();
