@@ -84,6 +84,7 @@ When you add an entry, list it here.
 
 ### Testing
 
+- [The simulator runs the host and the relay](simulated-host.md)
 - [Planted bugs, and what the checkers may see](planted-bugs.md)
 - [What the fault tests found](fault-findings.md)
 - [The warehouse load](warehouse-load.md)
