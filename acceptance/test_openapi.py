@@ -70,6 +70,7 @@ class OpenApiTest(unittest.TestCase):
         self.tour_reads()
         self.tour_inspection()
         self.tour_a_node_without_data()
+        self.tour_sites()
         self.tour_outage()
         self.assertEqual(self.contract.uncovered(), [])
 
@@ -176,6 +177,14 @@ class OpenApiTest(unittest.TestCase):
 
         with patch.object(self, "cluster", unrestored):
             eventually(refuses)
+
+    def tour_sites(self) -> None:
+        cluster = Cluster(1, "--sites", "wh01", "--replicas", "1")
+        with cluster, patch.object(self, "cluster", cluster):
+            self.call("getZone", zone="wh01")
+            for name in ("getCluster", "getOverview", "getMap"):
+                self.call(name)
+            self.call("beginBackup", {"sites": True}, group=0)
 
     def tour_outage(self) -> None:
         self.addCleanup(self.cluster.mend)

@@ -706,6 +706,7 @@ paths:
                 allOf: [$ref: "#/components/schemas/InZone", $ref: "#/components/schemas/Placement"]
                 required: [nodes]
                 properties:
+                  site: { type: string, description: Absent if the zone belongs to none. }
                   nodes: { $ref: "#/components/schemas/Addresses" }
         default: { $ref: "#/components/responses/Error" }
 
@@ -726,6 +727,7 @@ paths:
                   retry_window_ms: { $ref: "#/components/schemas/Count" }
                   nodes: { $ref: "#/components/schemas/Addresses" }
                   groups: { type: array, items: { $ref: "#/components/schemas/Placement" } }
+                  sites: { $ref: "#/components/schemas/Sites" }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/overview:
@@ -816,7 +818,7 @@ paths:
               additionalProperties: false
               properties:
                 groups:
-                  description: By default all, and the directory, whose number follows the last group's.
+                  description: By default all, and the directory, whose number follows the last shared group's.
                   type: [array, "null"]
                   items:
                     type: object
@@ -859,7 +861,17 @@ paths:
       operationId: beginBackup
       summary: Freeze this node's replica of a group, as `viewq backup` does
       parameters: [{ name: group, in: path, required: true, schema: { type: integer, minimum: 0 } }]
-      requestBody: { $ref: "#/components/requestBodies/Empty" }
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                sites:
+                  description: Says that the caller will also copy the sites' groups. A cluster with sites requires it.
+                  type: [boolean, "null"]
+            example: {}
       responses:
         "200":
           description: Where it was frozen, for a backup's manifest.
@@ -935,7 +947,7 @@ paths:
 
         | `action` | its other fields |
         |---|---|
-        | `add` | `nodes: [{address, rack?}]` |
+        | `add` | `nodes: [{address, rack?, site?}]` |
         | `drain`, `undrain`, `remove` | `nodes: [NAME]` |
         | `replace` | `node`, `address` |
         | `rebalance` | |
@@ -1335,6 +1347,16 @@ components:
             properties:
               reason: { type: string }
               digest: { type: string }
+    Sites:
+      description: Absent if the cluster has none.
+      type: array
+      items:
+        type: object
+        required: [site, nodes, groups]
+        properties:
+          site: { type: string }
+          nodes: { $ref: "#/components/schemas/Nodes" }
+          groups: { $ref: "#/components/schemas/Groups" }
     MapPage:
       type: object
       required: [settings, map]
@@ -1354,11 +1376,22 @@ components:
                   node: { type: string }
                   address: { type: string }
                   rack: { type: string }
+                  site: { type: string }
                   state: { enum: [joining, active, draining, leaving] }
             last_number: { type: integer, description: No node's number is used twice. }
             ring: { $ref: "#/components/schemas/Nodes" }
+            sites:
+              type: array
+              items:
+                type: object
+                required: [name, first_group, groups, ring]
+                properties:
+                  name: { type: string }
+                  first_group: { type: integer }
+                  groups: { type: integer, description: How many it has. }
+                  ring: { $ref: "#/components/schemas/Nodes" }
             groups:
-              description: By number, and then the directory.
+              description: "By number: the shared groups, the directory, and each site's."
               type: array
               items:
                 type: object
@@ -1390,6 +1423,7 @@ components:
         directory:
           $ref: "#/components/schemas/GroupHealth"
           description: The group that keeps the cluster's map.
+        sites: { $ref: "#/components/schemas/Sites" }
         events:
           description: View changes with one reason within 5 seconds; the last 100, newest first.
           type: array

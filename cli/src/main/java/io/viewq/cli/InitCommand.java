@@ -7,6 +7,7 @@ import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.ClusterDirectory;
 import io.viewq.server.config.ConfigException;
 import io.viewq.server.config.Durations;
+import io.viewq.server.config.FirstSites;
 import io.viewq.server.config.NewAddresses;
 import io.viewq.server.config.Origin;
 import io.viewq.server.config.Protection;
@@ -20,6 +21,7 @@ import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -32,6 +34,8 @@ import picocli.CommandLine.Spec;
 final class InitCommand implements Runnable {
   /** One thread ticks all of a node's replicas, and with 4,096 it has no time for requests. */
   private static final int MAX_REPLICAS_PER_NODE = 1_024;
+
+  private static final int DEFAULT_SITE_GROUPS = 8;
 
   @Spec private CommandSpec spec;
 
@@ -56,17 +60,32 @@ final class InitCommand implements Runnable {
   private List<String> racks = List.of();
 
   @Option(
+      names = "--sites",
+      split = ",",
+      paramLabel = "SITE",
+      description =
+          "The site of each node. The zones SITE and SITE-... live only on that site's nodes, and serve while it is cut off.")
+  private List<String> sites = List.of();
+
+  @Option(
+      names = "--site-groups",
+      paramLabel = "N",
+      description = "How many groups each site has (default: " + DEFAULT_SITE_GROUPS + ").")
+  private Optional<Integer> siteGroups;
+
+  @Option(
       names = "--groups",
       defaultValue = "64",
       paramLabel = "N",
-      description = "How many groups the zones are spread over (default: ${DEFAULT-VALUE}).")
+      description =
+          "How many groups the zones of no site are spread over (default: ${DEFAULT-VALUE}).")
   private int groups;
 
   @Option(
       names = "--replicas",
       paramLabel = "N",
       description =
-          "Copies of each group: 1, 3 or 5 (default: the most that the nodes can hold; two nodes need it spelled out).")
+          "Copies of each group: 1, 3 or 5 (default: the most that the nodes, or those of the smallest site, can hold; two nodes need it spelled out).")
   private Optional<Integer> replicas;
 
   @Option(
@@ -147,17 +166,26 @@ final class InitCommand implements Runnable {
     List<Address> addresses = nodes.stream().map(Address::parse).toList();
     Protection protection = protectionOf(addresses);
     NewAddresses.check(addresses, List.of(), protection);
+    FirstSites first = new FirstSites(sites);
+    if (siteGroups.isPresent() && first.isEmpty()) {
+      throw new ConfigException("--site-groups needs --sites, with the site of each node");
+    }
     ClusterConfig cluster =
         new ClusterConfig(
             new SecureRandom().nextLong(),
             addresses,
             groups,
-            replicas.orElse(ClusterConfig.defaultReplicas(nodes.size())),
+            first.isEmpty() ? 0 : siteGroups.orElse(DEFAULT_SITE_GROUPS),
+            replicas.orElseGet(() -> defaultReplicas(first)),
             Durations.parse(retryWindow),
             Durations.parse(keepFinished),
             protection,
             new Origin.Founding(
-                racks, forRestore, Instant.now().getEpochSecond(), /* mayHaveServed= */ false));
+                racks,
+                first,
+                forRestore,
+                Instant.now().getEpochSecond(),
+                /* mayHaveServed= */ false));
     if (replicas.isEmpty() && addresses.size() == 2) {
       throw new ConfigException(
           "two nodes would keep only one copy of each task, since a majority of two copies could"
@@ -170,9 +198,28 @@ final class InitCommand implements Runnable {
     return cluster;
   }
 
+  /** A site of one or two nodes is more often a misspelling than a wish for only one copy. */
+  private int defaultReplicas(FirstSites first) {
+    return ClusterConfig.defaultReplicas(
+        smallest(first).map(size -> Math.max(3, size.intValue())).orElse(nodes.size()));
+  }
+
+  private static Optional<Long> smallest(FirstSites sites) {
+    return sites.sizes().values().stream().min(Long::compare);
+  }
+
   private static void requireEnoughNodes(ClusterConfig cluster) {
     int replicas = cluster.groups() * cluster.replicas();
     int nodes = cluster.nodes().size();
+    long own =
+        Math.ceilDiv(
+            (long) cluster.siteGroups() * cluster.replicas(),
+            smallest(cluster.firstSites()).orElse(1L));
+    if (own > 0 && own + Math.ceilDiv(replicas, nodes) > MAX_REPLICAS_PER_NODE) {
+      throw new ConfigException(
+          "a node would have %s replicas, and can keep up with %s at most; give fewer --groups or --site-groups, or more nodes"
+              .formatted(own + Math.ceilDiv(replicas, nodes), MAX_REPLICAS_PER_NODE));
+    }
     if (replicas > nodes * MAX_REPLICAS_PER_NODE) {
       throw new ConfigException(
           "a node would have %s replicas, and can keep up with %s at most; give at most %s groups, or more nodes"
@@ -201,6 +248,17 @@ final class InitCommand implements Runnable {
             .anyMatch(hosts -> hosts.distinct().count() < cluster.replicas());
   }
 
+  private static void reportSites(ClusterConfig cluster, PrintWriter out) {
+    Set<String> names = cluster.firstSites().sizes().keySet();
+    out.printf(
+        "Its sites are %1$s. Zones such as %2$s and %2$s-freezer live only on their site's nodes, and stop with those.%n",
+        String.join(", ", names), names.iterator().next());
+    if (!Topology.of(cluster).outlivesASite(cluster.replicas())) {
+      out.println(
+          "With so few sites or copies, the loss of one site can also stop the directory and the zones of no site.");
+    }
+  }
+
   private void report(ClusterConfig cluster, List<Path> homes) {
     PrintWriter out = spec.commandLine().getOut();
     out.printf(
@@ -215,6 +273,9 @@ final class InitCommand implements Runnable {
     if (!racks.isEmpty() && !Topology.of(cluster).outlivesARack(cluster.replicas())) {
       out.println("These racks are too few: the failure of one can stop groups.");
     }
+    if (!sites.isEmpty()) {
+      reportSites(cluster, out);
+    }
     if (forRestore) {
       out.println("Before a node first starts, fill it: viewq restore BACKUP NODE_DIR");
     }
@@ -223,8 +284,8 @@ final class InitCommand implements Runnable {
       out.printf("  viewq node %s    # %s%n", homes.get(i), cluster.nodes().get(i));
     }
     out.printf(
-        "If that is over a day after %s, then also run: viewq cluster found --cluster %s%n",
-        forRestore ? "the restore" : "now", directory);
+        "If they first start over a day after %s, then run: viewq cluster found --cluster %s%n",
+        forRestore ? "the restore" : "this command", directory);
     if (cluster.isSecure()) {
       out.printf(
           """

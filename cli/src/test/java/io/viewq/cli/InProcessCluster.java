@@ -119,6 +119,15 @@ final class InProcessCluster implements AutoCloseable {
             .POST(HttpRequest.BodyPublishers.ofString(body)));
   }
 
+  int statusOf(int number, String path, String token) throws Exception {
+    Credentials bearer =
+        token.isEmpty() ? operator() : Credentials.of(files().resolve("ca.pem"), token);
+    try (HttpClient http = bearer.httpClient()) {
+      HttpRequest request = bearer.request(Address.parse(address(number)), path).build();
+      return http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
+    }
+  }
+
   Credentials operator() throws IOException {
     return Credentials.ofOperator(files());
   }

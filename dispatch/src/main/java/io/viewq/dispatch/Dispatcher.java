@@ -14,6 +14,7 @@ import io.viewq.group.Restore;
 import io.viewq.group.Snapshot;
 import io.viewq.group.Status;
 import io.viewq.group.View;
+import io.viewq.protocol.ZoneTable;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -157,6 +158,14 @@ public final class Dispatcher implements Application {
   /** Sets whether enqueues are refused to leave room in the log for a replica to catch up. */
   public void setLogCrowded(boolean logCrowded) {
     service.setLogCrowded(logCrowded);
+  }
+
+  /**
+   * Sets the table with which the group was founded, from which its state learns which zones it
+   * owns. Every replica must be given the same, before its first delivery.
+   */
+  public void setFirstZones(ZoneTable zones) {
+    state.zones().begin(zones);
   }
 
   /** Sets from where the group copies the revocations. Until it has, it takes no token. */

@@ -55,6 +55,14 @@ final class Refusals {
           200,
           ErrorCode.NO_QUORUM,
           "This node cannot reach a majority of the zone's group. Retry the same ID on any node.");
+
+  /** No client is told where a zone lives. To it, this is a node that cannot serve the zone. */
+  static final Reply FOREIGN_ZONE =
+      Replies.retryAfter(
+          200,
+          ErrorCode.NO_QUORUM,
+          "This node took the request to a group that does not own its zone. Retry the same ID on any node.");
+
   static final Reply STALE =
       Replies.retryAfter(
           100,

@@ -137,6 +137,9 @@ final class Service {
   void submit(ValidRequest request, Caller caller) {
     if (standing.isOut()) {
       caller.reply(Refusals.NO_QUORUM);
+    } else if (state.zones().excludes(request.request().getZone())) {
+      // Its session would be unknown here, and be called expired.
+      caller.reply(Refusals.FOREIGN_ZONE);
     } else if (caller.waitedMillis() >= STALE_MILLIS && !Call.isRead(request.request())) {
       caller.reply(Refusals.STALE);
     } else if (!hasRoomFor(request.request())) {

@@ -65,6 +65,7 @@ final class StateMachine {
   private final DispatchConfig config;
   private final Store store;
   private final Listener listener;
+  private final OwnedZones zones;
 
   private final RowWriter resultWriter = new RowWriter();
 
@@ -82,6 +83,7 @@ final class StateMachine {
     this.config = config;
     this.store = store;
     this.listener = listener;
+    this.zones = new OwnedZones(config.group());
     this.cacheBytes = config.cacheBytes();
     load();
   }
@@ -116,7 +118,7 @@ final class StateMachine {
     if (message instanceof Ordered.Timer || wallOffsetMillis() == WallClock.NO_OFFSET) {
       board.wallClock().set(message.wallOffsetMillis(), checkpoint.timeMillis());
     }
-    Reply denial = denialOf(message);
+    Reply denial = zones.excludes(zoneOf(message)) ? Refusals.FOREIGN_ZONE : denialOf(message);
     if (denial != null) {
       return () -> denial;
     }
@@ -160,6 +162,18 @@ final class StateMachine {
         : null;
   }
 
+  private static String zoneOf(Ordered message) {
+    return switch (message) {
+      case Ordered.Operation write -> write.zone();
+      case Ordered.AboutSession about -> about.request().getZone();
+      default -> "";
+    };
+  }
+
+  OwnedZones zones() {
+    return zones;
+  }
+
   RevocationTable revocations() {
     return revocations;
   }
@@ -186,7 +200,10 @@ final class StateMachine {
 
   /** Answers a read, with leases counted from that group time. */
   Reply read(Request request, long nowMillis) {
-    Reply denial = revocations.refusalOf(request, era());
+    Reply denial =
+        zones.excludes(request.getZone())
+            ? Refusals.FOREIGN_ZONE
+            : revocations.refusalOf(request, era());
     if (denial != null) {
       return denial;
     } else if (request.hasGetOperation()) {
@@ -380,6 +397,7 @@ final class StateMachine {
         changes -> {
           board.writeBack(changes);
           revocations.writeBack(changes);
+          zones.writeBack(changes);
           sessions.writeBack(changes, checkpoint.elapsedMillis());
         });
     store.noteTasks(board.taskCount());
@@ -405,6 +423,7 @@ final class StateMachine {
             listener);
     store.noteTasks(board.taskCount());
     revocations = new RevocationTable(store);
+    zones.load(store);
     checkpoint = store.checkpoint();
     writtenBack = checkpoint;
   }

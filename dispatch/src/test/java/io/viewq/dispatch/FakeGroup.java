@@ -15,6 +15,7 @@ import io.viewq.group.Roster;
 import io.viewq.group.Snapshot;
 import io.viewq.group.Status;
 import io.viewq.group.View;
+import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.wire.Request;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -87,7 +88,7 @@ final class FakeGroup implements Clock {
 
   /** Has requeues wait for holders from now on, as they do on real nodes. */
   void watchHolders() {
-    holders = new HolderWaits(this, 1);
+    holders = new HolderWaits(this, () -> ZoneTable.of(1));
     intake = holders.newIntake();
   }
 

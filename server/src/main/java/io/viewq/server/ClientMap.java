@@ -4,12 +4,16 @@ import io.viewq.group.NodeId;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.GroupPlacement;
 import io.viewq.protocol.wire.NodeAddress;
+import io.viewq.protocol.wire.Site;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.NodeConfig;
 import io.viewq.server.topology.Member;
 import io.viewq.server.topology.Topology;
+import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The cluster's map as clients get it. It is rebuilt only where something has changed. */
 final class ClientMap {
@@ -38,6 +42,13 @@ final class ClientMap {
         changed.setGroups(group, known.getGroups(group).toBuilder().setSequencer(sequencer));
       }
     }
+    for (int index = 0; index < known.getSitesCount(); index++) {
+      Site site = withSequencers(known.getSites(index));
+      if (site != null) {
+        changed = changed == null ? known.toBuilder() : changed;
+        changed.setSites(index, site);
+      }
+    }
     ClusterMap current = changed == null ? known : changed.build();
     last = current;
     return current;
@@ -46,6 +57,19 @@ final class ClientMap {
   /** For any thread. */
   long version() {
     return topology.get().version();
+  }
+
+  /** Returns the site with its groups' present sequencers, or null if it has them already. */
+  private @Nullable Site withSequencers(Site site) {
+    Site.Builder changed = null;
+    for (int index = 0; index < site.getGroupsCount(); index++) {
+      int sequencer = sequencerOf.applyAsInt(site.getFirstGroup() + index);
+      if (site.getGroups(index).getSequencer() != sequencer) {
+        changed = changed == null ? site.toBuilder() : changed;
+        changed.setGroups(index, site.getGroups(index).toBuilder().setSequencer(sequencer));
+      }
+    }
+    return changed == null ? null : changed.build();
   }
 
   private ClusterMap build(Topology source) {
@@ -66,11 +90,26 @@ final class ClientMap {
               .setHost(member.address().host())
               .setPort(member.address().port()));
     }
-    for (int group = 0; group < cluster.groups(); group++) {
-      map.addGroups(
-          GroupPlacement.newBuilder()
-              .addAllReplicas(source.replicasOf(group).stream().map(NodeId::number).toList()));
+    map.addAllGroups(placements(source, 0, cluster.groups()));
+    for (var site : source.sites()) {
+      map.addSites(
+          Site.newBuilder()
+              .setName(site.name())
+              .addAllNodes(
+                  source.nodes().stream()
+                      .filter(member -> member.site().equals(site.name()))
+                      .map(member -> member.node().number())
+                      .toList())
+              .setFirstGroup(site.firstGroup())
+              .addAllGroups(placements(source, site.firstGroup(), site.groups())));
     }
     return map.build();
+  }
+
+  private static List<GroupPlacement> placements(Topology source, int first, int count) {
+    return IntStream.range(first, first + count)
+        .mapToObj(group -> source.replicasOf(group).stream().map(NodeId::number).toList())
+        .map(replicas -> GroupPlacement.newBuilder().addAllReplicas(replicas).build())
+        .toList();
   }
 }

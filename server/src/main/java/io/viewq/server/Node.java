@@ -327,7 +327,7 @@ public final class Node implements AutoCloseable {
   }
 
   private Scout newScout() {
-    return new Scout(config.cluster().groups(), new HostedReplicas(host)::serves, router::submit);
+    return new Scout(router::zones, new HostedReplicas(host)::serves, router::submit);
   }
 
   private void closeParts() {

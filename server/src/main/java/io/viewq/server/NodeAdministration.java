@@ -16,7 +16,6 @@ import io.viewq.server.topology.Verdict;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 
 /**
  * What the client ports call to read or change the cluster's map.
@@ -49,11 +48,7 @@ record NodeAdministration(
     if (ids.isEmpty() || !(verdict instanceof Verdict.Accepted(Topology map))) {
       return CompletableFuture.completedFuture(verdict);
     }
-    List<Integer> groups =
-        IntStream.range(0, map.groups().size())
-            .filter(group -> group != cluster.directory())
-            .boxed()
-            .toList();
+    List<Integer> groups = map.dataGroups().boxed().toList();
     return RevocationProbe.groupsLacking(ids, groups, router::submit)
         .thenApply(lacking -> lacking.isEmpty() ? verdict : new Verdict.Unconfirmed(lacking));
   }

@@ -5,7 +5,6 @@ import io.viewq.dispatch.holders.HolderWaits;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.NodeId;
 import io.viewq.group.Snapshot;
-import io.viewq.protocol.Zones;
 import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.server.api.Administration;
@@ -36,7 +35,7 @@ final class NodeBackend implements Backend {
   private final @Nullable TokenVerifier tokens;
 
   private final RelayCheck relaying;
-  private final int groups;
+
   private final ClientMap map;
   private final Administration administration;
   private final Recoveries recoveries;
@@ -56,7 +55,6 @@ final class NodeBackend implements Backend {
     this.relaying = relaying;
     this.host = host;
     this.router = router;
-    this.groups = config.cluster().groups();
 
     this.map = new ClientMap(config, directory::map, router::sequencerOf);
     this.recoveries = new Recoveries(host, directory, config.cluster().directory());
@@ -68,6 +66,8 @@ final class NodeBackend implements Backend {
   @Override
   public void submit(ValidRequest request, Caller caller) {
     if (request.request().hasSearch()) {
+      List<Integer> groups =
+          router.zones().groupsWithPrefix(request.request().getSearch().getZonePrefix());
       new Sweep(request.request(), caller, groups, router::submit, searches, new SystemClock())
           .begin();
     } else {
@@ -102,7 +102,7 @@ final class NodeBackend implements Backend {
 
   @Override
   public int sequencerOf(String zone) {
-    return router.sequencerOf(Zones.groupOf(zone, groups));
+    return router.sequencerOf(router.zones().groupOf(zone));
   }
 
   @Override
@@ -145,7 +145,7 @@ final class NodeBackend implements Backend {
 
   @Override
   public CompletableFuture<Snapshot> backUp(int group, Optional<Bearer> bearer) {
-    HostedGroup hosted = group >= 0 && group < groups ? host.group(group) : null;
+    HostedGroup hosted = router.zones().hasGroup(group) ? host.group(group) : null;
     return hosted == null
         ? CompletableFuture.failedFuture(
             new IllegalStateException("This node has no replica of that group."))

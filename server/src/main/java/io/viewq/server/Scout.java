@@ -2,27 +2,30 @@ package io.viewq.server;
 
 import io.viewq.dispatch.Caller;
 import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Search;
 import io.viewq.protocol.wire.Sought;
+import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
+import java.util.function.Supplier;
 
 /** Looks for any data group that would answer this node's clients. It is for one thread. */
 final class Scout {
-  private final int groups;
+  private final Supplier<ZoneTable> zones;
   private final IntPredicate servesHere;
   private final BiConsumer<ValidRequest, Caller> router;
   private volatile OptionalInt found = OptionalInt.empty();
   private final AtomicBoolean hasAnswer = new AtomicBoolean();
   private int next;
 
-  Scout(int groups, IntPredicate servesHere, BiConsumer<ValidRequest, Caller> router) {
-    this.groups = groups;
+  Scout(
+      Supplier<ZoneTable> zones, IntPredicate servesHere, BiConsumer<ValidRequest, Caller> router) {
+    this.zones = zones;
     this.servesHere = servesHere;
     this.router = router;
   }
@@ -34,12 +37,16 @@ final class Scout {
 
   /** Reads from one more group: one that seems to serve here, or else each in turn. */
   void lookFurther() {
-    read(IntStream.range(0, groups).filter(servesHere).findFirst().orElseGet(this::takeNext));
+    read(
+        zones.get().groups().stream()
+            .filter(servesHere::test)
+            .findFirst()
+            .orElseGet(this::takeNext));
   }
 
   /** Reads from that many more groups, each in turn. */
   void lookFurther(int count) {
-    for (int i = 0; i < Math.min(count, groups); i++) {
+    for (int i = 0; i < Math.min(count, zones.get().groups().size()); i++) {
       read(takeNext());
     }
   }
@@ -57,9 +64,10 @@ final class Scout {
   }
 
   private int takeNext() {
-    int group = next;
-    next = (next + 1) % groups;
-    return group;
+    List<Integer> groups = zones.get().groups();
+    int place = next % groups.size();
+    next = place + 1;
+    return groups.get(place);
   }
 
   private final class Read implements Caller {

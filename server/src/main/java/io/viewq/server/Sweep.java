@@ -11,6 +11,8 @@ import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Search;
 import io.viewq.server.loop.Budget;
+import java.util.Collections;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -33,7 +35,7 @@ final class Sweep implements Caller {
 
   private final Request request;
   private final Caller caller;
-  private final int groups;
+  private final List<Integer> groups;
   private final BiConsumer<ValidRequest, Caller> router;
   private final Budget memory;
   private final Clock clock;
@@ -46,11 +48,16 @@ final class Sweep implements Caller {
   /** The part of that which is taken from the memory. */
   private volatile long heldBytes;
 
-  /** {@code memory} is for all pages that wait for another group. Without room, one ends early. */
+  /**
+   * Prepares a page.
+   *
+   * @param groups those to ask, in ascending order; at least one
+   * @param memory is for all pages that wait for another group. Without room, one ends early
+   */
   Sweep(
       Request request,
       Caller caller,
-      int groups,
+      List<Integer> groups,
       BiConsumer<ValidRequest, Caller> router,
       Budget memory,
       Clock clock) {
@@ -69,9 +76,10 @@ final class Sweep implements Caller {
 
   void begin() {
     Search search = request.getSearch();
-    Matcher cursor = CURSOR.matcher(search.hasAfter() ? search.getAfter() : "0");
-    group = cursor.matches() ? Integer.parseInt(cursor.group(1)) : groups;
-    if (group >= groups) {
+    Matcher cursor =
+        CURSOR.matcher(search.hasAfter() ? search.getAfter() : groups.getFirst().toString());
+    group = cursor.matches() ? Integer.parseInt(cursor.group(1)) : -1;
+    if (Collections.binarySearch(groups, group) < 0) {
       caller.reply(
           InvalidRequestException.invalid(
                   "`after` is not a cursor of this search. Pass the `next` of the previous page.")
@@ -114,9 +122,12 @@ final class Sweep implements Caller {
   }
 
   private void moveOn() {
-    if (++group == groups) {
+    if (group == groups.getLast()) {
       finish(page);
-    } else if (room() == 0 || clock.monotonicMillis() >= endMillis || !holdFound()) {
+      return;
+    }
+    group = groups.get(Collections.binarySearch(groups, group) + 1);
+    if (room() == 0 || clock.monotonicMillis() >= endMillis || !holdFound()) {
       finish(page.setNext(Integer.toString(group)));
     } else {
       ask(fromStart());

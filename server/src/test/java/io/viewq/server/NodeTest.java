@@ -32,6 +32,7 @@ import io.viewq.server.api.RecoveryOrder;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.ConfigException;
+import io.viewq.server.config.FirstSites;
 import io.viewq.server.config.MemoryPlan;
 import io.viewq.server.config.NodeConfig;
 import io.viewq.server.config.Origin;
@@ -626,7 +627,9 @@ class NodeTest {
     Files.delete(disks.resolve("first-home1").resolve(FoundingRecord.NAME));
     cluster =
         TestClusters.withOrigin(
-            cluster, new Origin.Founding(List.of(), restored, 0, /* mayHaveServed= */ true));
+            cluster,
+            new Origin.Founding(
+                List.of(), FirstSites.NONE, restored, 0, /* mayHaveServed= */ true));
 
     for (int slip = 0; slip < 2; slip++) {
       MappedWitness.delete(new Owner(cluster.name(), new NodeId(1)));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.dispatch.Caller;
 import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.server.relay.Refusals;
 import java.util.function.IntPredicate;
@@ -15,7 +16,7 @@ class RelayCheckTest {
   private IntPredicate serves = _ -> true;
   private int reads;
   private final RelayCheck check =
-      new RelayCheck(() -> false, new Scout(GROUPS, _ -> false, this::answer));
+      new RelayCheck(() -> false, new Scout(() -> ZoneTable.of(GROUPS), _ -> false, this::answer));
 
   @Test
   void aNodeThatReachesOneGroupBehindARunOfDeadOnesIsNotCutOff() {

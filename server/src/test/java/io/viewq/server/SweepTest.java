@@ -20,6 +20,7 @@ import io.viewq.server.security.Grant;
 import io.viewq.server.security.Role;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SweepTest {
@@ -108,7 +109,7 @@ class SweepTest {
     new Sweep(
             request,
             caller,
-            TASKS_BY_GROUP.length,
+            IntStream.range(0, TASKS_BY_GROUP.length).boxed().toList(),
             this::answer,
             memory,
             Clock.following(() -> nowMillis))

@@ -65,7 +65,7 @@ public final class CanStopCommand implements Callable<Integer> {
         HiddenNodes.requireNone(nodes, health);
       }
       Verdict verdict = new Verdict(isSafe, stopping, endangered, directory);
-      output.print(verdict, out -> print(out, verdict));
+      output.print(verdict, out -> print(out, verdict, health));
       return (isSafe ? ExitCode.OK : ExitCode.REFUSED).number();
     }
   }
@@ -113,13 +113,13 @@ public final class CanStopCommand implements Callable<Integer> {
         .equals(node.machine());
   }
 
-  private static void print(PrintWriter out, Verdict verdict) {
+  private static void print(PrintWriter out, Verdict verdict, Health health) {
     String nodes = String.join(", ", verdict.nodes());
     if (verdict.safe()) {
       out.printf("Yes: every group on %s serves, and would go on serving.%n", nodes);
     } else {
       out.printf("No: without %s, these groups would be left like this.%n%n", nodes);
-      HealthText.likeGroups(out, verdict.endangered(), verdict.endangeredDirectory());
+      HealthText.likeGroups(out, health, verdict.endangered(), verdict.endangeredDirectory());
     }
   }
 }

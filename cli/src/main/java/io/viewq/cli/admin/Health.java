@@ -2,22 +2,32 @@ package io.viewq.cli.admin;
 
 import static java.util.stream.Collectors.toMap;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.viewq.cli.admin.NodeReport.Replica;
+import io.viewq.protocol.Placements;
 import io.viewq.protocol.wire.ClusterMap;
+import io.viewq.protocol.wire.GroupPlacement;
 import io.viewq.protocol.wire.NodeAddress;
+import io.viewq.server.api.SiteSummary;
 import io.viewq.server.config.Address;
 import io.viewq.server.topology.Links;
 import io.viewq.server.topology.Majority;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.IntStream;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A cluster's condition, put together from its nodes' reports. It is also what --json prints. */
-record Health(String clusterId, List<Node> nodes, List<Group> groups, Group directory) {
+record Health(
+    String clusterId,
+    List<Node> nodes,
+    List<Group> groups,
+    Group directory,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<SiteSummary> sites) {
   /**
    * One node.
    *
@@ -91,13 +101,15 @@ record Health(String clusterId, List<Node> nodes, List<Group> groups, Group dire
   record Unready(String node, String reason) {}
 
   static Health of(ClusterMap map, List<NodeReport> reports, List<NodeReport> directory) {
+    Map<Integer, GroupPlacement> placements = Placements.all(map);
     return new Health(
         map.getClusterId(),
-        reports.stream().map(report -> node(map, report)).toList(),
-        IntStream.range(0, map.getGroupsCount())
-            .mapToObj(group -> group(group, rosterOf(group, map, reports)))
+        reports.stream().map(report -> node(placements.values(), report)).toList(),
+        placements.keySet().stream()
+            .map(group -> group(group, rosterOf(group, map, reports)))
             .toList(),
-        group(map.getGroupsCount(), directory));
+        group(map.getGroupsCount(), directory),
+        SiteSummary.allIn(map));
   }
 
   /**
@@ -105,7 +117,7 @@ record Health(String clusterId, List<Node> nodes, List<Group> groups, Group dire
    * stop. A roster that is too long only makes the group look weaker.
    */
   private static List<NodeReport> rosterOf(int group, ClusterMap map, List<NodeReport> reports) {
-    List<Integer> placed = map.getGroups(group).getReplicasList();
+    List<Integer> placed = Placements.of(map, group).getReplicasList();
     return reports.stream()
         .filter(
             node ->
@@ -132,7 +144,8 @@ record Health(String clusterId, List<Node> nodes, List<Group> groups, Group dire
                         it.arrivalObstacle()))
             .toList(),
         groups,
-        directory);
+        directory,
+        sites);
   }
 
   Links links() {
@@ -146,7 +159,8 @@ record Health(String clusterId, List<Node> nodes, List<Group> groups, Group dire
         clusterId,
         nodes,
         groups.stream().map(group -> group.withoutCutOff(links)).toList(),
-        directory.withoutCutOff(links));
+        directory.withoutCutOff(links),
+        sites);
   }
 
   /** Counts no node as ready, and so no zone's group as serving, for that reason. */
@@ -156,7 +170,8 @@ record Health(String clusterId, List<Node> nodes, List<Group> groups, Group dire
         clusterId,
         nodes.stream().map(Node::asNotReady).toList(),
         groups.stream().map(group -> group.without(reasons)).toList(),
-        directory);
+        directory,
+        sites);
   }
 
   /** Returns the names of the nodes that answered. */
@@ -164,14 +179,33 @@ record Health(String clusterId, List<Node> nodes, List<Group> groups, Group dire
     return nodes.stream().filter(Node::answered).map(Node::node).toList();
   }
 
+  /** Returns the group of that number, which may be the directory. */
+  Group groupNumbered(int number) {
+    return groups.stream().filter(it -> it.group() == number).findFirst().orElse(directory);
+  }
+
+  /** Returns the group's site, which is empty if it is shared. */
+  String siteOf(Group group) {
+    return siteWhere(site -> site.groups().contains(group.group()));
+  }
+
+  /** Returns the node's site, which is empty if the cluster has none. */
+  String siteOf(Node node) {
+    return siteWhere(site -> site.nodes().contains(node.node()));
+  }
+
+  private String siteWhere(Predicate<SiteSummary> test) {
+    return sites.stream().filter(test).map(SiteSummary::site).findFirst().orElse("");
+  }
+
   List<Group> waiting() {
     return groups.stream().filter(group -> !group.serves()).toList();
   }
 
-  private static Node node(ClusterMap map, NodeReport report) {
+  private static Node node(Collection<GroupPlacement> placements, NodeReport report) {
     NodeAddress address = report.address();
     long placed =
-        map.getGroupsList().stream()
+        placements.stream()
             .filter(group -> group.getReplicasList().contains(address.getNumber()))
             .count();
     long ready = report.replicas().stream().filter(Replica::ready).count();

@@ -4,15 +4,19 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toSet;
 
 import io.viewq.cli.admin.Health.Group;
 import io.viewq.cli.admin.Health.Unready;
 import io.viewq.cli.text.Table;
 import io.viewq.cli.text.Terminal;
+import io.viewq.server.api.SiteSummary;
 import java.io.PrintWriter;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Prints a cluster's condition for people. */
@@ -23,14 +27,15 @@ final class HealthText {
           + " with their data; or, if that is lost, run 'viewq cluster recover'";
 
   private static final String DIRECTORY = "directory";
+  private static final String SITE = "SITE";
 
-  private record Condition(boolean serves, int canLose, String reasons) {
-    Condition(Group group) {
-      this(group.serves(), group.canLose(), HealthText.reasons(group));
+  private record Condition(String site, boolean serves, int canLose, String reasons) {
+    Condition(Group group, Health health) {
+      this(health.siteOf(group), group.serves(), group.canLose(), HealthText.reasons(group));
     }
 
     void addTo(Table table, String groups) {
-      table.row(groups, serves ? "serving" : "waiting", canLose, reasons);
+      table.row(groups, site, serves ? "serving" : "waiting", canLose, reasons);
     }
   }
 
@@ -45,6 +50,9 @@ final class HealthText {
                 .formatted(groups, canLose, canLose == 1 ? "failure" : "failures")
             : "%d of %d groups are not serving".formatted(health.waiting().size(), groups);
     out.println(Terminal.escape("Cluster " + health.clusterId() + ": " + verdict + "."));
+    if (!health.sites().isEmpty() && !health.waiting().isEmpty()) {
+      sitesInTrouble(out, health);
+    }
     String low =
         health.nodes().stream()
             .filter(Health.Node::diskLow)
@@ -59,29 +67,51 @@ final class HealthText {
         .forEach(why -> out.println(Terminal.escape(why) + "."));
   }
 
+  /** A command that is run from a site cannot tell another that is down from a broken link. */
+  private static void sitesInTrouble(PrintWriter out, Health health) {
+    Set<String> troubled = health.waiting().stream().map(health::siteOf).collect(toSet());
+    Set<String> running = Set.copyOf(health.running());
+    health.sites().stream()
+        .collect(
+            groupingBy(
+                site -> {
+                  if (!troubled.contains(site.site())) {
+                    return "Serving all their zones";
+                  }
+                  return site.nodes().stream().anyMatch(running::contains)
+                      ? "Not serving some zones"
+                      : "Down, or cut off from here and serving by themselves";
+                },
+                TreeMap::new,
+                mapping(SiteSummary::site, joining(", "))))
+        .forEach((state, sites) -> out.println(Terminal.escape(state + ": " + sites + ".")));
+  }
+
   static void nodes(PrintWriter out, Health health) {
-    Table table = new Table("NODE", "ADDRESS", "STATE", "READY", "SEQUENCES");
+    Table table = new Table("NODE", "ADDRESS", SITE, "STATE", "READY", "SEQUENCES");
     for (Health.Node node : health.nodes()) {
       table.row(
           node.node(),
           node.address(),
+          health.siteOf(node),
           node.state(),
           node.ready() + "/" + node.replicas(),
           node.sequences());
     }
-    table.print(out);
+    table.withoutEmpty(SITE).print(out);
   }
 
   static void eachGroup(PrintWriter out, Health health) {
-    Table table = new Table("GROUP", "SEQUENCER", "READY", "CAN-LOSE", "NOT-READY");
-    health.groups().forEach(group -> addRow(table, group.group(), group));
-    addRow(table, DIRECTORY, health.directory());
-    table.print(out);
+    Table table = new Table("GROUP", SITE, "SEQUENCER", "READY", "CAN-LOSE", "NOT-READY");
+    health.groups().forEach(group -> addRow(table, group.group(), health.siteOf(group), group));
+    addRow(table, DIRECTORY, "", health.directory());
+    table.withoutEmpty(SITE).print(out);
   }
 
-  private static void addRow(Table table, Object name, Group group) {
+  private static void addRow(Table table, Object name, String site, Group group) {
     table.row(
         name,
+        site,
         Objects.requireNonNullElse(group.sequencer(), ""),
         String.join(",", group.ready()),
         group.canLose(),
@@ -89,19 +119,24 @@ final class HealthText {
   }
 
   /** Prints one row for all the groups that are in the same condition. */
-  static void likeGroups(PrintWriter out, List<Group> groups) {
-    likeGroups(out, groups, null);
+  static void likeGroups(PrintWriter out, Health health, List<Group> groups) {
+    likeGroups(out, health, groups, null);
   }
 
-  static void likeGroups(PrintWriter out, List<Group> groups, @Nullable Group directory) {
-    Table table = new Table("GROUPS", "STATE", "CAN-LOSE", "NOT-READY");
+  static void likeGroups(
+      PrintWriter out, Health health, List<Group> groups, @Nullable Group directory) {
+    Table table = new Table("GROUPS", SITE, "STATE", "CAN-LOSE", "NOT-READY");
     groups.stream()
-        .collect(groupingBy(Condition::new, LinkedHashMap::new, mapping(Group::group, toList())))
+        .collect(
+            groupingBy(
+                group -> new Condition(group, health),
+                LinkedHashMap::new,
+                mapping(Group::group, toList())))
         .forEach((condition, numbers) -> condition.addTo(table, Terminal.ranges(numbers)));
     if (directory != null) {
-      new Condition(directory).addTo(table, DIRECTORY);
+      new Condition(directory, health).addTo(table, DIRECTORY);
     }
-    table.print(out);
+    table.withoutEmpty(SITE).print(out);
   }
 
   private static String reasons(Group group) {

@@ -3,6 +3,7 @@ package io.viewq.cli.admin;
 import static java.util.Objects.requireNonNullElse;
 
 import io.viewq.cli.CommandException;
+import io.viewq.server.api.SiteSummary;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -16,6 +17,7 @@ record Overview(
     List<Finding> nodes,
     List<Health.Group> groups,
     Health.Group directory,
+    @Nullable List<SiteSummary> sites,
     List<Timeline.Event> events) {
   private static final Duration POLL = Duration.ofMillis(500);
 
@@ -49,7 +51,12 @@ record Overview(
 
   /** Returns the cluster's condition as the surveying node sees it. */
   Health asHealth() {
-    return new Health(clusterId, nodes.stream().map(this::healthOf).toList(), groups, directory);
+    return new Health(
+        clusterId,
+        nodes.stream().map(this::healthOf).toList(),
+        groups,
+        directory,
+        requireNonNullElse(sites, List.of()));
   }
 
   private static Overview look(Nodes nodes, Duration timeout) {

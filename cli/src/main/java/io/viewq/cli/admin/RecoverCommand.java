@@ -82,7 +82,7 @@ public final class RecoverCommand implements Callable<Integer> {
                 words.println("Every zone's group serves, so there is nothing to recover." + hint));
         return ExitCode.OK.number();
       }
-      HealthText.likeGroups(out, health.waiting());
+      HealthText.likeGroups(out, health, health.waiting());
       if (plan.steps().isEmpty()) {
         throw new CommandException(ExitCode.UNAVAILABLE, noMajority(plan, health));
       }
@@ -99,7 +99,7 @@ public final class RecoverCommand implements Callable<Integer> {
       if (recovered.waiting().isEmpty() && plan.isDone(recovered)) {
         return ExitCode.OK.number();
       }
-      HealthText.likeGroups(out, recovered.waiting(), recovered.directory());
+      HealthText.likeGroups(out, recovered, recovered.waiting(), recovered.directory());
       throw new CommandException(
           ExitCode.UNAVAILABLE, whyUnfinished(plan, recovered, recovery.refusals()));
     }

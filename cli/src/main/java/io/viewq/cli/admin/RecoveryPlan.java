@@ -47,8 +47,7 @@ record RecoveryPlan(Health health, List<Step> steps, List<NodeId> displaced) {
     }
 
     boolean servesIn(Health health) {
-      boolean isDirectory = group == health.directory().group();
-      return (isDirectory ? health.directory() : health.groups().get(group)).serves();
+      return health.groupNumbered(group).serves();
     }
 
     /**

@@ -53,7 +53,7 @@ public final class StatusCommand implements Callable<Integer> {
     if (eachGroup) {
       HealthText.eachGroup(out, health);
     } else {
-      HealthText.likeGroups(out, health.groups(), health.directory());
+      HealthText.likeGroups(out, health, health.groups(), health.directory());
     }
   }
 }

@@ -7,7 +7,8 @@ import io.viewq.cli.ExitCode;
 import io.viewq.cli.text.Output;
 import io.viewq.cli.text.Table;
 import io.viewq.cli.text.Terminal;
-import io.viewq.protocol.Zones;
+import io.viewq.protocol.Placements;
+import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.wire.ClusterMap;
 import java.time.Duration;
 import java.time.Instant;
@@ -71,8 +72,8 @@ public final class ViewsCommand implements Callable<Integer> {
       throw usage("--timeout must be longer than 0");
     }
     try (Nodes nodes = Nodes.of(cluster.reach(output))) {
-      int groups = nodes.map().getGroupsCount();
-      Optional<Integer> chosen = group.or(() -> zone.map(name -> Zones.groupOf(name, groups)));
+      ZoneTable zones = ZoneTable.of(nodes.map());
+      Optional<Integer> chosen = group.or(() -> zone.map(zones::groupOf));
       if (chosen.isPresent()) {
         printHistory(nodes, chosen.get());
       } else {
@@ -97,13 +98,15 @@ public final class ViewsCommand implements Callable<Integer> {
   /** Replicas list the same views, but one that is cut off lacks the latest. */
   private void printHistory(Nodes nodes, int number) {
     ClusterMap map = nodes.map();
-    if (number < 0 || number >= map.getGroupsCount()) {
-      throw usage("the cluster's groups are 0 to " + (map.getGroupsCount() - 1));
+    ZoneTable zones = ZoneTable.of(map);
+    if (!zones.hasGroup(number)) {
+      throw usage(
+          "the cluster's groups are " + Terminal.ranges(zones.groups()).replace("-", " to "));
     }
     History history =
         Collections.max(
             nodes.ask(
-                map.getGroups(number).getReplicasList(),
+                Placements.of(map, number).getReplicasList(),
                 "/v1/node/groups/" + number,
                 History.class,
                 Nodes.TIMEOUT),

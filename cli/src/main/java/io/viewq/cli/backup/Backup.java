@@ -50,7 +50,7 @@ record Backup(Sums sums, Manifest manifest) implements BackupSource {
 
   @Override
   public Frozen frozen(int group) {
-    return manifest.groups().get(group);
+    return manifest.group(group);
   }
 
   @Override

@@ -6,6 +6,8 @@ import io.viewq.cli.ExitCode;
 import io.viewq.cli.FileErrors;
 import io.viewq.cli.text.Output;
 import io.viewq.cli.text.Parting;
+import io.viewq.protocol.Placements;
+import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.NodeAddress;
 import io.viewq.server.backup.Frozen;
@@ -19,7 +21,6 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -91,11 +92,8 @@ public final class BackupCommand implements Callable<Integer> {
                 "no backup was written; delete " + draft.directory())) {
       List<Frozen> groups =
           Parallel.map(
-              IntStream.range(0, map.getGroupsCount()).boxed().toList(),
-              group -> download.copy(group, draft.directory()));
-      draft.publish(
-          new Manifest(
-              Manifest.VERSION, map.getClusterId(), began, map.getKeepFinishedMs(), groups));
+              ZoneTable.of(map).groups(), group -> download.copy(group, draft.directory()));
+      draft.publish(Manifest.of(map, began, groups));
     }
     Backup.Summary written = Backup.open(target).summary();
     output.print(written, out -> out.printf("Wrote %s: %s.%n", target, written.inWords()));
@@ -107,7 +105,7 @@ public final class BackupCommand implements Callable<Integer> {
     if (reached.tunnel().isEmpty()) {
       return map;
     }
-    if (!map.getGroupsList().stream()
+    if (!Placements.all(map).values().stream()
         .allMatch(it -> it.getReplicasList().contains(map.getNode()))) {
       reached.requireNoTunnel("That node has no replica of some groups");
     }

@@ -6,6 +6,7 @@ import io.viewq.cli.CommandException;
 import io.viewq.cli.ExitCode;
 import io.viewq.cli.text.Json;
 import io.viewq.fleet.link.Credentials;
+import io.viewq.protocol.Placements;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.GroupPlacement;
 import io.viewq.protocol.wire.NodeAddress;
@@ -118,7 +119,7 @@ final class Download implements AutoCloseable {
 
   /** Followers come first, in turn. The sequencer is busier, and a silent node costs a timeout. */
   private List<NodeAddress> sourcesOf(int group, ClusterMap map) {
-    GroupPlacement placement = map.getGroups(group);
+    GroupPlacement placement = Placements.of(map, group);
     List<Integer> replicas = new ArrayList<>(placement.getReplicasList());
     int sequencer = placement.getSequencer() == 0 ? replicas.getFirst() : placement.getSequencer();
     Set<Integer> failed = Set.copyOf(failedNodes);
@@ -133,7 +134,9 @@ final class Download implements AutoCloseable {
   private Frozen copy(int group, Address node, Path directory)
       throws IOException, InterruptedException, NodeFailure {
     try (GroupFile file = new GroupFile(directory, group)) {
-      JsonNode begun = Json.MAPPER.readTree(post(node, "/v1/node/backup/" + group).body());
+      // The nodes of earlier releases, which have no sites, would refuse the field.
+      String ask = newest.getSitesCount() == 0 ? "{}" : "{\"sites\": true}";
+      JsonNode begun = Json.MAPPER.readTree(post(node, "/v1/node/backup/" + group, ask).body());
       Frozen frozen = Json.MAPPER.treeToValue(begun, Frozen.class);
       // A node of an earlier release sends no checksum.
       if (frozen.group() != group
@@ -144,7 +147,7 @@ final class Download implements AutoCloseable {
       SnapshotCheck check = frozen.chunkCheck();
       String cursor = begun.path("next").asString("");
       while (true) {
-        HttpResponse<byte[]> chunk = post(node, "/v1/node/chunks/" + cursor);
+        HttpResponse<byte[]> chunk = post(node, "/v1/node/chunks/" + cursor, "{}");
         file.add(chunk.body());
         if (chunk.body().length == 0) {
           check.end();
@@ -158,13 +161,13 @@ final class Download implements AutoCloseable {
     }
   }
 
-  private HttpResponse<byte[]> post(Address node, String path)
+  private HttpResponse<byte[]> post(Address node, String path, String body)
       throws InterruptedException, NodeFailure {
     HttpRequest request =
         credentials
             .request(node, path)
             .header("Content-Type", "application/json")
-            .POST(BodyPublishers.ofString("{}"))
+            .POST(BodyPublishers.ofString(body))
             .build();
     HttpResponse<byte[]> response;
     try {

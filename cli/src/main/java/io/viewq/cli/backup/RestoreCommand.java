@@ -161,11 +161,18 @@ public final class RestoreCommand implements Callable<Integer> {
           "%s was added to a running cluster, and gets its groups from that. %s"
               .formatted(directory, remedy));
     }
-    if (cluster.groups() != manifest.groups().size()
+    if (!manifest.hasGroupsOf(cluster)
         || cluster.keepFinished().toMillis() != manifest.keepFinishedMs()) {
       throw usage(
-          "the cluster of %s does not fit the backup: it has %s. %s"
-              .formatted(directory, cluster.replicatedSettings(), remedy));
+          "the cluster of %s does not fit the backup: it has %s%s. %s"
+              .formatted(
+                  directory,
+                  cluster.replicatedSettings(),
+                  cluster.firstSites().isEmpty()
+                      ? ""
+                      : ", and the sites "
+                          + String.join(", ", cluster.firstSites().sizes().keySet()),
+                  remedy));
     }
     if (!cluster.isRestored()) {
       throw usage(

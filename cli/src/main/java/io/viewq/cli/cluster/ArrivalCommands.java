@@ -114,6 +114,12 @@ final class ArrivalCommands {
         description = "The rack of each, if the cluster has racks.")
     private List<String> racks = List.of();
 
+    @Option(
+        names = "--site",
+        paramLabel = "NAME",
+        description = "The site of all of them, if the cluster has sites.")
+    private String site = "";
+
     @Override
     List<Address> addresses() {
       return nodes.stream().map(Address::parse).toList();
@@ -128,7 +134,9 @@ final class ArrivalCommands {
       return new Change.Add(
           IntStream.range(0, nodes.size())
               .mapToObj(
-                  i -> new Change.Newcomer(addresses.get(i), racks.isEmpty() ? "" : racks.get(i)))
+                  i ->
+                      new Change.Newcomer(
+                          addresses.get(i), racks.isEmpty() ? "" : racks.get(i), site))
               .toList());
     }
   }
@@ -144,7 +152,7 @@ final class ArrivalCommands {
     @Parameters(
         index = "1",
         paramLabel = "HOST:PORT",
-        description = "The new one, in the same rack. It may have a dead node's address.")
+        description = "The new one, in the same rack and site. It may have a dead node's address.")
     private String address;
 
     @Override

@@ -1,5 +1,6 @@
 package io.viewq.cli.cluster;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.viewq.cli.text.Terminal;
 import io.viewq.group.NodeId;
 import io.viewq.server.topology.Member;
@@ -19,6 +20,7 @@ record Layout(long version, boolean settled, int movesLeft, List<Node> nodes) {
       String node,
       String address,
       String rack,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) String site,
       String state,
       long replicas,
       long target,
@@ -33,13 +35,14 @@ record Layout(long version, boolean settled, int movesLeft, List<Node> nodes) {
   }
 
   private static Node node(Topology map, Member member) {
-    List<Placement> groups = map.groups().subList(0, map.groups().size() - 1);
+    List<Placement> groups = map.dataGroups().mapToObj(map::group).toList();
     NodeId node = member.node();
     boolean isDrained = member.state() == Member.State.DRAINING && map.groupsOf(node).isEmpty();
     return new Node(
         node.toString(),
         member.address().toString(),
         member.rack(),
+        member.site(),
         isDrained ? "drained" : Terminal.word(member.state()),
         groups.stream().filter(group -> group.replicas().contains(node)).count(),
         groups.stream().filter(group -> group.target().contains(node)).count(),

@@ -93,8 +93,6 @@ final class MapCommands {
   }
 
   static List<Member> keepers(Topology map) {
-    return map.groups().getLast().replicas().stream()
-        .flatMap(node -> map.find(node).stream())
-        .toList();
+    return map.directoryReplicas().stream().flatMap(node -> map.find(node).stream()).toList();
   }
 }

@@ -36,18 +36,19 @@ final class MapText {
 
   static void nodes(PrintWriter out, Topology map) {
     Table table =
-        new Table("NODE", "ADDRESS", "RACK", "STATE", "REPLICAS", "TARGET", "TO-SEQUENCE");
+        new Table("NODE", "ADDRESS", "SITE", "RACK", "STATE", "REPLICAS", "TARGET", "TO-SEQUENCE");
     for (Layout.Node node : Layout.of(map).nodes()) {
       table.row(
           node.node(),
           node.address(),
+          node.site(),
           node.rack(),
           node.state(),
           node.replicas(),
           node.target(),
           node.toSequence());
     }
-    table.print(out);
+    table.withoutEmpty("SITE").print(out);
   }
 
   static void moves(PrintWriter out, Topology map) {
@@ -58,7 +59,7 @@ final class MapText {
       if (!group.assignment().isSettled()) {
         isAnyMoving = true;
         table.row(
-            number == map.groups().size() - 1 ? "directory" : number,
+            number == map.directory() ? "directory" : number,
             list(group.departing()),
             list(group.arriving()),
             step(group));

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 /** Aligned columns, whose cells are escaped. An empty cell is shown as a dash. */
 public final class Table {
   private static final int GAP = 2;
+  private static final String EMPTY = "-";
 
   /** The padding would hide it, and two different names would look alike. */
   private static final Pattern OUTER_SPACE = Pattern.compile("^ | $");
@@ -24,6 +25,17 @@ public final class Table {
 
   public Table row(Object... cells) {
     rows.add(Stream.of(cells).map(Table::textOf).toList());
+    return this;
+  }
+
+  /** Drops the column with that heading if no row has anything in it. */
+  public Table withoutEmpty(String heading) {
+    int column = rows.getFirst().indexOf(heading);
+    if (rows.stream().skip(1).allMatch(row -> row.get(column).equals(EMPTY))) {
+      rows.replaceAll(
+          row ->
+              Stream.concat(row.stream().limit(column), row.stream().skip(column + 1L)).toList());
+    }
     return this;
   }
 
@@ -50,7 +62,7 @@ public final class Table {
           case Boolean flag -> flag ? "yes" : "no";
           default -> OUTER_SPACE.matcher(Terminal.escape(cell.toString())).replaceAll("\\\\u0020");
         };
-    return text.isEmpty() ? "-" : text;
+    return text.isEmpty() ? EMPTY : text;
   }
 
   private static int width(String cell) {

@@ -1,12 +1,16 @@
 package io.viewq.client.engine;
 
+import io.viewq.protocol.Placements;
+import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.Zones;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.DescribeCluster;
 import io.viewq.protocol.wire.GroupPlacement;
 import io.viewq.protocol.wire.NodeAddress;
 import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Site;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +22,7 @@ final class KnownMap {
   static final int UNKNOWN = -1;
 
   private ClusterMap map = ClusterMap.getDefaultInstance();
+  private ZoneTable zones = ZoneTable.of(0);
   private String firstZone = "";
   private boolean needsWhole;
 
@@ -53,6 +58,7 @@ final class KnownMap {
       return false;
     }
     map = received;
+    zones = ZoneTable.of(received);
     return true;
   }
 
@@ -67,7 +73,10 @@ final class KnownMap {
   /** Returns the zone's group, or {@link #UNKNOWN} unless its placement is here. */
   int groupOf(String zone) {
     if (!map.hasExcerpt()) {
-      return map.getGroupsCount() == 0 ? UNKNOWN : Zones.groupOf(zone, map.getGroupsCount());
+      return map.getGroupsCount() == 0 ? UNKNOWN : zones.groupOf(zone);
+    }
+    if (!map.getExcerpt().getZone().isEmpty()) {
+      return map.getExcerpt().getZone().equals(zone) ? map.getExcerpt().getZoneGroup() : UNKNOWN;
     }
     int group = Zones.groupOf(zone, map.getExcerpt().getGroupCount());
     return group == map.getExcerpt().getGroup() ? group : UNKNOWN;
@@ -75,15 +84,21 @@ final class KnownMap {
 
   /** Takes what {@link #groupOf} returned. */
   GroupPlacement placementOf(int group) {
-    return map.getGroups(map.hasExcerpt() ? 0 : group);
+    return map.hasExcerpt() ? map.getGroups(0) : Placements.of(map, group);
   }
 
-  List<NodeAddress> nodes() {
-    return map.getNodesList();
+  /** Returns the nodes of the site that the map came from, since others may be out of reach. */
+  List<Integer> nearbyNodes() {
+    for (Site site : map.getSitesList()) {
+      if (site.getNodesList().contains(map.getNode())) {
+        return site.getNodesList();
+      }
+    }
+    return map.getNodesList().stream().map(NodeAddress::getNumber).collect(Collectors.toList());
   }
 
   @Nullable Address addressOf(int node) {
-    for (NodeAddress address : nodes()) {
+    for (NodeAddress address : map.getNodesList()) {
       if (address.getNumber() == node) {
         return new Address(address.getHost(), address.getPort());
       }

@@ -5,7 +5,6 @@ import static java.util.Comparator.comparingLong;
 import io.viewq.client.io.EventLoop;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.GroupPlacement;
-import io.viewq.protocol.wire.NodeAddress;
 import io.viewq.protocol.wire.Request;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -133,9 +132,9 @@ final class Router {
   /** In time a cluster may replace every node that this client was given, so a few more follow. */
   private void renewSeeds() {
     seeds.subList(givenSeeds, seeds.size()).clear();
-    List<NodeAddress> nodes = map.nodes();
+    List<Integer> nodes = map.nearbyNodes();
     for (int i = 0; i < Math.min(SPARE_SEEDS, nodes.size()); i++) {
-      Link link = linkTo(nodes.get((lot + i) % nodes.size()).getNumber());
+      Link link = linkTo(nodes.get((lot + i) % nodes.size()));
       if (link != null && !seeds.contains(link)) {
         seeds.add(link);
       }

@@ -7,6 +7,7 @@ import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.DescribeCluster;
 import io.viewq.protocol.wire.Excerpt;
 import io.viewq.protocol.wire.GroupPlacement;
+import io.viewq.protocol.wire.Site;
 import java.util.Collections;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -46,6 +47,35 @@ class KnownMapTest {
             .build());
     assertThat(map.take(excerpt(6))).as("a late answer to the earlier question").isFalse();
     assertThat(map.groupOf("yard")).isEqualTo(Zones.groupOf("yard", GROUPS));
+  }
+
+  @Test
+  void anExcerptOfAClusterWithSitesHoldsForItsOwnZoneAlone() {
+    Excerpt one = Excerpt.newBuilder().setGroupCount(1).setZone("dock").setZoneGroup(9).build();
+
+    map.take(excerpt(6).toBuilder().setExcerpt(one).build());
+
+    assertThat(map.groupOf("dock")).isEqualTo(9);
+    assertThat(map.groupOf("yard")).isEqualTo(KnownMap.UNKNOWN);
+  }
+
+  @Test
+  void aSitesZoneIsOnItsNodesAndOnlyTheAnsweringSiteIsNearby() {
+    map.use("yard");
+
+    map.take(
+        ClusterMap.newBuilder()
+            .setVersion(6)
+            .setNode(7)
+            .addGroups(GroupPlacement.newBuilder().addReplicas(1))
+            .addSites(Site.newBuilder().setName("a").addNodes(1).setFirstGroup(2))
+            .addSites(
+                Site.newBuilder().setName("b").addNodes(7).setFirstGroup(2).addGroups(PLACEMENT))
+            .build());
+
+    assertThat(map.placementOf(map.groupOf("b-dock"))).isEqualTo(PLACEMENT);
+    assertThat(map.groupOf("yard")).isZero();
+    assertThat(map.nearbyNodes()).containsExactly(7);
   }
 
   private static ClusterMap excerpt(long version) {

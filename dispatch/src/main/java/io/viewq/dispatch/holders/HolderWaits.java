@@ -4,12 +4,13 @@ import io.viewq.group.Clock;
 import io.viewq.group.NodeId;
 import io.viewq.group.detector.WaitReports;
 import io.viewq.group.detector.Waits;
-import io.viewq.protocol.Zones;
+import io.viewq.protocol.ZoneTable;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +50,7 @@ public final class HolderWaits implements WaitReports {
   }
 
   private final Clock clock;
-  private final int groups;
+  private final Supplier<ZoneTable> zones;
   private final List<Intake> intakes = new CopyOnWriteArrayList<>();
 
   /** When a holder's command was last refused here, by group. */
@@ -61,9 +62,9 @@ public final class HolderWaits implements WaitReports {
   /** From nodes that pass requests on to this one, which need not be the sequencer's neighbours. */
   private final Map<Object, Report> relayed = new ConcurrentHashMap<>();
 
-  public HolderWaits(Clock clock, int groups) {
+  public HolderWaits(Clock clock, Supplier<ZoneTable> zones) {
     this.clock = clock;
-    this.groups = groups;
+    this.zones = zones;
   }
 
   /** Adds a thread that reads requests. It must report its progress from now on. */
@@ -155,6 +156,6 @@ public final class HolderWaits implements WaitReports {
   }
 
   int groupOf(String zone) {
-    return Zones.groupOf(zone, groups);
+    return zones.get().groupOf(zone);
   }
 }

@@ -7,6 +7,7 @@ import io.viewq.group.Clock;
 import io.viewq.group.NodeId;
 import io.viewq.group.detector.Waits;
 import io.viewq.protocol.Replies;
+import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.Zones;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.ErrorCode;
@@ -44,9 +45,9 @@ class HolderWaitsTest {
   private boolean isReading = true;
   private boolean isHeard = true;
   private final Clock clock = Clock.following(() -> nowMillis);
-  private final HolderWaits node = new HolderWaits(clock, GROUPS);
+  private final HolderWaits node = new HolderWaits(clock, () -> ZoneTable.of(GROUPS));
   private final Intake intake = node.newIntake();
-  private final HolderWaits sequencer = new HolderWaits(clock, GROUPS);
+  private final HolderWaits sequencer = new HolderWaits(clock, () -> ZoneTable.of(GROUPS));
 
   @Test
   void aCommandUnderWayDelaysItsOwnGroupByItsAgeUntilItIsAnswered() {
@@ -127,7 +128,7 @@ class HolderWaitsTest {
 
   @Test
   void theWaitsOfANodeThatPassesRequestsOnReachTheSequencerThroughItsReplica() {
-    HolderWaits relay = new HolderWaits(clock, GROUPS);
+    HolderWaits relay = new HolderWaits(clock, () -> ZoneTable.of(GROUPS));
     relay.refused(ZONE);
 
     node.heardOverRelay(new NodeId(9), relay.ofClients());

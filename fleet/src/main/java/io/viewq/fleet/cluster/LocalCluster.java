@@ -6,7 +6,6 @@ import io.viewq.client.ViewqClient;
 import io.viewq.fleet.FleetException;
 import io.viewq.fleet.link.Credentials;
 import io.viewq.group.NodeId;
-import io.viewq.protocol.Zones;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.ClusterDirectory;
@@ -16,6 +15,7 @@ import io.viewq.server.directory.FoundingPermit;
 import io.viewq.server.directory.MapSeed;
 import io.viewq.server.security.Certificates;
 import io.viewq.server.security.SecureDirectory;
+import io.viewq.server.topology.KnownZones;
 import io.viewq.server.topology.Topology;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -86,6 +86,7 @@ public final class LocalCluster implements AutoCloseable {
   private final Credentials credentials;
   private final Inspector inspector;
   private final Reshaper reshaper;
+  private final KnownZones zones;
   private boolean closed;
 
   private LocalCluster(Launcher launcher, Path directory, Tenure tenure) throws IOException {
@@ -96,7 +97,9 @@ public final class LocalCluster implements AutoCloseable {
       adopt(directory.resolve(node.toString()));
     }
 
-    reshaper = new Reshaper(this, directory, Topology.of(config()));
+    Topology first = Topology.of(config());
+    reshaper = new Reshaper(this, directory, first);
+    zones = new KnownZones(config().groups(), () -> first);
     credentials = config().isSecure() ? Credentials.ofOperator(directory) : Credentials.NONE;
     inspector = new Inspector(addresses(), credentials);
     Runtime.getRuntime().addShutdownHook(new Thread(this::close, "cluster-cleanup"));
@@ -312,7 +315,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   public int groupOf(String zone) {
-    return Zones.groupOf(zone, config().groups());
+    return zones.get().groupOf(zone);
   }
 
   public LocalNode sequencerOf(String zone) throws IOException, InterruptedException {

@@ -9,6 +9,7 @@ import io.viewq.group.Snapshot;
 import io.viewq.group.Status;
 import io.viewq.group.View;
 import io.viewq.group.log.Mark;
+import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.server.SystemClock;
@@ -50,7 +51,7 @@ public interface Backend {
 
   /** Returns where the ports report the holders' commands that they have yet to answer. */
   default HolderWaits holderWaits() {
-    return new HolderWaits(new SystemClock(), 1);
+    return new HolderWaits(new SystemClock(), () -> ZoneTable.of(1));
   }
 
   /** Returns the nodes and the placement of groups, with the sequencers known here. */

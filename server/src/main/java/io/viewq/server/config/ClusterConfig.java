@@ -17,12 +17,15 @@ import java.util.stream.IntStream;
  *
  * @param id drawn at random when the cluster is created
  * @param nodes their addresses when this was written; the cluster's map has the present ones
+ * @param groups how many are shared, and have the zones of no site
+ * @param siteGroups how many each site has; 0 if the cluster has no sites
  * @param replicas of each group
  */
 public record ClusterConfig(
     long id,
     List<Address> nodes,
     int groups,
+    int siteGroups,
     int replicas,
     Duration retryWindow,
     Duration keepFinished,
@@ -51,6 +54,19 @@ public record ClusterConfig(
         new Origin.Founding(List.of()));
   }
 
+  /** Describes a cluster without sites. */
+  public ClusterConfig(
+      long id,
+      List<Address> nodes,
+      int groups,
+      int replicas,
+      Duration retryWindow,
+      Duration keepFinished,
+      Protection protection,
+      Origin origin) {
+    this(id, nodes, groups, 0, replicas, retryWindow, keepFinished, protection, origin);
+  }
+
   public ClusterConfig {
     nodes = List.copyOf(nodes);
     checkAddresses(nodes, protection);
@@ -65,6 +81,9 @@ public record ClusterConfig(
       throw new ConfigException(
           "replicas is %d, which needs as many nodes, but there are %d"
               .formatted(replicas, nodes.size()));
+    }
+    if (origin instanceof Origin.Founding founding) {
+      founding.sites().check(nodes.size(), groups, siteGroups, replicas);
     }
     if (!retryWindow.isPositive()) {
       throw new ConfigException("retry_window must be longer than 0");
@@ -121,7 +140,7 @@ public record ClusterConfig(
     return origin instanceof Origin.Founding founding && founding.mayHaveServed();
   }
 
-  /** Returns the number of the directory group, which follows those of the data groups. */
+  /** Returns the number of the directory group, which follows those of the shared groups. */
   public int directory() {
     return groups;
   }
@@ -142,17 +161,29 @@ public record ClusterConfig(
 
   /** Returns the node's rack, or nothing if it has none or that is not known here. */
   public String rackOf(NodeId node) {
-    return origin instanceof Origin.Founding(List<String> racks, _, _, _) && !racks.isEmpty()
+    return origin instanceof Origin.Founding(List<String> racks, _, _, _, _) && !racks.isEmpty()
         ? racks.get(node.number() - 1)
         : "";
+  }
+
+  /** Returns the sites of the first nodes, or none if this node was added. */
+  public FirstSites firstSites() {
+    return origin instanceof Origin.Founding founding ? founding.sites() : FirstSites.NONE;
+  }
+
+  /** Returns of how many groups one node can have replicas: the shared ones, and its site's. */
+  public int mostGroupsOnANode() {
+    return groups + siteGroups;
   }
 
   /** Describes the settings that decide what replicas compute. Nodes must agree in them. */
   public String replicatedSettings() {
     return String.format(
         Locale.ROOT,
-        "%d groups, %d replicas, retry window %s, keep finished %s",
-        groups,
+        "%s, %d replicas, retry window %s, keep finished %s",
+        siteGroups == 0
+            ? groups + " groups"
+            : groups + " shared groups and " + siteGroups + " for each site",
         replicas,
         Durations.format(retryWindow),
         Durations.format(keepFinished));
@@ -160,7 +191,7 @@ public record ClusterConfig(
 
   private static void checkOrigin(Origin origin, int nodes) {
     switch (origin) {
-      case Origin.Founding(List<String> racks, _, _, _) -> {
+      case Origin.Founding(List<String> racks, _, _, _, _) -> {
         if (!racks.isEmpty() && racks.size() != nodes) {
           throw new ConfigException(
               "racks has %d entries, but needs one for each of the %d nodes"

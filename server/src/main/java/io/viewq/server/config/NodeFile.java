@@ -39,6 +39,7 @@ public final class NodeFile {
       int node,
       String clusterId,
       int groups,
+      int siteGroups,
       int replicas,
       String retryWindow,
       String keepFinished,
@@ -48,16 +49,18 @@ public final class NodeFile {
       long created,
       List<String> nodes,
       List<String> racks,
+      List<String> sites,
       List<Integer> numbers,
       int founder,
       String founderAddress) {
     Origin origin(boolean mayHaveServed) {
-      if (!numbers.isEmpty() && !racks.isEmpty()) {
+      if (!numbers.isEmpty() && !(racks.isEmpty() && sites.isEmpty())) {
         throw new ConfigException(
-            "racks cannot go with numbers: a node that was added learns the racks from the others");
+            "%1$s cannot go with numbers: a node that was added learns the %1$s from the others"
+                .formatted(racks.isEmpty() ? "sites" : "racks"));
       }
       return numbers.isEmpty()
-          ? new Origin.Founding(racks, restored, created, mayHaveServed)
+          ? new Origin.Founding(racks, new FirstSites(sites), restored, created, mayHaveServed)
           : new Origin.Added(
               numbers.stream().map(NodeId::new).toList(),
               founder < 1
@@ -106,7 +109,7 @@ public final class NodeFile {
         # Fixed when the cluster is created. Nodes that differ in these refuse each other.
         cluster_id = "%s"
         groups = %s
-        replicas = %s
+        %sreplicas = %s
         retry_window = "%s"
         keep_finished = "%s"
 
@@ -123,6 +126,7 @@ public final class NodeFile {
                 config.self().number(),
                 cluster.name(),
                 cluster.groups(),
+                cluster.siteGroups() == 0 ? "" : "site_groups = " + cluster.siteGroups() + "\n",
                 cluster.replicas(),
                 Durations.format(cluster.retryWindow()),
                 Durations.format(cluster.keepFinished()),
@@ -146,8 +150,16 @@ public final class NodeFile {
 
   private static String originSetting(Origin origin) {
     return switch (origin) {
-      case Origin.Founding(List<String> racks, boolean restored, long created, _) ->
-          racksSetting(racks) + createdSetting(created) + (restored ? RESTORED_SETTING : "");
+      case Origin.Founding(
+              List<String> racks,
+              FirstSites sites,
+              boolean restored,
+              long created,
+              _) ->
+          namesSetting("racks", racks)
+              + namesSetting("sites", sites.ofNodes())
+              + createdSetting(created)
+              + (restored ? RESTORED_SETTING : "");
       case Origin.Added(List<NodeId> names, Optional<Origin.Founder> founder) ->
           "# Their numbers. This node was added later, and asks them for the cluster's map.\nnumbers = %s\n"
                   .formatted(names.stream().map(NodeId::number).toList())
@@ -173,8 +185,11 @@ public final class NodeFile {
         .formatted(founder.node().number(), founder.address());
   }
 
-  private static String racksSetting(List<String> racks) {
-    return racks.isEmpty() ? "" : racks.stream().collect(joining("\", \"", "racks = [\"", "\"]\n"));
+  /** A rack's or a site's name has no character that needs an escape. */
+  private static String namesSetting(String key, List<String> names) {
+    return names.isEmpty()
+        ? ""
+        : names.stream().collect(joining("\", \"", key + " = [\"", "\"]\n"));
   }
 
   private static NodeConfig parse(String written) {
@@ -188,6 +203,7 @@ public final class NodeFile {
     TomlFile.given(text, Fields.class); // Or a misspelt setting would be called missing.
     ObjectNode defaults = TOML.createObjectNode().put("secure", false).put("restored", false);
     defaults.put("created", 0).put("founder", 0).put("founder_address", "");
+    defaults.put("site_groups", 0).putArray("sites");
     defaults.putArray("racks");
     defaults.putArray("numbers");
     Fields fields =
@@ -198,6 +214,7 @@ public final class NodeFile {
             ClusterConfig.parseId(fields.clusterId()),
             fields.nodes().stream().map(Address::parse).toList(),
             fields.groups(),
+            fields.siteGroups(),
             fields.replicas(),
             Durations.parse(fields.retryWindow()),
             Durations.parse(fields.keepFinished()),

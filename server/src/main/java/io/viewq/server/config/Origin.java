@@ -14,18 +14,28 @@ public sealed interface Origin {
    * It is one of the first. The list is n1, n2 and so on, and says where the groups begin.
    *
    * @param racks of each of them; empty if the cluster has none
+   * @param sites likewise
    * @param restored whether the groups begin from a backup, so that none may begin empty
    * @param createdSecond when the files were written, since 1970; 0 if they do not say
    * @param mayHaveServed whether an earlier release made the cluster, whose nodes may then have
    *     founded its groups and kept no record of that
    */
-  record Founding(List<String> racks, boolean restored, long createdSecond, boolean mayHaveServed)
+  record Founding(
+      List<String> racks,
+      FirstSites sites,
+      boolean restored,
+      long createdSecond,
+      boolean mayHaveServed)
       implements Origin {
 
     /** Describes a cluster that is made now. */
     public Founding(List<String> racks) {
       this(
-          racks, /* restored= */ false, Instant.now().getEpochSecond(), /* mayHaveServed= */ false);
+          racks,
+          FirstSites.NONE,
+          /* restored= */ false,
+          Instant.now().getEpochSecond(),
+          /* mayHaveServed= */ false);
     }
 
     public Founding {

@@ -180,7 +180,11 @@ public final class MapCache implements Supplier<Topology> {
 
   private void requireSettingsOf(ClusterConfig cluster) {
     if (map.isPublished()) {
-      requireUnchanged("groups", cluster.groups(), map.groups().size() - 1);
+      requireUnchanged("groups", cluster.groups(), map.directory());
+      requireUnchanged(
+          "site_groups",
+          cluster.siteGroups(),
+          map.sites().isEmpty() ? 0 : map.sites().getFirst().groups());
       requireUnchanged("replicas", cluster.replicas(), map.groups().getFirst().target().size());
       checkAddressesOf(cluster);
     }

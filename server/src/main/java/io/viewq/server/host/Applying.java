@@ -7,6 +7,7 @@ import io.viewq.server.config.MemoryPlan;
 import io.viewq.server.loop.Alarms;
 import io.viewq.server.loop.Budget;
 import io.viewq.server.loop.Workers;
+import io.viewq.server.topology.KnownZones;
 
 /**
  * What a node's dispatchers share.
@@ -20,8 +21,9 @@ record Applying(
     Budget waiting,
     RequestMemory admitted,
     Alarms deadlines,
-    HolderWaits holders) {
-  Applying(HostThreads threads, MemoryPlan memory, int groups, Clock clock) {
+    HolderWaits holders,
+    KnownZones zones) {
+  Applying(HostThreads threads, MemoryPlan memory, int groups, KnownZones zones, Clock clock) {
     this(
         threads.appliers(),
         new Budget(memory.arrivalBytes()),
@@ -30,6 +32,7 @@ record Applying(
             memory.assuredRequestBytes() / groups,
             memory.largeInFlightBytes()),
         threads.deadlines(),
-        new HolderWaits(clock, groups));
+        new HolderWaits(clock, zones),
+        zones);
   }
 }

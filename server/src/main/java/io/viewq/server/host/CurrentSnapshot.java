@@ -6,19 +6,20 @@ import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Snapshot;
 import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.ErrorCode;
-import io.viewq.protocol.wire.GetQueue;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Search;
+import io.viewq.protocol.wire.Sought;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** Freezes a replica after a read, which shows that it has all that has been acknowledged. */
 public final class CurrentSnapshot implements Caller {
+  /** It names no zone, since the group would refuse one that it does not own. */
   private static final Request ANY_READ =
       Request.newBuilder()
-          .setZone("any")
-          .setGetQueue(GetQueue.newBuilder().setQueue("any"))
+          .setSearch(Search.newBuilder().setSought(Sought.ALL_QUEUES).setLimit(1))
           .build();
 
   private final HostedGroup group;

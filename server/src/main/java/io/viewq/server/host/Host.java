@@ -11,6 +11,7 @@ import io.viewq.group.replica.Replica;
 import io.viewq.server.api.Backend.ReplicaState;
 import io.viewq.server.loop.Scheduler;
 import io.viewq.server.loop.Workers;
+import io.viewq.server.topology.KnownZones;
 import io.viewq.server.topology.Topology;
 import io.viewq.storage.NodeDisk;
 import io.viewq.storage.log.SharedLog;
@@ -57,7 +58,12 @@ public final class Host {
     Scheduler loop = node.threads().ordering();
     ordering = new OrderingThread(node);
     applying =
-        new Applying(node.threads(), node.tuning().memory(), node.cluster().groups(), node.clock());
+        new Applying(
+            node.threads(),
+            node.tuning().memory(),
+            node.cluster().mostGroupsOnANode(),
+            new KnownZones(node.cluster().groups(), node.directory()::map),
+            node.clock());
     tenants = new Tenants(node, ordering, applying);
     groups = tenants.groups();
     detector =

@@ -64,6 +64,7 @@ public final class HostedGroup {
             clock,
             task -> execute(_ -> task.run()),
             applying.admitted());
+    dispatcher.setFirstZones(applying.zones().get());
     dispatcher.setRequeueLag(() -> applying.holders().requeueLagMillis(group));
     node.directory().revocations().ifPresent(dispatcher::setRevocationSource);
     this.toDispatcher =

@@ -10,7 +10,6 @@ import io.viewq.server.config.Origin;
 import io.viewq.server.security.Tls;
 import io.viewq.server.topology.Member;
 import io.viewq.server.topology.Topology;
-import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Supplier;
@@ -108,7 +107,8 @@ public record Identity(
     }
     if (hello.founders() != founders() && hello.founders() != 0 && founders() != 0) {
       throw new BadFrameException(
-          "the nodes or racks that %s lists differ from this node's".formatted(hello.from()));
+          "the nodes, racks or sites that %s lists differ from this node's"
+              .formatted(hello.from()));
     }
     if (hello.to().equals(Hello.OUTCAST)) {
       throw new BadFrameException(
@@ -146,8 +146,9 @@ public record Identity(
   }
 
   private long founders() {
-    return config.cluster().origin() instanceof Origin.Founding(List<String> racks, _, _, _)
-        ? hash(config.cluster().nodes().size() + " " + racks)
+    return config.cluster().origin() instanceof Origin.Founding founding
+        ? hash(
+            config.cluster().nodes().size() + " " + founding.racks() + founding.sites().ofNodes())
         : 0;
   }
 

@@ -4,7 +4,7 @@ import io.viewq.dispatch.Caller;
 import io.viewq.group.Clock;
 import io.viewq.group.detector.Waits;
 import io.viewq.protocol.Requests;
-import io.viewq.protocol.Zones;
+import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.server.loop.Pauses;
@@ -18,12 +18,13 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.Supplier;
 
 /** Serves the requests that one other node passes to this one. It never passes them further. */
 final class Guest implements RelayLinks.Listener {
   private final Scheduler loop;
   private final Replicas replicas;
-  private final int groups;
+  private final Supplier<ZoneTable> zones;
   private final ReplyBacklog backlog;
   private final Pauses pauses;
   private final Clock clock;
@@ -39,7 +40,7 @@ final class Guest implements RelayLinks.Listener {
   Guest(
       Scheduler loop,
       Replicas replicas,
-      int groups,
+      Supplier<ZoneTable> zones,
       ReplyBacklog backlog,
       Pauses pauses,
       Clock clock) {
@@ -48,7 +49,7 @@ final class Guest implements RelayLinks.Listener {
     this.backlog = backlog;
     this.loop = loop;
     this.replicas = replicas;
-    this.groups = groups;
+    this.zones = zones;
   }
 
   @Override
@@ -100,7 +101,7 @@ final class Guest implements RelayLinks.Listener {
 
   private void serve(End link, RelayFrame.Ask ask) {
     Request request = ask.request().request();
-    int group = Zones.groupOf(request, groups);
+    int group = zones.get().groupOf(request);
     if (!(ask.insists() ? replicas.holds(group) : replicas.serves(group))) {
       new RelayFrame.Decline(ask.id()).sendOn(link);
     } else if (ask.stampMillis() == RelayFrame.UNSTAMPED && Requests.isBareOpening(request)) {

@@ -8,7 +8,8 @@ import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Clock;
 import io.viewq.group.NodeId;
 import io.viewq.group.detector.Waits;
-import io.viewq.protocol.Zones;
+import io.viewq.protocol.ZoneTable;
+import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.MemoryPlan;
 import io.viewq.server.config.NodeConfig;
 import io.viewq.server.loop.Budget;
@@ -16,6 +17,7 @@ import io.viewq.server.loop.Pauses;
 import io.viewq.server.loop.ReplyBacklog;
 import io.viewq.server.loop.Scheduler;
 import io.viewq.server.peer.RelayLinks;
+import io.viewq.server.topology.KnownZones;
 import io.viewq.server.topology.Topology;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -45,7 +47,7 @@ public final class Router {
   private static final int HANDOVER_MILLIS = 2_000;
 
   private final NodeId self;
-  private final int groups;
+  private final KnownZones zones;
   private final Supplier<Topology> map;
   private final Replicas replicas;
   private final Clock clock;
@@ -82,7 +84,7 @@ public final class Router {
       Scheduler loop,
       RelayLinks links) {
     this.self = config.self();
-    this.groups = config.cluster().groups();
+    this.zones = new KnownZones(config.cluster().groups(), map);
     this.map = map;
     this.replicas = replicas;
     this.budget = new Budget(memory.relayedBytes());
@@ -92,15 +94,15 @@ public final class Router {
     this.pauses = new Pauses(clock);
     this.loop = loop;
     this.links = links;
-    this.sequencersSeen = new AtomicIntegerArray(groups);
+    this.sequencersSeen = new AtomicIntegerArray(ClusterConfig.MAX_GROUPS + 1);
     loop.every(SWEEP_MILLIS, this::sweep);
     loop.every(SWEEP_MILLIS, pauses::tick);
-    links.acceptWith(() -> new Guest(loop, replicas, groups, backlog, pauses, clock));
+    links.acceptWith(() -> new Guest(loop, replicas, zones, backlog, pauses, clock));
   }
 
   /** See {@link io.viewq.server.api.Backend#submit}. */
   public void submit(ValidRequest request, Caller caller) {
-    int group = Zones.groupOf(request.request(), groups);
+    int group = zones().groupOf(request.request());
     Caller dated =
         caller instanceof Errand ? caller : DelayedCaller.of(caller, pauses.waitedMillis());
     if (replicas.serves(group)) {
@@ -110,6 +112,11 @@ public final class Router {
     } else {
       passOn(group, request, dated);
     }
+  }
+
+  /** Returns the table by which requests are routed. */
+  public ZoneTable zones() {
+    return zones.get();
   }
 
   /** Returns the number of the group's sequencer, as far as it is known here, or 0. */

@@ -1,5 +1,6 @@
 package io.viewq.server.topology;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
@@ -12,8 +13,16 @@ import java.util.List;
 /** What may be asked of the directory. Repeating one does no more than asking once. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "action")
 public sealed interface Change {
-  /** A node that is to be added, whose rack is empty if the cluster has none. */
-  record Newcomer(Address address, @JsonSetter(nulls = Nulls.AS_EMPTY) String rack) {}
+  /** A node that is to be added, whose rack and site are empty if the cluster has none. */
+  record Newcomer(
+      Address address,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) String rack,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY) String site) {
+    /** Describes one for a cluster without sites. */
+    public Newcomer(Address address, String rack) {
+      this(address, rack, "");
+    }
+  }
 
   /** Gives new nodes their share of the replicas. */
   @JsonTypeName("add")
@@ -31,7 +40,9 @@ public sealed interface Change {
   @JsonTypeName("remove")
   record Remove(List<NodeId> nodes) implements Change {}
 
-  /** Removes a node, and gives its place and its replicas to a new one in the same rack. */
+  /**
+   * Removes a node, and gives its place and its replicas to a new one in the same rack and site.
+   */
   @JsonTypeName("replace")
   record Replace(NodeId node, Address address) implements Change {}
 

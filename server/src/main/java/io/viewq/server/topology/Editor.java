@@ -40,7 +40,8 @@ public final class Editor {
               adapt(map, each(map, nodes, (m, n) -> retire(m, n, State.LEAVING)));
           case Change.Undrain(var nodes) -> adapt(map, each(map, nodes, this::undrain));
           case Change.Replace(var node, var address) -> replace(map, node, address);
-          case Change.Rebalance() -> replan(map, Double.POSITIVE_INFINITY);
+          case Change.Rebalance() ->
+              each(map, Pool.allOf(map), (m, pool) -> replan(m, pool, Double.POSITIVE_INFINITY));
           case Change.Revoke(var tokens) -> revoke(map, tokens, proposal.key());
           case Change.Ask() -> map;
           case Change.Started(var node) -> start(map, node);
@@ -50,8 +51,10 @@ public final class Editor {
     if (!next.nodes().equals(map.nodes())) {
       requireMajoritiesCanRun(map, next);
     }
-    if (!proposal.force() && !next.ring().equals(map.ring())) {
-      requireRacksAsSafe(map, next);
+    if (!proposal.force()) {
+      for (Pool pool : poolsWithOtherRings(map, next)) {
+        requireRacksAsSafe(pool, map, next);
+      }
     }
     return next;
   }
@@ -77,12 +80,34 @@ public final class Editor {
             m ->
                 m.takesReplicas()
                     && m.address().equals(newcomer.address())
-                    && m.rack().equals(rack))) {
+                    && m.rack().equals(rack)
+                    && m.site().equals(newcomer.site()))) {
       return map;
     }
     checkNew(newcomer.address(), map.nodes().stream());
-    Member member = admit(map, newcomer.address(), rack);
-    return map.with(member).withRing(ringOf(map).with(member).names());
+    requireSite(map, newcomer);
+    return putOnRings(map, admit(map, newcomer.address(), rack, newcomer.site()));
+  }
+
+  private static void requireSite(Topology map, Change.Newcomer newcomer) {
+    List<String> sites = map.sites().stream().map(Site::name).toList();
+    if (sites.isEmpty() && !newcomer.site().isEmpty()) {
+      throw new ConfigException(
+          "this cluster was created without sites, so %s cannot have one"
+              .formatted(newcomer.address()));
+    }
+    if (!sites.isEmpty() && !sites.contains(newcomer.site())) {
+      throw new ConfigException(
+          "%s needs one of the sites that this cluster was created with: %s"
+              .formatted(newcomer.address(), String.join(", ", sites)));
+    }
+  }
+
+  private Topology putOnRings(Topology map, Member member) {
+    return each(
+        map.with(member),
+        Pool.of(member),
+        (m, pool) -> pool.withRing(m, ringOf(m, pool).with(pool.asSeen(member)).names()));
   }
 
   private Topology replace(Topology map, NodeId node, Address address) {
@@ -99,12 +124,13 @@ public final class Editor {
     checkNew(
         address, map.nodes().stream().filter(m -> !m.equals(old) || old.state() != State.JOINING));
     Topology without = map.with(old.in(State.LEAVING));
-    Member heir = admit(without, address, old.rack());
+    Member heir = admit(without, address, old.rack(), old.site());
     UnaryOperator<List<NodeId>> inherit =
         nodes -> nodes.stream().map(each -> each.equals(node) ? heir.node() : each).toList();
-    return without
-        .with(heir)
-        .withRing(inherit.apply(map.ring()))
+    return each(
+            without.with(heir),
+            Pool.of(old),
+            (m, pool) -> pool.withRing(m, inherit.apply(pool.names(m))))
         .withGroups(map.groups().stream().map(g -> g.towards(inherit.apply(g.target()))).toList());
   }
 
@@ -143,7 +169,7 @@ public final class Editor {
   }
 
   /** A node that is leaving may have the same address: its machine has often been rebuilt. */
-  private Member admit(Topology map, Address address, String rack) {
+  private Member admit(Topology map, Address address, String rack, String site) {
     for (Member other : map.nodes()) {
       if (other.state() != State.LEAVING && other.address().overlaps(address)) {
         throw new ConfigException(
@@ -164,24 +190,37 @@ public final class Editor {
       throw new ConfigException(
           "a cluster has at most %d nodes".formatted(ClusterConfig.MAX_NODES));
     }
-    return new Member(new NodeId(map.lastNumber() + 1), address, rack, State.JOINING);
+    return new Member(new NodeId(map.lastNumber() + 1), address, rack, site, State.JOINING);
   }
 
   private Topology retire(Topology map, NodeId node, State state) {
     if (state == State.LEAVING && node.number() <= map.lastNumber() && map.find(node).isEmpty()) {
       return map;
     }
-    List<NodeId> ring = map.ring().stream().filter(other -> !other.equals(node)).toList();
+    Member member = map.member(node);
+    Topology without = each(map, Pool.of(member), (m, pool) -> takeOffRing(m, pool, node));
+    if (member.state() == State.LEAVING && state != State.LEAVING) {
+      admit(
+          map,
+          member.address(),
+          member.rack(),
+          member.site()); // Another node may have its address by now.
+    }
+    return without.with(member.in(state));
+  }
+
+  private Topology takeOffRing(Topology map, Pool pool, NodeId node) {
+    List<NodeId> ring = Placement.without(pool.names(map), List.of(node));
     if (ring.size() < cluster.replicas()) {
       throw new ConfigException(
-          "without %s, %d nodes would be left for each group's %d replicas; add a node first, or replace %1$s"
-              .formatted(node, ring.size(), cluster.replicas()));
+          "without %s, %d nodes would be left%s for each group's %d replicas; add a node first, or replace %1$s"
+              .formatted(
+                  node,
+                  ring.size(),
+                  pool.isShared() ? "" : " in site " + pool.site(),
+                  cluster.replicas()));
     }
-    Member member = map.member(node);
-    if (member.state() == State.LEAVING && state != State.LEAVING) {
-      admit(map, member.address(), member.rack()); // Another node may have its address by now.
-    }
-    return map.with(member.in(state)).withRing(ring);
+    return pool.withRing(map, ring);
   }
 
   private Topology undrain(Topology map, NodeId node) {
@@ -189,8 +228,8 @@ public final class Editor {
     if (member.takesReplicas()) {
       return map;
     }
-    admit(map.with(member.in(State.LEAVING)), member.address(), member.rack());
-    return map.with(member.in(State.JOINING)).withRing(ringOf(map).with(member).names());
+    admit(map.with(member.in(State.LEAVING)), member.address(), member.rack(), member.site());
+    return putOnRings(map, member.in(State.JOINING));
   }
 
   private static Topology start(Topology map, NodeId node) {
@@ -234,35 +273,44 @@ public final class Editor {
   }
 
   private Topology adapt(Topology before, Topology edited) {
-    return edited.ring().equals(before.ring())
-        ? edited
-        : replan(edited.withRing(ringOf(edited).smoothed().names()), EVENNESS_PRICE);
+    return each(
+        edited,
+        poolsWithOtherRings(before, edited),
+        (map, pool) ->
+            replan(pool.withRing(map, ringOf(map, pool).smoothed().names()), pool, EVENNESS_PRICE));
+  }
+
+  private static List<Pool> poolsWithOtherRings(Topology before, Topology after) {
+    return Pool.allOf(before).stream()
+        .filter(pool -> !pool.names(after).equals(pool.names(before)))
+        .toList();
   }
 
   /**
-   * Plans on the map's ring, or on a more even one if that takes so many times the moves at most.
+   * Plans on the pool's ring, or on a more even one if that takes so many times the moves at most.
    */
-  private Topology replan(Topology map, double price) {
-    Ring ring = ringOf(map);
-    Planner asItIs = new Planner(ring, map.groups());
-    Topology cheap = map.withGroups(asItIs.plan());
-    Planner reordered = new Planner(ring.interleaved(), map.groups());
+  private Topology replan(Topology map, Pool pool, double price) {
+    Ring ring = ringOf(map, pool);
+    Planner asItIs = new Planner(ring, pool.groups(map), pool.isShared());
+    Topology cheap = pool.withGroups(map, asItIs.plan());
+    Planner reordered = new Planner(ring.interleaved(), pool.groups(map), pool.isShared());
     if (reordered.unevenness() >= asItIs.unevenness()) {
       return cheap;
     }
-    Topology even = map.withRing(ring.interleaved().names()).withGroups(reordered.plan());
-    return even.movesLeft() / price <= cheap.movesLeft() ? even : cheap;
+    Topology even =
+        pool.withGroups(pool.withRing(map, ring.interleaved().names()), reordered.plan());
+    return pool.movesLeft(even) / price <= pool.movesLeft(cheap) ? even : cheap;
   }
 
-  private void requireRacksAsSafe(Topology before, Topology after) {
-    if (ringOf(before).outlivesARack() && !ringOf(after).outlivesARack()) {
+  private void requireRacksAsSafe(Pool pool, Topology before, Topology after) {
+    if (ringOf(before, pool).outlivesARack() && !ringOf(after, pool).outlivesARack()) {
       throw new ConfigException(
           "one rack would then hold a majority of some groups, which would stop if it failed;"
               + " add nodes in other racks first, or force the change");
     }
   }
 
-  private Ring ringOf(Topology map) {
-    return map.ringFor(cluster.replicas());
+  private Ring ringOf(Topology map, Pool pool) {
+    return pool.ring(map, cluster.replicas());
   }
 }

@@ -1,5 +1,8 @@
 package io.viewq.server.topology;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.NodeConfig;
@@ -17,6 +20,8 @@ public record MapPage(Settings settings, Topology map) {
   public record Settings(
       String clusterId,
       int groups,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          int siteGroups,
       int replicas,
       long retryWindowMs,
       long keepFinishedMs,
@@ -27,6 +32,7 @@ public record MapPage(Settings settings, Topology map) {
         new Settings(
             cluster.name(),
             cluster.groups(),
+            cluster.siteGroups(),
             cluster.replicas(),
             cluster.retryWindow().toMillis(),
             cluster.keepFinished().toMillis(),
@@ -67,6 +73,7 @@ public record MapPage(Settings settings, Topology map) {
             HexFormat.fromHexDigitsToLong(settings.clusterId()),
             nodes.stream().map(Member::address).toList(),
             settings.groups(),
+            settings.siteGroups(),
             settings.replicas(),
             Duration.ofMillis(settings.retryWindowMs()),
             Duration.ofMillis(settings.keepFinishedMs()),

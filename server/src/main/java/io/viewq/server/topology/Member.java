@@ -1,5 +1,8 @@
 package io.viewq.server.topology;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.viewq.group.NodeId;
 import io.viewq.server.config.Address;
 
@@ -7,8 +10,14 @@ import io.viewq.server.config.Address;
  * A node of the cluster.
  *
  * @param rack names what fails together; empty in a cluster without racks
+ * @param site empty in a cluster without sites
  */
-public record Member(NodeId node, Address address, String rack, State state) {
+public record Member(
+    NodeId node,
+    Address address,
+    String rack,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY) String site,
+    State state) {
   /** A node cannot see for itself that its groups serve elsewhere, so the operator must look. */
   public static final String ADVICE_IF_REMOVED =
       "Keep it stopped, and its directory and data until 'viewq status' shows that every group serves";
@@ -30,6 +39,6 @@ public record Member(NodeId node, Address address, String rack, State state) {
   }
 
   Member in(State next) {
-    return new Member(node, address, rack, next);
+    return new Member(node, address, rack, site, next);
   }
 }

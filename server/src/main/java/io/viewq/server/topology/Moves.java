@@ -17,6 +17,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -101,25 +102,29 @@ final class Moves {
         .orElse(group);
   }
 
-  /** Returns the swaps that leave the fewest replicas in one rack, the sequencer's last. */
+  /**
+   * Returns the swaps that leave the fewest replicas in one rack, or in one site if the group is
+   * spread over sites. The sequencer's is last.
+   */
   private List<Swap> safestSwaps(Placement group) {
+    boolean spansSites =
+        group.target().stream().map(node -> find(node).map(Member::site)).distinct().count() > 1;
+    Function<Member, String> domain = spansSites ? Member::site : Member::rack;
     NavigableMap<Long, List<Swap>> byCrowding = new TreeMap<>();
     for (NodeId from : Placement.without(group.replicas(), group.target()).reversed()) {
       for (NodeId to : Placement.without(group.target(), group.replicas())) {
         Swap swap = new Swap(from, to);
         byCrowding
-            .computeIfAbsent(crowding(swap.in(group.replicas())), _ -> new ArrayList<>())
+            .computeIfAbsent(crowding(swap.in(group.replicas()), domain), _ -> new ArrayList<>())
             .add(swap);
       }
     }
     return byCrowding.firstEntry().getValue();
   }
 
-  private long crowding(List<NodeId> replicas) {
+  private long crowding(List<NodeId> replicas, Function<Member, String> domain) {
     return Collections.max(
-        replicas.stream()
-            .collect(groupingBy(node -> find(node).map(Member::rack), counting()))
-            .values());
+        replicas.stream().collect(groupingBy(node -> find(node).map(domain), counting())).values());
   }
 
   private boolean hasRoom(NodeId node) {

@@ -22,10 +22,12 @@ final class Planner {
   private final List<List<NodeId>> windows;
   private final Map<NodeId, List<Integer>> placesByNode = new HashMap<>();
   private final Quotas quotas;
+  private final int counted;
 
-  /** Plans for the groups, of which the last is the directory. That is too small to count. */
-  Planner(Ring ring, List<Placement> groups) {
+  /** Plans for the groups, of which the last may be the directory. That is too small to count. */
+  Planner(Ring ring, List<Placement> groups, boolean endsWithDirectory) {
     this.groups = groups;
+    this.counted = groups.size() - (endsWithDirectory ? 1 : 0);
     this.windows = ring.windows();
     for (int place = 0; place < windows.size(); place++) {
       for (NodeId node : windows.get(place)) {
@@ -34,18 +36,23 @@ final class Planner {
     }
     quotas = new Quotas(windows);
     List<NodeId> names = ring.names();
-    for (int group = 0; group < groups.size() - 1; group++) {
+    for (int group = 0; group < counted; group++) {
       int home = names.indexOf(groups.get(group).target().getFirst());
       quotas.add(home >= 0 ? home : closestPlace(group), 1);
     }
     quotas.level();
   }
 
-  /** Places a new cluster's groups at even distances around the ring, and then its directory. */
-  static List<Placement> found(Ring ring, int groups) {
+  /**
+   * Places new groups at even distances around the ring, and then the directory if it is wanted.
+   */
+  static List<Placement> found(Ring ring, int groups, boolean endsWithDirectory) {
     int places = ring.nodes().size();
     int[] homes = IntStream.range(0, groups).map(group -> group * places / groups).toArray();
-    return targets(ring.windows(), homes, 0).stream().map(Placement::at).toList();
+    return targets(ring.windows(), homes, 0).stream()
+        .limit(groups + (endsWithDirectory ? 1L : 0))
+        .map(Placement::at)
+        .toList();
   }
 
   long unevenness() {
@@ -63,7 +70,7 @@ final class Planner {
   /** Fills the quotas, with the best fits first. */
   private int[] homes() {
     int[] room = IntStream.range(0, windows.size()).map(quotas::at).toArray();
-    int[] homes = new int[groups.size() - 1];
+    int[] homes = new int[counted];
     Arrays.fill(homes, HOMELESS);
     List<Fit> fits =
         IntStream.range(0, homes.length)

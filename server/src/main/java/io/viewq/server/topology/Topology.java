@@ -1,17 +1,18 @@
 package io.viewq.server.topology;
 
 import static java.util.Comparator.comparing;
-import static java.util.stream.Collectors.toMap;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.viewq.group.NodeId;
+import io.viewq.protocol.ZoneTable;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.ConfigException;
 import io.viewq.server.config.Origin;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,8 +26,10 @@ import java.util.stream.Stream;
  *     that has been added and has not yet heard from the cluster
  * @param nodes in ascending order
  * @param lastNumber the highest that a node has ever had. None is used twice
- * @param ring the nodes that take replicas, in the order that {@link Ring} explains
- * @param groups by number. The last is the directory, the group that keeps this map
+ * @param ring all nodes that take replicas, in the order that {@link Ring} explains
+ * @param groups by number: the shared ones, then the directory, which keeps this map, then each
+ *     site's
+ * @param sites in the order of their groups
  * @param revoked the ids of the tokens that are no longer accepted, in ascending order
  * @param signingKeys see {@link Revocations}. Maps of earlier releases have none
  */
@@ -36,6 +39,8 @@ public record Topology(
     int lastNumber,
     List<NodeId> ring,
     List<Placement> groups,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Site> sites,
     List<String> revoked,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<SigningKey> signingKeys) {
@@ -44,10 +49,11 @@ public record Topology(
     nodes = nodes.stream().sorted(comparing(Member::node)).toList();
     ring = List.copyOf(ring);
     groups = List.copyOf(groups);
+    sites = List.copyOf(sites);
     revoked = revoked.stream().distinct().sorted().toList();
   }
 
-  /** Makes a map that knows of no signing key. */
+  /** Makes a map that has no sites, and knows of no signing key. */
   public Topology(
       long version,
       List<Member> nodes,
@@ -55,24 +61,52 @@ public record Topology(
       List<NodeId> ring,
       List<Placement> groups,
       List<String> revoked) {
-    this(version, nodes, lastNumber, ring, groups, revoked, List.of());
+    this(version, nodes, lastNumber, ring, groups, List.of(), revoked, List.of());
   }
 
   /** Returns the map that a node's configuration amounts to. Stored data depends on this. */
   public static Topology of(ClusterConfig cluster) {
     List<Member> nodes = new ArrayList<>();
     for (NodeId node : cluster.names()) {
+      String site = cluster.firstSites().of(node);
       nodes.add(
-          new Member(node, cluster.addressOf(node), cluster.rackOf(node), Member.State.ACTIVE));
+          new Member(
+              node, cluster.addressOf(node), cluster.rackOf(node), site, Member.State.ACTIVE));
     }
+    int lastNumber = Collections.max(cluster.names()).number();
     if (!(cluster.origin() instanceof Origin.Founding)) {
-
-      return new Topology(
-          0, nodes, Collections.max(cluster.names()).number(), List.of(), List.of(), List.of());
+      return new Topology(0, nodes, lastNumber, List.of(), List.of(), List.of());
     }
-    Ring ring = new Ring(nodes, cluster.replicas()).interleaved();
-    return new Topology(
-        1, nodes, nodes.size(), ring.names(), Planner.found(ring, cluster.groups()), List.of());
+    Ring shared =
+        new Ring(nodes.stream().map(Pool.SHARED::asSeen).toList(), cluster.replicas())
+            .interleaved();
+    List<Placement> groups =
+        new ArrayList<>(Planner.found(shared, cluster.groups(), /* endsWithDirectory= */ true));
+    List<Site> sites = new ArrayList<>();
+    for (String name : cluster.firstSites().sizes().keySet()) {
+      List<Member> own = nodes.stream().filter(member -> member.site().equals(name)).toList();
+      Ring ring = new Ring(own, cluster.replicas()).interleaved();
+      sites.add(new Site(name, groups.size(), cluster.siteGroups(), ring.names()));
+      groups.addAll(Planner.found(ring, cluster.siteGroups(), /* endsWithDirectory= */ false));
+    }
+    return new Topology(1, nodes, lastNumber, shared.names(), groups, sites, List.of(), List.of());
+  }
+
+  /** Returns the directory's number, or -1 if the map has not been heard yet. */
+  public int directory() {
+    return (sites.isEmpty() ? groups.size() : sites.getFirst().firstGroup()) - 1;
+  }
+
+  /** Returns the numbers of the groups that have zones, in ascending order. */
+  public IntStream dataGroups() {
+    return IntStream.range(0, groups.size()).filter(number -> number != directory());
+  }
+
+  /** Builds the table of a map that has been heard. {@link KnownZones} keeps one. */
+  public ZoneTable zones() {
+    Map<String, ZoneTable.Range> ranges = new LinkedHashMap<>();
+    sites.forEach(it -> ranges.put(it.name(), new ZoneTable.Range(it.firstGroup(), it.groups())));
+    return new ZoneTable(directory(), ranges, Map.of());
   }
 
   /** Whether the directory made this version, as against a node's configuration implying it. */
@@ -87,7 +121,7 @@ public record Topology(
 
   /** Whether the group is known to have served. The directory has, if it made this version. */
   public boolean showsFounded(int group) {
-    return group == groups.size() - 1 ? isPublished() : group(group).founded();
+    return group == directory() ? isPublished() : group(group).founded();
   }
 
   public Optional<Member> find(NodeId node) {
@@ -100,7 +134,7 @@ public record Topology(
   }
 
   public List<NodeId> directoryReplicas() {
-    return replicasOf(groups.size() - 1);
+    return replicasOf(directory());
   }
 
   public Placement group(int number) {
@@ -117,7 +151,7 @@ public record Topology(
 
   /** Returns the data groups in which the node has a seat that it is not giving up. */
   public List<Integer> dataGroupsSeating(NodeId node) {
-    return IntStream.range(0, groups.size() - 1)
+    return dataGroups()
         .filter(
             number ->
                 group(number).replicas().contains(node) && group(number).wish().contains(node))
@@ -164,22 +198,31 @@ public record Topology(
 
   /** Whether, once all moves are over, every group keeps a majority when a whole rack fails. */
   public boolean outlivesARack(int replicas) {
-    return ringFor(replicas).outlivesARack();
+    return Pool.allOf(this).stream()
+        .filter(pool -> sites.isEmpty() || !pool.isShared())
+        .allMatch(pool -> pool.ring(this, replicas).outlivesARack());
   }
 
-  Ring ringFor(int replicas) {
-    Map<NodeId, Member> byName = nodes.stream().collect(toMap(Member::node, member -> member));
-    return new Ring(ring.stream().map(byName::get).toList(), replicas);
+  /** Whether the shared groups and the directory keep a majority when a whole site fails. */
+  public boolean outlivesASite(int replicas) {
+    return !sites.isEmpty() && Pool.SHARED.ring(this, replicas).outlivesARack();
   }
 
   public Topology withVersion(long newVersion) {
-    return new Topology(newVersion, nodes, lastNumber, ring, groups, revoked, signingKeys);
+    return new Topology(newVersion, nodes, lastNumber, ring, groups, sites, revoked, signingKeys);
   }
 
   Topology withNodes(List<Member> newNodes) {
     int highest = newNodes.stream().mapToInt(member -> member.node().number()).max().orElse(0);
     return new Topology(
-        version, newNodes, Math.max(lastNumber, highest), ring, groups, revoked, signingKeys);
+        version,
+        newNodes,
+        Math.max(lastNumber, highest),
+        ring,
+        groups,
+        sites,
+        revoked,
+        signingKeys);
   }
 
   /** Adds the member, or replaces the one of that name. */
@@ -189,15 +232,19 @@ public record Topology(
   }
 
   Topology withRing(List<NodeId> newRing) {
-    return new Topology(version, nodes, lastNumber, newRing, groups, revoked, signingKeys);
+    return new Topology(version, nodes, lastNumber, newRing, groups, sites, revoked, signingKeys);
   }
 
   Topology withGroups(List<Placement> newGroups) {
-    return new Topology(version, nodes, lastNumber, ring, newGroups, revoked, signingKeys);
+    return new Topology(version, nodes, lastNumber, ring, newGroups, sites, revoked, signingKeys);
+  }
+
+  Topology withSites(List<Site> newSites) {
+    return new Topology(version, nodes, lastNumber, ring, groups, newSites, revoked, signingKeys);
   }
 
   public Topology withRevoked(List<String> ids) {
-    return new Topology(version, nodes, lastNumber, ring, groups, ids, signingKeys);
+    return new Topology(version, nodes, lastNumber, ring, groups, sites, ids, signingKeys);
   }
 
   public Revocations revocations() {
@@ -205,7 +252,7 @@ public record Topology(
   }
 
   Topology with(Revocations next) {
-    return new Topology(version, nodes, lastNumber, ring, groups, next.ids(), next.keys());
+    return new Topology(version, nodes, lastNumber, ring, groups, sites, next.ids(), next.keys());
   }
 
   Member member(NodeId node) {

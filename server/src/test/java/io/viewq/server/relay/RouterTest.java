@@ -14,6 +14,7 @@ import io.viewq.group.Clock;
 import io.viewq.group.NodeId;
 import io.viewq.group.detector.Waits;
 import io.viewq.protocol.Replies;
+import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.ErrorCode;
@@ -81,7 +82,7 @@ class RouterTest {
     final Router router;
     final PeerPort port;
     final Set<NodeId> suspected = ConcurrentHashMap.newKeySet();
-    final HolderWaits holders = new HolderWaits(new SystemClock(), 1);
+    final HolderWaits holders = new HolderWaits(new SystemClock(), () -> ZoneTable.of(1));
     volatile boolean isServing = true;
     volatile boolean isArriving;
 

@@ -10,6 +10,7 @@ import io.viewq.group.NodeId;
 import io.viewq.group.Wish;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.config.FirstSites;
 import io.viewq.server.config.Origin;
 import io.viewq.server.config.Protection;
 import java.time.Duration;
@@ -30,6 +31,11 @@ final class Rehearsal {
 
   /** Each letter of {@code racks} is a node's rack, and a dot stands for none. */
   Rehearsal(String racks, int groups, int replicas) {
+    this(racks, "", groups, 0, replicas);
+  }
+
+  /** Each letter of {@code sites}, unless it is empty, is a node's site. */
+  Rehearsal(String racks, String sites, int groups, int siteGroups, int replicas) {
     List<Change.Newcomer> nodes = newcomers(racks);
     Duration window = Duration.ofMinutes(10);
     ClusterConfig cluster =
@@ -37,15 +43,17 @@ final class Rehearsal {
             1,
             nodes.stream().map(Change.Newcomer::address).toList(),
             groups,
+            siteGroups,
             replicas,
             window,
             window,
             Protection.SECURE,
             new Origin.Founding(
-                nodes.stream()
-                    .map(Change.Newcomer::rack)
-                    .filter(rack -> !rack.isEmpty())
-                    .toList()));
+                nodes.stream().map(Change.Newcomer::rack).filter(rack -> !rack.isEmpty()).toList(),
+                new FirstSites(sites.chars().mapToObj(Character::toString).toList()),
+                /* restored= */ false,
+                0,
+                /* mayHaveServed= */ false));
     editor = new Editor(cluster);
     map = Topology.of(cluster);
     for (int number = 0; number < map.groups().size(); number++) {

@@ -28,7 +28,7 @@ public final class Registry {
     assignments = new ArrayList<>(setup.foundingAssignments());
     List<Member> members =
         setup.nodes().stream()
-            .map(node -> new Member(node, config.addressOf(node), "", Member.State.ACTIVE))
+            .map(node -> new Member(node, config.addressOf(node), "", "", Member.State.ACTIVE))
             .toList();
     firstMap = mapOf(1, members, assignments);
   }

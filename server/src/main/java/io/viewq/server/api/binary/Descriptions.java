@@ -1,5 +1,7 @@
 package io.viewq.server.api.binary;
 
+import io.viewq.protocol.Placements;
+import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.Zones;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.DescribeCluster;
@@ -22,10 +24,19 @@ final class Descriptions {
     if (question.getOnlyZone().isEmpty()) {
       return map;
     }
-    int group = Zones.groupOf(question.getOnlyZone(), map.getGroupsCount());
-    GroupPlacement placement = map.getGroups(group);
+    String zone = question.getOnlyZone();
+    int group = ZoneTable.of(map).groupOf(zone);
+    GroupPlacement placement = Placements.of(map, group);
+    // A client that knows no sites takes it for the shared group's, and so goes to the right nodes.
+    Excerpt.Builder excerpt =
+        Excerpt.newBuilder()
+            .setGroup(Zones.groupOf(zone, map.getGroupsCount()))
+            .setGroupCount(map.getGroupsCount());
+    if (map.getSitesCount() > 0) {
+      excerpt.setZone(zone).setZoneGroup(group);
+    }
     return heading(map)
-        .setExcerpt(Excerpt.newBuilder().setGroup(group).setGroupCount(map.getGroupsCount()))
+        .setExcerpt(excerpt)
         .addGroups(placement)
         .addAllNodes(
             map.getNodesList().stream()
@@ -35,6 +46,6 @@ final class Descriptions {
   }
 
   private static ClusterMap.Builder heading(ClusterMap map) {
-    return map.toBuilder().clearNodes().clearGroups();
+    return map.toBuilder().clearNodes().clearGroups().clearSites();
   }
 }

@@ -24,6 +24,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
 /** Hands out frozen groups, a chunk for each request, so that the reader sets the pace. */
@@ -42,6 +43,9 @@ final class BackupPages {
 
   private static final String BYTES = "Content-Type: application/octet-stream\r\n";
 
+  private static final Shape<AtomicBoolean> READER =
+      Shape.<AtomicBoolean>empty().optional("sites", (knows, json) -> knows.set(json.bool()));
+
   private record Parked(Snapshot snapshot, long sinceMillis) {}
 
   private final Backend backend;
@@ -58,6 +62,15 @@ final class BackupPages {
     this.clock = clock;
     this.patience = patience;
     this.backend = backend;
+  }
+
+  /** A release that knows no sites would copy the shared groups, and call that a whole backup. */
+  void requireFitReader(byte[] body) throws InvalidRequestException {
+    boolean knowsSites = JsonBody.read(body, READER, new AtomicBoolean()).get();
+    if (!knowsSites && backend.clusterMap().getSitesCount() > 0) {
+      throw InvalidRequestException.invalid(
+          "This cluster has sites, whose groups a viewq before 0.3.0 would leave out. Back it up with a later one.");
+    }
   }
 
   CompletableFuture<Response> begin(String group, Optional<Bearer> bearer) {

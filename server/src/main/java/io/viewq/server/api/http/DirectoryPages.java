@@ -7,6 +7,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.group.NodeId;
 import io.viewq.group.log.Mark;
+import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.server.api.Backend;
 import io.viewq.server.api.RecoveryOrder;
@@ -121,14 +122,18 @@ final class DirectoryPages {
 
   private String describe(List<Integer> groups) {
     Topology map = backend.administration().map().map();
-    return "The revocation holds in all groups but %d, which cannot be reached: %s%s. They may take the token until they are back, and then copy the revocation by themselves. Revoke it again to confirm that."
+    ZoneTable zones = map.zones();
+    List<String> sites =
+        groups.stream().flatMap(it -> zones.siteOf(it).stream()).distinct().toList();
+    return "The revocation holds in all groups but %d, which cannot be reached: %s%s.%s They may take the token until they are back, and then copy the revocation by themselves. Revoke it again to confirm that."
         .formatted(
             groups.size(),
             groups.stream()
                 .limit(GROUPS_NAMED)
                 .map(group -> "group %d on %s".formatted(group, map.replicasOf(group)))
                 .collect(joining(", ")),
-            groups.size() > GROUPS_NAMED ? ", and others" : "");
+            groups.size() > GROUPS_NAMED ? ", and others" : "",
+            sites.isEmpty() ? "" : " Their sites are: %s.".formatted(String.join(", ", sites)));
   }
 
   private static Response page(MapPage page) {

@@ -175,7 +175,15 @@ public final class HttpApi {
     if (isBelow(BACKUP, path) && path.size() == BACKUP.size() + 1) {
       gate.requireRevocations();
       Optional<Bearer> bearer = gate.bearer();
-      return action(grant, Permission.BACK_UP, () -> backups.begin(path.getLast(), bearer));
+      grant.require(Permission.BACK_UP);
+      return new Endpoint(
+          HttpMethod.POST,
+          (received, target) -> {
+            target.allowOnly(List.of());
+            backups.requireFitReader(received.body());
+            return new Route.Pending(
+                actions.bounded(received, () -> backups.begin(path.getLast(), bearer)));
+          });
     }
     if (isBelow(CHUNKS, path) && path.size() == CHUNKS.size() + 1) {
       return action(grant, Permission.BACK_UP, () -> backups.read(path.getLast()));

@@ -10,13 +10,15 @@ import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.group.Checkpoint.DeliveredView;
 import io.viewq.group.NodeId;
 import io.viewq.group.View;
-import io.viewq.protocol.Zones;
+import io.viewq.protocol.Placements;
+import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.GroupPlacement;
 import io.viewq.protocol.wire.NodeAddress;
 import io.viewq.server.api.Backend;
 import io.viewq.server.api.Backend.ReplicaState;
 import io.viewq.server.api.LogEnds;
+import io.viewq.server.api.SiteSummary;
 import io.viewq.server.api.survey.Surveyor;
 import io.viewq.server.security.Grant;
 import io.viewq.server.security.Permission;
@@ -28,7 +30,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -86,27 +87,33 @@ final class NodePages {
 
   Response placement(String zone) throws InvalidRequestException {
     ClusterMap map = backend.clusterMap();
-    int group = Zones.groupOf(Fields.name("zone", zone), map.getGroupsCount());
-    List<Integer> replicas = map.getGroups(group).getReplicasList();
+    ZoneTable zones = ZoneTable.of(map);
+    int group = zones.groupOf(Fields.name("zone", zone));
+    List<Integer> replicas = Placements.of(map, group).getReplicasList();
     List<NodeAddress> nodes =
         map.getNodesList().stream().filter(node -> replicas.contains(node.getNumber())).toList();
     return Response.ok(
         json -> {
           placement(json.put("zone", zone), group, map);
+          zones.siteOf(group).ifPresent(site -> json.put("site", site));
           json.objects("nodes", nodes, NodePages::address);
         });
   }
 
   Response cluster() {
     ClusterMap map = backend.clusterMap();
-    List<Integer> groups = IntStream.range(0, map.getGroupsCount()).boxed().toList();
+    List<Integer> groups = ZoneTable.of(map).groups();
     return Response.ok(
-        json ->
-            json.put("cluster_id", map.getClusterId())
-                .put("node", nameOf(map.getNode()))
-                .put("retry_window_ms", map.getRetryWindowMs())
-                .objects("nodes", map.getNodesList(), NodePages::address)
-                .objects("groups", groups, (out, group) -> placement(out, group, map)));
+        json -> {
+          json.put("cluster_id", map.getClusterId())
+              .put("node", nameOf(map.getNode()))
+              .put("retry_window_ms", map.getRetryWindowMs())
+              .objects("nodes", map.getNodesList(), NodePages::address)
+              .objects("groups", groups, (out, group) -> placement(out, group, map));
+          if (map.getSitesCount() > 0) {
+            json.objects("sites", SiteSummary.allIn(map), NodePages::site);
+          }
+        });
   }
 
   CompletableFuture<Response> node() {
@@ -205,8 +212,12 @@ final class NodePages {
         .put("port", node.getPort());
   }
 
+  private static void site(JsonWriter json, SiteSummary site) {
+    json.put("site", site.site()).strings("nodes", site.nodes()).numbers("groups", site.groups());
+  }
+
   private static void placement(JsonWriter json, int group, ClusterMap map) {
-    GroupPlacement placement = map.getGroups(group);
+    GroupPlacement placement = Placements.of(map, group);
     json.put("group", group)
         .strings("replicas", placement.getReplicasList().stream().map(NodeId::new).toList())
         .putIf(placement.getSequencer() != 0, "sequencer", nameOf(placement.getSequencer()));

@@ -2,15 +2,18 @@ package io.viewq.server.api.survey;
 
 import static java.util.stream.Collectors.toMap;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.viewq.group.NodeId;
+import io.viewq.protocol.Placements;
+import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.NodeAddress;
+import io.viewq.server.api.SiteSummary;
 import io.viewq.server.config.Address;
 import io.viewq.server.topology.Links;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The body of {@code GET /v1/overview}. */
@@ -21,6 +24,7 @@ record Overview(
     List<Node> nodes,
     List<GroupHealth> groups,
     GroupHealth directory,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<SiteSummary> sites,
     List<Timeline.Event> events) {
 
   /** Requests and refusals a second, and how long the requests took. */
@@ -59,6 +63,7 @@ record Overview(
             reported.stream()
                 .map(Finding.Reported::report)
                 .collect(toMap(Report::node, Report::suspected)));
+    List<Integer> groups = ZoneTable.of(map).groups();
     return new Overview(
         map.getClusterId(),
         nameOf(map.getNode()),
@@ -66,17 +71,16 @@ record Overview(
         map.getNodesList().stream()
             .map(node -> node(node, roles.stateOf(node.getNumber()), findings))
             .toList(),
-        IntStream.range(0, map.getGroupsCount())
-            .mapToObj(group -> GroupHealth.of(group, rosterOf(map, group), findings, links))
+        groups.stream()
+            .map(group -> GroupHealth.of(group, rosterOf(map, group), findings, links))
             .toList(),
         GroupHealth.of(
             map.getGroupsCount(),
             roles.directory().stream().sorted().map(NodeId::toString).toList(),
             findings,
             links),
-        Timeline.of(
-            reported.stream().flatMap(found -> found.report().changes().stream()),
-            map.getGroupsCount()));
+        SiteSummary.allIn(map),
+        Timeline.of(reported.stream().flatMap(found -> found.report().changes().stream()), groups));
   }
 
   static String nameOf(int node) {
@@ -96,7 +100,10 @@ record Overview(
   }
 
   private static List<String> rosterOf(ClusterMap map, int group) {
-    return map.getGroups(group).getReplicasList().stream().sorted().map(Overview::nameOf).toList();
+    return Placements.of(map, group).getReplicasList().stream()
+        .sorted()
+        .map(Overview::nameOf)
+        .toList();
   }
 
   private static Node node(NodeAddress node, String state, Function<String, Finding> findings) {

@@ -24,7 +24,7 @@ record Roles(List<NodeId> directory, Map<NodeId, String> unusual) {
         unusual.put(member.node(), member.state().name().toLowerCase(Locale.ROOT));
       }
     }
-    return new Roles(topology.replicasOf(topology.groups().size() - 1), unusual);
+    return new Roles(topology.directoryReplicas(), unusual);
   }
 
   String stateOf(int node) {

@@ -5,13 +5,11 @@ import static java.util.stream.Collectors.groupingBy;
 
 import io.viewq.server.api.survey.Report.Change;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Folds view changes into events, since one failure changes the views of many groups. */
@@ -30,16 +28,14 @@ final class Timeline {
   private Timeline() {}
 
   /** Returns the newest events first. */
-  static List<Event> of(Stream<Change> sightings, int groups) {
-    long[] knownFromMs = new long[groups];
-    Arrays.fill(knownFromMs, Long.MAX_VALUE);
+  static List<Event> of(Stream<Change> sightings, List<Integer> groups) {
+    Map<Integer, Long> knownFromMs = new HashMap<>();
+    groups.forEach(group -> knownFromMs.put(group, Long.MAX_VALUE));
     Map<List<String>, Event> latestByReason = new HashMap<>();
     List<Event> events = new ArrayList<>();
     for (Change change : oneForEachView(sightings)) {
-      if (change.group() < groups) {
-        long fromMs = change.cause().equals("founded") ? Long.MIN_VALUE : change.atMs();
-        knownFromMs[change.group()] = Math.min(knownFromMs[change.group()], fromMs);
-      }
+      long fromMs = change.cause().equals("founded") ? Long.MIN_VALUE : change.atMs();
+      knownFromMs.computeIfPresent(change.group(), (_, known) -> Math.min(known, fromMs));
       List<String> why = List.of(change.cause(), change.reason());
       Event event = latestByReason.get(why);
       if (event == null || change.atMs() - event.atMs() > SAME_EVENT_MILLIS) {
@@ -55,11 +51,10 @@ final class Timeline {
         .toList();
   }
 
-  private static Event judged(Event event, long[] knownFromMs) {
+  private static Event judged(Event event, Map<Integer, Long> knownFromMs) {
     boolean isPartial =
-        IntStream.range(0, knownFromMs.length)
-            .anyMatch(
-                group -> knownFromMs[group] > event.atMs() && !event.groups().contains(group));
+        knownFromMs.entrySet().stream()
+            .anyMatch(it -> it.getValue() > event.atMs() && !event.groups().contains(it.getKey()));
     return new Event(event.atMs(), event.cause(), event.reason(), event.groups(), isPartial);
   }
 

@@ -131,7 +131,7 @@ class SurveyTest {
                 new Change(3, 5, 1_200, "failover", "n2 is silent"),
                 new Change(3, 6, 1_300, "removed", "n2 is removed"),
                 new Change(3, 9, 60_000, "failover", "n2 is silent")),
-            4);
+            List.of(0, 1, 2, 3));
 
     assertThat(events)
         .map(event -> event.atMs() + " " + event.cause() + " " + event.groups())
@@ -148,7 +148,7 @@ class SurveyTest {
             new Change(1, 9, 40_100, "joined", "n2 is back"),
             new Change(0, 4, 60_000, "failover", "n3 is silent"));
 
-    assertThat(Timeline.of(sightings, 2))
+    assertThat(Timeline.of(sightings, List.of(0, 1)))
         .map(Timeline.Event::partial)
         .containsExactly(false, false, true, true);
   }
@@ -167,7 +167,9 @@ class SurveyTest {
           Stream.of(wrongMs, 60_000L, 60_000L)
               .map(atMs -> new Change(0, 7, atMs, "failover", "n2 is silent"));
 
-      assertThat(Timeline.of(sightings, 1)).map(Timeline.Event::atMs).containsExactly(60_000L);
+      assertThat(Timeline.of(sightings, List.of(0)))
+          .map(Timeline.Event::atMs)
+          .containsExactly(60_000L);
     }
   }
 

@@ -1,0 +1,28 @@
+// Two sites of one real node each.
+
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import { launch, openTab, photograph, sees } from "./browser.js";
+import { Cluster } from "./cluster.js";
+
+const browser = await launch();
+const sites = ["--sites", "wh01,wh02", "--site-groups", "2"];
+const cluster = new Cluster(2, ...sites, "--groups", "1", "--replicas", "1");
+before(() => cluster.mend());
+after(() => Promise.all([browser.close(), cluster.close()]));
+
+test("a site's page tells its own groups from those that are out of reach", async (t) => {
+  const page = await openTab(t, browser, cluster.url(2));
+  await page.goto(cluster.url(2));
+  await sees(page, "#verdict", "All 5 groups serving");
+  await sees(page, "#groups", /wh01.*wh02.*Shared by all sites/);
+  await sees(page, "#nodes", /n1 wh01.*n2 wh02/);
+
+  await page.getByTitle("Group 5:").click();
+  await sees(page, "#group", "Group 5 of wh02");
+
+  await cluster.kill(1);
+  await sees(page, "#verdict", /Serving all their zones: wh02\..*cut off from here: wh01\./);
+  assert.equal(await page.locator("#groups button.bad").count(), 3);
+  await photograph(page, "sites");
+});

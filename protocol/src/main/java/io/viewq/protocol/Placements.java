@@ -1,0 +1,39 @@
+package io.viewq.protocol;
+
+import io.viewq.protocol.wire.ClusterMap;
+import io.viewq.protocol.wire.GroupPlacement;
+import io.viewq.protocol.wire.Site;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Finds groups in a whole {@link ClusterMap}, which lists the sites' apart from the shared ones.
+ */
+public final class Placements {
+  private Placements() {}
+
+  /** Returns every group that has zones, by its number. */
+  public static SortedMap<Integer, GroupPlacement> all(ClusterMap map) {
+    SortedMap<Integer, GroupPlacement> all = new TreeMap<>();
+    for (int group = 0; group < map.getGroupsCount(); group++) {
+      all.put(group, map.getGroups(group));
+    }
+    for (Site site : map.getSitesList()) {
+      for (int i = 0; i < site.getGroupsCount(); i++) {
+        all.put(site.getFirstGroup() + i, site.getGroups(i));
+      }
+    }
+    return all;
+  }
+
+  /** Takes the number of a group that has zones. */
+  public static GroupPlacement of(ClusterMap map, int group) {
+    for (Site site : map.getSitesList()) {
+      int index = group - site.getFirstGroup();
+      if (index >= 0 && index < site.getGroupsCount()) {
+        return site.getGroups(index);
+      }
+    }
+    return map.getGroups(group);
+  }
+}

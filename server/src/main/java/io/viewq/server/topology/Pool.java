@@ -1,0 +1,87 @@
+package io.viewq.server.topology;
+
+import static java.util.stream.Collectors.toMap;
+
+import io.viewq.group.NodeId;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * One ring of a map, with the groups that are placed on it. Each site is a pool. The shared pool
+ * has all nodes, the shared groups and the directory, and treats each site as one rack, so that its
+ * groups' replicas are spread over the sites.
+ *
+ * @param site empty for the shared pool
+ */
+record Pool(String site) {
+  static final Pool SHARED = new Pool("");
+
+  static List<Pool> allOf(Topology map) {
+    return Stream.concat(Stream.of(SHARED), map.sites().stream().map(it -> new Pool(it.name())))
+        .toList();
+  }
+
+  /** Returns the pools on whose rings the node belongs, its site's first. */
+  static List<Pool> of(Member member) {
+    return Stream.of(new Pool(member.site()), SHARED).distinct().toList();
+  }
+
+  boolean isShared() {
+    return site.isEmpty();
+  }
+
+  List<NodeId> names(Topology map) {
+    return isShared() ? map.ring() : siteIn(map).ring();
+  }
+
+  Ring ring(Topology map, int replicas) {
+    Map<NodeId, Member> byName = map.nodes().stream().collect(toMap(Member::node, this::asSeen));
+    return new Ring(names(map).stream().map(byName::get).toList(), replicas);
+  }
+
+  /** Returns the node with what fails together in this pool as its rack. */
+  Member asSeen(Member member) {
+    return isShared() && !member.site().isEmpty()
+        ? new Member(member.node(), member.address(), member.site(), member.site(), member.state())
+        : member;
+  }
+
+  /** Returns its groups. The directory is the last of the shared ones. */
+  List<Placement> groups(Topology map) {
+    return within(map.groups(), map);
+  }
+
+  int movesLeft(Topology map) {
+    return groups(map).stream().mapToInt(Placement::movesLeft).sum();
+  }
+
+  Topology withRing(Topology map, List<NodeId> ring) {
+    return isShared()
+        ? map.withRing(ring)
+        : map.withSites(
+            map.sites().stream()
+                .map(it -> it.name().equals(site) ? it.withRing(ring) : it)
+                .toList());
+  }
+
+  Topology withGroups(Topology map, List<Placement> groups) {
+    List<Placement> all = new ArrayList<>(map.groups());
+    Collections.copy(within(all, map), groups);
+    return map.withGroups(all);
+  }
+
+  private List<Placement> within(List<Placement> all, Topology map) {
+    if (isShared()) {
+      return all.subList(0, map.directory() + 1);
+    }
+    Site own = siteIn(map);
+    return all.subList(own.firstGroup(), own.firstGroup() + own.groups());
+  }
+
+  private Site siteIn(Topology map) {
+    return map.sites().stream().filter(it -> it.name().equals(site)).findFirst().orElseThrow();
+  }
+}
