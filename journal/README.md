@@ -72,6 +72,7 @@ When you add an entry, list it here.
 - [TLS and tokens](tls-and-tokens.md)
 - [Guards against operators' mistakes](operators-mistakes.md)
 - [Old files counted as permission to begin](old-files-found-nothing.md)
+- [Sites](sites.md)
 
 ### Tools
 

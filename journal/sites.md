@@ -1,0 +1,59 @@
+# Sites
+
+## Problem
+
+A hash over all groups chose each zone's nodes, so a warehouse that lost its uplink kept only the zones whose majority happened to be in it.
+
+## Design
+
+| part | where |
+|---|---|
+| Which group has a zone: one that is named for it, else its site's, else a shared one | `ZoneTable`, in `protocol`, so that nodes, commands and the Java client share it |
+| Numbers: shared groups from 0, then the directory, then each site's in the order of their names | `Topology.directory`, `Site` |
+| One ring for each site, and one of all nodes in which a site counts as a rack | `Pool` |
+| Each group keeps the table in its state, and refuses other zones at submission, at delivery and in reads | `OwnedZones` |
+| A search asks only the groups that can have its prefix | `ZoneTable.groupsWithPrefix` |
+
+The group protocol did not change, and nor did the maps, files and stores of a cluster without sites.
+
+## Choices
+
+| question | options | choice |
+|---|---|---|
+| Where are sites' groups numbered? | Below the directory, keeping it last; above it | Above. Earlier clients hash by the length of `ClusterMap.groups`, and later groups must not renumber the directory. The price is a gap that every loop over groups must know of. |
+| In which order? | As the nodes are listed; by name | By name. Groups are restored by number, so a backup then fits however the new nodes are listed. |
+| How are shared groups spread? | A planner of their own; the rack rules, with a site as a rack | The rack rules. They ignore the real racks, which matters little with one replica at a site. |
+| How does a group learn what it owns? | A log entry; a row that each replica seeds from the founding table | The row. The table is fixed, so all replicas seed the same, and a stored row outranks the node's. A split will need the entry, to change that row. |
+| What does an earlier Java client get for one zone? | The shared group that it would hash to; the site's group under that number | The second. It then goes straight to the site's nodes, also during a cut. With several zones it goes by the shared groups' nodes, which pass its requests on. |
+| `--replicas` by default | The most that the smallest site can hold; never below 3 | Never below 3. A site of one node is more often a misspelling than a wish for one copy. |
+| `/ready` at a site that is cut off | 200 if the site's groups serve; unchanged | Unchanged, since it promises that every replica is ready. `/serving` is for balancers. |
+
+## What testing found
+
+- **The `viewq backup` of 0.2.0 copied only the shared groups, and exited with 0.** Nodes with sites now refuse a backup whose request does not say that it knows them.
+- **Backups read the zone `any` for their barrier**, which all groups but one refused once they knew their zones. They now make a search, which names no zone.
+- The waits of holders were filed under the hash's group, so they would have held back the wrong group's requeues. That was found by reading, and goes by the table now.
+
+## Measured
+
+Three sites of three secure nodes, as processes on one machine, with 40 ms of round trip between sites. Six Python robots at each site could reach only their own site's nodes, and three more ran 0.2.0's client.
+Head office enqueued into `wh02` from `wh01`. Packets between `wh02` and the others were dropped for 150 s, with a retry window of 20 s.
+The machine's load was 80 to 150 on 32 cores, so only the comparison between rows means anything.
+
+| | `wh02`: p99, longest (ms) | `wh01`: p99, longest (ms) |
+|---|---|---|
+| Before the cut | 43, 76 | 37, 82 |
+| First 25 s of the cut | 39, 72 | 39, 63 |
+| One of its nodes killed | 39, 98 | 33, 49 |
+| All three restarted | 211, 20,093 | 64, 101 |
+| The link returns | 80, 143 | 58, 139 |
+
+The restart's 20 s compare with 17 s for that cluster's first start. No robot got an error in 145,000 operations, every count was right, and head office's 263 enqueues made 263 tasks.
+
+## What remains
+
+- **New sites and moves of zones.** `ZoneTable` has named zones and `OwnedZones` stores them, but nothing sets any: they need a field in `Topology` and `ClusterMap`, and a log entry that changes a group's row.
+  `Topology.directory` is derived from the first site, so a cluster without sites needs it as a field before it can gain a group. `OwnedZones` has no row there either, and the entry must write one.
+- Once ownership can change, a refused request must be passed to the new owner with its operation ID, and `isDecided`, `isDone` and `wouldFindNothing` must check it too. Today the check at submission covers them.
+- The simulator has no sites, and `viewq faults` refuses a cluster that has them, since its checks file operations under the hash's group.
+- A restore cannot replace one site, and a backup needs all of them.
