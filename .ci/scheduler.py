@@ -32,7 +32,7 @@ class Step:
     is_timed: bool = False
     """Whether it has sockets and deadlines, and so gets its own network and the CPU first."""
     after: Sequence["Step"] = ()
-    """Steps that must have passed. If one fails, so does this."""
+    """Steps that must have ended. They need not have passed, so that one failure hides no other."""
     environment: dict[str, str] = field(default_factory=dict)
     count: Callable[[str], Tally] | None = None
     """Counts the tests that it ran, given its output. Without this, the step counts as one."""
@@ -51,20 +51,15 @@ def run(steps: Sequence[Step], cores: int, logs: Path) -> Iterator[Finished]:
     """Yields each step as it ends. Nothing that a step has started outlives it."""
     waiting = sorted(steps, key=lambda step: -step.expected_s)
     running: list[_Process] = []
-    has_passed: dict[Step, bool] = {}
+    ended: set[Step] = set()
     try:
         while waiting or running:
-            ended = [each for each in running if each.poll()]
-            running = [each for each in running if each not in ended]
-            finished = [each.finish() for each in ended]
-            for step in [it for it in waiting if False in map(has_passed.get, it.after)]:
-                waiting.remove(step)
-                finished.append(_give_up(step, logs))
-            for each in finished:
-                has_passed[each.step] = not each.tally.failures
-                yield each
+            for process in [each for each in running if each.poll()]:
+                running.remove(process)
+                ended.add(process.step)
+                yield process.finish()
             free = cores - sum(min(each.step.cores, cores) for each in running)
-            ready = (it for it in waiting if all(map(has_passed.get, it.after)))
+            ready = (it for it in waiting if ended.issuperset(it.after))
             # Only the first may start. Short steps would otherwise keep a wide one waiting.
             if (first := next(ready, None)) and min(first.cores, cores) <= free:
                 waiting.remove(first)
@@ -75,20 +70,10 @@ def run(steps: Sequence[Step], cores: int, logs: Path) -> Iterator[Finished]:
             process.kill()
 
 
-def _log_of(step: Step, logs: Path) -> Path:
-    return logs / f"{step.name}.log"
-
-
-def _give_up(step: Step, logs: Path) -> Finished:
-    _log_of(step, logs).write_text("")
-    needed = ", ".join(earlier.name for earlier in step.after)
-    return Finished(step, _log_of(step, logs), Tally(failures=[f"not run: it needs {needed}"]))
-
-
 class _Process:
     def __init__(self, step: Step, logs: Path) -> None:
         self.step = step
-        self._log = _log_of(step, logs)
+        self._log = logs / f"{step.name}.log"
         self._began = time.monotonic()
         self._cpu_s = 0.0
         self._has_hung = False

@@ -16,12 +16,11 @@ class SchedulerTest(unittest.TestCase):
 
         self.assertEqual(self.run_all(step), {"a": Tally(3, 0, ["exit code 1"])})
 
-    def test_a_step_that_needs_a_failed_one_fails_without_running(self) -> None:
-        first = Step("a", ["false"], self.scratch)
-        second = Step("b", ["touch", "ran"], self.scratch, after=[first])
+    def test_a_step_waits_for_an_earlier_one_and_runs_though_that_fails(self) -> None:
+        first = Step("a", ["sh", "-c", "sleep 1; touch ended; false"], self.scratch)
+        second = Step("b", ["test", "-e", "ended"], self.scratch, after=[first])
 
-        self.assertEqual(self.run_all(first, second)["b"].failures, ["not run: it needs a"])
-        self.assertFalse((self.scratch / "ran").exists())
+        self.assertEqual(self.run_all(second, first)["b"], Tally(passed=1))
 
     def test_steps_that_each_need_all_cores_take_turns(self) -> None:
         alone = ["sh", "-c", "mkdir turn && sleep 1 && rmdir turn"]
