@@ -69,3 +69,6 @@ The simulator models the option, so it cannot test that the node sets it. `Socke
 
 Another seed left a group of one unable to move back to its first node, for good. That node had been admitted, had given its groups away and had lost power. The file that marks a disk as never admitted had been
 deleted without a sync, so it came back, and the host took the disk for a wrong path. The deletion is now synced. A journalling file system would hardly show this, since any later sync commits the deletion too.
+
+One failure was the checker's. `RosterChecker` let a replica depart only once somebody had *delivered* its release, but the protocol needs the release only to be stable. A real host gathers deliveries, so with tiny pools
+every replica can be a second behind. The checker now also accepts a release that `StabilityChecker` has found stable, from the acknowledgements alone.

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Incarnation;
+import io.viewq.group.View;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
@@ -31,6 +32,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
@@ -72,6 +74,7 @@ final class History implements Observer {
 
   private final LongSupplier nowMillis;
   private final Map<Integer, NavigableMap<Long, Step>> steps = new HashMap<>();
+  private final Map<Integer, View> stableViews = new HashMap<>();
   private final Map<ReplicaId, Checkpoint> reached = new LinkedHashMap<>();
   private final Map<ReplicaId, Incarnation> incarnations = new HashMap<>();
   private final Set<ReplicaId> running = new HashSet<>();
@@ -137,6 +140,18 @@ final class History implements Observer {
   /** Returns the furthest that any replica of the group has ever delivered. */
   Checkpoint head(int group) {
     return stepsOf(group).lastEntry().getValue().after;
+  }
+
+  /** Notes a view that no flush can cut any more, though nobody may have delivered it yet. */
+  void noteStable(int group, View view) {
+    stableViews.merge(
+        group, view, (known, other) -> other.index() >= known.index() ? other : known);
+  }
+
+  /** Returns such a view, if it is newer than all that has been delivered. */
+  Optional<View> undeliveredStableView(int group) {
+    return Optional.ofNullable(stableViews.get(group))
+        .filter(view -> view.index() > head(group).index());
   }
 
   /** Whether the replica is the first of its group to deliver this far. */

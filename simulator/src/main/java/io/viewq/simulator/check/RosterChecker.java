@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Promises 1 and 7, as they bind a move: seats change one at a time, a newcomer holds the log
@@ -99,11 +100,13 @@ final class RosterChecker extends Checker {
     }
   }
 
+  /** A seat is gone once its release is stable. All appliers may be slow to deliver that. */
   private void checkDeparture(ReplicaId replica) {
     heldAsVoter.remove(replica);
+    Predicate<View> seats = view -> view.lineup().seats(replica.node());
     require(
-        history.head(replica.group()).view().stream()
-            .noneMatch(view -> view.lineup().seats(replica.node())),
+        history.head(replica.group()).view().filter(seats).isEmpty()
+            || history.undeliveredStableView(replica.group()).filter(seats.negate()).isPresent(),
         "a replica departed while it had a seat",
         replica);
   }

@@ -101,7 +101,14 @@ final class StabilityChecker extends Checker {
     if (ack.asVoter()) {
       tally.voters.add(ack.replica().node());
     }
-    safeIndexes.merge(ack.replica().group(), tally.safeIndex(), Math::max);
+    long safeIndex = tally.safeIndex();
+    safeIndexes.merge(ack.replica().group(), safeIndex, Math::max);
+    for (View view : tally.views.reversed()) {
+      if (view.index() <= safeIndex) {
+        history.noteStable(ack.replica().group(), view);
+        break;
+      }
+    }
   }
 
   /** A candidate that has been overtaken may still append its view, which nobody will follow. */

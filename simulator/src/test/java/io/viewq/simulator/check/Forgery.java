@@ -46,7 +46,7 @@ final class Forgery {
   static final Incarnation SEATED = new Incarnation(1, 1);
 
   long nowMillis;
-  private final History history = new History(() -> nowMillis);
+  final History history = new History(() -> nowMillis);
   private final Checker checker;
   private final Map<ReplicaId, Integer> multicasts = new HashMap<>();
   private int operations;

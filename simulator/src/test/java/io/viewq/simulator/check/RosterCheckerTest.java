@@ -75,6 +75,20 @@ final class RosterCheckerTest {
   }
 
   @Test
+  void aReleaseCountsOnceItIsStableThoughNobodyHasDeliveredIt() {
+    deliver(ENLISTED);
+    run.see(new Acknowledged(D, Epoch.NONE, 2, true));
+    deliver(ENLISTED.seatingRecruit());
+    run.assertBreaks("departed while it had a seat", () -> run.see(new Departed(C)));
+
+    Lineup released = ENLISTED.seatingRecruit().releasing(C.node());
+    run.history.noteStable(0, Forgery.view(++views, View.Cause.RELEASED, released));
+
+    run.see(new Departed(C));
+    run.assertBreaks("departed while it had a seat", () -> run.see(new Departed(D)));
+  }
+
+  @Test
   void anErasedReplicasVoteGoesWithIt() {
     StateSynced admitted = new StateSynced(C, Epoch.NONE, SEATED);
     run.see(admitted);
