@@ -72,3 +72,6 @@ deleted without a sync, so it came back, and the host took the disk for a wrong 
 
 One failure was the checker's. `RosterChecker` let a replica depart only once somebody had *delivered* its release, but the protocol needs the release only to be stable. A real host gathers deliveries, so with tiny pools
 every replica can be a second behind. The checker now also accepts a release that `StabilityChecker` has found stable, from the acknowledgements alone.
+
+A shift in timing then failed a scenario, which showed a race that real nodes have too. The sequencer answers each mismatch with `NeedsSnapshot`, and one that crossed the end of a transfer started another,
+so a donor froze its state and sent a chunk for nothing. The message now names the end of the log that it judged. Resting after an install would have needed no new field, but a guess at the link's delay.

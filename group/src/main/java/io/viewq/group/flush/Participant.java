@@ -64,7 +64,9 @@ public final class Participant {
     }
     long common = outline.resumePoint(fetch.log());
     if (common == LogOutline.UNKNOWN) {
-      local.send(candidate.node(), new Message.NeedsSnapshot(fetch.epoch(), List.of(local.self())));
+      local.send(
+          candidate.node(),
+          new Message.NeedsSnapshot(fetch.epoch(), fetch.log().last(), List.of(local.self())));
       return true;
     }
     if (!local.environment().transport().hasRoom(candidate.node())

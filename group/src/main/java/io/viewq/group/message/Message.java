@@ -102,8 +102,13 @@ public sealed interface Message {
 
   // State transfer.
 
-  /** The log cannot bring the replica up to date, so it should copy one of these replicas. */
-  record NeedsSnapshot(Epoch epoch, List<NodeId> donors) implements Message {}
+  /**
+   * The log cannot bring the replica up to date, so it should copy one of these replicas.
+   *
+   * @param lastIndex where the replica said that its log ended. A snapshot may have moved that
+   *     since
+   */
+  record NeedsSnapshot(Epoch epoch, long lastIndex, List<NodeId> donors) implements Message {}
 
   /** Asks for one chunk of a transfer. Chunk 0 makes the donor take the snapshot. */
   record ChunkRequest(long transfer, long chunk) implements Message {}

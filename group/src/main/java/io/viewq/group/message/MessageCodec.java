@@ -32,7 +32,7 @@ import java.util.List;
 
 /** The wire format of {@link Message}: a version, a kind, then the record's fields in order. */
 final class MessageCodec {
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
 
   /** The order is part of the wire format. */
   private enum Kind {
@@ -90,7 +90,10 @@ final class MessageCodec {
       case Fetched m ->
           write(write(out.choice(Kind.FETCHED).epoch(m.epoch()), m.previous()), m.entries());
       case NeedsSnapshot m ->
-          out.choice(Kind.NEEDS_SNAPSHOT).epoch(m.epoch()).list(m.donors(), Encoder::node);
+          out.choice(Kind.NEEDS_SNAPSHOT)
+              .epoch(m.epoch())
+              .number(m.lastIndex())
+              .list(m.donors(), Encoder::node);
       case ChunkRequest m -> out.choice(Kind.CHUNK_REQUEST).number(m.transfer()).number(m.chunk());
       case Chunk(long transfer, long snapshot, long chunk, byte[] bytes) -> {
         out.choice(Kind.CHUNK).number(transfer).number(snapshot).number(chunk).flag(bytes != null);
@@ -129,7 +132,8 @@ final class MessageCodec {
           case SUPERSEDED -> new Superseded(in.epoch());
           case FETCH -> new Fetch(in.epoch(), mark(in), outline(in));
           case FETCHED -> new Fetched(in.epoch(), mark(in), entries(in));
-          case NEEDS_SNAPSHOT -> new NeedsSnapshot(in.epoch(), in.list(Decoder::node));
+          case NEEDS_SNAPSHOT ->
+              new NeedsSnapshot(in.epoch(), in.natural(), in.list(Decoder::node));
           case CHUNK_REQUEST -> new ChunkRequest(in.number(), in.natural());
           case CHUNK -> chunk(in);
         });

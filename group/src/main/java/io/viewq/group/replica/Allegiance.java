@@ -144,6 +144,7 @@ final class Allegiance {
 
   void onNeedsSnapshot(Message.NeedsSnapshot needs) {
     if (needs.epoch().equals(local.state().promised())
+        && needs.lastIndex() == local.log().last()
         && !(phase instanceof Sequencing)
         && !isCopyPostponed()) {
       if (phase instanceof Flushing) {

@@ -95,7 +95,9 @@ public final class Sequencer {
   private void onMismatch(Feed feed, Message.Mismatch mismatch) {
     if (onAck(feed, mismatch.ack()) && !feed.rewind(mismatch, rounds)) {
       NodeId node = feed.replica().node();
-      local.send(node, new Message.NeedsSnapshot(epoch, replicas.donorsFor(node, view)));
+      local.send(
+          node,
+          new Message.NeedsSnapshot(epoch, mismatch.log().last(), replicas.donorsFor(node, view)));
     }
   }
 

@@ -77,7 +77,7 @@ final class MessageCodecTest {
           new Message.Superseded(EPOCH),
           new Message.Fetch(EPOCH, LOG.end(), LOG),
           new Message.Fetched(EPOCH, Mark.ORIGIN, ENTRIES),
-          new Message.NeedsSnapshot(EPOCH, List.of(NODE)),
+          new Message.NeedsSnapshot(EPOCH, 12, List.of(NODE)),
           new Message.ChunkRequest(8, 9),
           new Message.Chunk(8, 7, 9, new byte[] {1, 2}),
           new Message.Chunk(

@@ -270,7 +270,7 @@ class BadPeerTest {
             new Message.Superseded(past),
             new Message.Fetch(past, mark, log),
             new Message.Fetched(past, mark, entries),
-            new Message.NeedsSnapshot(past, List.of(new NodeId(99))),
+            new Message.NeedsSnapshot(past, 0, List.of(new NodeId(99))),
             new Message.ChunkRequest(edge(), edge()),
             new Message.Chunk(edge(), 7, 1, new byte[1]));
     return all.get(random.nextInt(all.size()));

@@ -1,5 +1,6 @@
 package io.viewq.simulator.script;
 
+import static io.viewq.simulator.script.Packets.packets;
 import static io.viewq.simulator.script.Scenario.A;
 import static io.viewq.simulator.script.Scenario.B;
 import static io.viewq.simulator.script.Scenario.C;
@@ -33,6 +34,22 @@ final class TransferScenariosTest extends DeviceStory {
     outgrowTheLog();
     story.intercept(packet -> packet.message() instanceof Message.Chunk && !isChunkDue());
     chunks = watch(packet -> packet.message() instanceof Message.Chunk);
+  }
+
+  @Test
+  void aLateCallForASnapshotStartsNoSecondTransfer() {
+    outgrowTheLog();
+    story.wipe(C);
+    story.start(C);
+    Packet call = story.awaitSent("C is told to copy", packets().of(Message.NeedsSnapshot.class));
+    story.awaitView(ALL);
+    List<Packet> requests = watch(packets().of(Message.ChunkRequest.class));
+
+    story.inject(call);
+    story.runFor(Duration.ofSeconds(1));
+
+    assertThat(requests).isEmpty();
+    story.finish();
   }
 
   @Test
