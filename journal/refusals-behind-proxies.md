@@ -17,7 +17,7 @@ With a token of the wrong role they would spin for ever instead of stopping. Aft
 The error is both an `AccessError` and an `OutcomeUnknownError`, and keeps the refusal's code, so existing handlers match. The recipe cannot tell a proxy, and counts 401 and 403 to a write as unknown.
 
 The Java client cannot meet this. Nothing repeats a request of the native protocol but the client and a node's relay, and each knows of its lost copies.
-The command line makes its writes with that client.
+The command line makes its writes with that client. Its changes of the cluster go over HTTP, and a refusal of one counts as unknown if the token was good earlier in the command and has now ended, or if the answer shows a proxy.
 
 ## The date
 

@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** Reads and changes a cluster's map, through whichever of some nodes answers. */
@@ -73,6 +74,8 @@ public final class DirectoryClient implements AutoCloseable {
   private int current;
   private boolean wasOutOfReach;
   private int lastStatus;
+  private boolean wasTokenTaken;
+  private boolean isBehindProxy;
 
   /** What a node last said of a revocation that some groups lack. */
   private Optional<String> unconfirmed = Optional.empty();
@@ -118,10 +121,11 @@ public final class DirectoryClient implements AutoCloseable {
       throw e;
     } catch (Refusal e) {
       throwIfUnconfirmed();
-      // The token may have been good for an earlier try, whose answer was lost.
-      if (e.status == 401 && tries.get() > 1 && !proposal.dryRun()) {
+      // The token may have been good for an earlier try, ours or a proxy's, whose answer was lost.
+      boolean mayHaveEnded = e.status == 401 && (tries.get() > 1 || wasTokenTaken);
+      if ((mayHaveEnded || (e.isDenial() && isBehindProxy)) && !proposal.dryRun()) {
         throw new FleetException(
-            "the directory gave no answer before the token was refused (%s)"
+            "the token was refused (%s), but the directory may have got an earlier try"
                 .formatted(e.getMessage()));
       }
       throw e;
@@ -250,6 +254,8 @@ public final class DirectoryClient implements AutoCloseable {
     wasOutOfReach = false;
     int status = response.statusCode();
     lastStatus = status;
+    wasTokenTaken |= status == 200;
+    isBehindProxy = Stream.of("Server", "Via").anyMatch(response.headers().map()::containsKey);
     if (status == 503 && new String(response.body(), UTF_8).contains("revocation_unconfirmed")) {
       unconfirmed =
           Optional.of(

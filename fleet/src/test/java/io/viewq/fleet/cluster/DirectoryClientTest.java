@@ -24,6 +24,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class DirectoryClientTest {
   @Test
@@ -47,6 +49,43 @@ class DirectoryClientTest {
         new DirectoryClient(List.of(at), Credentials.NONE, Duration.ofMinutes(1))) {
       assertThatThrownBy(() -> client.propose(change)).isInstanceOf(FleetException.class);
       assertThatThrownBy(() -> client.propose(change)).isInstanceOf(DirectoryClient.Refusal.class);
+    } finally {
+      node.stop(0);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "401, , true, true",
+    "401, Via, false, true",
+    "403, Server, false, true",
+    "403, , true, false"
+  })
+  void soDoesARefusalThatMayBeOfAProxysSecondTry(
+      int status, String proxysHeader, boolean wasTaken, boolean isInDoubt) throws Exception {
+    HttpServer node =
+        HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+    node.createContext(
+        "/",
+        call -> {
+          try (call) {
+            if (proxysHeader != null) {
+              call.getResponseHeaders().add(proxysHeader, "a proxy");
+            }
+            call.sendResponseHeaders(call.getRequestMethod().equals("GET") ? 200 : status, 0);
+            call.getResponseBody().write("{}".getBytes(UTF_8));
+          }
+        });
+    node.start();
+    Address at = new Address("127.0.0.1", node.getAddress().getPort());
+
+    try (DirectoryClient client =
+        new DirectoryClient(List.of(at), Credentials.NONE, Duration.ofMinutes(1))) {
+      if (wasTaken) {
+        assertThat(client.arrivalObstacleAt(at)).isEmpty();
+      }
+      assertThatThrownBy(() -> client.propose(Proposal.of(new Change.Rebalance())))
+          .isInstanceOf(isInDoubt ? FleetException.class : DirectoryClient.Refusal.class);
     } finally {
       node.stop(0);
     }
