@@ -45,14 +45,14 @@ def eventually(condition: Callable[[], object]) -> None:
 class Cluster:
     """Nodes are known by their names: n1, n2 and so on."""
 
-    def __init__(self, size: int, *options: str) -> None:
+    def __init__(self, size: int, *options: str, host: str = "127.0.0.1") -> None:
         self._scratch = tempfile.TemporaryDirectory(prefix="viewq-")
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
         self.directory = Path(self._scratch.name) / "site"
         self.ca = self.directory / "ca.pem" if "--secure" in options else None
         first = free_ports(size * _PORTS_PER_NODE)
         self.addresses = {
-            f"n{index + 1}": f"127.0.0.1:{first + index * _PORTS_PER_NODE}" for index in range(size)
+            f"n{index + 1}": f"{host}:{first + index * _PORTS_PER_NODE}" for index in range(size)
         }
         self.nodes = ",".join(self.addresses.values())
         viewq("init", self.directory, "--nodes", self.nodes, "--groups", "4", *options)

@@ -16,6 +16,8 @@ When you add an entry, list it here.
 - [Why a cluster's first failover took three seconds](first-failover.md)
 - [The Java client: order, hedging and giving up](client-failover.md)
 - [How soon an HTTP client should give up on a node](http-retries.md)
+- [Finding a network that is back](lost-network.md)
+- [A claim that may wait owes a receipt](long-polls-owe-an-answer.md)
 - [State transfer: finishing, and finishing soon](state-transfer.md)
 - [Moving a group's replicas](roster-moves.md)
 - [Old disks, and a damaged last batch, after a reboot](old-disks.md)

@@ -69,11 +69,15 @@ class NamesTest(ScriptedTest):
         self.records["a.test"] = ["127.0.0.2", "127.0.0.1"]
         zone = self.zone_at("a.test")
         zone.open_session("w")
-        with unittest.mock.patch(
-            "socket.create_connection", wraps=socket.create_connection
-        ) as dial:
+        dialled, connect = set(), socket.socket.connect
+
+        def dial(dialling: socket.socket, address: tuple[str, int]) -> None:
+            dialled.add(address[0])
+            connect(dialling, address)
+
+        with unittest.mock.patch("socket.socket.connect", dial):
             zone.open_session("w")
-        self.assertEqual({call.args[0][0] for call in dial.call_args_list}, {"127.0.0.1"})
+        self.assertEqual(dialled, {"127.0.0.1"})
 
     def test_a_silent_or_cut_off_node_does_not_hide_the_others_of_its_name(self) -> None:
         self.records["a.test"] = ["127.0.0.2", "127.0.0.1"]

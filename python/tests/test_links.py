@@ -15,6 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import viewq
 from scripted import CLAIM, Handler, ScriptedTest, Step, eventually, refusal
+from viewq.sockets import prepare
 
 MEGABYTE = [viewq.NewTask("x" * 100_000)] * 10
 
@@ -62,7 +63,6 @@ class LinksTest(ScriptedTest):
         self.assertEqual(len(seen), 1)
 
     @unittest.skipUnless(shutil.which("openssl"), "It makes the certificate.")
-    @unittest.expectedFailure  # `ssl` shows nothing of a record until it is whole.
     def test_nor_while_a_tls_record_moves(self) -> None:
         pem = f"{self.enterContext(tempfile.TemporaryDirectory())}/node.pem"
         make = "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=node -addext"
@@ -133,13 +133,12 @@ class LinksTest(ScriptedTest):
             )
             return sockets[0].getsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE), linger[0]
 
-        def dial(address: tuple[str, int], timeout_s: float) -> socket.socket:
-            sockets.append(connect(address, timeout_s))
-            return sockets[-1]
+        def note(made: socket.socket) -> None:
+            sockets.append(made)
+            prepare(made)
 
         sockets: list[socket.socket] = []
-        connect = socket.create_connection
-        self.enterContext(unittest.mock.patch("socket.create_connection", dial))
+        self.enterContext(unittest.mock.patch("viewq.sockets.prepare", note))
         self.enterContext(unittest.mock.patch("viewq.nodes.MIN_HEDGE_S", 2))
         session = self.session_at(self.nodes[0])
         seen = self.play(Step(body={"tasks": []}, until_copies=2))

@@ -8,9 +8,10 @@ import socket
 import ssl
 import threading
 import time
-from typing import NamedTuple
+from typing import Any, NamedTuple, cast
 
 from viewq import background, sockets
+from viewq.reading import Listening
 
 # A new answer is worth a short wait, since the last address may now be another node's.
 _FRESH_ANSWER_S = 0.1
@@ -99,20 +100,43 @@ class Connection(http.client.HTTPConnection):
         self._tls = tls
 
     def connect(self) -> None:
+        """Stops before TLS, whose handshake costs the node and may no longer be wanted."""
         assert self.timeout is not None
         ip = self._destination.confirm(self.place.ip, self.timeout)
         self.place = self.place._replace(ip=ip)
         self.opened = time.monotonic()
-        self.sock = socket.create_connection((ip, self.port), self.timeout)
+        # Not by `create_connection`, since another thread may have to call the attempt off.
+        self.sock = socket.socket(socket.AF_INET6 if ":" in ip else socket.AF_INET)
+        self.sock.settimeout(self.timeout)
         sockets.prepare(self.sock)
+        self.sock.connect(_socket_address(ip, self.port))
+
+    def shake_hands(self) -> None:
         if self._tls is not None:
             self.sock = self._tls.wrap_socket(self.sock, server_hostname=self.host)
+
+    def response(self, source: Listening) -> http.client.HTTPResponse:
+        """Like `getresponse`, but reads through `source`."""
+        self.response_class = cast(
+            Any, lambda _, method: http.client.HTTPResponse(cast(Any, source), method=method)
+        )
+        try:
+            return self.getresponse()
+        finally:
+            del self.response_class
 
 
 def turned_to(first: str, ring: list[str]) -> list[str]:
     """Those that failed before `first` answered come last."""
     at = ring.index(first) if first in ring else 0
     return ring[at:] + ring[:at]
+
+
+def _socket_address(ip: str, port: int) -> tuple[str, int] | tuple[str, int, int, int]:
+    host, _, scope = ip.partition("%")
+    if not scope:
+        return host, port
+    return host, port, 0, int(scope) if scope.isdecimal() else socket.if_nametoindex(scope)
 
 
 def _is_ip(name: str) -> bool:

@@ -14,6 +14,7 @@ from viewq.addresses import Place
 from viewq.answer import Answer, read_answer
 from viewq.nodes import Nodes
 from viewq.progress import BLOCK_BYTES, Progress
+from viewq.reading import Listening
 
 _CONNECT_S = 5.0
 _NODE_ANSWERS_WITHIN_S = 6.0  # Past the request's own wait.
@@ -38,16 +39,20 @@ class Message:
 class Attempt:
     """Has a thread of its own, so that the caller can try another node while it waits."""
 
-    def __init__(self, nodes: Nodes, place: Place, message: Message) -> None:
+    def __init__(
+        self, nodes: Nodes, place: Place, message: Message, *, may_reuse: bool = True
+    ) -> None:
         self.begun = time.monotonic()
         self.progress = Progress()
         self.is_sent = False
+        self.is_heard = False
         self.answer: Answer | None = None
         self.failure: Exception | None = None
         self._nodes = nodes
         self._message = message
         self._cluster_id = nodes.cluster_expected_at(place.address)
-        self._connection = nodes.borrow(place)
+        self._connection = nodes.borrow(place) if may_reuse else nodes.connection_to(place)
+        self.is_connected = self._connection.sock is not None
         # A signal handler may close the client on a thread that is abandoning this copy.
         self._lock = threading.RLock()
         self._is_abandoned = False
@@ -60,10 +65,12 @@ class Attempt:
         """Closes the connection, which ends a claim's wait. `is_sent` is final from now on."""
         with self._lock:
             self._is_abandoned = True
-            if self._socket is not None:
+            # The kernel would go on dialling, and the node get every attempt when the link returns.
+            dialling = None if self.is_connected else self._connection.sock
+            if (open_socket := self._socket or dialling) is not None:
                 with contextlib.suppress(OSError):
                     # The plain method, since TLS state belongs to the thread that is reading.
-                    socket.socket.shutdown(self._socket, socket.SHUT_RDWR)
+                    socket.socket.shutdown(open_socket, socket.SHUT_RDWR)
 
     @property
     def place(self) -> Place:
@@ -81,6 +88,12 @@ class Attempt:
             return self.answer.status == 421 and not self.is_astray
         is_cut_off = isinstance(self.failure, ssl.SSLEOFError | ssl.SSLZeroReturnError)
         return isinstance(self.failure, ssl.SSLError) and not is_cut_off and not self.is_sent
+
+    @property
+    def is_out_of_reach(self) -> bool:
+        """Whether it failed without a word from the node's machine, not even a refusal."""
+        is_refused = isinstance(self.failure, ConnectionRefusedError)
+        return bool(self.place.ip) and not (self.is_connected or is_refused)
 
     @property
     def trouble(self) -> object:
@@ -114,7 +127,10 @@ class Attempt:
             connection.request(message.method, message.path, self._blocks(), headers)
         except (ConnectionError, ssl.SSLEOFError) as failure:
             self.failure = failure  # A refusal may have come before the body was through.
-        with connection.getresponse() as response:
+        with (
+            Listening(connected, self._note_bytes) as source,
+            connection.response(source) as response,
+        ):
             # A load balancer's own answers have no echo.
             key, echo = headers.get("Idempotency-Key"), response.getheader("Idempotency-Key")
             if echo not in (None, key):
@@ -126,13 +142,22 @@ class Attempt:
             sockets.set_busy(connected, False)
         return got
 
+    def _note_bytes(self, is_part_of_record: bool) -> None:
+        self.is_heard = True
+        if is_part_of_record:
+            self.progress.note(0, is_more_due=True)
+
     def _open(self) -> socket.socket:
         connection = self._connection
         if connection.sock is not None and not sockets.is_quiet(connection.sock):
             connection.close()
         if connection.sock is None:
+            self.is_connected = False
             connection.timeout = _CONNECT_S
             connection.connect()
+            self.is_connected = True
+            if not self._is_abandoned:
+                connection.shake_hands()
         connected: socket.socket = connection.sock
         sockets.set_busy(connected, True)
         with self._lock:

@@ -8,16 +8,16 @@ import time
 from collections.abc import Callable
 
 from viewq.addresses import Place
-from viewq.answer import Answer, MapVersion
+from viewq.answer import NO_MAP, Answer, MapVersion
 from viewq.attempt import Attempt, Message
 from viewq.errors import AccessError, NoAnswerError, ViewqError
 from viewq.fate import Fate
-from viewq.nodes import MAX_HEDGE_S, Nodes
+from viewq.nodes import MAX_HEDGE_S, PROBE_INTERVAL_S, Nodes
 from viewq.progress import BLOCK_BYTES
 from viewq.request import Credentials, Request
 from viewq.rota import MAX_BACKOFF_S, Rota
 
-_MAX_OPEN_COPIES = 3  # One more closes the second oldest.
+_MAX_OPEN_COPIES = 3  # As many again may be connecting. One more closes the second oldest.
 _PING_INTERVAL_S = 0.5
 _RENEWAL_INTERVAL_S = 5.0
 _UPLOAD_BYTES_PER_S = 250_000  # Assumed, since a tunnel or a proxy may take a whole body at once.
@@ -51,6 +51,7 @@ class Exchange:
         self._copies: list[Attempt] = []
         self._ping: Attempt | None = None
         self._is_ping_due = False
+        self._is_receipt_due = False
         self._due = time.monotonic()
         self._wait_ends = self._due + request.wait_ms / 1000
         self._answer_due = self._wait_ends
@@ -88,9 +89,9 @@ class Exchange:
 
     def _await_result(self) -> Answer:
         while (now := time.monotonic()) < self._deadline:
-            if self._refusal is None and now >= self._due:
+            if self._refusal is None and now >= self._next_step():
                 self._act(now)
-            until = self._deadline if self._refusal else min(self._due, self._deadline)
+            until = self._deadline if self._refusal else min(self._next_step(), self._deadline)
             try:
                 attempt = self._ended.get(timeout=max(0, until - now))
             except queue.Empty:
@@ -105,11 +106,24 @@ class Exchange:
                 break
         raise self._refusal or NoAnswerError("no_answer", f"The timeout passed. {self._trouble}")
 
+    def _next_step(self) -> float:
+        """A copy that cannot connect loads no node, so the next need not wait ever longer."""
+        if not self._copies or (latest := self._copies[-1]).is_connected:
+            return self._due
+        probe = latest.begun + max(PROBE_INTERVAL_S, self._nodes.hedge_delay_s())
+        return min(self._due, max(probe, self._resting_until))
+
     def _act(self, now: float) -> None:
         self._abandon_ping()
         if moving := [copy for copy in self._copies if copy.progress.patience_s() > 0]:
             self._await_transfer(moving, now)
-        elif self._is_ping_due and self._copies and now < self._answer_due:
+        elif not self._copies or not self._copies[-1].is_connected:
+            self._hedge(now)
+        elif self._is_receipt_due and self._copies[-1].is_heard:
+            self._is_receipt_due = False
+            self._hedge_s = self._nodes.hedge_delay_s()
+            self._await_answer(now)
+        elif self._is_ping_due and now < self._answer_due:
             self._watch(self._copies[-1], now)
         else:
             self._hedge(now)
@@ -117,8 +131,8 @@ class Exchange:
     def _await_transfer(self, moving: list[Attempt], now: float) -> None:
         """Large copies share the client's link, so any but the furthest only hold that one up."""
         furthest = max(moving, key=lambda copy: copy.progress.moved_bytes)
-        for copy in moving:
-            if copy is not furthest:
+        for copy in list(self._copies):
+            if copy is not furthest and (copy in moving or not copy.is_connected):
                 self._drop(copy)
         self._due = now + furthest.progress.patience_s()
 
@@ -140,18 +154,29 @@ class Exchange:
     def _hedge(self, now: float) -> None:
         place = self._rota.next()
         if self._copies:
-            self._hedge_s = min(2 * self._hedge_s, MAX_HEDGE_S)
+            longest_s = MAX_HEDGE_S if self._copies[-1].is_connected else 2 * PROBE_INTERVAL_S
+            self._hedge_s = max(self._hedge_s, min(2 * self._hedge_s, longest_s))
         if any(copy.place == place for copy in self._copies):
             self._nodes.redial(place)
-        if len(self._copies) == _MAX_OPEN_COPIES:
-            # The oldest stays, or an answer that is merely slow would never get here.
-            self._drop(self._copies[1])
+        connected = [copy for copy in self._copies if copy.is_connected]
+        connecting = [copy for copy in self._copies if copy not in connected]
+        # The oldest stays, or an answer that is merely slow would never get here.
+        for alike in connected, connecting:
+            while len(alike) >= _MAX_OPEN_COPIES:
+                self._drop(alike.pop(1))
         self._send(place, now)
 
     def _send(self, place: Place, now: float) -> None:
-        message = self._request.message(self._credentials, max(0, self._wait_ends - now))
+        wait_s = max(0, self._wait_ends - now)
+        # A claim that may wait is never late, but its receipt is. A proxy may send none.
+        self._is_receipt_due = wait_s > 0 and not self._nodes.is_behind_proxy
+        message = self._request.message(
+            self._credentials, wait_s, wants_receipt=self._is_receipt_due
+        )
+        # After two silences the idle connections may all be dead, as under a new address.
+        may_reuse = len(self._copies) < 2
         # It is listed first, so that a Ctrl-C cannot leave it on its way unknown.
-        self._copies.append(copy := Attempt(self._nodes, place, message))
+        self._copies.append(copy := Attempt(self._nodes, place, message, may_reuse=may_reuse))
         if self._is_cut_short:
             copy.abandon()
         copy.start(self._ended.put)
@@ -159,6 +184,10 @@ class Exchange:
         self._await_answer(now)
 
     def _await_answer(self, now: float) -> None:
+        if self._is_receipt_due:
+            self._is_ping_due = False
+            self._due = max(now + self._hedge_s, self._resting_until)
+            return
         self._is_ping_due = now + _PING_INTERVAL_S < self._answer_due
         late = max(now, self._answer_due) + self._hedge_s
         self._due = max(now + _PING_INTERVAL_S if self._is_ping_due else late, self._resting_until)
@@ -167,6 +196,7 @@ class Exchange:
         answer = None if attempt.is_astray else attempt.answer
         if answer is not None and not attempt.is_distrusted:
             self._note_map(answer.map)
+            self._nodes.is_behind_proxy |= answer.is_proxied and answer.map != NO_MAP
         if attempt is self._ping and answer is not None:
             self._await_answer(time.monotonic())
         if attempt not in self._copies:
@@ -228,7 +258,9 @@ class Exchange:
     def _failed(self, attempt: Attempt, answer: Answer | None) -> None:
         place = attempt.place
         self._trouble = f"{place}: {attempt.trouble}"
-        pause_s = self._rota.note_failure(place, is_distrusted=attempt.is_distrusted)
+        pause_s = self._rota.note_failure(
+            place, is_distrusted=attempt.is_distrusted, is_out_of_reach=attempt.is_out_of_reach
+        )
         if self._rota.is_hopeless and not self._copies:
             distrust = "Most nodes fail TLS, or are another cluster's. Check the settings. "
             raise AccessError("unauthenticated", distrust + self._trouble)
@@ -243,7 +275,7 @@ class Exchange:
             self._nodes.redial(place)
         rested = time.monotonic() + pause_s * (1 + random.random())
         self._due = self._resting_until = max(self._resting_until, rested)
-        self._is_ping_due = False
+        self._is_ping_due = self._is_receipt_due = False
 
     def _note_slow_upload(self, attempt: Attempt) -> None:
         progress = attempt.progress

@@ -13,6 +13,8 @@ from viewq.process import PerProcess
 
 MIN_HEDGE_S = 0.05
 MAX_HEDGE_S = 2.0
+PROBE_INTERVAL_S = 0.15
+"""Between attempts to connect while none is answered. The kernel's own come ever more seldom."""
 
 _MAX_LEARNED_NODES = 8
 _MAX_PREPARED_NODES = 16
@@ -48,6 +50,7 @@ class Nodes:
         self._max_idle = _MAX_IDLE_CONNECTIONS
         self._mean_s = 0.0
         self._deviation_s = 0.0
+        self.is_behind_proxy = False
 
     def places(self) -> list[Place]:
         """Returns where a request can go, beginning with the last place that answered."""
@@ -100,6 +103,9 @@ class Nodes:
         """Returns an idle connection, or a new one that has yet to connect."""
         if (connection := self._take_idle(place, math.inf)) is not None:
             return connection
+        return self.connection_to(place)
+
+    def connection_to(self, place: Place) -> Connection:
         self._prepare_spares()
         return Connection(self._host(place.address), place.ip, self._tls)
 

@@ -30,10 +30,12 @@ class Request:
     # Whether an answer's body tells a device that it holds a task, which may cease to be true.
     gives_tasks: Callable[[Mapping[str, Any]], bool] = lambda _: False
 
-    def message(self, credentials: Credentials, wait_s: float) -> Message:
-        """`wait_s` is what remains of a claim's wait."""
+    def message(self, credentials: Credentials, wait_s: float, *, wants_receipt: bool) -> Message:
+        """`wait_s` is what remains of a claim's wait. A receipt is an interim response."""
         key = self.operation_id or self.opening_key
         headers = credentials() | ({"Idempotency-Key": key} if key else {})
+        if wants_receipt:
+            headers["Expect"] = "100-continue"
         if self.opening_key:
             headers["Viewq-Replaces"] = str(self.replaces)
         if self.body is None:

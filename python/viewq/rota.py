@@ -3,7 +3,7 @@
 import collections
 
 from viewq.addresses import Place
-from viewq.nodes import Nodes
+from viewq.nodes import PROBE_INTERVAL_S, Nodes
 
 MAX_BACKOFF_S = 1.0
 
@@ -20,6 +20,7 @@ class Rota:
         self._tried: set[Place] = set()
         self._first: Place | None = None
         self._failures = 0
+        self._has_reached_any = False
         self._backoff_s = _FIRST_BACKOFF_S
         self._distrusted: set[Place] = set()
         self._confirmations = 0
@@ -38,7 +39,7 @@ class Rota:
         if place != self._first:
             self._nodes.prefer(place)
 
-    def note_failure(self, place: Place, *, is_distrusted: bool) -> float:
+    def note_failure(self, place: Place, *, is_distrusted: bool, is_out_of_reach: bool) -> float:
         """Returns the pause, which comes after as many failures as there are places."""
         places = self._nodes.places()
         self._tried.add(place)
@@ -48,10 +49,14 @@ class Rota:
             self._distrusted.discard(place)
         is_suspect = self._are_most_distrusted(places)
         self._confirmations = self._confirmations + 1 if is_suspect else 0
+        self._has_reached_any |= not is_out_of_reach
         self._failures += 1
         if self._failures < len(places):
             return 0
         self._failures = 0
+        has_reached_any, self._has_reached_any = self._has_reached_any, False
+        if not has_reached_any:
+            return PROBE_INTERVAL_S / 2  # The network is gone, so a try costs no node anything.
         pause_s = self._backoff_s
         if not is_suspect or self.is_hopeless:  # Wrong settings should be reported soon.
             self._backoff_s = min(2 * pause_s, MAX_BACKOFF_S)

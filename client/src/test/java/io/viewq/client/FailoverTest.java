@@ -1,5 +1,6 @@
 package io.viewq.client;
 
+import static io.viewq.client.FakeCluster.NO_HEDGING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -347,22 +348,63 @@ class FailoverTest extends ScriptedTest {
     Received parked = cluster.next();
     parked.node().silent = true;
 
-    Received abandon = null;
-    Received resumed = null;
-    while (abandon == null || resumed == null) {
-      Received received = cluster.next();
-      if (received.request().hasWrite()) {
-        resumed = received;
-      } else if (received.socket().equals(parked.socket())) {
-        abandon = received;
-      }
-    }
-    assertThat(abandon.request().getAbandon().getId()).isEqualTo(parked.request().getId());
+    Received resumed = cluster.next(copy -> copy.request().hasWrite());
     assertThat(resumed.node()).isNotEqualTo(parked.node());
     assertThat(resumed.write().getSeq()).isEqualTo(parked.write().getSeq());
     assertThat(resumed.write().getWaitMs()).isBetween(1, 59_999);
     resumed.answer(claimed("t"));
     assertThat(claim.get()).extracting(ClaimedTask::getId).containsExactly("t");
+    Received abandon = cluster.next(next -> next.socket().equals(parked.socket()));
+    assertThat(abandon.request().getAbandon().getId()).isEqualTo(parked.request().getId());
+  }
+
+  @Test
+  void aClaimThatIsSentToASilentNodeMovesWithoutWaitingForAPing() throws Exception {
+    Session session = open(cluster.client().minHedgeDelay(HEDGE).pingInterval(NO_HEDGING));
+    cluster.node(1).silent = true;
+    cluster.script =
+        copy -> {
+          if (!copy.node().silent) {
+            copy.answer(claimed("t"));
+          }
+        };
+
+    var claim = session.claim(Duration.ofMinutes(1), "pick").start();
+
+    // Any connection is pinged after 20 s of quiet.
+    assertThat(claim).succeedsWithin(Duration.ofSeconds(15));
+  }
+
+  @Test
+  void aHedgedClaimGoesOnWaitingAtItsFirstNodeUntilItIsAnswered() throws Exception {
+    Session session = open(cluster.client().minHedgeDelay(Duration.ofMillis(500)));
+    cluster.node(1).silent = true;
+    var claim = session.claim(Duration.ofMinutes(1), "pick").start();
+    Received first = cluster.next();
+    Received second = cluster.next();
+    assertThat(second.request().hasWrite()).isTrue();
+
+    first.answer(claimed("t"));
+
+    assertThat(claim.get()).hasSize(1);
+    Received abandon = cluster.next();
+    assertThat(abandon.socket()).isEqualTo(second.socket());
+    assertThat(abandon.request().getAbandon().getId()).isEqualTo(second.request().getId());
+  }
+
+  @Test
+  void aClientThatHasLostItsStandbySendsItsHedgeToTheNodeThatItDials() throws Exception {
+    Session session = open(cluster.client().minHedgeDelay(HEDGE));
+    while (cluster.node(2).connections() + cluster.node(3).connections() == 0) {
+      Thread.sleep(5);
+    }
+    cluster.node(2).hangUpAll();
+    cluster.node(3).hangUpAll();
+    cluster.node(1).silent = true;
+    var _ = session.cancel("t").start();
+    cluster.next();
+
+    assertThat(cluster.next().node().number).isIn(2, 3);
   }
 
   private static Reply.Builder refusal(ErrorCode code, Duration retryAfter) {

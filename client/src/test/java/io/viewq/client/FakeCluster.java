@@ -82,7 +82,11 @@ final class FakeCluster implements AutoCloseable {
   }
 
   ViewqClient.Builder client(FakeNode seed) {
-    return ViewqClient.builder(List.of(seed.address())).threads(threads).minHedgeDelay(NO_HEDGING);
+    return client(List.of(seed.address()));
+  }
+
+  ViewqClient.Builder client(List<String> seeds) {
+    return ViewqClient.builder(seeds).threads(threads).minHedgeDelay(NO_HEDGING);
   }
 
   Received next() throws InterruptedException {

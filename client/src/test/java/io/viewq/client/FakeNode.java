@@ -76,12 +76,17 @@ final class FakeNode {
   private final ServerSocket listener;
   private final Consumer<Received> script;
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
+  private final Set<Socket> forgotten = ConcurrentHashMap.newKeySet();
 
   FakeNode(int number, Consumer<Received> script) {
+    this(number, 0, script);
+  }
+
+  FakeNode(int number, int nativePort, Consumer<Received> script) {
     this.number = number;
     this.script = script;
     try {
-      listener = new ServerSocket(0, 1_000, InetAddress.getLoopbackAddress());
+      listener = new ServerSocket(nativePort, 1_000, InetAddress.getLoopbackAddress());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -100,9 +105,18 @@ final class FakeNode {
     return sockets.size();
   }
 
+  /** Ignores the present connections from now on, as if their client had a new address. */
+  void forgetConnections() {
+    forgotten.addAll(sockets);
+  }
+
   void kill() {
     isKilled = true;
     close(listener);
+    hangUpAll();
+  }
+
+  void hangUpAll() {
     sockets.forEach(FakeNode::close);
   }
 
@@ -125,7 +139,10 @@ final class FakeNode {
       send(socket, ByteBuffer.allocate(4).putInt(preamble).array());
       boolean greeted = in.readInt() == Framing.PREAMBLE;
       while (greeted && !isKilled) {
-        script.accept(new Received(this, socket, Request.parseFrom(in.readNBytes(in.readInt()))));
+        Request request = Request.parseFrom(in.readNBytes(in.readInt()));
+        if (!forgotten.contains(socket)) {
+          script.accept(new Received(this, socket, request));
+        }
       }
     } catch (IOException closed) {
       // That is how a connection ends.

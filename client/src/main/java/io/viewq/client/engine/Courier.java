@@ -121,9 +121,7 @@ final class Courier implements Link.Listener {
       onGeneration(exchange, latest, from, reply.getFailure().getGeneration());
     } else if (!Replies.asksForRetry(reply.getFailure().getCode())) {
       latest.route.onServedBy(from);
-      if (!ofLatest) {
-        latest.abandon();
-      }
+      exchange.abandonCopiesExcept(reply.getId());
       if (!Fate.refusesOneCopy(reply)) {
         onAnswer(exchange, latest, from, reply);
       } else if (!exchange.isReported()) {
@@ -141,6 +139,12 @@ final class Courier implements Link.Listener {
   @Override
   public void onAccepted() {
     router.forgetRejections();
+    reviewNow(); // Copies may be stuck on silent links.
+  }
+
+  @Override
+  public void onReached(Link link) {
+    sender.onReached(link);
   }
 
   @Override
@@ -158,6 +162,10 @@ final class Courier implements Link.Listener {
 
   @Override
   public void onLinkLost() {
+    reviewNow();
+  }
+
+  private void reviewNow() {
     if (!pending.isEmpty()) {
       alarm.ringNow();
     }
@@ -305,7 +313,7 @@ final class Courier implements Link.Listener {
    */
   private void withdraw(Exchange exchange) {
     if (exchange.request().hasWrite() && exchange.copy != null && exchange.fate.mayBeApplied()) {
-      exchange.copy.abandon();
+      exchange.abandonCopiesExcept(0);
       exchange.turnIntoResolve();
       sender.send(exchange);
     } else {

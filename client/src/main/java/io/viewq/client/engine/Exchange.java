@@ -61,6 +61,7 @@ public final class Exchange {
   private long generation;
 
   private @Nullable Set<Link> hedgedFrom;
+  private @Nullable Copy kept;
 
   /** Why the request cannot be sent at all, if it cannot. */
   final @Nullable Reply defect;
@@ -213,11 +214,34 @@ public final class Exchange {
     countOn(isOrdered() ? latest.route : null);
   }
 
-  void onHedgeFrom(Link late) {
+  /** A claim goes on waiting at the late node too, which may be the healthier of the two. */
+  void onHedgeFrom(Copy lateCopy) {
+    if (kept != null && !kept.equals(lateCopy)) {
+      kept.abandon();
+    }
+    kept = lateCopy;
+    Link late = lateCopy.link;
     // A machine that takes no connection says nothing of how long answers take.
     hedges += late.isUnreachable() ? 0 : 1;
     hedgedFrom = hedgedFrom == null ? new HashSet<>() : hedgedFrom;
     hedgedFrom.add(late);
+  }
+
+  /** Ends the latest copy's wait, unless a hedge keeps it. */
+  void abandonLatestCopy() {
+    if (copy != null && !copy.equals(kept)) {
+      copy.abandon();
+    }
+  }
+
+  /** Ends the waits of all copies, but for one that the reply with that ID has ended. */
+  void abandonCopiesExcept(long answeredId) {
+    for (Copy waiting : new Copy[] {kept, copy}) {
+      if (waiting != null && waiting.id != answeredId) {
+        waiting.abandon();
+      }
+    }
+    kept = null;
   }
 
   boolean wasHedged() {

@@ -24,6 +24,9 @@ final class Link implements Connection.Listener {
 
     void onLinkLost();
 
+    /** The node's machine has taken a connection. */
+    void onReached(Link link);
+
     /** Returns the request for what the client lacks of the map, which serves as a ping. */
     Request mapQuestion();
 
@@ -85,6 +88,8 @@ final class Link implements Connection.Listener {
   private int redials;
   private boolean wasReached;
   private boolean isForeign;
+  private boolean hasFailedUnanswered;
+  private long probedAt = Long.MIN_VALUE;
 
   Link(
       EventLoop loop,
@@ -135,6 +140,29 @@ final class Link implements Connection.Listener {
     return connection != null && !connection.isConnected() && isSilent();
   }
 
+  /** Whether the node's machine has taken the present connection. */
+  boolean isConnected() {
+    return connection != null && connection.isConnected();
+  }
+
+  /** Whether the present attempt to connect, or else the last, has had no answer of any kind. */
+  boolean isOutOfReach() {
+    return connection == null ? hasFailedUnanswered : !connection.isConnected();
+  }
+
+  long probedAt() {
+    return probedAt;
+  }
+
+  /** Tries to connect at once, whatever pause its failures have earned. See {@link Prober}. */
+  void probe() {
+    // Many routes may share the link.
+    if (probedAt != loop.polledAt()) {
+      probedAt = loop.polledAt();
+      want().probe();
+    }
+  }
+
   /** Returns a time before which the node wrote nothing that is yet to arrive. */
   long provenAt() {
     return provenAt;
@@ -148,7 +176,7 @@ final class Link implements Connection.Listener {
     return loop.polledAt() < transfers.underWayUntil();
   }
 
-  /** Returns until when its handshake waited for its turn in this process. */
+  /** Returns until when its handshake waited for its turn in this process, or for the network. */
   long heldUpUntil() {
     return connection == null ? 0 : connection.heldUpUntil();
   }
@@ -295,6 +323,8 @@ final class Link implements Connection.Listener {
     transfers.onSent(frame, open.lastSent(), EventLoop.now());
     if (frame.request().getWrite().getWaitMs() == 0) {
       expectAnswer();
+    } else {
+      ping(); // A claim may wait, so this stands in for the node's word that it has got it.
     }
     if (open.backlog() > MAX_BACKLOG) {
       onLost("too slow to take requests");
@@ -357,10 +387,13 @@ final class Link implements Connection.Listener {
 
   /** Leaves an address that takes connections and says nothing, if the name has another. */
   void leaveSilentAddress() {
-    if (connection != null
-        && connection.isConnected()
-        && isUnheardFor(redialPause())
-        && connection.addressCount() > 1) {
+    if (connection != null && connection.addressCount() > 1) {
+      redialIfUnheard();
+    }
+  }
+
+  void redialIfUnheard() {
+    if (isConnected() && isUnheardFor(redialPause())) {
       redial();
     }
   }
@@ -395,6 +428,12 @@ final class Link implements Connection.Listener {
   @Nullable String lastFailure() {
     String cause = setbacks.lastCause();
     return cause == null ? null : address + ": " + cause;
+  }
+
+  @Override
+  public void onConnected() {
+    hasFailedUnanswered = false;
+    listener.onReached(this);
   }
 
   @Override
@@ -444,6 +483,7 @@ final class Link implements Connection.Listener {
 
   @Override
   public void onLost(String cause) {
+    hasFailedUnanswered = connection != null && connection.isUnanswered();
     setbacks.onFailure(cause);
     close();
   }

@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -180,9 +181,47 @@ final class Route {
         == null;
   }
 
+  /** Whether some node talks. */
+  boolean isHeard() {
+    return first(link -> link.isEstablished() && !link.isSilent()) != null;
+  }
+
+  /**
+   * Probes the next node that is out of reach, if every connection has ignored a ping for that
+   * long. If there is no node left to dial, a silent connection makes way for a new one.
+   */
+  void probe(long silentMillis) {
+    if (first(link -> link.isConnected() && !link.isUnheardFor(silentMillis)) != null) {
+      return;
+    }
+    // Behind a balancer the replicas' own addresses are out of reach for good.
+    List<Link> ways =
+        first(replicas, Link::wasReached) == null
+            ? seeds
+            : replicasAndSeeds().collect(Collectors.toList());
+    Optional<Link> next =
+        ways.stream().filter(Link::isOutOfReach).min(comparingLong(Link::probedAt));
+    if (next.isPresent()) {
+      next.get().probe();
+    } else if (ways.stream().allMatch(Link::isOpen)) {
+      ways.stream().max(comparingLong(Link::owedMillis)).ifPresent(Link::redialIfUnheard);
+    }
+  }
+
+  /**
+   * Gives up the other attempts to connect, now that one has succeeded. When the network returns to
+   * a whole fleet, each would become a handshake.
+   */
+  void settleFor(Link reached) {
+    if (!isHeard() && (hasReplica(reached) || seeds.contains(reached))) {
+      avoidedUntil.remove(reached);
+      replicasAndSeeds().filter(Link::isUnreachable).forEach(Link::close);
+    }
+  }
+
   /** Connects to another node unless one is ready, and returns whether one is. */
   boolean findReady() {
-    if (first(this::isReady) != null) {
+    if (hasReadyNode()) {
       return true;
     }
     if (first(link -> link.isOpen() && isPromising(link)) == null) {
@@ -192,6 +231,10 @@ final class Route {
       }
     }
     return false;
+  }
+
+  boolean hasReadyNode() {
+    return first(this::isReady) != null;
   }
 
   /** Whether there is a node against which nothing is known. */
@@ -214,9 +257,7 @@ final class Route {
   void turnFrom(Link link) {
     avoid(link);
     boolean isOnlyWayIn =
-        link.isGiven()
-            && first(replicas, Link::isEstablished) == null
-            && first(this::isReady) == null;
+        link.isGiven() && first(replicas, Link::isEstablished) == null && !hasReadyNode();
     if (isOnlyWayIn && link.redial()) {
       avoidedUntil.remove(link);
     }

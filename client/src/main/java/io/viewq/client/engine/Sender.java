@@ -17,8 +17,10 @@ final class Sender {
 
   // In hedge delays, before a handshake with a further node: how long every connection must have
   // ignored a ping, and how long an answer may take from nodes that still talk.
-  private static final int SILENT_PATIENCE = 9;
+  static final int SILENT_PATIENCE = 9;
   private static final int TALKING_PATIENCE = 40;
+  // One connection's silence is a node's, whereas that of two is more often a stall of the group.
+  private static final int LONE_SILENT_PATIENCE = 5;
 
   // An overload is mostly the group's, but one that lasts may be that of one node's memory or disk.
   private static final int REFUSALS_BY_ONE_NODE = 3;
@@ -40,6 +42,7 @@ final class Sender {
   private final SessionOrder order;
   private final HedgeDelay hedgeDelay;
   private final Alarm alarm;
+  private final Prober prober;
   private final IntSupplier pending;
   private final long pingIntervalMillis;
   private final RetryBudget budget = new RetryBudget();
@@ -59,12 +62,21 @@ final class Sender {
     this.hedgeDelay = hedgeDelay;
     this.alarm = alarm;
     this.pending = pending;
+    this.prober = new Prober(loop, hedgeDelay, () -> pending.getAsInt() > 0);
+  }
+
+  void onReached(Link link) {
+    prober.onReached(link);
   }
 
   /** Sends a copy if it can, and then those that were held behind it. */
   void send(Exchange exchange) {
+    send(exchange, null);
+  }
+
+  private void send(Exchange exchange, @Nullable Link chosen) {
     Exchange next = exchange;
-    while (sendOne(next) && next.successor != null && next.successor.state == State.HELD) {
+    while (sendOne(next, chosen) && next.successor != null && next.successor.state == State.HELD) {
       next = next.successor;
     }
   }
@@ -122,21 +134,22 @@ final class Sender {
     }
   }
 
-  private boolean sendOne(Exchange exchange) {
+  private boolean sendOne(Exchange exchange, @Nullable Link chosen) {
     boolean isEarly = order.isEarlyResolve(exchange, router.abilities().knowsAfterApplied);
     if (order.isBehindUnsent(exchange) || (isEarly && exchange.predecessor != null)) {
       exchange.state = State.HELD;
       return false;
     }
     Route route = router.routeTo(exchange.request().getZone());
-    Link link = isEarly ? null : choose(route, exchange);
+    Link link = isEarly ? null : chosen != null ? chosen : choose(route, exchange);
+    if (link == null || link.isOutOfReach()) {
+      prober.watch(route);
+    }
     if (link == null) {
       rest(exchange, Backoff.millis(1, BLOCKED_PAUSE_MILLIS));
       return false;
     }
-    if (exchange.copy != null) {
-      exchange.copy.abandon();
-    }
+    exchange.abandonLatestCopy();
     Copy copy = Copy.send(exchange.nextCopy(router.abilities()), route, link);
     exchange.setCopy(copy);
     exchange.isTurnedAway = false;
@@ -161,7 +174,7 @@ final class Sender {
         (hedgeDelay.millis() << Math.min(exchange.hedges, MAX_DOUBLINGS))
             + copy.bytes / UPLOAD_BYTES_PER_MILLI;
     long suspectAt = copy.sentAt + patience;
-    if (loop.polledAt() < suspectAt) {
+    if (loop.polledAt() < suspectAt && !(copy.link.isSilent() && copy.route.hasReadyNode())) {
       alarm.ringBy(suspectAt);
       return;
     }
@@ -189,9 +202,10 @@ final class Sender {
     boolean isWorthIt = other != null && !other.equals(late.link) && !other.isSilent();
     // Leaving a silent node adds no load to the cluster, so it needs no budget.
     if (isWorthIt && (late.link.isSilent() || withinBudget())) {
-      exchange.onHedgeFrom(late.link);
-      send(exchange);
+      exchange.onHedgeFrom(late);
+      send(exchange, other);
     } else {
+      prober.watch(route);
       route.pingSilent();
       late.link.leaveSilentAddress();
       alarm.ringBy(loop.polledAt() + blockedPauseMillis(late));
@@ -219,7 +233,8 @@ final class Sender {
     long dueAt = exchange.startedAt() + exchange.request().getWrite().getWaitMs();
     // While one handshake waits for this process, another would only join the same line.
     long waitedMillis = loop.polledAt() - Math.max(dueAt, route.heldUpUntil());
-    return route.isUnheardFor(delay * SILENT_PATIENCE) || waitedMillis >= delay * TALKING_PATIENCE;
+    int silentPatience = open == 1 ? LONE_SILENT_PATIENCE : SILENT_PATIENCE;
+    return route.isUnheardFor(delay * silentPatience) || waitedMillis >= delay * TALKING_PATIENCE;
   }
 
   private void rest(Exchange exchange, long millis) {

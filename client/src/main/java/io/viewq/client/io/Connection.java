@@ -3,6 +3,7 @@ package io.viewq.client.io;
 import io.viewq.client.io.Handshakes.Step;
 import io.viewq.protocol.AddressBook;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
@@ -10,6 +11,8 @@ import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
 import java.nio.channels.UnsupportedAddressTypeException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
@@ -23,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 public final class Connection {
   /** Hears from the connection on its loop, never from within {@link #send} or {@link #close}. */
   public interface Listener {
+    /** The other end's machine has taken the connection. */
+    default void onConnected() {}
+
     /** The other end sent bytes, or made room for more. */
     void onSignOfLife();
 
@@ -44,12 +50,17 @@ public final class Connection {
   /** A host's other addresses get a turn after this long. It doubles at each, for slow networks. */
   private static final long FIRST_PATIENCE_MILLIS = 500;
 
+  /** Each lives until so many more have been sent, which covers a round trip of 300 ms. */
+  private static final int MAX_PROBES = 2;
+
   private final EventLoop loop;
   private final Destination destination;
   private final Listener listener;
   private final FrameReader reader = new FrameReader();
   private final FrameWriter writer = new FrameWriter();
   private @Nullable SocketChannel channel;
+  // Younger sockets that race the channel to connect.
+  private final List<SocketChannel> probes = new ArrayList<>(0);
   private @Nullable SSLEngine engine;
   private @Nullable TlsChannel tls;
   private long patienceMillis = FIRST_PATIENCE_MILLIS;
@@ -58,7 +69,8 @@ public final class Connection {
   // Set while the handshake waits for its turn in this process.
   private @Nullable Runnable beginning;
   private final AtomicBoolean mayBegin = new AtomicBoolean(true);
-  private long leftLineAt;
+  private long heldUpUntil;
+  private boolean isRefused;
   private boolean awaited;
   private boolean flushDue = true;
   private boolean closed;
@@ -105,6 +117,29 @@ public final class Connection {
     return key != null;
   }
 
+  /** Whether nothing has come from that machine, not even a refusal. */
+  public boolean isUnanswered() {
+    return key == null && !isRefused;
+  }
+
+  /** Tries to connect from one more socket, unless it is connected. The first to succeed stays. */
+  public void probe() {
+    InetAddress address = destination.address();
+    if (closed || key != null || address == null) {
+      return;
+    }
+    if (probes.size() == MAX_PROBES) {
+      closeQuietly(probes.remove(0));
+    }
+    try {
+      SocketChannel probe = SocketChannel.open();
+      probes.add(probe);
+      dial(probe, new InetSocketAddress(address, destination.port));
+    } catch (IOException e) {
+      // The network is still gone. It is the first socket's failure that ends the connection.
+    }
+  }
+
   /** Returns the address that was tried last, if any was. */
   public @Nullable InetAddress address() {
     return destination.address();
@@ -120,9 +155,9 @@ public final class Connection {
     destination.shun();
   }
 
-  /** Returns the time up to which any delay was this process's own, and not the node's. */
+  /** Returns the time up to which any delay was this process's or the network's, not the node's. */
   public long heldUpUntil() {
-    return isInLine() ? loop.polledAt() : leftLineAt;
+    return isInLine() ? loop.polledAt() : heldUpUntil;
   }
 
   /** Returns the number of the last message that was sent, counting from 1. */
@@ -176,10 +211,16 @@ public final class Connection {
   }
 
   private void closeSocket() {
+    if (channel != null) {
+      closeQuietly(channel);
+    }
+    probes.forEach(Connection::closeQuietly);
+    probes.clear();
+  }
+
+  private static void closeQuietly(SocketChannel socket) {
     try {
-      if (channel != null) {
-        channel.close();
-      }
+      socket.close();
     } catch (IOException e) {
       // The socket is released all the same, and nothing that was sent counts until it is answered.
     }
@@ -192,7 +233,7 @@ public final class Connection {
 
   private void leaveLine() {
     beginning = null;
-    leftLineAt = EventLoop.now();
+    heldUpUntil = EventLoop.now();
   }
 
   private void prepareTls(SSLContext trust) {
@@ -222,19 +263,21 @@ public final class Connection {
       InetSocketAddress address = destination.next();
       SocketChannel opened = SocketChannel.open();
       channel = opened;
-      tls = engine == null ? null : new TlsChannel(loop, opened, engine, () -> resume(opened));
-      opened.configureBlocking(false);
-      opened.setOption(StandardSocketOptions.TCP_NODELAY, true);
-      SelectionKey registered = opened.register(loop.selector, SelectionKey.OP_CONNECT, this);
-      if (opened.connect(address)) {
-        onConnected(registered);
-      } else {
-        watch(opened);
-      }
+      dial(opened, address);
+      watch(opened);
     } catch (UnsupportedAddressTypeException e) {
       failOrMoveOn(new IOException("an IPv6 address, and this JVM has only IPv4", e));
     } catch (IOException | RuntimeException e) {
       failOrMoveOn(e);
+    }
+  }
+
+  private void dial(SocketChannel socket, InetSocketAddress address) throws IOException {
+    socket.configureBlocking(false);
+    socket.setOption(StandardSocketOptions.TCP_NODELAY, true);
+    SelectionKey registered = socket.register(loop.selector, SelectionKey.OP_CONNECT, this);
+    if (socket.connect(address)) {
+      onConnected(registered);
     }
   }
 
@@ -264,6 +307,7 @@ public final class Connection {
   /** Nothing has been sent before there is a key, so another address can take the same frames. */
   private void failOrMoveOn(Exception e) {
     destination.giveUp();
+    isRefused |= e instanceof ConnectException;
     if (key == null && destination.hasOther()) {
       connect();
     } else {
@@ -331,8 +375,23 @@ public final class Connection {
   }
 
   private void onConnected(SelectionKey connected) {
+    SocketChannel socket = (SocketChannel) connected.channel();
+    if (!probes.remove(socket)) {
+      channel = null;
+    }
+    closeSocket(); // Those that have lost the race.
+    channel = socket;
+    tls = engine == null ? null : new TlsChannel(loop, socket, engine, () -> resume(socket));
     key = connected;
+    heldUpUntil = EventLoop.now();
     loop.flushAtEndOfTurn(this);
+    loop.schedule(loop.polledAt(), this::announceConnection);
+  }
+
+  private void announceConnection() {
+    if (!closed) {
+      listener.onConnected();
+    }
   }
 
   private void read(SocketChannel socket) throws IOException {

@@ -1,0 +1,25 @@
+# A claim that may wait owes a receipt
+
+## Problem
+
+A claim with `wait_ms` is never late, so neither client could tell that it had gone to a silent node, or into a dead connection, until its next ping half a second later.
+
+In Python that could last for the whole wait. When a NAT forgot a device's connections, the ping failed and the claim was sent again, on an idle connection that had been forgotten too.
+Keep-alive does not probe a connection with unacknowledged data, and the next pings went over a new one and succeeded. A task that the first copy had been given waited 25 s.
+
+## Design
+
+| client | receipt | why not otherwise |
+|---|---|---|
+| Java | A ping goes out in the same write as the claim | It needs nothing new of a node. A ping after half the hedge delay would spare most of them, but leaves the pong only the other half, which on a steady long link is less than a round trip. |
+| Python | `Expect: 100-continue`, with the body sent at once | A ping on another connection says nothing of this one. `TCP_USER_TIMEOUT` is Linux's alone, and a frozen node's kernel acknowledges. |
+
+A proxy may drop the interim response, or send its own. So a Python client that has seen one asks for no receipt, and sends its claim anew every 5 s as before.
+
+A Java hedge used to call off the claim's first copy, though a late node is often the healthier of the two. It now stays until the claim is answered, or a third copy is sent.
+
+## Without a standby
+
+A hedge that dialled a node chose again when it came to send, and took the silent node, whose connection was established. It now sends where it dialled.
+A client with one connection dials after five hedge delays without a pong, and no longer nine. [Four had once been too few](client-failover.md#when-to-dial) for 17,000 clients in a stall. Five was chosen
+so that such a client is answered within 250 ms, and has not been tried at that size.
