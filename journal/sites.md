@@ -32,23 +32,26 @@ The group protocol did not change, and nor did the maps, files and stores of a c
 
 - **The `viewq backup` of 0.2.0 copied only the shared groups, and exited with 0.** Nodes with sites now refuse a backup whose request does not say that it knows them.
 - **Backups read the zone `any` for their barrier**, which all groups but one refused once they knew their zones. They now make a search, which names no zone.
+- **A site that kept coming and going stopped every other site's requeues.** A sequencer holds requeues for 15 s after any neighbour has been away, and the shared groups make neighbours of
+  all sites. A site's groups now go by the heartbeats of its own nodes (`SiteNodes`). Other nodes count as any that is no neighbour does, through their relay links.
 - The waits of holders were filed under the hash's group, so they would have held back the wrong group's requeues. That was found by reading, and goes by the table now.
 
 ## Measured
 
 Three sites of three secure nodes, as processes on one machine, with 40 ms of round trip between sites. Six Python robots at each site could reach only their own site's nodes, and three more ran 0.2.0's client.
-Head office enqueued into `wh02` from `wh01`. Packets between `wh02` and the others were dropped for 150 s, with a retry window of 20 s.
-The machine's load was 80 to 150 on 32 cores, so only the comparison between rows means anything.
+Head office enqueued into `wh02` from `wh01`. Packets between `wh02` and the others were dropped for 130 to 150 s, with a retry window of 20 s.
+It ran twice, on 32 cores that other work kept at a load of 80 to 150, and then of 35 to 48. So only the comparison between rows means anything.
 
-| | `wh02`: p99, longest (ms) | `wh01`: p99, longest (ms) |
-|---|---|---|
-| Before the cut | 43, 76 | 37, 82 |
-| First 25 s of the cut | 39, 72 | 39, 63 |
-| One of its nodes killed | 39, 98 | 33, 49 |
-| All three restarted | 211, 20,093 | 64, 101 |
-| The link returns | 80, 143 | 58, 139 |
+| p99 / longest wait (ms) | `wh02`, first run | `wh01`, first run | `wh02`, second run | `wh01`, second run |
+|---|---|---|---|---|
+| Before the cut | 43 / 76 | 37 / 82 | 39 / 77 | 45 / 98 |
+| First 25 s of the cut | 39 / 72 | 39 / 63 | 26 / 42 | 26 / 52 |
+| One node of `wh02` killed | 39 / 98 | 33 / 49 | 15 / 97 | 10 / 27 |
+| All three restarted | 211 / 20,093 | 64 / 101 | 63 / 7,837 | 36 / 142 |
+| The link returns | 80 / 143 | 58 / 139 | 41 / 167 | 35 / 101 |
 
-The restart's 20 s compare with 17 s for that cluster's first start. No robot got an error in 145,000 operations, every count was right, and head office's 263 enqueues made 263 tasks.
+The first run's restart of 20 s compares with 17 s for that cluster's first start. Each includes 2 s of waiting for the directory's revocations. The robots of 0.2.0 waited 22 and 13 s there.
+No robot got an error in 330,000 operations, every count was right, and each of head office's 559 enqueues made one task. Narrow links, and a link that fails in one direction only, were not tried.
 
 ## What remains
 
@@ -56,4 +59,5 @@ The restart's 20 s compare with 17 s for that cluster's first start. No robot go
   `Topology.directory` is derived from the first site, so a cluster without sites needs it as a field before it can gain a group. `OwnedZones` has no row there either, and the entry must write one.
 - Once ownership can change, a refused request must be passed to the new owner with its operation ID, and `isDecided`, `isDone` and `wouldFindNothing` must check it too. Today the check at submission covers them.
 - The simulator has no sites, and `viewq faults` refuses a cluster that has them, since its checks file operations under the hash's group.
+- `BulkPace` pauses a node's large enqueues while any neighbour is behind, whatever its site.
 - A restore cannot replace one site, and a backup needs all of them.

@@ -10,6 +10,8 @@ import io.viewq.cli.text.Json;
 import io.viewq.client.Session;
 import io.viewq.client.ViewqClient;
 import io.viewq.group.NodeId;
+import io.viewq.protocol.wire.Configure;
+import io.viewq.protocol.wire.OnOverdue;
 import io.viewq.server.topology.Placement;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -105,6 +107,36 @@ class SitesTest {
     cluster.awaitReady();
     assertThat(readyIn("wh02-b", 1)).isEqualTo(2);
     succeed(cluster.viewq("status"));
+  }
+
+  /** The two share a group, and so exchange heartbeats. */
+  @Test
+  @Tag("slow")
+  void aSiteThatKeepsComingAndGoingHoldsUpNoRequeueAtAnother() throws Exception {
+    serve(6, "--sites=wh01,wh01,wh01,wh02,wh02,wh02", "--groups=6", "--site-groups=1");
+    try (ViewqClient client = cluster.operator().javaClient(List.of(cluster.address(1))).build()) {
+      Session robot = client.zone("wh01").openSession("w").run();
+      robot
+          .configure(
+              Configure.newBuilder()
+                  .setQueue("pick")
+                  .setOnOverdue(OnOverdue.REQUEUE)
+                  .setLeaseMs(100)
+                  .build())
+          .run();
+      robot.enqueue("pick", "1").run();
+      cluster.crash(4, 5, 6);
+      robot.claim("pick").run();
+
+      // Each new process would hold requeues back for longer than the next takes to start.
+      for (int round = 0; round < 30 && readyIn("wh01", 1) == 0; round++) {
+        cluster.start(4, 5, 6);
+        cluster.awaitReady();
+        cluster.crash(4, 5, 6);
+      }
+
+      assertThat(readyIn("wh01", 1)).isOne();
+    }
   }
 
   @Test

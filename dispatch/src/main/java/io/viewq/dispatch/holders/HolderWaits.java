@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -76,9 +77,18 @@ public final class HolderWaits implements WaitReports {
 
   /** Returns how long ago a lease of the group must have ended for its task to be requeued. */
   public long requeueLagMillis(int group) {
+    return requeueLagMillis(group, _ -> true);
+  }
+
+  /** The same, by the heartbeats of only some nodes. Others are heard over their relay links. */
+  public long requeueLagMillis(int group, Predicate<NodeId> counts) {
     long nowMillis = clock.monotonicMillis();
     long longestMillis = 0;
-    for (Report report : reports.values()) {
+    for (Map.Entry<NodeId, Report> entry : reports.entrySet()) {
+      Report report = entry.getValue();
+      if (!counts.test(entry.getKey())) {
+        continue;
+      }
       if (nowMillis < report.heldUntilMillis) {
         return Waits.UNBOUNDED_MILLIS;
       } else if (!report.isForgottenAt(nowMillis)) {

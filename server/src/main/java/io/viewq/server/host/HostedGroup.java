@@ -8,14 +8,17 @@ import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Assignment;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Clock;
+import io.viewq.group.NodeId;
 import io.viewq.group.Status;
 import io.viewq.protocol.Requests;
 import io.viewq.server.loop.Alarms;
 import io.viewq.server.loop.Budget;
 import io.viewq.server.loop.Strand;
 import io.viewq.server.loop.Workers.Haste;
+import io.viewq.server.topology.SiteNodes;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * This node's part in one group: a replica on the ordering thread, a dispatcher on the apply
@@ -65,7 +68,16 @@ public final class HostedGroup {
             task -> execute(_ -> task.run()),
             applying.admitted());
     dispatcher.setFirstZones(applying.zones().get());
-    dispatcher.setRequeueLag(() -> applying.holders().requeueLagMillis(group));
+    // Another site's failures must not hold up this one's requeues, though its nodes are
+    // neighbours.
+    Predicate<NodeId> isNear =
+        applying
+            .zones()
+            .get()
+            .siteOf(group)
+            .<Predicate<NodeId>>map(site -> new SiteNodes(site, node.directory()::map))
+            .orElse(_ -> true);
+    dispatcher.setRequeueLag(() -> applying.holders().requeueLagMillis(group, isNear));
     node.directory().revocations().ifPresent(dispatcher::setRevocationSource);
     this.toDispatcher =
         new ToDispatcher(dispatcher, strand, thread.loop().output(), views, flushes, standing);
