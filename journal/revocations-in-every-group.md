@@ -19,7 +19,9 @@ The first entry said that waiting for every group would stop revocations while o
 | The two majorities meet in one node, which has lost its disk or gone back to an old `cluster.map` | The map is no part of the group, so nothing stops that node from answering. |
 | A group moves | Its new majority need not have saved that version. |
 
-The first needs only one pause. To close it, either `revoke` waits for *all* nodes, and fails whenever one is down, or the group checks. The other two are what a group's log already solves.
+The first needs only one pause. On three real nodes, one was stopped during a revocation, and four reads with the token were left in its sockets. In five rounds, release 0.2.0 answered all 20, and this design refused all 20.
+The light design would have acted as 0.2.0, since the two running nodes were a majority, and none restarted.
+To close it, either `revoke` waits for *all* nodes, and fails whenever one is down, or the group checks. The other two are what a group's log already solves.
 
 ## The design
 
@@ -37,6 +39,13 @@ The first needs only one pause. To close it, either `revoke` waits for *all* nod
 | Deleting the 503s of a starting node | It would accept a revoked token's `authenticate` and show it its pages for a moment after each start. The wait stays, but no task depends on it, so `AwaitedMap`, its frame and the calls on a group's nodes are gone. |
 
 **The price.** A secure group that is new, upgraded or recovered serves no token while the directory is down. And `revoke` fails while a group is.
+
+## Exit code 4 for a revoked token
+
+| when | cause | now |
+|---|---|---|
+| Most nodes are down | The client ends a call only if half of the nodes refuse its token, since one may have another key | A command takes one node's word for a revocation, and exits with 6 |
+| The node lacks the map, and the group refuses. The first test of this design found it | The client connected again, was let in, and was refused again, until its time was up | The node remembers a token that a group has refused on the native port |
 
 ## Room under a new key
 

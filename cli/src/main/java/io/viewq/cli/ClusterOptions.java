@@ -6,6 +6,7 @@ import io.viewq.cli.text.Output;
 import io.viewq.client.AccessException;
 import io.viewq.client.NoAnswerException;
 import io.viewq.client.ViewqClient;
+import io.viewq.dispatch.access.RevokedTokens;
 import io.viewq.fleet.link.Credentials;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.server.config.Address;
@@ -230,6 +231,10 @@ public final class ClusterOptions {
       throw new CommandException(
           ExitCode.DENIED, e.getMessage() + " See --cluster, --ca and --token-file.");
     } catch (NoAnswerException e) {
+      // The client waits for most nodes to refuse a token, but one's word on a revocation is final.
+      if (String.valueOf(e.getMessage()).contains(RevokedTokens.MESSAGE)) {
+        throw new CommandException(ExitCode.DENIED, RevokedTokens.MESSAGE);
+      }
       throw new CommandException(
           ExitCode.UNAVAILABLE,
           e.getMessage()

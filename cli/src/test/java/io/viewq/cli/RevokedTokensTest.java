@@ -139,6 +139,22 @@ class RevokedTokensTest {
   }
 
   @Test
+  void aCommandSaysSoEvenIfMostNodesAreDown() throws Exception {
+    cluster.init(3, "--groups=1");
+    cluster.start(1, 2, 3);
+    cluster.awaitReady();
+    Path stolen = token("stolen");
+    succeed(cluster.viewq("revoke --name=stolen"));
+    await(() -> status(stolen, 2, "/v1/whoami") == 401);
+    cluster.crash(1, 3);
+
+    for (String line : List.of("status", "enqueue z q 1")) {
+      Outcome outcome = cluster.viewq(line + " --token-file=" + stolen);
+      assertThat(outcome.exitCode()).as("%s", outcome).isEqualTo(ExitCode.DENIED.number());
+    }
+  }
+
+  @Test
   void aNewSigningKeyMakesRoomAndTheOldOneIsThenVoid() throws Exception {
     foundTwoHalves();
     Path stolen = token("stolen");

@@ -1,5 +1,6 @@
 package io.viewq.dispatch;
 
+import io.viewq.dispatch.access.RevokedTokens;
 import io.viewq.dispatch.sessions.Verdict;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.wire.ErrorCode;
@@ -12,10 +13,7 @@ final class Refusals {
       Replies.failure(
           ErrorCode.OPERATION_MISMATCH,
           "This operation ID belongs to a different operation. Use a new SEQ for a new one.");
-  static final Reply REVOKED =
-      Replies.failure(
-          ErrorCode.UNAUTHENTICATED,
-          "The token has been revoked. Issue another with 'viewq token'.");
+  static final Reply REVOKED = Replies.failure(ErrorCode.UNAUTHENTICATED, RevokedTokens.MESSAGE);
   static final Reply REVOCATIONS_UNKNOWN =
       Replies.retryAfter(
           200,

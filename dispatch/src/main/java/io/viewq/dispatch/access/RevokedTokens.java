@@ -13,6 +13,10 @@ import java.util.stream.LongStream;
 public final class RevokedTokens {
   public static final RevokedTokens NONE = of(LongStream.empty(), LongStream.empty());
 
+  /** What a bearer of one is told. */
+  public static final String MESSAGE =
+      "The token has been revoked. Issue another with 'viewq token'.";
+
   private final long[] tokens;
   private final long[] keys;
 

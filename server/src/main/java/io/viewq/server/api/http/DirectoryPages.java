@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.viewq.dispatch.access.RevokedTokens;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.group.NodeId;
 import io.viewq.group.log.Mark;
@@ -107,10 +108,7 @@ final class DirectoryPages {
           page(new MapPage(backend.administration().map().settings(), map));
       case Verdict.Noted _ -> throw new IllegalStateException("only a node makes reports");
       case Verdict.Refused(String reason) -> Errors.changeRefused(reason);
-      case Verdict.Denied() ->
-          Errors.of(
-              ErrorCode.UNAUTHENTICATED,
-              "The token has been revoked. Issue another with 'viewq token'.");
+      case Verdict.Denied() -> Errors.of(ErrorCode.UNAUTHENTICATED, RevokedTokens.MESSAGE);
       case Verdict.Unconfirmed(List<Integer> groups) ->
           Errors.revocationUnconfirmed(describe(groups));
       case Verdict.Unavailable() ->
