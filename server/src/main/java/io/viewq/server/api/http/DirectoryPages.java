@@ -35,6 +35,9 @@ final class DirectoryPages {
 
   private static final int GROUPS_NAMED = 10;
 
+  /** The part of a {@link Proposal} that is its sender's to say. */
+  record Body(Change change, boolean dryRun, boolean force) {}
+
   private final Backend backend;
 
   DirectoryPages(Backend backend) {
@@ -142,11 +145,11 @@ final class DirectoryPages {
 
   private static Proposal read(byte[] body) throws InvalidRequestException {
     try {
-      Proposal proposal = TopologyJson.MAPPER.readValue(body, Proposal.class);
-      if (proposal == null || proposal.change() instanceof Change.Report) {
+      Body given = TopologyJson.MAPPER.readValue(body, Body.class);
+      if (given == null || given.change() instanceof Change.Report) {
         throw InvalidRequestException.invalid(CHANGES);
       }
-      return proposal;
+      return new Proposal(given.change(), given.dryRun(), given.force());
     } catch (ConfigException | JacksonException e) {
       throw InvalidRequestException.invalid(describe(e) + " " + CHANGES);
     }
