@@ -18,7 +18,8 @@ The file does not say which rows are tasks, or which task a row is.
 | **A required label, the row, and its count among equal rows** | Chosen. A changed row counts as new, which nothing but an id can prevent. |
 
 Equal rows are counted in a table of 64-bit keys. Two unequal rows that share a key only skip a number, since the id has its own 96 bits of SHA-256.
-`madeUpIdsNeverChange` pins the ids to values from `sha256sum`, so that a later release finishes an interrupted import.
+The first version hashed the payload's bytes. A model that tested it saved a file again with `jq -c`, and every row was added twice. The id now takes the 64-bit hash of the payload's meaning, by which the cluster compares too.
+`madeUpIdsNeverChange` pins the ids, so that a later release finishes an interrupted import.
 
 ## Headers
 
@@ -31,6 +32,8 @@ The sample is divided by the same parser as the table, once for each delimiter. 
 A missing id catches totals unless `--label` is given. With only the list of words, a labelled import would have taken AutoSum's `,,,11`, which the last release refused.
 One rule without arithmetic keeps that: a row of only numbers that leaves the payload's first column empty. It also refuses `note,qty` / `fragile,1` / `,2`, which has the same shape as `sku,qty` / `S-1,4` / `,12`. `--no-totals` settles it.
 With `--label`, a bare sum that stands in the payload's first column is a task.
+
+The same model found that `Freezer,,` and `Printed by J. Smith,,` pass for tasks, since their text stands in the column `id`. A row of one cell that lacks two of the payload is now refused.
 
 ## The parser
 

@@ -313,15 +313,15 @@ class ImportReadingTest extends CommandTest {
     assertRefused(run((unlabelled + "jsonl").split(" ", -1)), "line 1: It has no `id`", "--label");
   }
 
-  /** The values are from sha256sum. An import that is run again after an upgrade relies on them. */
+  /** An import that is run again after an upgrade relies on these. */
   @Test
   void madeUpIdsNeverChange() throws IOException {
     assertThat(sent("payload\n1\n2\n1\n"))
         .extracting(NewTask::getId)
         .containsExactly(
-            "4383895501481ac7698b52f6-1",
-            "bf9b4d9b41185fb866f40719-1",
-            "4383895501481ac7698b52f6-2");
+            "5f5bd2a7d2d0039ed110586c-1",
+            "7b052bef1e7c036acc12921c-1",
+            "5f5bd2a7d2d0039ed110586c-2");
   }
 
   @ParameterizedTest
@@ -595,6 +595,29 @@ class ImportReadingTest extends CommandTest {
   void aDrawnTableIsRefused(String table) {
     assertRefused(check(table), "line 2 is a drawn rule", "as CSV");
     assertRefused(headed(table), "line 2 is a drawn rule", "as CSV");
+  }
+
+  @Test
+  void aSectionsHeadingOrAFooterIsNoTask() {
+    String table = "id,sku,qty\nFreezer,,\no1,A,\n\nPrinted on Monday,,\n";
+
+    assertRefused(check(table), "line 2: It fills only one cell", "line 5:", "2 rows are bad");
+    assertThat(check(table, "--no-totals").out()).contains("3 tasks were valid");
+  }
+
+  @Test
+  void aRowKeepsItsMadeUpIdHoweverItsPayloadIsSaved() throws IOException {
+    String lines =
+        """
+        {"payload": {"b": 1, "a": "é"}}
+        {"payload":{"a":"\\u00e9","b":1}}
+        {"payload":{"a":"é","b":1},"lock":"p1"}
+        """;
+
+    List<String> ids = sent(lines, "--format=jsonl").stream().map(NewTask::getId).toList();
+
+    assertThat(ids.get(1)).isEqualTo(ids.get(0).replace("-1", "-2"));
+    assertThat(ids.get(2)).endsWith("-1").isNotEqualTo(ids.get(0));
   }
 
   @Test

@@ -91,6 +91,16 @@ final class Columns {
         && Spelling.hasLetterOrDigit(above.get(column));
   }
 
+  /** Returns whether the row fills one cell and lacks several of the payload, as a caption does. */
+  boolean hasOnlyACaption(List<String> cells) {
+    return payloadFields.size() > 1
+        && cells.stream().filter(cell -> !cell.isEmpty()).limit(2).count() == 1
+        && payloadFields.values().stream()
+                .filter(i -> i < cells.size() && cells.get(i).isEmpty())
+                .count()
+            > 1;
+  }
+
   void requireId() {
     if (!taskFields.containsKey(Field.ID)) {
       throw refusal(

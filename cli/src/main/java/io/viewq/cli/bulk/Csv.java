@@ -118,6 +118,9 @@ final class Csv implements Source {
       return "Line %d above it looks like a total, not a task. %s"
           .formatted(last.line(), removeTotal(above));
     }
+    if (mayHaveTotals && columns.hasOnlyACaption(cells) && !isLiteral(cells)) {
+      return "It fills only one cell, like a section's heading or a footer. " + removeTotal(cells);
+    }
     return widths.problemOf(row);
   }
 

@@ -3,6 +3,7 @@ package io.viewq.cli.bulk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.util.collection.LongObjectHashMap;
+import io.viewq.dispatch.validation.JsonText;
 import io.viewq.protocol.wire.NewTask;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -23,7 +24,7 @@ final class MadeUpIds {
   private final LongObjectHashMap<Integer> copies = new LongObjectHashMap<>();
 
   MadeUpIds(String label) {
-    this.label = label;
+    this.label = Spelling.visible(label); // A script with CRLF would add a CR.
   }
 
   boolean hasLabel() {
@@ -58,7 +59,10 @@ final class MadeUpIds {
     try {
       MessageDigest hasher = MessageDigest.getInstance("SHA-256");
       hasher.update(String.join("\0", label, to.zone(), to.queue(), "").getBytes(UTF_8));
-      return hasher.digest(task.toByteArray());
+      // Another tool may space, escape and order the same payload otherwise.
+      hasher.update(
+          ByteBuffer.allocate(Long.BYTES).putLong(JsonText.meaningOf(task.getPayload())).array());
+      return hasher.digest(task.toBuilder().clearPayload().build().toByteArray());
     } catch (NoSuchAlgorithmException e) {
       throw new AssertionError("every JDK has SHA-256", e);
     }

@@ -57,7 +57,9 @@ final class TableOptions {
   @Option(names = "--ignore", paramLabel = "COLUMN", description = "Leave it out. Repeatable.")
   List<String> ignored = List.of();
 
-  @Option(names = "--no-totals", description = "Take rows that look like totals for tasks.")
+  @Option(
+      names = "--no-totals",
+      description = "Take rows that look like totals, headings or footers for tasks.")
   boolean hasNoTotals;
 
   boolean anyGiven() {

@@ -65,7 +65,7 @@ public final class Gate {
     boolean isRefused = presented.isRefusedByGroup().get();
     if (revoked != clearedBy || isRefused) {
       if (isRefused || revoked.includes(presented.bearer())) {
-        throw unauthenticated("The token has been revoked. Issue another with 'viewq token'.");
+        throw unauthenticated(RevokedTokens.MESSAGE);
       }
       clearedBy = revoked;
     }
