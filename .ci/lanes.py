@@ -89,9 +89,11 @@ class Lanes:
         yield replace(archive, after=[verify], expected_s=_FIRST)
 
     def planted(self) -> Iterator[Step]:
-        threads = max(2, self._cores // 4)
+        """Outdated hints triple its work, so it also uses what the other steps leave idle."""
+        threads = max(2, self._cores * 5 // 8)
         command = ["scripts/plant-bugs", "--built", f"--threads={threads}"]
-        yield Step("planted", command, ROOT, threads, _FIRST, count=count_planted)
+        cores = max(2, self._cores // 4)
+        yield Step("planted", ["nice", *command], ROOT, cores, _FIRST, count=count_planted)
 
     def java(self) -> Iterator[Step]:
         for module, tests in self._tests.items():
