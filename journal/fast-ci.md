@@ -37,3 +37,11 @@ A hint is only an order of search. Any change of timing gives each seed another 
 **Two catches were false.** `wall-clock-noted-late` and `delivered-before-founding-recorded` were reported as caught by a scenario about a lagging hub. It is expected to fail,
 and it has nothing to do with either bug. Nobody would have noticed if nothing else caught them. The search now leaves such scenarios out, and both bugs fall to
 the scenarios that were written for them.
+
+**With fresh hints** all 61 took 2 min 46 s on six threads, and 850 CPU-seconds. **With outdated ones,** after the simulator began to run the real host, 15 bugs needed the whole search,
+and eight threads of a loaded machine had not finished in ten minutes. So the lane now gets 20 of 32 cores, at a lower priority than all else.
+Not yet tried: recording a scenario in place of a late seed, since a scenario's hint lasts.
+
+## A small machine
+
+It has not been run on two cores. The recorded costs, which come from a loaded machine, give about 62 minutes for the tests with sockets, and about 20 more for the rest if the hints are fresh.
