@@ -68,6 +68,7 @@ class OpenApiTest(unittest.TestCase):
         self.tour_retries()
         self.tour_a_lost_task()
         self.tour_reads()
+        self.tour_events()
         self.tour_inspection()
         self.tour_a_node_without_data()
         self.tour_sites()
@@ -145,6 +146,22 @@ class OpenApiTest(unittest.TestCase):
             self.call("enqueue", {"queue": "big", "tasks": [{"payload": "x" * 260_000}] * 14})
             self.call("claim", {"queues": ["big"], "max": 14})
         self.call("getWorker", worker="robot")
+
+    def tour_events(self) -> None:
+        history = self.call("getHistory", id="b")["events"]
+        self.assertEqual([it["event"] for it in history], ["enqueued", "claimed", "completed"])
+        first = self.call("readZoneEvents", limit=2)
+        rest = self.call("readZoneEvents", after=first["next"], wait_ms=10)
+        whole = self.call("readEvents", zone_prefix=self.zone, wait_ms=10)
+        self.assertEqual(whole["events"], first["events"] + rest["events"])
+        self.assertEqual([it for it in whole["events"] if it["task"] == "b"], history)
+        body = {"zone_prefix": self.zone, "after": whole["next"], "limit": 1, "wait_ms": 10}
+        self.assertEqual(self.call("readEventsByPost", body)["events"], [])
+        self.assertEqual(self.call("readEvents", after="now")["events"], [])
+        with Cluster(1) as other, patch.object(self, "cluster", other):
+            refusal = self.call("readZoneEvents", after=rest["next"])["error"]
+            self.assertEqual(refusal["code"], "events_expired")
+            self.assertEqual(self.call("readZoneEvents", after=refusal["next"])["events"], [])
 
     def tour_inspection(self) -> None:
         for name, operation in self.contract.operations.items():

@@ -34,4 +34,5 @@ Two comparisons wherever a token is given or checked.
 
 ## Tests
 
-`QuarantineTest`, and `BackupTest.aStandbyClusterGivesLargerTokensThanOneThatWasMadeLaterAndStartedSooner`.
+`BackupTest` used to demand that later claims be an era above the restored tokens, since only those claims were dated by the start. It now demands that
+date of the restored tokens themselves. The rest is in `QuarantineTest`, and `BackupTest.aStandbyClusterGivesLargerTokensThanOneThatWasMadeLaterAndStartedSooner`.

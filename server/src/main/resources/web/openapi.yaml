@@ -411,6 +411,46 @@ paths:
                 allOf: [$ref: "#/components/schemas/Ordered", $ref: "#/components/schemas/Task"]
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/zones/{zone}/tasks/{id}/history:
+    get:
+      tags: [Reads]
+      operationId: getHistory
+      summary: Read a task's last 100 events that are still kept
+      parameters:
+        - $ref: "#/components/parameters/Zone"
+        - { name: id, in: path, required: true, schema: { $ref: "#/components/schemas/TaskId" } }
+      responses:
+        "200":
+          description: Its events, oldest first.
+          content:
+            application/json:
+              schema:
+                allOf: [$ref: "#/components/schemas/Ordered"]
+                required: [events]
+                properties:
+                  events: { type: array, items: { $ref: "#/components/schemas/Event" } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/zones/{zone}/events:
+    get:
+      tags: [Reads]
+      operationId: readZoneEvents
+      summary: Follow a zone's events
+      description: A reader that passes each `next` as `after`, to any node, gets every event once and in order.
+      parameters:
+        - $ref: "#/components/parameters/Zone"
+        - $ref: "#/components/parameters/AfterEvents"
+        - $ref: "#/components/parameters/EventLimit"
+        - $ref: "#/components/parameters/EventWait"
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema:
+                allOf: [$ref: "#/components/schemas/Ordered", $ref: "#/components/schemas/EventPage"]
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/zones/{zone}/queues:
     get:
       tags: [Reads]
@@ -546,6 +586,42 @@ paths:
                   revoked: { $ref: "#/components/schemas/Revoked" }
                   status: { type: integer }
                   result: { type: object }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/events:
+    get:
+      tags: [Reads]
+      operationId: readEvents
+      summary: Follow the events of all zones
+      description: >-
+        A reader that passes each `next` as `after`, to any node and with the same `zone_prefix`, gets
+        every event once, and each zone's in order. A device's token may not read this.
+      parameters:
+        - $ref: "#/components/parameters/ZonePrefix"
+        - $ref: "#/components/parameters/AfterEvents"
+        - $ref: "#/components/parameters/EventLimit"
+        - $ref: "#/components/parameters/EventWait"
+      responses:
+        "200": { $ref: "#/components/responses/AllEvents" }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      tags: [Reads]
+      operationId: readEventsByPost
+      summary: The same, for a cursor that is too long for a URL
+      requestBody:
+        content:
+          application/json:
+            example: { limit: 100 }
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                zone_prefix: { type: string }
+                after: { type: string }
+                limit: { $ref: "#/components/schemas/EventLimit" }
+                wait_ms: { $ref: "#/components/schemas/Wait" }
+      responses:
+        "200": { $ref: "#/components/responses/AllEvents" }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/queues:
@@ -1040,6 +1116,17 @@ components:
       required: true
       description: The operation's ID, `SESSION:SEQ`.
       schema: { type: string, pattern: '^"?.+:[0-9]+"?$' }
+    AfterEvents:
+      name: after
+      in: query
+      description: The `next` of the previous page, or `now`. Without it, the oldest event that is kept comes first.
+      schema: { type: string }
+    EventLimit: { name: limit, in: query, schema: { $ref: "#/components/schemas/EventLimit" } }
+    EventWait:
+      name: wait_ms
+      in: query
+      description: How long to wait for the first event.
+      schema: { type: integer, minimum: 0, maximum: 60000 }
     ZonePrefix:
       name: zone_prefix
       in: query
@@ -1074,6 +1161,18 @@ components:
       description: The task's new state.
       headers: { Idempotency-Key: { $ref: "#/components/headers/Echo" } }
       content: { application/json: { schema: { $ref: "#/components/schemas/Changed" } } }
+    AllEvents:
+      description: One page.
+      content:
+        application/json:
+          schema:
+            allOf: [$ref: "#/components/schemas/EventPage"]
+            required: [unavailable_groups]
+            properties:
+              unavailable_groups:
+                description: The groups that could not answer. Their events come on later pages.
+                type: array
+                items: { type: integer }
     Marked:
       description: The task's state, and whether its holder has been asked to stop.
       headers: { Idempotency-Key: { $ref: "#/components/headers/Echo" } }
@@ -1107,6 +1206,7 @@ components:
         | 422 | `operation_mismatch` | The ID belongs to a different operation. This copy was not applied. |
         | 410 | `session_superseded` | Not applied, and it never will be. |
         | 410 | `operation_expired`, `session_expired` | Too late to tell. Look the task up. |
+        | 410 | `events_expired` | Events after the cursor are gone. The error's `next` skips only those. |
         | 429 | `overloaded` | This copy will never be applied. Send the same ID again. |
         | 503 | `no_quorum`, `not_ready` | The same. |
         | 507 | `disk_full` | The same. |
@@ -1215,6 +1315,7 @@ components:
         token: { $ref: "#/components/schemas/Token" }
         lease_ms: { $ref: "#/components/schemas/Count", description: "In `held`, what remains." }
         lock: { type: string }
+        enqueued_at: { $ref: "#/components/schemas/Time" }
     Generation:
       type: integer
       minimum: 0
@@ -1242,6 +1343,39 @@ components:
         result: { $ref: "#/components/schemas/Payload" }
         reason: { type: string, description: That of the last `requeue` or `release`. }
         episode: { type: integer, minimum: 1, description: "For a held or dead task, in a search or with the header `Viewq-Episodes: true`. Each claim, and each death, has another." }
+        enqueued_at: { $ref: "#/components/schemas/Time" }
+        claimed_at: { $ref: "#/components/schemas/Time", description: Of its last claim. }
+        finished_at: { $ref: "#/components/schemas/Time" }
+        due_at: { $ref: "#/components/schemas/Time", description: The end of its delay or lease. }
+    Time:
+      description: By the sequencer's wall clock, in UTC. What happened before the upgrade to 0.3.0 has none.
+      type: string
+      format: date-time
+    Event:
+      type: object
+      required: [zone, task, queue, event, at, position, attempt]
+      properties:
+        zone: { type: string }
+        task: { type: string }
+        queue: { type: string }
+        event:
+          enum: [enqueued, claimed, requeued, overdue, released, updated, cancel_requested, dead, cancelled, completed]
+        at: { $ref: "#/components/schemas/Time" }
+        position: { $ref: "#/components/schemas/Count", description: That of the operation or timer. One can make many events. }
+        attempt: { type: integer, minimum: 0 }
+        worker: { type: string, description: "The task's holder, also if this change took it away." }
+        by: { type: string, description: The worker whose session made the change. A timer has none. }
+        lock: { type: string }
+        reason: { type: string }
+        result: { $ref: "#/components/schemas/Payload" }
+    EventLimit: { type: integer, minimum: 1, maximum: 10000, default: 1000 }
+    EventPage:
+      type: object
+      required: [events, next, more]
+      properties:
+        events: { type: array, items: { $ref: "#/components/schemas/Event" } }
+        next: { type: string, description: The `after` of the following page. }
+        more: { type: boolean, description: Whether the page ended before the present. }
     Settings:
       type: object
       required: [queue, paused, lease_ms, max_attempts, on_overdue]
@@ -1257,6 +1391,7 @@ components:
         dead: { $ref: "#/components/schemas/Count" }
         completed: { $ref: "#/components/schemas/Count", description: Since its creation. }
         cancelled: { $ref: "#/components/schemas/Count", description: Since its creation. }
+        oldest_ready_ms: { $ref: "#/components/schemas/Count", description: "For how long its oldest ready task has been ready, if it has any. With over 100 priorities, a lower bound." }
     InZone:
       type: object
       required: [zone]
@@ -1287,6 +1422,7 @@ components:
             state: { $ref: "#/components/schemas/State" }
             holder: { type: string }
             generation: { $ref: "#/components/schemas/Generation" }
+            next: { type: string }
         position: { $ref: "#/components/schemas/Count" }
         replayed: { const: true }
 

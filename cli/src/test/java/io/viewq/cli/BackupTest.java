@@ -108,6 +108,7 @@ class BackupTest {
 
     try (LocalCluster restored = open(site);
         ViewqClient client = restored.client()) {
+      long startSecond = Instant.now().getEpochSecond();
       restored.start();
       assertThat(succeed("views --cluster", site)).contains("restored from a backup");
       restored.node("n1").kill();
@@ -130,10 +131,11 @@ class BackupTest {
       assertThat(succeed("resume --json --cluster", site)).contains("\"resumed\":3,");
       ClaimedTask again = robot.claim("pick").run().getFirst();
       assertThat(again.getId()).isEqualTo(claimedLater.getId());
-      // Each leap is an era: past the old cluster, and past any earlier restore of this backup.
+      // An era has 2^20 tokens. Dated by this start, it is past any earlier restore of this backup.
       long renewed = robot.held().getFirst().getToken();
       assertThat(renewed).isGreaterThan(claimedLater.getToken() + 1_000_000);
-      assertThat(again.getToken()).isGreaterThan(renewed + 1_000_000);
+      assertThat(renewed).isGreaterThan(startSecond << 20);
+      assertThat(again.getToken()).isGreaterThan(renewed);
       assertRefused(robot.complete(claimedLater), ErrorCode.STALE_TOKEN);
       assertThat(dock.queue("stopped").run().getSettings().getPaused()).isTrue();
       assertThat(ZONES.stream().map(zone -> client.zone(zone).queue("pick").run().getReady()))

@@ -56,6 +56,13 @@ final class SampleClient implements AutoCloseable {
         // They recorded no key. An upgraded node adds its own, in one version of the map.
         map.put("version", map.path("version").asInt() - 1).remove("signing_keys");
       }
+      if (List.of("0.1.0", "6ff92d9", "0.2.0").contains(release)) {
+        // They gave no times.
+        for (String time :
+            List.of("enqueued_at", "claimed_at", "finished_at", "due_at", "oldest_ready_ms")) {
+          rest.findParents(time).forEach(parent -> ((ObjectNode) parent).remove(time));
+        }
+      }
       // Only a replayed write keeps its first position.
       if (!rest.has("replayed") || rest.has("session")) {
         rest.remove("position");

@@ -34,7 +34,7 @@ final class Admission {
   boolean hasRoomFor(Request request) {
     int heap = heapBytesOf(request);
     boolean isAssured = heapBytes + heap <= shared.assuredBytes;
-    if (Call.isWaitingClaim(request)) {
+    if (Call.waits(request)) {
       return ownWaits.hasRoomFor(request.getZone())
           && (shared.waits.hasRoomFor(request.getZone()) || isAssured);
     }
@@ -49,7 +49,7 @@ final class Admission {
 
   /** Whether there is room outside the reserves, which are also kept of the assured heap. */
   boolean hasRoomToSpareFor(Request request) {
-    if (Call.isWaitingClaim(request)) {
+    if (Call.waits(request)) {
       return hasRoomFor(request) && hasRoomToWait();
     }
     int heap = heapBytesOf(request);
@@ -66,7 +66,7 @@ final class Admission {
   void take(Request request) {
     int heap = heapBytesOf(request);
     heapBytes += heap;
-    if (Call.isWaitingClaim(request)) {
+    if (Call.waits(request)) {
       ownWaits.take(request.getZone(), request.getSerializedSize());
       shared.waits.take(request.getZone(), heap);
       return;
@@ -89,7 +89,7 @@ final class Admission {
   void giveBack(Request request) {
     int heap = heapBytesOf(request);
     heapBytes -= heap;
-    if (Call.isWaitingClaim(request)) {
+    if (Call.waits(request)) {
       ownWaits.giveBack(request.getZone(), request.getSerializedSize());
       shared.waits.giveBack(request.getZone(), heap);
       return;
@@ -107,7 +107,7 @@ final class Admission {
   }
 
   private static boolean isLarge(Request request) {
-    return heapBytesOf(request) > RequestMemory.SMALL_BYTES && !Call.isWaitingClaim(request);
+    return heapBytesOf(request) > RequestMemory.SMALL_BYTES && !Call.waits(request);
   }
 
   private static int heapBytesOf(Request request) {

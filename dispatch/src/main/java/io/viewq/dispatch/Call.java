@@ -45,7 +45,7 @@ final class Call {
     this.valid = valid;
     this.caller = caller;
     this.admission = admission;
-    this.waitEndMillis = nowMillis + (isWaitingClaim(request()) ? write().getWaitMs() : 0);
+    this.waitEndMillis = nowMillis + Requests.waitMillis(request());
     this.waitedMillis = caller.waitedMillis();
     this.askedMillis = nowMillis - waitedMillis;
     this.work = workOf(request());
@@ -54,6 +54,11 @@ final class Call {
 
   static boolean isWaitingClaim(Request request) {
     return request.getWrite().hasClaim() && request.getWrite().getWaitMs() > 0;
+  }
+
+  /** Whether it is a claim or a read of events that may stay for as long as it asks to. */
+  static boolean waits(Request request) {
+    return Requests.waitMillis(request) > 0;
   }
 
   static boolean isRead(Request request) {

@@ -72,10 +72,18 @@ final class Reads {
 
   void barrierPassed(long barrier) {
     while (!waiting.isEmpty() && waiting.getFirst().barrier() <= barrier) {
-      Read read = waiting.removeFirst();
-      Line line = new Line(read.call().zone(), read.call().request().getKindCase());
-      lines.computeIfAbsent(line, _ -> new ArrayDeque<>()).add(read);
+      joinLine(waiting.removeFirst());
     }
+  }
+
+  /** Like {@link #add}, for a call that has had its barrier. An answer may call this. */
+  void addPassed(Call call, Supplier<@Nullable Reply> answer) {
+    joinLine(new Read(0, call, answer));
+  }
+
+  private void joinLine(Read read) {
+    Line line = new Line(read.call().zone(), read.call().request().getKindCase());
+    lines.computeIfAbsent(line, _ -> new ArrayDeque<>()).add(read);
   }
 
   /**

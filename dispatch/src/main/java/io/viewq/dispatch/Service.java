@@ -55,6 +55,7 @@ final class Service {
   private final Allotment allotment;
   private final Flights flights;
   private final Reads reads;
+  private final Feeds feeds;
   private final Timekeeper timekeeper;
 
   private final DiskGate disk;
@@ -102,6 +103,12 @@ final class Service {
     this.flights = new Flights(state, group, disk, clock, this::lose);
     this.timekeeper = new Timekeeper(state, standing, flights, disk, clock);
     this.reads = new Reads(group, clock);
+    this.feeds =
+        new Feeds(
+            reads,
+            waiters.readers,
+            clock,
+            (call, page) -> answerIfRoom(call, () -> state.read(page, groupMillis())));
   }
 
   void setRevocationSource(RevocationSource source) {
@@ -301,6 +308,7 @@ final class Service {
 
   void drain() {
     if (!standing.isRestoring()) {
+      waiters.readers.wake();
       reads.answerPassed();
     }
     // What is stuck in a group without a quorum must not shut out the groups that can serve.
@@ -356,7 +364,9 @@ final class Service {
 
   private void route(Call call, long nowMillis) {
     Request request = call.request();
-    if (Call.isRead(request)) {
+    if (request.hasReadEvents()) {
+      feeds.begin(call);
+    } else if (Call.isRead(request)) {
       answerLater(call, () -> state.read(request, groupMillis()));
     } else if ((queue.isEmpty() ? maySend() : mayPass(call))
         && (disk.hasRoomInFlight() || disk.isSlight(request))) {
@@ -368,16 +378,16 @@ final class Service {
 
   /** Builds the answer behind a barrier, if by then there is room to send it. */
   private void answerLater(Call call, Supplier<Reply> answer) {
-    reads.add(
-        call,
-        () -> {
-          if (lacksRoomForAnswer(call)) {
-            return Call.isRead(call.request()) ? Refusals.OVERLOADED : Refusals.OUTCOME_UNKNOWN;
-          }
-          Reply reply = answer.get();
-          answerSizes.answered(call.request(), reply);
-          return reply;
-        });
+    reads.add(call, () -> answerIfRoom(call, answer));
+  }
+
+  private Reply answerIfRoom(Call call, Supplier<Reply> answer) {
+    if (lacksRoomForAnswer(call)) {
+      return Call.isRead(call.request()) ? Refusals.OVERLOADED : Refusals.OUTCOME_UNKNOWN;
+    }
+    Reply reply = answer.get();
+    answerSizes.answered(call.request(), reply);
+    return reply;
   }
 
   /**

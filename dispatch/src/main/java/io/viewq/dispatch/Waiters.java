@@ -27,6 +27,9 @@ final class Waiters implements StateMachine.Listener {
 
   private record OperationId(String session, long seq) {}
 
+  /** They hear of the same changes, and their waits end for the same reasons. */
+  final WaitingReaders readers = new WaitingReaders();
+
   private final Index<QueueName> byQueue = new Index<>(new HashMap<>());
   private final Index<String> bySession = new Index<>(new HashMap<>());
   private final Index<OperationId> byOperation = new Index<>(new HashMap<>());
@@ -86,21 +89,23 @@ final class Waiters implements StateMachine.Listener {
   }
 
   boolean hasAny() {
-    return !waitEnds.isEmpty() || !unparked.isEmpty();
+    return !waitEnds.isEmpty() || !unparked.isEmpty() || readers.hasAny();
   }
 
   /** Ends the waits whose time is up. */
   void expire(long nowMillis) {
+    readers.endWaitsIf(call -> call.waitEndMillis() <= nowMillis);
     while (!waitEnds.isEmpty() && waitEnds.firstKey() <= nowMillis) {
       endWaits(byWaitEnd.get(waitEnds.firstKey()));
     }
   }
 
-  /** Ends the waits of the matching claims. This looks at every one. */
+  /** Ends the waits of the matching claims and readers. This looks at every one. */
   void endWaitsIf(Predicate<Call> matches) {
     List<Call> calls = new ArrayList<>();
     waitEnds.values().forEach(some -> some.stream().filter(matches).forEach(calls::add));
     calls.forEach(this::endWait);
+    readers.endWaitsIf(matches);
   }
 
   /** Hands over the claims whose wait has ended for any reason but a task. */
@@ -115,6 +120,11 @@ final class Waiters implements StateMachine.Listener {
     if (!waitEnds.isEmpty()) {
       markPromising(new QueueName(zone, queue));
     }
+  }
+
+  @Override
+  public void hasNewEvent(String zone) {
+    readers.noteEvent(zone);
   }
 
   @Override

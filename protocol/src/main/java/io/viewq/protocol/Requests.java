@@ -33,6 +33,22 @@ public final class Requests {
     return !opening.getWorker().isEmpty() && !opening.hasReplaces();
   }
 
+  /** Returns for how long a claim or a read of events asks to wait. For any other request, 0. */
+  public static int waitMillis(Request request) {
+    return request.hasWrite()
+        ? request.getWrite().getWaitMs()
+        : request.getReadEvents().getWaitMs();
+  }
+
+  /** Returns a claim or a read of events with another wait. */
+  public static Request withWait(Request request, int millis) {
+    Request.Builder changed = request.toBuilder();
+    return (request.hasWrite()
+            ? changed.setWrite(request.getWrite().toBuilder().setWaitMs(millis))
+            : changed.setReadEvents(request.getReadEvents().toBuilder().setWaitMs(millis)))
+        .build();
+  }
+
   /** Whether the request gets a place in its group's order. All others are reads. */
   public static boolean mayChangeState(Request request) {
     return request.hasWrite() || request.hasResolve() || request.hasOpenSession();

@@ -93,12 +93,14 @@ public final class ZoneTable {
     return (site == null ? shared : site).groupOf(zone);
   }
 
-  /** Returns the group that a request is for. A search that names none of them is for the first. */
+  /** Returns the group that a request is for. A search or feed that names none is for the first. */
   public int groupOf(Request request) {
-    if (!request.hasSearch()) {
+    boolean isOfAllZones = request.hasReadEvents() && request.getZone().isEmpty();
+    if (!request.hasSearch() && !isOfAllZones) {
       return groupOf(request.getZone());
     }
-    return hasGroup(request.getSearch().getGroup()) ? request.getSearch().getGroup() : 0;
+    int named = isOfAllZones ? request.getReadEvents().getGroup() : request.getSearch().getGroup();
+    return hasGroup(named) ? named : 0;
   }
 
   /** Returns the groups that have zones, in ascending order. The directory is not among them. */

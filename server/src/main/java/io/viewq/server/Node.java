@@ -189,7 +189,7 @@ public final class Node implements AutoCloseable {
     RelayCheck relaying =
         new RelayCheck(() -> !cache.get().dataGroupsSeating(config.self()).isEmpty(), newScout());
     directory.every(RelayCheck.PERIOD_MILLIS, relaying::check);
-    backend = new NodeBackend(host, router, surroundings, directory, tokens, relaying);
+    backend = new NodeBackend(host, router, surroundings, directory, tokens, relaying, relay);
 
     closers.push(PeerPort.open(identity, this::acceptorFor, failed)::close);
     EventLoopGroup loops = Threads.startLoops("client", sizing.clientThreads());

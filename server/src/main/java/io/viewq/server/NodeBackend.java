@@ -13,12 +13,14 @@ import io.viewq.server.api.RecoveryOrder;
 import io.viewq.server.api.RecoveryResult;
 import io.viewq.server.config.NodeConfig;
 import io.viewq.server.directory.Directory;
+import io.viewq.server.feed.ClusterFeed;
 import io.viewq.server.host.CurrentSnapshot;
 import io.viewq.server.host.Host;
 import io.viewq.server.host.HostedGroup;
 import io.viewq.server.host.Surroundings;
 import io.viewq.server.host.Suspicions;
 import io.viewq.server.loop.Budget;
+import io.viewq.server.loop.Scheduler;
 import io.viewq.server.relay.Router;
 import io.viewq.server.security.TokenVerifier;
 import java.util.List;
@@ -32,6 +34,7 @@ final class NodeBackend implements Backend {
   private final Host host;
   private final Router router;
   private final Budget searches;
+  private final ClusterFeed feed;
   private final @Nullable TokenVerifier tokens;
 
   private final RelayCheck relaying;
@@ -46,11 +49,20 @@ final class NodeBackend implements Backend {
       Surroundings node,
       Directory directory,
       @Nullable TokenVerifier tokens,
-      RelayCheck relaying) {
+      RelayCheck relaying,
+      Scheduler relayLoop) {
     NodeConfig config = node.config();
 
     this.node = node;
     this.searches = new Budget(node.tuning().memory().searchBytes());
+    this.feed =
+        new ClusterFeed(
+            prefix -> router.zones().groupsWithPrefix(prefix),
+            router::submit,
+            searches,
+            new SystemClock(),
+            relayLoop);
+    relayLoop.every(ClusterFeed.TICK_MILLIS, feed::tick);
     this.tokens = tokens;
     this.relaying = relaying;
     this.host = host;
@@ -70,6 +82,8 @@ final class NodeBackend implements Backend {
           router.zones().groupsWithPrefix(request.request().getSearch().getZonePrefix());
       new Sweep(request.request(), caller, groups, router::submit, searches, new SystemClock())
           .begin();
+    } else if (ClusterFeed.takes(request.request())) {
+      feed.read(request.request(), caller);
     } else {
       router.submit(request, caller);
     }

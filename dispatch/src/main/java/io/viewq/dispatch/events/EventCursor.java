@@ -5,17 +5,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.viewq.dispatch.store.RowReader;
 import io.viewq.dispatch.store.RowWriter;
 import io.viewq.group.Invariant;
-import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HexFormat;
-import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The text of a feed's cursor: a {@link Place} in each group that the feed reads, in about six
- * bytes each. A checksum covers them and the feed's {@link Scope}, since a cursor that was cut,
- * mistyped or taken from another feed would silently skip events.
+ * The text of a feed's cursor: a {@link Place} in each group that the feed reads, in about ten
+ * characters each. A checksum covers them and the feed's {@link Scope}, since a cursor that was
+ * cut, mistyped or taken from another feed would silently skip events.
  */
 public final class EventCursor {
   /** As {@code after}, it begins at the present. */
@@ -25,26 +26,44 @@ public final class EventCursor {
   private static final String PREFIX = "e1";
 
   private static final int CHECKSUM_CHARS = 8;
+  private static final int ANY_GROUP = -1;
+
+  /** Enough for the most groups that a cluster can have, each with a history of its own. */
+  private static final int MOST_CHARS = 160 << 10;
 
   private EventCursor() {}
 
-  public static String format(Scope scope, List<Place> places) {
+  /** Returns the cursor of a read of one group. It names none, so it outlasts a zone's move. */
+  public static String format(Scope scope, Place place) {
+    return format(scope, new TreeMap<>(Map.of(ANY_GROUP, place)));
+  }
+
+  /** Takes places by the numbers of their groups. */
+  public static String format(Scope scope, SortedMap<Integer, Place> places) {
     RowWriter out = new RowWriter();
+    int group = ANY_GROUP;
     long mark = 0;
-    for (Place place : places) {
-      out.signed(place.mark() - mark)
-          .unsigned(place.start())
-          .unsigned(place.next() - place.start());
+    for (Map.Entry<Integer, Place> entry : places.entrySet()) {
+      Place place = entry.getValue();
+      out.unsigned((long) entry.getKey() - group).signed(place.mark() - mark);
+      out.signed(place.start() - EventLog.FIRST).unsigned(place.next() - place.start());
+      group = entry.getKey();
       mark = place.mark();
     }
     String body = Base64.getUrlEncoder().withoutPadding().encodeToString(out.finish());
     return PREFIX + body + checksum(scope, body);
   }
 
+  /** Returns null unless it is the cursor of a read of one group, in that scope. */
+  public static @Nullable Place parseOne(Scope scope, String cursor) {
+    SortedMap<Integer, Place> places = parse(scope, cursor);
+    return places == null || places.size() != 1 ? null : places.get(ANY_GROUP);
+  }
+
   /** Returns null unless {@link #format} made the cursor, for that scope. */
-  public static @Nullable List<Place> parse(Scope scope, String cursor) {
+  public static @Nullable SortedMap<Integer, Place> parse(Scope scope, String cursor) {
     int bodyEnd = cursor.length() - CHECKSUM_CHARS;
-    if (!cursor.startsWith(PREFIX) || bodyEnd <= PREFIX.length()) {
+    if (!cursor.startsWith(PREFIX) || bodyEnd <= PREFIX.length() || cursor.length() > MOST_CHARS) {
       return null;
     }
     String body = cursor.substring(PREFIX.length(), bodyEnd);
@@ -57,16 +76,18 @@ public final class EventCursor {
     }
   }
 
-  private static @Nullable List<Place> read(RowReader in) {
-    List<Place> places = new ArrayList<>();
+  private static @Nullable SortedMap<Integer, Place> read(RowReader in) {
+    SortedMap<Integer, Place> places = new TreeMap<>();
+    int group = ANY_GROUP;
     for (long mark = 0; in.hasMore(); ) {
+      group += in.upTo(Character.MAX_VALUE);
       mark += in.signed();
-      long start = in.unsigned();
+      long start = EventLog.FIRST + in.signed();
       Place place = new Place(mark, start, start + in.unsigned());
       if (!place.equals(Place.OLDEST) && (start < EventLog.FIRST || place.next() < start)) {
         return null;
       }
-      places.add(place);
+      places.put(group, place);
     }
     return places;
   }

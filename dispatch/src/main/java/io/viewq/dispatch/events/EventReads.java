@@ -10,6 +10,7 @@ import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Reply;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a task's history, or one page of a feed. The work of each is bounded. */
 public record EventReads(EventLog log, Change.LargeResults largeResults) {
@@ -36,16 +37,10 @@ public record EventReads(EventLog log, Change.LargeResults largeResults) {
 
   /** Answers with this group's events after the request's cursor, which is of this group alone. */
   public Reply.Builder page(Scope scope, ReadEvents request) {
-    List<Place> places =
-        !request.hasAfter()
-            ? List.of(Place.OLDEST)
-            : request.getAfter().equals(EventCursor.NOW)
-                ? List.of(log.stretches().placeBefore(log.end()))
-                : EventCursor.parse(scope, request.getAfter());
-    if (places == null || places.size() != 1) {
+    Place place = placeOf(scope, request);
+    if (place == null) {
       return Reply.newBuilder().setFailure(EventRefusals.BAD_CURSOR);
     }
-    Place place = places.getFirst();
     long unread =
         place.equals(Place.OLDEST) ? log.first() : log.stretches().firstUnread(place, log.end());
     boolean isLost = unread < place.next();
@@ -64,6 +59,15 @@ public record EventReads(EventLog log, Change.LargeResults largeResults) {
             request.hasLimit() ? request.getLimit() : Limits.DEFAULT_EVENTS_PER_PAGE);
     return Reply.newBuilder()
         .setEvents(page.setNext(cursorAt(scope, next)).setMore(next < log.end()));
+  }
+
+  private @Nullable Place placeOf(Scope scope, ReadEvents request) {
+    if (!request.hasAfter()) {
+      return Place.OLDEST;
+    }
+    return request.getAfter().equals(EventCursor.NOW)
+        ? log.stretches().placeBefore(log.end())
+        : EventCursor.parseOne(scope, request.getAfter());
   }
 
   /** Returns the number of the first event that it has not looked at, or else the log's end. */
@@ -87,6 +91,6 @@ public record EventReads(EventLog log, Change.LargeResults largeResults) {
   }
 
   private String cursorAt(Scope scope, long number) {
-    return EventCursor.format(scope, List.of(log.stretches().placeBefore(number)));
+    return EventCursor.format(scope, log.stretches().placeBefore(number));
   }
 }

@@ -11,7 +11,7 @@ package io.viewq.dispatch.events;
  */
 public record Place(long mark, long start, long next) {
   /** Before every event that the group has ever had. */
-  static final Place ORIGIN = new Place(0, EventLog.FIRST, EventLog.FIRST);
+  public static final Place ORIGIN = new Place(0, EventLog.FIRST, EventLog.FIRST);
 
   /** Stands for the oldest event that is kept when the group is first read. */
   public static final Place OLDEST = new Place(0, 0, 0);

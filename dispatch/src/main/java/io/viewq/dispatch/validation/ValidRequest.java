@@ -5,6 +5,7 @@ import static io.viewq.dispatch.validation.InvalidRequestException.invalid;
 import io.viewq.dispatch.validation.JsonText.RepeatedNames;
 import io.viewq.group.Invariant;
 import io.viewq.protocol.Limits;
+import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.GetOperation;
 import io.viewq.protocol.wire.ListOrder;
 import io.viewq.protocol.wire.ListTasks;
@@ -195,19 +196,16 @@ public record ValidRequest(Request request, long fingerprint) {
     Fields.text("after", listing.getAfter());
   }
 
-  /** Returns this waiting claim as it should be passed on: its wait does not start again. */
+  /** Returns this waiting request as it should be passed on: its wait does not start again. */
   public ValidRequest waitingUntil(long endMillis, long nowMillis) {
     return waitingAtMost(endMillis - nowMillis + 1);
   }
 
   /** Returns this request with its wait, if it has one, cut to that length. */
   public ValidRequest waitingAtMost(long millis) {
-    int waitMillis = Math.clamp(millis, 0, request.getWrite().getWaitMs());
-    if (waitMillis == request.getWrite().getWaitMs()) {
-      return this;
-    }
-    return new ValidRequest(
-        request.toBuilder().setWrite(request.getWrite().toBuilder().setWaitMs(waitMillis)).build(),
-        fingerprint);
+    int waitMillis = Math.clamp(millis, 0, Requests.waitMillis(request));
+    return waitMillis == Requests.waitMillis(request)
+        ? this
+        : new ValidRequest(Requests.withWait(request, waitMillis), fingerprint);
   }
 }

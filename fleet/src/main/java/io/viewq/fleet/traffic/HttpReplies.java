@@ -25,6 +25,7 @@ import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskPage;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.WorkerInfo;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
@@ -156,6 +157,8 @@ public final class HttpReplies {
             .setToken(number(task, "token"))
             .setLeaseMs(number(task, "lease_ms"));
     task.optional("lock").ifPresent(lock -> claim.setLock(lock.stringValue()));
+    task.optional("enqueued_at")
+        .ifPresent(time -> claim.setEnqueuedAtMs(Instant.parse(time.stringValue()).toEpochMilli()));
     return claim.build();
   }
 

@@ -51,7 +51,7 @@ final class WatchedRequest implements Caller {
 
   static WatchedRequest begin(Request request, Caller caller, Alarms alarms, long nowMillis) {
     WatchedRequest watched = new WatchedRequest(request, caller, nowMillis);
-    long limitMillis = request.getWrite().getWaitMs() + PATIENCE_MILLIS;
+    long limitMillis = Requests.waitMillis(request) + PATIENCE_MILLIS;
     watched.deadline = alarms.set(limitMillis, watched::expire);
     return watched;
   }

@@ -91,7 +91,7 @@ final class Errand implements Caller {
 
   /** Returns the request as it should be sent now: a claim's wait does not start again. */
   ValidRequest request(long nowMillis) {
-    if (!isWaitingClaim()) {
+    if (!waits()) {
       return request;
     }
     return request.waitingUntil(begunMillis + waitMillis(), nowMillis);
@@ -111,7 +111,7 @@ final class Errand implements Caller {
     heldUpMillis.updateAndGet(sum -> Math.min(sum + millis, MOST_HELD_UP_MILLIS));
   }
 
-  boolean isWaitingClaim() {
+  boolean waits() {
     return waitMillis() > 0;
   }
 
@@ -179,6 +179,6 @@ final class Errand implements Caller {
   }
 
   private int waitMillis() {
-    return request.request().getWrite().getWaitMs();
+    return Requests.waitMillis(request.request());
   }
 }

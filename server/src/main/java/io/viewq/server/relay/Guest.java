@@ -108,7 +108,7 @@ final class Guest implements RelayLinks.Listener {
       // Held up on the link for a mere moment, it could end a session that was opened after it.
       new RelayFrame.Stamp(ask.id(), clock.monotonicMillis()).sendOn(link);
     } else {
-      boolean waits = request.getWrite().getWaitMs() > 0;
+      boolean waits = Requests.waitMillis(request) > 0;
       RemoteCaller caller = new RemoteCaller(link, ask.id(), request, group, waits);
       if (waits) {
         waitingClaims.put(ask.id(), caller);

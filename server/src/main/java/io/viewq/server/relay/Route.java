@@ -221,7 +221,7 @@ final class Route implements RelayLinks.Dialler {
         errand.copyLost();
       }
       errand.reply(Refusals.NO_QUORUM);
-    } else if (errand.isWaitingClaim() && errand.isGone()) {
+    } else if (errand.waits() && errand.isGone()) {
       errand.end();
     } else {
       return false;

@@ -8,6 +8,7 @@ import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Clock;
 import io.viewq.group.NodeId;
 import io.viewq.group.detector.Waits;
+import io.viewq.protocol.Requests;
 import io.viewq.protocol.ZoneTable;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.MemoryPlan;
@@ -142,7 +143,7 @@ public final class Router {
   /** Returns what gives the room back, or null if there is none. */
   private @Nullable Runnable takeRoomFor(ValidRequest request) {
     int bytes = Errand.bytesOf(request);
-    if (request.request().getWrite().getWaitMs() == 0) {
+    if (Requests.waitMillis(request.request()) == 0) {
       return budget.tryTake(bytes) ? () -> budget.giveBack(bytes) : null;
     }
     String zone = request.request().getZone();

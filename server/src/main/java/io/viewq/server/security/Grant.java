@@ -9,6 +9,7 @@ import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.protocol.Limits;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.OpenSession;
+import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Search;
 import io.viewq.server.config.ConfigException;
@@ -71,8 +72,14 @@ public record Grant(
     Request request = valid.request();
     require(Permission.neededBy(request));
     if (request.hasSearch()) {
-      return new ValidRequest(
-          request.toBuilder().setSearch(confine(request.getSearch())).build(), 0);
+      Search.Builder search = request.getSearch().toBuilder();
+      search.setZonePrefix(confinePrefix(search.getZonePrefix()));
+      return new ValidRequest(request.toBuilder().setSearch(search).build(), 0);
+    }
+    if (request.hasReadEvents() && request.getZone().isEmpty()) {
+      ReadEvents.Builder read = request.getReadEvents().toBuilder();
+      read.setZonePrefix(confinePrefix(read.getZonePrefix()));
+      return new ValidRequest(request.toBuilder().setReadEvents(read).build(), 0);
     }
     requireZone(request.getZone());
     if (request.hasGetWorker() && !Ownership.owns(name, request.getGetWorker().getWorker())) {
@@ -121,12 +128,12 @@ public record Grant(
     }
   }
 
-  private Search confine(Search search) throws InvalidRequestException {
-    if (zonePrefix.startsWith(search.getZonePrefix())) {
-      return search.toBuilder().setZonePrefix(zonePrefix).build();
+  private String confinePrefix(String asked) throws InvalidRequestException {
+    if (zonePrefix.startsWith(asked)) {
+      return zonePrefix;
     }
-    requireZone(search.getZonePrefix());
-    return search;
+    requireZone(asked);
+    return asked;
   }
 
   /** A made-up name follows from the key, if there is one, so that opening stays safe to repeat. */

@@ -35,6 +35,7 @@ public final class Checkers implements Observer {
             new WaitingHolderChecker(history),
             new LateCopyChecker(history),
             new OpeningChecker(history),
+            new EventChecker(history),
             new ConvergenceChecker(history));
   }
 

@@ -1,7 +1,9 @@
 package io.viewq.simulator.clients;
 
+import io.viewq.protocol.Limits;
 import io.viewq.protocol.wire.ListQueues;
 import io.viewq.protocol.wire.ListTasks;
+import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.simulator.cluster.Setup;
@@ -29,6 +31,9 @@ public final class Audit {
   private static List<Request.Builder> reads() {
     List<Request.Builder> reads = new ArrayList<>();
     reads.add(Request.newBuilder().setListQueues(ListQueues.getDefaultInstance()));
+    reads.add(
+        Request.newBuilder()
+            .setReadEvents(ReadEvents.newBuilder().setLimit(Limits.EVENTS_PER_PAGE)));
     reads.add(list(Queues.OUTCOMES, TaskState.READY));
     Queues.WORK.forEach(queue -> UNFINISHED.forEach(state -> reads.add(list(queue, state))));
     return reads;

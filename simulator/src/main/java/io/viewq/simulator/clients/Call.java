@@ -3,6 +3,7 @@ package io.viewq.simulator.clients;
 import static java.util.Objects.requireNonNull;
 
 import io.viewq.group.NodeId;
+import io.viewq.protocol.Requests;
 import io.viewq.simulator.observe.Observation.Answered;
 import io.viewq.simulator.observe.Operation;
 import java.util.ArrayList;
@@ -85,7 +86,7 @@ public final class Call {
         clients.send(operation, node, resolving && mayResolve, answer -> hear(copy, answer)));
     long waitMillis = patienceMillis;
     if (clients.dice.chance(0.8)) {
-      waitMillis += operation.request().getWrite().getWaitMs();
+      waitMillis += Requests.waitMillis(operation.request());
     }
     patienceMillis = Math.min(2 * patienceMillis, MOST_PATIENCE_MILLIS);
     retryAfter(copy, waitMillis);

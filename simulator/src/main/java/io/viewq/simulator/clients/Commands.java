@@ -10,6 +10,7 @@ import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.Expected;
 import io.viewq.protocol.wire.Extend;
+import io.viewq.protocol.wire.GetHistory;
 import io.viewq.protocol.wire.GetQueue;
 import io.viewq.protocol.wire.GetTask;
 import io.viewq.protocol.wire.GetWorker;
@@ -84,11 +85,12 @@ final class Commands {
 
   Request.Builder read(String worker) {
     Request.Builder request = Request.newBuilder();
-    return switch (dice.between(0, 6)) {
+    return switch (dice.between(0, 7)) {
       case 0, 1, 2 -> request.setGetTask(GetTask.newBuilder().setTask(task()));
       case 3 -> request.setGetQueue(GetQueue.newBuilder().setQueue(queue()));
       case 4 -> request.setListQueues(ListQueues.getDefaultInstance());
       case 5 -> request.setGetWorker(GetWorker.newBuilder().setWorker(worker));
+      case 6 -> request.setGetHistory(GetHistory.newBuilder().setTask(task()));
       default ->
           request.setListTasks(
               ListTasks.newBuilder()

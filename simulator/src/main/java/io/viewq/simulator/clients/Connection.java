@@ -2,6 +2,7 @@ package io.viewq.simulator.clients;
 
 import io.viewq.dispatch.Caller;
 import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.simulator.check.CheckFailure;
 import io.viewq.simulator.cluster.Node;
@@ -42,7 +43,7 @@ public final class Connection implements Caller {
           node.submit(attempt.operation().group(), request, this);
         });
     scheduler.afterMillis(
-        request.request().getWrite().getWaitMs() + ANSWER_MILLIS,
+        Requests.waitMillis(request.request()) + ANSWER_MILLIS,
         () -> {
           if (!answered
               && !closed

@@ -16,6 +16,7 @@ public final class Workload {
   private final int longestThinkMicros;
   private final double idleRate;
   private final List<Feeder> feeders = new ArrayList<>();
+  private final boolean readsEvents;
   private boolean stopped;
 
   public Workload(Clients clients) {
@@ -25,6 +26,7 @@ public final class Workload {
     longestThinkMicros = devices * dice.spread(60_000, 600_000);
     idleRate = dice.rate(0.05);
     rebootRate = dice.rate(0.1);
+    readsEvents = true;
   }
 
   /** Has that many devices, which think for up to so long, and never idle or reboot. */
@@ -35,6 +37,7 @@ public final class Workload {
     dice = clients.world.newDice();
     idleRate = 0;
     rebootRate = 0;
+    readsEvents = false;
   }
 
   public void start() {
@@ -46,6 +49,9 @@ public final class Workload {
     for (int i = 0; i < devices; i++) {
       int zone = i % zones.size();
       new Device(this, zones.get(zone), "device" + i, commands.get(zone)).act();
+    }
+    if (readsEvents) {
+      zones.forEach(zone -> new FeedReader(this, zone, dice.fork()).readOn());
     }
   }
 

@@ -17,7 +17,8 @@ import java.util.stream.Stream;
 /** One file of {@code simulator/bugs}. Its format is described in {@code docs/simulator.md}. */
 record Bug(String name, int promise, List<Edit> edits) {
   private static final String SUFFIX = ".bug";
-  private static final Pattern WHOLE = Pattern.compile("(?:.+\n)+Promise: ([1-9])\n((?s:.+))");
+  private static final Pattern WHOLE =
+      Pattern.compile("(?:.+\n)+Promise: ([1-9][0-9]?)\n((?s:.+))");
   private static final Pattern EDIT =
       Pattern.compile("\n@ (\\w+)/(\\w+\\.java)\n((?:- .*\n)+)((?:\\+ .*\n)*)");
 

@@ -30,6 +30,7 @@ final class RetryScenariosTest extends DeviceStory {
     Copy original = story.send(claim, A);
     story.runUntil("B holds the original", () -> story.syncedIndex(B) > before.index());
 
+    story.node(B).jumpWallClock(60_000); // With any seed, B must then set the group's wall clock.
     story.crash(A);
     acks.lift();
     Reply retry = story.send(claim, B).await();
@@ -37,8 +38,8 @@ final class RetryScenariosTest extends DeviceStory {
     assertThat(original.isAnswered()).isFalse();
     assertThat(causes()).containsExactly(View.Cause.FAILOVER);
     assertThat(story.node(B).delivered(0).position())
-        .as("the original, the view and the retry")
-        .isEqualTo(before.position() + 3);
+        .as("the original, the view, the new sequencer's wall clock and the retry")
+        .isEqualTo(before.position() + 4);
     assertThat(retry.getReplayed()).isTrue();
     assertThat(retry.getPosition()).isEqualTo(before.position() + 1);
     assertThat(retry.getClaims().getTasksList())

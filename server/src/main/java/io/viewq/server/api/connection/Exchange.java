@@ -76,7 +76,7 @@ public final class Exchange implements Caller {
 
   /** Whether it is a claim that may wait, and so stay in flight for a long time. */
   public boolean waits() {
-    return verb == Verb.WAITING_CLAIM;
+    return verb == Verb.WAITING_CLAIM || verb == Verb.WAITING_READ_EVENTS;
   }
 
   Connection connection() {

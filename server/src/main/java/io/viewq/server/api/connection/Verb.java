@@ -29,6 +29,8 @@ enum Verb {
   SEARCH,
   GET_HISTORY,
   READ_EVENTS,
+  /** Apart for the same reason as a waiting claim. */
+  WAITING_READ_EVENTS,
   DESCRIBE_CLUSTER,
   /** A request that was refused before it was understood. */
   UNKNOWN;
@@ -47,7 +49,8 @@ enum Verb {
       case GET_OPERATION -> GET_OPERATION;
       case SEARCH -> SEARCH;
       case GET_HISTORY -> GET_HISTORY;
-      case READ_EVENTS -> READ_EVENTS;
+      case READ_EVENTS ->
+          request.getReadEvents().getWaitMs() == 0 ? READ_EVENTS : WAITING_READ_EVENTS;
       case DESCRIBE_CLUSTER -> DESCRIBE_CLUSTER;
       case ABANDON, AUTHENTICATE, KIND_NOT_SET -> UNKNOWN;
     };

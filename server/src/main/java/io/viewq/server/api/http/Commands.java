@@ -16,6 +16,7 @@ import io.viewq.protocol.wire.Extend;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.OnOverdue;
 import io.viewq.protocol.wire.OpenSession;
+import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Release;
 import io.viewq.protocol.wire.Requeue;
 import io.viewq.protocol.wire.Update;
@@ -36,6 +37,13 @@ final class Commands {
   static final Shape<OpenSession.Builder> OPEN_SESSION =
       Shape.<OpenSession.Builder>empty()
           .optional("worker", (to, json) -> to.setWorker(Fields.name("worker", json.string())));
+
+  static final Shape<ReadEvents.Builder> READ_EVENTS =
+      Shape.<ReadEvents.Builder>empty()
+          .optional("zone_prefix", (to, json) -> to.setZonePrefix(json.string()))
+          .optional("after", (to, json) -> to.setAfter(json.string()))
+          .optional("limit", (to, json) -> to.setLimit(json.int32()))
+          .optional("wait_ms", (to, json) -> to.setWaitMs(json.int32()));
 
   static final Shape<NewTask.Builder> NEW_TASK =
       Shape.<NewTask.Builder>empty()

@@ -2,9 +2,18 @@ package io.viewq.server.api.http;
 
 import io.netty.handler.codec.http.HttpMethod;
 import io.viewq.dispatch.validation.InvalidRequestException;
+import org.jspecify.annotations.Nullable;
 
-/** What one path leads to. Each takes one method, and HEAD along with GET. */
-record Endpoint(HttpMethod method, Handler handler) {
+/**
+ * What one path leads to. It takes one method, and HEAD along with GET.
+ *
+ * @param post for a read that also takes its parameters as the body of a POST
+ */
+record Endpoint(HttpMethod method, Handler handler, @Nullable Handler post) {
+  Endpoint(HttpMethod method, Handler handler) {
+    this(method, handler, null);
+  }
+
   interface Handler {
     Route handle(Received received, Target target) throws InvalidRequestException;
   }
@@ -15,6 +24,10 @@ record Endpoint(HttpMethod method, Handler handler) {
     if (asked.equals(method) || (reads && asked.equals(HttpMethod.HEAD))) {
       return handler.handle(received, target);
     }
-    return new Route.Done(Errors.methodNotAllowed(reads ? "GET, HEAD" : method.name()));
+    if (post != null && asked.equals(HttpMethod.POST)) {
+      return post.handle(received, target);
+    }
+    String allowed = reads ? "GET, HEAD" : method.name();
+    return new Route.Done(Errors.methodNotAllowed(post == null ? allowed : allowed + ", POST"));
   }
 }

@@ -193,6 +193,7 @@ public final class HttpApi {
       case "metrics" -> monitoring(grant, name, pages::metrics);
       case "v1/queues" -> ZoneRoutes.allQueues();
       case "v1/tasks" -> ZoneRoutes.allTasks();
+      case "v1/events" -> ZoneRoutes.allEvents();
       case "v1/cluster" -> page(pages::cluster);
       case "v1/whoami" -> page(() -> NodePages.bearer(grant));
       case "v1/overview" -> monitoring(grant, name, () -> pages.overview(token));

@@ -14,6 +14,7 @@ import io.netty.util.ByteProcessor;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.protocol.Replies;
+import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
@@ -139,7 +140,7 @@ public final class HttpConnection extends Connection {
   @Override
   protected void answer(Exchange exchange, Reply reply) {
     if (exchange.waits()) {
-      excuseWait(currentArrivedMillis, exchange.request().getWrite().getWaitMs());
+      excuseWait(currentArrivedMillis, Requests.waitMillis(exchange.request()));
     }
     respond(ReplyJson.responseTo(reply));
   }

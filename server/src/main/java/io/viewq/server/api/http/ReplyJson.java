@@ -5,6 +5,8 @@ import io.viewq.protocol.wire.Changed;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Completed;
 import io.viewq.protocol.wire.EnqueuedTask;
+import io.viewq.protocol.wire.Event;
+import io.viewq.protocol.wire.EventPage;
 import io.viewq.protocol.wire.Failure;
 import io.viewq.protocol.wire.Found;
 import io.viewq.protocol.wire.LockInfo;
@@ -72,7 +74,8 @@ public final class ReplyJson {
 
   private static void reply(JsonWriter json, Reply reply) {
     result(json, reply);
-    if (reply.getPosition() != 0 || !(reply.hasFailure() || reply.hasFound())) {
+    if (reply.getPosition() != 0
+        || !(reply.hasFailure() || reply.hasFound() || reply.hasEvents())) {
       json.put("position", reply.getPosition());
     }
     if (reply.getReplayed()) {
@@ -115,7 +118,9 @@ public final class ReplyJson {
               .putIfSet("held_truncated", reply.getWorker().getHeldTruncated());
       case LOCK -> lock(json, reply.getLock());
       case FOUND -> found(json, reply.getFound());
-      case HISTORY, EVENTS, CLUSTER, KIND_NOT_SET ->
+      case HISTORY -> json.objects("events", reply.getHistory().getEventsList(), ReplyJson::event);
+      case EVENTS -> events(json, reply.getEvents(), /* isOfAllZones= */ reply.getPosition() == 0);
+      case CLUSTER, KIND_NOT_SET ->
           throw new IllegalArgumentException("No zone replies with " + reply.getKindCase());
     }
   }
@@ -125,7 +130,8 @@ public final class ReplyJson {
     if (failure.hasState()) {
       json.put("state", failure.getState());
     }
-    json.putIf(failure.hasHolder(), "holder", failure.getHolder());
+    json.putIf(failure.hasHolder(), "holder", failure.getHolder())
+        .putIf(failure.hasNext(), "next", failure.getNext());
     if (failure.hasGeneration()) {
       json.put("generation", failure.getGeneration());
     }
@@ -139,7 +145,8 @@ public final class ReplyJson {
         .put("attempt", task.getAttempt())
         .put("token", task.getToken())
         .put("lease_ms", task.getLeaseMs())
-        .putIf(task.hasLock(), "lock", task.getLock());
+        .putIf(task.hasLock(), "lock", task.getLock())
+        .timeIf(task.hasEnqueuedAtMs(), "enqueued_at", task.getEnqueuedAtMs());
   }
 
   private static void enqueued(JsonWriter json, EnqueuedTask task) {
@@ -205,7 +212,11 @@ public final class ReplyJson {
         .put("cancel_requested", task.getCancelRequested())
         .putIf(task.hasLock(), "lock", task.getLock())
         .putIf(task.hasHolder(), "holder", task.getHolder())
-        .putIf(task.hasReason(), "reason", task.getReason());
+        .putIf(task.hasReason(), "reason", task.getReason())
+        .timeIf(task.hasEnqueuedAtMs(), "enqueued_at", task.getEnqueuedAtMs())
+        .timeIf(task.hasClaimedAtMs(), "claimed_at", task.getClaimedAtMs())
+        .timeIf(task.hasFinishedAtMs(), "finished_at", task.getFinishedAtMs())
+        .timeIf(task.hasDueAtMs(), "due_at", task.getDueAtMs());
     if (task.hasEpisode()) {
       json.put("episode", task.getEpisode());
     }
@@ -214,6 +225,32 @@ public final class ReplyJson {
     }
     if (task.hasResult()) {
       json.verbatim("result", task.getResult());
+    }
+  }
+
+  private static void events(JsonWriter json, EventPage page, boolean isOfAllZones) {
+    json.objects("events", page.getEventsList(), ReplyJson::event)
+        .put("next", page.getNext())
+        .put("more", page.getMore());
+    if (isOfAllZones) {
+      json.numbers("unavailable_groups", page.getUnavailableGroupsList());
+    }
+  }
+
+  private static void event(JsonWriter json, Event event) {
+    json.put("zone", event.getZone())
+        .put("task", event.getTask())
+        .put("queue", event.getQueue())
+        .put("event", event.getKind())
+        .timeIf(true, "at", event.getAtMs())
+        .put("position", event.getPosition())
+        .put("attempt", event.getAttempt())
+        .putIf(event.hasWorker(), "worker", event.getWorker())
+        .putIf(event.hasBy(), "by", event.getBy())
+        .putIf(event.hasLock(), "lock", event.getLock())
+        .putIf(event.hasReason(), "reason", event.getReason());
+    if (event.hasResult()) {
+      json.verbatim("result", event.getResult());
     }
   }
 
@@ -228,6 +265,9 @@ public final class ReplyJson {
         .put("completed", queue.getCompleted())
         .put("cancelled", queue.getCancelled());
 
+    if (queue.hasOldestReadyMs()) {
+      json.put("oldest_ready_ms", queue.getOldestReadyMs());
+    }
     settings(json, queue.getSettings());
   }
 

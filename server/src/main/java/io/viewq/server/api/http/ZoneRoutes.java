@@ -4,6 +4,7 @@ import static io.viewq.dispatch.validation.InvalidRequestException.invalid;
 
 import io.netty.handler.codec.http.HttpMethod;
 import io.viewq.dispatch.validation.InvalidRequestException;
+import io.viewq.protocol.wire.GetHistory;
 import io.viewq.protocol.wire.GetLock;
 import io.viewq.protocol.wire.GetOperation;
 import io.viewq.protocol.wire.GetQueue;
@@ -13,6 +14,7 @@ import io.viewq.protocol.wire.ListOrder;
 import io.viewq.protocol.wire.ListQueues;
 import io.viewq.protocol.wire.ListTasks;
 import io.viewq.protocol.wire.OpenSession;
+import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Resolve;
 import io.viewq.protocol.wire.Search;
@@ -55,6 +57,9 @@ final class ZoneRoutes {
           zone,
           (to, _, target) -> to.setListTasks(listing(name, target.query())));
     }
+    if (path.size() == 3 && path.getFirst().equals("tasks") && path.getLast().equals("history")) {
+      return get(zone, (to, _, _) -> to.setGetHistory(GetHistory.newBuilder().setTask(name)));
+    }
     if (path.size() > 2) {
       return null;
     }
@@ -86,6 +91,25 @@ final class ZoneRoutes {
         (to, _, target) -> to.setSearch(search(tasksIn(target.query()), target.query())));
   }
 
+  static Endpoint allEvents() {
+    Endpoint inQuery = events("", List.of("zone_prefix", "after", "limit", "wait_ms"));
+    Endpoint inBody =
+        post(
+            "",
+            (to, received, _) ->
+                to.setReadEvents(
+                    JsonBody.read(received.body(), Commands.READ_EVENTS, ReadEvents.newBuilder())));
+    return new Endpoint(HttpMethod.GET, inQuery.handler(), inBody.handler());
+  }
+
+  private static Endpoint events(String zone, List<String> parameters) {
+    return call(
+        HttpMethod.GET,
+        parameters,
+        zone,
+        (to, _, target) -> to.setReadEvents(feed(target.query())));
+  }
+
   private static @Nullable Endpoint findVerb(String zone, String verb) {
     Commands.Decoder command = Commands.decoderOf(verb);
     if (command != null) {
@@ -94,6 +118,8 @@ final class ZoneRoutes {
     return switch (verb) {
       case "sessions" -> post(zone, (to, received, _) -> to.setOpenSession(opening(received)));
       case "resolve" -> post(zone, (to, received, _) -> to.setResolve(resolve(received)));
+      // Without a zone it would be a read of all zones.
+      case "events" -> zone.isEmpty() ? null : events(zone, List.of("after", "limit", "wait_ms"));
       case "queues" -> get(zone, (to, _, _) -> to.setListQueues(ListQueues.getDefaultInstance()));
       default -> null;
     };
@@ -164,11 +190,25 @@ final class ZoneRoutes {
     return search;
   }
 
+  private static ReadEvents.Builder feed(Map<String, String> query) throws InvalidRequestException {
+    ReadEvents.Builder read =
+        ReadEvents.newBuilder().setZonePrefix(query.getOrDefault("zone_prefix", ""));
+    limit(query).ifPresent(read::setLimit);
+    number(query, "wait_ms").ifPresent(read::setWaitMs);
+    Optional.ofNullable(query.get("after")).ifPresent(read::setAfter);
+    return read;
+  }
+
   private static Optional<Integer> limit(Map<String, String> query) throws InvalidRequestException {
+    return number(query, "limit");
+  }
+
+  private static Optional<Integer> number(Map<String, String> query, String name)
+      throws InvalidRequestException {
     try {
-      return Optional.ofNullable(query.get("limit")).map(Integer::parseInt);
+      return Optional.ofNullable(query.get(name)).map(Integer::parseInt);
     } catch (NumberFormatException e) {
-      throw invalid("`limit` must be a number, such as 100.");
+      throw invalid("`" + name + "` must be a number, such as 100.");
     }
   }
 

@@ -91,7 +91,7 @@ final class Reporter {
 
   private static Traffic trafficOf(HistogramDataPointSnapshot series) {
     double count = (double) series.getCount();
-    boolean choseToWait = "waiting_claim".equals(series.getLabels().get("verb"));
+    boolean choseToWait = String.valueOf(series.getLabels().get("verb")).startsWith("waiting_");
     return new Traffic(
         count,
         REFUSALS.contains(series.getLabels().get("outcome")) ? count : 0,

@@ -1,0 +1,96 @@
+package io.viewq.server.feed;
+
+import io.viewq.dispatch.Caller;
+import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.group.Clock;
+import io.viewq.protocol.wire.Request;
+import io.viewq.server.loop.Budget;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/**
+ * Answers reads of the events of all zones with a prefix, each with a {@link FeedPage}. All but
+ * {@link #read} runs on its loop.
+ *
+ * <p>A page waits for every group, so that a distant one is not crowded out by nearer ones. But a
+ * group that is out of reach must delay only its own events. So for a while after one has failed
+ * any page, the pages that have other events ask it without waiting for it.
+ */
+public final class ClusterFeed {
+  /** How often {@link #tick} is to be called. */
+  public static final int TICK_MILLIS = 50;
+
+  /** A group stays a laggard for this long after it last failed a page, unless it answers. */
+  private static final long LAGGARD_MILLIS = 2_000;
+
+  final BiConsumer<ValidRequest, Caller> router;
+  final Budget memory;
+  final Clock clock;
+  final Executor loop;
+
+  private final Function<String, List<Integer>> groupsWithPrefix;
+  private final Set<FeedPage> pages = new LinkedHashSet<>();
+  private final Map<Integer, Long> failedAtMillis = new HashMap<>();
+
+  /**
+   * Takes what it shares with the rest of the node.
+   *
+   * @param groupsWithPrefix returns the groups that may have zones with a prefix
+   * @param memory for the events of all pages that wait for another group
+   */
+  public ClusterFeed(
+      Function<String, List<Integer>> groupsWithPrefix,
+      BiConsumer<ValidRequest, Caller> router,
+      Budget memory,
+      Clock clock,
+      Executor loop) {
+    this.groupsWithPrefix = groupsWithPrefix;
+    this.router = router;
+    this.memory = memory;
+    this.clock = clock;
+    this.loop = loop;
+  }
+
+  /** Whether it is a request for this, rather than for one zone's group. */
+  public static boolean takes(Request request) {
+    return request.hasReadEvents() && request.getZone().isEmpty();
+  }
+
+  /** For any thread. */
+  public void read(Request request, Caller caller) {
+    loop.execute(
+        () -> {
+          FeedPage page = new FeedPage(this, request, caller);
+          pages.add(page);
+          page.begin(groupsWithPrefix.apply(request.getReadEvents().getZonePrefix()));
+        });
+  }
+
+  void forget(FeedPage page) {
+    pages.remove(page);
+  }
+
+  void noteFailed(int group) {
+    failedAtMillis.put(group, clock.monotonicMillis());
+  }
+
+  void noteAnswered(int group) {
+    failedAtMillis.remove(group);
+  }
+
+  boolean isLaggard(int group) {
+    Long millis = failedAtMillis.get(group);
+    return millis != null && clock.monotonicMillis() - millis < LAGGARD_MILLIS;
+  }
+
+  /** Runs the pages' timers. */
+  public void tick() {
+    List.copyOf(pages).forEach(FeedPage::tick);
+  }
+}

@@ -1,0 +1,304 @@
+package io.viewq.server.feed;
+
+import io.viewq.dispatch.Caller;
+import io.viewq.dispatch.events.EventCursor;
+import io.viewq.dispatch.events.EventRefusals;
+import io.viewq.dispatch.events.Place;
+import io.viewq.dispatch.events.Scope;
+import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.protocol.Limits;
+import io.viewq.protocol.Replies;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.EventPage;
+import io.viewq.protocol.wire.Failure;
+import io.viewq.protocol.wire.ReadEvents;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fills one page of the {@link ClusterFeed}, in rounds. Each round shares the room that is left
+ * among the groups that may have more, and asks them all at once. While the page is empty and may
+ * wait, the groups that have nothing are asked to wait, and the first event ends that.
+ *
+ * <p>A group's place moves only when its events go on the page. So any answer may be dropped, be
+ * late or never come, and the next page asks for the same events again.
+ */
+final class FeedPage {
+  /** A round waits this long for a group, which is longer than a failover usually takes. */
+  static final long PATIENCE_MILLIS = 500;
+
+  /** While the page waits, a group that has failed is asked again after this long. */
+  static final long RETRY_MILLIS = 250;
+
+  /** A further round would fill the page more evenly, but take more time than a further page. */
+  private static final int MOST_ROUNDS = 3;
+
+  private enum State {
+    /** It may have more events. */
+    BEHIND,
+    ASKED,
+    /** It has no more, as of its last answer. */
+    LEVEL,
+    /** It is level, and has been asked to wait for its next event. */
+    WAITING,
+    FAILED
+  }
+
+  private static final class Source {
+    final int group;
+    State state = State.BEHIND;
+    long sinceMillis;
+
+    Source(int group) {
+      this.group = group;
+    }
+  }
+
+  private final ClusterFeed feed;
+  private final Request request;
+  private final Caller caller;
+  private final Scope scope;
+  private final int limit;
+  private final long waitEndMillis;
+  private final List<Source> sources = new ArrayList<>();
+  private final Gathered gathered;
+
+  /** For the cursor. With {@code after=now}, a group has none until it has answered. */
+  private final SortedMap<Integer, Place> places = new TreeMap<>();
+
+  /** The places at which the page began, but past the events that have turned out to be gone. */
+  private final SortedMap<Integer, Place> pastGone = new TreeMap<>();
+
+  private @Nullable Failure expiry;
+  private int rounds;
+  private volatile boolean isOver;
+
+  FeedPage(ClusterFeed feed, Request request, Caller caller) {
+    ReadEvents read = request.getReadEvents();
+    this.feed = feed;
+    this.request = request;
+    this.caller = caller;
+    this.scope = Scope.of(request);
+    this.limit = read.hasLimit() ? read.getLimit() : Limits.DEFAULT_EVENTS_PER_PAGE;
+    this.waitEndMillis = feed.clock.monotonicMillis() + read.getWaitMs();
+    this.gathered = new Gathered(feed.memory);
+  }
+
+  void begin(List<Integer> groups) {
+    ReadEvents read = request.getReadEvents();
+    if (!read.hasAfter()) {
+      groups.forEach(group -> places.put(group, Place.OLDEST));
+    } else if (!read.getAfter().equals(EventCursor.NOW)) {
+      SortedMap<Integer, Place> given = EventCursor.parse(scope, read.getAfter());
+      if (given == null) {
+        end(Reply.newBuilder().setFailure(EventRefusals.BAD_CURSOR).build());
+        return;
+      }
+      // A group that the cursor lacks has been made since, so all its events are to come.
+      groups.forEach(group -> places.put(group, Place.ORIGIN));
+      places.putAll(given);
+    }
+    pastGone.putAll(places);
+    groups.forEach(group -> sources.add(new Source(group)));
+    advance();
+  }
+
+  void tick() {
+    if (caller.isGone()) {
+      end(null);
+      return;
+    }
+    long nowMillis = feed.clock.monotonicMillis();
+    for (Source source : sources) {
+      if (source.state == State.FAILED
+          && mayWait()
+          && nowMillis >= source.sinceMillis + RETRY_MILLIS) {
+        ask(source, share(), 0);
+      } else if (isLate(source)) {
+        feed.noteFailed(source.group);
+      }
+    }
+    advance();
+  }
+
+  private void hear(Source source, Reply reply, long heldBytes) {
+    boolean hasFailed = Replies.asksForRetry(reply.getFailure().getCode());
+    if (hasFailed) {
+      feed.noteFailed(source.group);
+    } else {
+      feed.noteAnswered(source.group);
+    }
+    if (isOver) {
+      gathered.giveBack(heldBytes);
+      return;
+    }
+    source.sinceMillis = feed.clock.monotonicMillis();
+    if (reply.hasEvents()) {
+      take(source, reply.getEvents(), heldBytes);
+    } else if (reply.getFailure().getCode() == ErrorCode.EVENTS_EXPIRED) {
+      expiry = reply.getFailure();
+      pastGone.put(source.group, placeIn(expiry.getNext()));
+      source.state = State.LEVEL;
+    } else if (hasFailed && places.containsKey(source.group)) {
+      source.state = State.FAILED;
+    } else {
+      end(reply);
+      return;
+    }
+    advance();
+  }
+
+  private void take(Source source, EventPage part, long heldBytes) {
+    if (heldBytes == Gathered.NO_ROOM || gathered.count() + part.getEventsCount() > limit) {
+      gathered.giveBack(heldBytes);
+      source.state = State.BEHIND;
+      rounds = MOST_ROUNDS;
+      return;
+    }
+    gathered.add(source.group, part.getEventsList(), heldBytes);
+    places.put(source.group, placeIn(part.getNext()));
+    pastGone.putIfAbsent(source.group, placeIn(part.getNext()));
+    source.state = part.getMore() ? State.BEHIND : State.LEVEL;
+  }
+
+  private void advance() {
+    if (isOver) {
+      return;
+    }
+    boolean isRoundOver = sources.stream().noneMatch(this::isAwaited);
+    if (mayWait() && rounds > 0) {
+      for (Source source : sources) {
+        if (source.state == State.LEVEL || source.state == State.BEHIND) {
+          ask(source, share(), waitEndMillis - feed.clock.monotonicMillis());
+        }
+      }
+    } else if (isRoundOver && !beginRound()) {
+      end(expiry != null ? expired(expiry) : page());
+    }
+  }
+
+  /** Whether the page is to wait for its first event. */
+  private boolean mayWait() {
+    return gathered.count() == 0
+        && expiry == null
+        && sources.stream().allMatch(source -> places.containsKey(source.group))
+        && feed.clock.monotonicMillis() < waitEndMillis;
+  }
+
+  private boolean isAwaited(Source source) {
+    if (source.state == State.WAITING) {
+      // An empty page says that nothing has happened, which only the group can tell.
+      return gathered.count() == 0 && expiry == null && !isLate(source);
+    }
+    return source.state == State.ASKED
+        && (!places.containsKey(source.group)
+            || !(isLate(source) || (gathered.count() > 0 && feed.isLaggard(source.group))));
+  }
+
+  private boolean isLate(Source source) {
+    long dueMillis = source.state == State.WAITING ? waitEndMillis : source.sinceMillis;
+    return (source.state == State.ASKED || source.state == State.WAITING)
+        && feed.clock.monotonicMillis() >= dueMillis + PATIENCE_MILLIS;
+  }
+
+  /** Returns whether it has asked any group. */
+  private boolean beginRound() {
+    List<Source> behind = sources.stream().filter(source -> source.state == State.BEHIND).toList();
+    int room = limit - gathered.count();
+    boolean isWorthIt =
+        rounds == 0 || (rounds < MOST_ROUNDS && room >= behind.size() && 8 * room > limit);
+    if (behind.isEmpty() || expiry != null || !isWorthIt) {
+      return false;
+    }
+    rounds++;
+    behind.forEach(source -> ask(source, Math.max(1, room / behind.size()), 0));
+    return true;
+  }
+
+  private int share() {
+    return Math.max(1, limit / sources.size());
+  }
+
+  private void ask(Source source, int most, long waitMillis) {
+    Place place = places.get(source.group);
+    ReadEvents.Builder read =
+        request.getReadEvents().toBuilder()
+            .setGroup(source.group)
+            .setAfter(place == null ? EventCursor.NOW : EventCursor.format(scope, place))
+            .setLimit(most)
+            .setWaitMs(Math.clamp(waitMillis, 0, Limits.WAIT_MILLIS));
+    source.state = read.getWaitMs() > 0 ? State.WAITING : State.ASKED;
+    source.sinceMillis = feed.clock.monotonicMillis();
+    feed.router.accept(
+        new ValidRequest(request.toBuilder().setReadEvents(read).build(), 0),
+        new Part(source, read.getWaitMs() > 0));
+  }
+
+  private Reply page() {
+    EventPage.Builder page =
+        EventPage.newBuilder()
+            .addAllEvents(gathered.inOrderOfTime())
+            .setNext(EventCursor.format(scope, places));
+    for (Source source : sources) {
+      if (source.state == State.BEHIND) {
+        page.setMore(true);
+      } else if (source.state == State.FAILED || source.state == State.ASKED || isLate(source)) {
+        page.addUnavailableGroups(source.group);
+      }
+    }
+    return Reply.newBuilder().setEvents(page).build();
+  }
+
+  /** The events that have been gathered come again after this cursor. */
+  private Reply expired(Failure ofGroup) {
+    return Reply.newBuilder()
+        .setFailure(ofGroup.toBuilder().setNext(EventCursor.format(scope, pastGone)))
+        .build();
+  }
+
+  private Place placeIn(String cursorOfGroup) {
+    return Objects.requireNonNull(EventCursor.parseOne(scope, cursorOfGroup));
+  }
+
+  private void end(@Nullable Reply reply) {
+    isOver = true;
+    feed.forget(this);
+    gathered.clear();
+    if (reply != null) {
+      caller.reply(reply);
+    }
+  }
+
+  /** Waits for one group's answer. Any thread may call it. */
+  private final class Part implements Caller {
+    private final Source source;
+    private final boolean waits;
+
+    Part(Source source, boolean waits) {
+      this.source = source;
+      this.waits = waits;
+    }
+
+    @Override
+    public void reply(Reply reply) {
+      long heldBytes = isOver ? Gathered.NO_ROOM : gathered.reserve(reply.getEvents());
+      Reply kept =
+          heldBytes == Gathered.NO_ROOM && reply.hasEvents()
+              ? Reply.newBuilder().setEvents(EventPage.getDefaultInstance()).build()
+              : reply;
+      feed.loop.execute(() -> hear(source, kept, heldBytes));
+    }
+
+    /** An answer that comes too late still shows that its group is no laggard. */
+    @Override
+    public boolean isGone() {
+      return isOver && waits;
+    }
+  }
+}

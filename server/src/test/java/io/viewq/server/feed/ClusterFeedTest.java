@@ -1,0 +1,300 @@
+package io.viewq.server.feed;
+
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.viewq.dispatch.Caller;
+import io.viewq.dispatch.events.EventCursor;
+import io.viewq.dispatch.events.Place;
+import io.viewq.dispatch.events.Scope;
+import io.viewq.group.Clock;
+import io.viewq.protocol.Replies;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Event;
+import io.viewq.protocol.wire.EventPage;
+import io.viewq.protocol.wire.Failure;
+import io.viewq.protocol.wire.ReadEvents;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import io.viewq.server.loop.Budget;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Reads made-up groups, whose delays and failures the test sets, on a clock of its own. */
+class ClusterFeedTest {
+  private static final Scope SCOPE = new Scope("", true);
+  private static final long FIRST = Place.ORIGIN.next();
+  private static final int MEMORY_BYTES = 4 << 20;
+
+  private final class Group {
+    final String zone;
+    final List<Event> events = new ArrayList<>();
+    int dropped;
+    long delayMillis = 1;
+    boolean refuses;
+
+    Group(String zone) {
+      this.zone = zone;
+    }
+
+    void add(int count, int resultBytes) {
+      for (int i = 0; i < count; i++) {
+        Event.Builder event = Event.newBuilder().setZone(zone).setTask("t" + events.size());
+        events.add(
+            event.setAtMs(nowMillis).setResult(ByteString.copyFrom(new byte[resultBytes])).build());
+      }
+    }
+
+    /** Returns null while the read waits. */
+    Reply answer(ReadEvents read, boolean mayWait) {
+      if (refuses) {
+        return Replies.failure(ErrorCode.NO_QUORUM, "down");
+      }
+      Place place = EventCursor.parseOne(SCOPE, read.getAfter());
+      int from =
+          place == null
+              ? events.size()
+              : place.equals(Place.OLDEST) ? dropped : (int) (place.next() - FIRST);
+      if (from < dropped) {
+        Failure.Builder gone = Failure.newBuilder().setCode(ErrorCode.EVENTS_EXPIRED);
+        return Reply.newBuilder().setFailure(gone.setNext(cursorAt(dropped))).build();
+      }
+      int to = Math.min(events.size(), from + read.getLimit());
+      EventPage.Builder page = EventPage.newBuilder().addAllEvents(events.subList(from, to));
+      return from == to && mayWait
+          ? null
+          : Reply.newBuilder()
+              .setEvents(page.setNext(cursorAt(to)).setMore(to < events.size()))
+              .build();
+    }
+
+    private static String cursorAt(int index) {
+      return EventCursor.format(SCOPE, new Place(1, FIRST, FIRST + index));
+    }
+  }
+
+  private record Asked(ReadEvents read, Caller caller, long atMillis) {}
+
+  private static final class Reader implements Caller {
+    Reply reply;
+    boolean isGone;
+
+    @Override
+    public void reply(Reply reply) {
+      assertThat(this.reply).as("a second answer").isNull();
+      this.reply = reply;
+    }
+
+    @Override
+    public boolean isGone() {
+      return isGone;
+    }
+  }
+
+  private final Map<Integer, Group> groups =
+      new TreeMap<>(Map.of(0, new Group("a"), 1, new Group("b"), 70, new Group("c")));
+  private final Group a = groups.get(0);
+  private final Group b = groups.get(1);
+  private final Group c = groups.get(70);
+  private final List<Asked> asked = new ArrayList<>();
+  private final Queue<Runnable> tasks = new ArrayDeque<>();
+  private final Budget memory = new Budget(MEMORY_BYTES);
+  private long nowMillis;
+  private final ClusterFeed feed =
+      new ClusterFeed(
+          _ -> List.copyOf(groups.keySet()),
+          (request, caller) ->
+              asked.add(new Asked(request.request().getReadEvents(), caller, nowMillis)),
+          memory,
+          Clock.following(() -> nowMillis),
+          tasks::add);
+
+  @AfterEach
+  void allMemoryIsGivenBack() {
+    pass(5_000);
+    assertThat(memory.used()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void aReaderGetsEveryEventOnceWhateverIsSlowOrDown(int seed) {
+    Random random = new Random(seed * 7_919L);
+    List<Event> got = new ArrayList<>();
+    ReadEvents.Builder read = ReadEvents.newBuilder();
+    for (int step = 0; step < 1_000; step++) {
+      for (Group group : groups.values()) {
+        boolean isCalm = step >= 100;
+        group.add(isCalm ? 0 : random.nextInt(4), random.nextInt(20) == 0 ? 900_000 : 0);
+        group.refuses = !isCalm && random.nextInt(8) == 0;
+        group.delayMillis =
+            isCalm || random.nextInt(8) > 0 ? random.nextInt(5) : random.nextInt(900);
+      }
+      int limit = 1 + random.nextInt(12);
+      EventPage page = page(read.setLimit(limit).setWaitMs(random.nextInt(2) * 100));
+      assertThat(page.getEventsCount()).isLessThanOrEqualTo(limit);
+      got.addAll(page.getEventsList());
+      read.setAfter(page.getNext());
+    }
+
+    assertThat(got.stream().collect(groupingBy(Event::getZone)))
+        .isEqualTo(Map.of("a", a.events, "b", b.events, "c", c.events));
+  }
+
+  @Test
+  void oneBusyGroupFillsThePageAndDoesNotCrowdOutADistantOne() {
+    a.add(5_000, 0);
+    pass(1);
+    c.add(2, 0);
+    c.delayMillis = 200;
+    EventPage page = page(ReadEvents.newBuilder());
+
+    assertThat(page.getEventsList()).hasSize(1_000).endsWith(c.events.toArray(Event[]::new));
+    assertThat(page.getMore()).isTrue();
+  }
+
+  @Test
+  void aSilentGroupDelaysOnePageAndItsEventsComeWhenItIsBack() {
+    a.add(1, 0);
+    b.add(1, 0);
+    b.delayMillis = 4_000;
+    EventPage first = page(ReadEvents.newBuilder());
+    a.add(1, 0);
+    long beganMillis = nowMillis;
+    EventPage second = page(after(first.getNext()));
+
+    assertThat(nowMillis - beganMillis).isLessThan(10);
+    assertThat(List.of(first, second))
+        .allMatch(page -> page.getUnavailableGroupsList().equals(List.of(1)));
+    assertThat(second.getEventsList()).containsExactly(a.events.getLast());
+    b.delayMillis = 1;
+    assertThat(page(after(second.getNext())).getEventsList()).isEqualTo(b.events);
+  }
+
+  @Test
+  void aWaitEndsWithTheFirstEventOfAnyGroupAlsoOfOneThatWasDown() {
+    String start = page(after("now")).getNext();
+    b.refuses = true;
+    Reader reader = submit(after(start).setWaitMs(60_000));
+    pass(3_000);
+    b.refuses = false;
+    pass(FeedPage.RETRY_MILLIS + ClusterFeed.TICK_MILLIS + 5);
+    assertThat(reader.reply).isNull();
+
+    b.add(1, 0);
+    pass(2);
+    assertThat(reader.reply.getEvents().getEventsList()).isEqualTo(b.events);
+    pass(1);
+    assertThat(asked).as("the other groups' waits").isEmpty();
+  }
+
+  @Test
+  void aWaitWithoutEventsEndsOnTimeAndOneWhoseReaderLeftEndsAtOnce() {
+    Reader staying = submit(after("now").setWaitMs(1_000));
+    Reader leaving = submit(after("now").setWaitMs(60_000));
+    pass(990);
+    leaving.isGone = true;
+    assertThat(staying.reply).isNull();
+    pass(ClusterFeed.TICK_MILLIS + 5);
+
+    assertThat(staying.reply.getEvents().getNext()).isNotEmpty();
+    assertThat(staying.reply.getEvents().getUnavailableGroupsList()).isEmpty();
+    assertThat(asked).isEmpty();
+  }
+
+  @Test
+  void thePresentIsRefusedWhileAGroupIsOutOfReach() {
+    c.refuses = true;
+    c.delayMillis = 2_000;
+
+    assertThat(answer(after("now")).getFailure().getCode()).isEqualTo(ErrorCode.NO_QUORUM);
+  }
+
+  @Test
+  void anExpiredCursorSkipsOnlyWhatIsGone() {
+    String start = page(after("now")).getNext();
+    groups.values().forEach(group -> group.add(3, 0));
+    b.dropped = 2;
+    c.dropped = 3;
+    Failure gone = answer(after(start)).getFailure();
+
+    assertThat(gone.getCode()).isEqualTo(ErrorCode.EVENTS_EXPIRED);
+    assertThat(page(after(gone.getNext())).getEventsList())
+        .map(event -> event.getZone() + event.getTask())
+        .containsExactlyInAnyOrder("at0", "at1", "at2", "bt2");
+  }
+
+  @Test
+  void aGroupThatIsMadeLaterIsReadFromItsBeginning() {
+    String start = page(after("now")).getNext();
+    groups.put(71, new Group("d"));
+    groups.get(71).add(2, 0);
+
+    assertThat(page(after(start)).getEventsCount()).isEqualTo(2);
+  }
+
+  @Test
+  void aCursorOfAnotherPrefixIsRefused() {
+    String start = page(after("now")).getNext();
+
+    assertThat(answer(after(start).setZonePrefix("a")).getFailure().getCode())
+        .isEqualTo(ErrorCode.INVALID_REQUEST);
+  }
+
+  private static ReadEvents.Builder after(String cursor) {
+    return ReadEvents.newBuilder().setAfter(cursor);
+  }
+
+  private EventPage page(ReadEvents.Builder read) {
+    Reply reply = answer(read);
+    assertThat(reply.hasEvents()).as("%s", reply).isTrue();
+    return reply.getEvents();
+  }
+
+  private Reply answer(ReadEvents.Builder read) {
+    Reader reader = submit(read);
+    for (long endMillis = nowMillis + read.getWaitMs() + 5_000; reader.reply == null; pass(1)) {
+      assertThat(nowMillis).isLessThan(endMillis);
+    }
+    return reader.reply;
+  }
+
+  private Reader submit(ReadEvents.Builder read) {
+    Reader reader = new Reader();
+    feed.read(Request.newBuilder().setReadEvents(read).build(), reader);
+    return reader;
+  }
+
+  private void pass(long millis) {
+    for (long left = millis; left > 0; left--) {
+      if (++nowMillis % ClusterFeed.TICK_MILLIS == 0) {
+        feed.tick();
+      }
+      asked.removeIf(this::answerIfDue);
+      while (!tasks.isEmpty()) {
+        tasks.remove().run();
+      }
+    }
+  }
+
+  private boolean answerIfDue(Asked ask) {
+    Group group = groups.get(ask.read().getGroup());
+    if (ask.caller().isGone() || nowMillis < ask.atMillis() + group.delayMillis) {
+      return ask.caller().isGone();
+    }
+    Reply reply = group.answer(ask.read(), nowMillis < ask.atMillis() + ask.read().getWaitMs());
+    if (reply != null) {
+      ask.caller().reply(reply);
+    }
+    return reply != null;
+  }
+}
